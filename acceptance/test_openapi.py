@@ -43,6 +43,9 @@ class OpenApiTest(unittest.TestCase):
         path = re.sub(r"{(\w+)}", lambda at: quote(str(given.pop(at[1], 0))), operation.path)
         needs_id = any(p["in"] == "header" and p.get("required") for p in operation.parameters)
         key = key or (f"{self.session}:{next(SEQS)}" if needs_id else "")
+        if self.cluster.ca:
+            token = (self.cluster.directory / "admin.token").read_text().strip()
+            headers["Authorization"] = f"Bearer {token}"
         with closing(self.cluster.connect()) as connection:
             connection.request(
                 operation.method,
@@ -72,6 +75,7 @@ class OpenApiTest(unittest.TestCase):
         self.tour_inspection()
         self.tour_a_node_without_data()
         self.tour_sites()
+        self.tour_a_revocation()
         self.tour_outage()
         self.assertEqual(self.contract.uncovered(), [])
 
@@ -202,6 +206,11 @@ class OpenApiTest(unittest.TestCase):
             for name in ("getCluster", "getOverview", "getMap"):
                 self.call(name)
             self.call("beginBackup", {"sites": True}, group=0)
+
+    def tour_a_revocation(self) -> None:
+        with Cluster(1, "--secure") as cluster, patch.object(self, "cluster", cluster):
+            change = {"change": {"action": "revoke", "tokens": ["f" * 16]}}
+            eventually(lambda: "map" in self.call("changeCluster", change))
 
     def tour_outage(self) -> None:
         self.addCleanup(self.cluster.mend)
