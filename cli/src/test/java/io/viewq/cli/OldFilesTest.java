@@ -9,18 +9,14 @@ import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.fleet.cluster.Directories;
 import io.viewq.group.NodeId;
 import io.viewq.server.config.NodeFile;
-import io.viewq.server.topology.Placement;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
@@ -28,24 +24,11 @@ import tools.jackson.databind.JsonNode;
 /** Hosts are installed from files of any age, and no such copy lets a group begin. */
 @Timeout(120)
 @Tag("slow")
-class OldFilesTest {
+class OldFilesTest extends InProcessClusterScenario {
   /** Well over what a founding takes once nothing forbids it. */
   private static final Duration AMPLE = Duration.ofSeconds(4);
 
   private static final String EVERYTHING = "{\"start_empty\": true}";
-
-  @TempDir private Path scratch;
-  private InProcessCluster cluster;
-
-  @BeforeEach
-  void makeRoom() {
-    cluster = new InProcessCluster(scratch);
-  }
-
-  @AfterEach
-  void noNodeFailed() throws IOException {
-    cluster.close();
-  }
 
   @ParameterizedTest
   @ValueSource(strings = {"old", "undated", "ahead"})
@@ -241,19 +224,6 @@ class OldFilesTest {
         .isNotEmpty()
         .noneMatch(JsonNode::asBoolean);
     assertThat(cluster.get(node, "/v1/node/directory").path("ready").asBoolean(false)).isFalse();
-  }
-
-  private void serve(int nodes, String... options) throws Exception {
-    cluster.init(nodes, options);
-    for (int number = 1; number <= nodes; number++) {
-      cluster.start(number);
-    }
-    awaitFounded();
-  }
-
-  private void awaitFounded() throws Exception {
-    cluster.awaitReady();
-    await(() -> cluster.mapAt(1).groups().stream().allMatch(Placement::founded));
   }
 
   /** Returns the files as {@code init} wrote them. */

@@ -12,38 +12,19 @@ import io.viewq.client.ViewqClient;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.OnOverdue;
-import io.viewq.server.topology.Placement;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** Clusters with sites. The shared groups and the directory have their majority in wh01. */
 @Timeout(180)
-class SitesTest {
+class SitesTest extends InProcessClusterScenario {
   private static final List<String> ZONES = List.of("wh01", "wh01-a", "wh02-a", "wh02-b", "office");
-
-  @TempDir private Path scratch;
-  private InProcessCluster cluster;
-
-  @BeforeEach
-  void makeRoom() {
-    cluster = new InProcessCluster(scratch);
-  }
-
-  @AfterEach
-  void noNodeFailed() throws IOException {
-    cluster.close();
-  }
 
   @ParameterizedTest
   @CsvSource(
@@ -230,13 +211,6 @@ class SitesTest {
 
     assertThat(readyIn("wh02-a", 2)).isZero();
     assertThat(readyIn("wh01-a", 2)).isOne();
-  }
-
-  private void serve(int nodes, String... options) throws Exception {
-    cluster.init(nodes, options);
-    cluster.start(IntStream.rangeClosed(1, nodes).toArray());
-    cluster.awaitReady();
-    await(() -> cluster.mapAt(1).groups().stream().allMatch(Placement::founded));
   }
 
   private void enqueue(String zone) {

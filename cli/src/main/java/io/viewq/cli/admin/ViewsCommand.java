@@ -101,7 +101,8 @@ public final class ViewsCommand implements Callable<Integer> {
     ZoneTable zones = ZoneTable.of(map);
     if (!zones.hasGroup(number)) {
       throw usage(
-          "the cluster's groups are " + Terminal.ranges(zones.groups()).replace("-", " to "));
+          "the cluster's groups are "
+              + Terminal.ranges(zones.groups()).replace("-", " to ").replace(",", " and "));
     }
     History history =
         Collections.max(
