@@ -46,6 +46,7 @@ class Seen:
     ip: str
     cluster: str
     replaces: str
+    payloads: str
 
 
 OPENED = Step(body={"session": "s", "worker": "w", "held": []})
@@ -106,7 +107,9 @@ class Handler(http.server.BaseHTTPRequestHandler):
         body = json.loads(self.read_body() or "0")
         verb, key = self.path.rpartition("/")[2], self.headers.get("Idempotency-Key", "")
         ip, port = self.connection.getsockname()
-        named = (self.headers.get(name, "") for name in ("Viewq-Cluster", "Viewq-Replaces"))
+        named = (
+            self.headers.get(f"Viewq-{name}", "") for name in ("Cluster", "Replaces", "Payloads")
+        )
         step = script.next_step(
             Seen(port, self.client_address[1], verb, key, body, time.monotonic(), ip, *named)
         )

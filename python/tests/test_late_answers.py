@@ -44,11 +44,10 @@ class LateAnswersTest(ScriptedTest):
 
     def test_what_is_held_is_read_again_if_it_came_late(self) -> None:
         opened = {"session": "t", "worker": "w", "held": [CLAIM]}
-        replay = opened | {"replayed": True}
-        self.play(late(opened), Step(body=replay), Step(body=replay | {"held": []}))
+        self.play(late(opened), Step(body={"held": []}))
         self.assertEqual(self.zone.open_session("w").held, [])
 
-        self.play(late({"held": [CLAIM]}), Step(body={"held": []}))
+        self.play(late({"worker": "w", "held": [CLAIM]}), Step(body={"held": []}))
         self.assertEqual(self.zone.held_by("w"), [])
 
     def test_a_resolved_claim_says_what_it_has_lost(self) -> None:
@@ -56,6 +55,27 @@ class LateAnswersTest(ScriptedTest):
         self.play(late(done), Step(body=done | {"revoked": ["a"]}))
 
         self.assertEqual(getattr(self.zone.resolve("s:9"), "revoked", None), ["a"])
+
+    def test_the_check_is_a_read_without_payloads(self) -> None:
+        kept = CLAIM | {"id": "b", "token": 6, "payload": "large"}
+        lean = [task | {"payload": None} for task in (CLAIM, kept)]
+        checked = {"outcome": "done", "result": {"tasks": lean}, "revoked": ["a"]}
+        seen = self.play(late({"tasks": [CLAIM, kept]}), Step(body=checked))
+
+        self.assertEqual(self.session.claim("q", max=2), [viewq.Claim.of(kept)])
+        self.assertEqual((seen[1].verb, seen[1].key, seen[1].payloads), ("s:1", "", "omit"))
+
+        opened = {"session": "t", "worker": "w", "held": [CLAIM, kept]}
+        seen = self.play(late(opened), Step(body={"held": [lean[0] | {"token": 7}, lean[1]]}))
+
+        self.assertEqual(self.zone.open_session("w").held, [viewq.Claim.of(kept)])
+        self.assertEqual((seen[1].verb, seen[1].payloads), ("w", "omit"))
+
+    def test_an_answer_that_trickled_in_is_checked_too(self) -> None:
+        self.enterContext(unittest.mock.patch("viewq.exchange._FRESH_S", 0.5))
+        self.play(Step(body={"tasks": [CLAIM]}, delay_s=1, blocks=20), Step(body=REVOKED))
+
+        self.assertEqual(self.session.claim("q"), [])
 
     def test_a_link_that_is_always_slow_still_gives_tasks(self) -> None:
         self.play(late({"tasks": [CLAIM]}))

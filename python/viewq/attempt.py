@@ -172,6 +172,7 @@ class Attempt:
         body, begun = self._message.body, time.monotonic()
         self.progress = Progress()  # The time to connect says nothing of the answer's age.
         for at in range(0, len(body), BLOCK_BYTES):
+            self.progress.note_sent()
             yield (block := body[at : at + BLOCK_BYTES])
             # On a slow link, the last block too is still on its way when it has been written.
             is_slow = time.monotonic() - begun > self._nodes.hedge_delay_s()

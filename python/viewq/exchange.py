@@ -6,7 +6,9 @@ import queue
 import random
 import time
 from collections.abc import Callable
+from typing import Any
 
+from viewq import grants
 from viewq.addresses import Place
 from viewq.answer import NO_MAP, Answer, MapVersion
 from viewq.attempt import Attempt, Message
@@ -22,7 +24,7 @@ _PING_INTERVAL_S = 0.5
 _RENEWAL_INTERVAL_S = 5.0
 _UPLOAD_BYTES_PER_S = 250_000  # Assumed, since a tunnel or a proxy may take a whole body at once.
 _OTHER_COPIES_S = 2.0  # How long a refusal waits for the answers to hedged copies.
-_FRESH_S = 1.0  # After a longer silence, an answer may name tasks that have been taken away.
+_FRESH_S = 1.0  # An answer that took longer may name tasks that have been taken away.
 _STEADY_S = 5.0  # An upload with no longer silence had all that its link can give.
 
 _TRY_ELSEWHERE = (408, 421, 500, 502, 503, 504)  # 500 and 502 are a load balancer's.
@@ -44,6 +46,8 @@ class Exchange:
     ) -> None:
         self._nodes = nodes
         self._request = request
+        self._late: dict[str, Any] | None = None
+        self._check: Request | None = None
         self._credentials = credentials
         self._note_map = note_map
         self._rota = Rota(nodes)
@@ -170,7 +174,7 @@ class Exchange:
         wait_s = max(0, self._wait_ends - now)
         # A claim that may wait is never late, but its receipt is. A proxy may send none.
         self._is_receipt_due = wait_s > 0 and not self._nodes.is_behind_proxy
-        message = self._request.message(
+        message = (self._check or self._request).message(
             self._credentials, wait_s, wants_receipt=self._is_receipt_due
         )
         # After two silences the idle connections may all be dead, as under a new address.
@@ -214,17 +218,23 @@ class Exchange:
         self._rota.note_answer(attempt.place)
         if not self._request.wait_ms:
             self._nodes.observe(time.monotonic() - attempt.begun)
-        is_late = attempt.progress.longest_silence_s() > self._fresh_s
         if self._request.opening_key and answer.generation is not None:
             self._replace(answer.generation, attempt.place)
         elif answer.status != 200 or answer.body is None:
             stranger = f"{attempt.place} answered {answer.status}, and not as a viewq node does."
             self._refusal = answer.error or ViewqError("bad_answer", stranger)
             self._deadline = min(self._deadline, time.monotonic() + _OTHER_COPIES_S)
-        elif is_late and self._request.gives_tasks(answer.body):
-            self._ask_again(attempt.place)
         else:
-            return answer
+            return self._if_fresh(attempt, answer)
+        return None
+
+    def _if_fresh(self, attempt: Attempt, answer: Answer) -> Answer | None:
+        assert answer.body is not None
+        body = grants.updated(self._late, answer.body) if self._late else answer.body
+        if attempt.progress.age_s() <= self._fresh_s or not self._request.gives_tasks(body):
+            return dataclasses.replace(answer, body=body)
+        self._late, self._check = body, grants.check_of(self._request, body)
+        self._ask_again(attempt.place)
         return None
 
     def _wants_second_opinion(self, place: Place, answer: Answer) -> bool:
@@ -247,7 +257,7 @@ class Exchange:
             self._send(place, time.monotonic())
 
     def _ask_again(self, place: Place) -> None:
-        """A replay says which tasks have been taken away since. It is due at once."""
+        """A check says which tasks have been taken away since. It is due at once."""
         self._abandon_all()
         self._fresh_s *= 2  # Or the call would never end on a link that is always so slow.
         self._wait_ends = time.monotonic()

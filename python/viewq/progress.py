@@ -15,6 +15,7 @@ class Progress:
         self.moved_bytes = 0
         self._moved_at = _now()
         self._expected_at = self._moved_at
+        self._sent_at = self._moved_at
         self._longest_silence_s = 0.0
 
     def note(self, moved_bytes: int, *, is_more_due: bool) -> None:
@@ -24,6 +25,13 @@ class Progress:
         self.moved_bytes += moved_bytes
         self._moved_at = now
         self._expected_at = now + (_LONGEST_PAUSE_S if is_more_due else 0)
+
+    def note_sent(self) -> None:
+        self._sent_at = _now()
+
+    def age_s(self) -> float:
+        """Returns how old an answer may be. A node gives none before it has the whole request."""
+        return _now() - self._sent_at
 
     def patience_s(self) -> float:
         """Returns how much longer a large transfer counts as going on, which may be negative."""

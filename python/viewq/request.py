@@ -27,6 +27,7 @@ class Request:
     replaces: int = 0
     is_change: bool = False
     wait_ms: int = 0
+    wants_payloads: bool = True
     # Whether an answer's body tells a device that it holds a task, which may cease to be true.
     gives_tasks: Callable[[Mapping[str, Any]], bool] = lambda _: False
 
@@ -34,6 +35,8 @@ class Request:
         """`wait_s` is what remains of a claim's wait. A receipt is an interim response."""
         key = self.operation_id or self.opening_key
         headers = credentials() | ({"Idempotency-Key": key} if key else {})
+        if not self.wants_payloads:
+            headers["Viewq-Payloads"] = "omit"
         if wants_receipt:
             headers["Expect"] = "100-continue"
         if self.opening_key:

@@ -526,6 +526,7 @@ paths:
       summary: Read what a worker holds
       parameters:
         - $ref: "#/components/parameters/Zone"
+        - $ref: "#/components/parameters/Payloads"
         - { name: worker, in: path, required: true, schema: { $ref: "#/components/schemas/Name" } }
       responses:
         "200":
@@ -568,6 +569,7 @@ paths:
       summary: Tell whether an operation has happened so far, and change nothing
       parameters:
         - $ref: "#/components/parameters/Zone"
+        - $ref: "#/components/parameters/Payloads"
         - name: operation
           in: path
           required: true
@@ -1116,6 +1118,11 @@ components:
       required: true
       description: The operation's ID, `SESSION:SEQ`.
       schema: { type: string, pattern: '^"?.+:[0-9]+"?$' }
+    Payloads:
+      name: Viewq-Payloads
+      in: header
+      description: Makes each claim's payload null, so that a late answer can be checked by a small read.
+      schema: { const: omit }
     AfterEvents:
       name: after
       in: query

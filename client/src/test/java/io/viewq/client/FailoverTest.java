@@ -376,6 +376,29 @@ class FailoverTest extends ScriptedTest {
   }
 
   @Test
+  void aParkedClaimMovesAtItsStandbysWord() throws Exception {
+    cluster.upgrade();
+    Duration hedge = Duration.ofMillis(500);
+    Session session = open(cluster.client().minHedgeDelay(hedge).pingInterval(NO_HEDGING));
+    var claim = session.claim(Duration.ofMinutes(1), "pick").start();
+    Received watch = cluster.next(copy -> copy.request().hasDescribeCluster());
+    assertThat(watch.request().getDescribeCluster().getWatchedNode()).isEqualTo(1);
+    assertThat(watch.node().number).isIn(2, 3);
+    cluster.node(1).silent = true;
+    cluster.script =
+        copy -> {
+          if (copy.request().hasWrite() && !copy.node().silent) {
+            copy.answer(claimed("t"));
+          }
+        };
+
+    watch.sendUnasked(Reply.newBuilder().setDoubted(1));
+
+    // Any connection is pinged after 20 s of quiet.
+    assertThat(claim).succeedsWithin(Duration.ofSeconds(15));
+  }
+
+  @Test
   void aHedgedClaimGoesOnWaitingAtItsFirstNodeUntilItIsAnswered() throws Exception {
     Session session = open(cluster.client().minHedgeDelay(Duration.ofMillis(500)));
     cluster.node(1).silent = true;

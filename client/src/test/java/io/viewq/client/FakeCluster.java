@@ -1,6 +1,7 @@
 package io.viewq.client;
 
 import io.viewq.client.FakeNode.Received;
+import io.viewq.protocol.Framing;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.GroupPlacement;
@@ -58,9 +59,9 @@ final class FakeCluster implements AutoCloseable {
     map = map.toBuilder().setClusterId(id).setVersion(1).setKnowsAfterApplied(true).build();
   }
 
-  /** Has the nodes say that they take the generation which an opening replaces. */
-  void knowGenerations() {
-    map = map.toBuilder().setKnowsGenerations(true).build();
+  /** Has the nodes say that they take all of this release's fields. */
+  void upgrade() {
+    map = map.toBuilder().setRevision(Framing.REVISION).build();
   }
 
   /** Has the map give these HTTP ports for the first nodes. */
@@ -123,7 +124,10 @@ final class FakeCluster implements AutoCloseable {
       }
       case DESCRIBE_CLUSTER -> {
         long known = received.request().getDescribeCluster().getKnownVersion();
-        ClusterMap.Builder answer = map.toBuilder();
+        if (received.request().getDescribeCluster().getWatchedNode() != 0) {
+          script.accept(received);
+        }
+        ClusterMap.Builder answer = map.toBuilder().setNode(received.node().number);
         if (known != 0 && known == answer.getVersion()) {
           answer.clearNodes().clearGroups();
         }

@@ -58,8 +58,11 @@ final class FakeNode {
     /** Like a real node, it takes no connections from then on. */
     void askToMove() {
       close(node.listener);
-      new Received(node, socket, Request.getDefaultInstance())
-          .answer(Reply.newBuilder().setLeaving(true));
+      sendUnasked(Reply.newBuilder().setLeaving(true));
+    }
+
+    void sendUnasked(Reply.Builder notice) {
+      new Received(node, socket, Request.getDefaultInstance()).answer(notice);
     }
 
     void hangUp() {

@@ -4,15 +4,21 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.viewq.client.FakeNode.Received;
+import io.viewq.protocol.Payloads;
 import io.viewq.protocol.wire.Changed;
 import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Claims;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Extend;
+import io.viewq.protocol.wire.GetOperation;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolved;
+import io.viewq.protocol.wire.SessionOpened;
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.WorkerInfo;
 import io.viewq.protocol.wire.Write;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -163,6 +169,57 @@ class LateAnswerTest extends ScriptedTest {
 
     assertThat(zone.resolve(id).run().orElseThrow().getRevokedList()).containsExactly("t");
     assertThat(zone.operation(id).run().getOriginal().getRevokedList()).containsExactly("t");
+  }
+
+  @Test
+  void aLargeAnswerIsSentOnceAndCheckedByASmallRead() throws Exception {
+    cluster.upgrade();
+    cluster.placeOn(1);
+    var claim = session().claim("pick").start();
+    Received first = cluster.next();
+    Thread.sleep(3_000);
+    first.answer(claimed(held("kept", 1), held("t", 2)));
+
+    Received check = cluster.next();
+    assertThat(check.request().getWithoutPayloads()).isTrue();
+    assertThat(check.request().getGetOperation())
+        .isEqualTo(GetOperation.newBuilder().setSession("robot").setSeq(1).build());
+    Resolved.Builder done = Resolved.newBuilder().setOriginal(claimed("kept", "t"));
+    check.answer(Reply.newBuilder().setResolved(done).addRevoked("t"));
+
+    assertThat(claim.get()).containsExactly(held("kept", 1));
+  }
+
+  @Test
+  void soIsWhatAnOpeningSaysIsHeld() throws Exception {
+    cluster.upgrade();
+    cluster.answersOpenings = false;
+    cluster.placeOn(1);
+    ViewqClient client = cluster.client().minHedgeDelay(HEDGE).build();
+    var session = client.zone("dock").openSession("robot").start();
+    Received first = cluster.next();
+    Thread.sleep(3_000);
+    List<ClaimedTask> held = List.of(held("kept", 1), held("lost", 2), held("claimed anew", 3));
+    first.answer(
+        Reply.newBuilder()
+            .setSessionOpened(SessionOpened.newBuilder().setWorker("robot").addAllHeld(held)));
+
+    Received check = cluster.next();
+    assertThat(check.request().getGetWorker().getWorker()).isEqualTo("robot");
+    WorkerInfo.Builder now =
+        WorkerInfo.newBuilder().addHeld(held("kept", 1)).addHeld(held("claimed anew", 4));
+    check.answer(Payloads.leftOutOf(Reply.newBuilder().setWorker(now).build()).toBuilder());
+
+    assertThat(session.get().held()).containsExactly(held("kept", 1));
+  }
+
+  private static ClaimedTask held(String id, long token) {
+    ByteString payload = ByteString.copyFromUtf8("1".repeat(100_000));
+    return ClaimedTask.newBuilder().setId(id).setToken(token).setPayload(payload).build();
+  }
+
+  private static Reply.Builder claimed(ClaimedTask first, ClaimedTask second) {
+    return Reply.newBuilder().setClaims(Claims.newBuilder().addTasks(first).addTasks(second));
   }
 
   private Session session() {

@@ -26,7 +26,7 @@ class OpeningTest extends ScriptedTest {
 
   @Test
   void itIsSentAgainUnderItsKeyWithEachGenerationThatItIsTold() throws Exception {
-    cluster.knowGenerations();
+    cluster.upgrade();
     var session = cluster.client().build().zone("dock").openSession("robot").start();
     Received copy = cluster.next();
     OpenSession first = openingIn(copy);
@@ -45,7 +45,7 @@ class OpeningTest extends ScriptedTest {
 
   @Test
   void theRefusalOfAnyHedgedCopyCounts() throws Exception {
-    cluster.knowGenerations();
+    cluster.upgrade();
     ViewqClient client = cluster.client().minHedgeDelay(Duration.ofMillis(50)).build();
     var session = client.zone("dock").openSession("robot").start();
     Received slow = cluster.next();
@@ -59,7 +59,7 @@ class OpeningTest extends ScriptedTest {
 
   @Test
   void oneThatWasGivenUpIsNotSentAgain() throws Exception {
-    cluster.knowGenerations();
+    cluster.upgrade();
     Zone zone = cluster.client().build().zone("dock");
     var givenUp = zone.openSession("robot").start();
     Received late = cluster.next();
@@ -77,7 +77,7 @@ class OpeningTest extends ScriptedTest {
 
   @Test
   void aCallerThatNamesAGenerationItselfGetsTheRefusal() throws Exception {
-    cluster.knowGenerations();
+    cluster.upgrade();
     OpenSession.Builder open = OpenSession.newBuilder().setWorker("robot").setReplaces(3);
     Request request = Request.newBuilder().setZone("dock").setOpenSession(open).build();
     var call = cluster.client().build().call(request).start();

@@ -1,6 +1,7 @@
 package io.viewq.server;
 
 import io.viewq.group.NodeId;
+import io.viewq.protocol.Framing;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;
@@ -79,7 +80,7 @@ final class ClientMap {
             .setClusterId(cluster.name())
             .setNode(config.self().number())
             .setKnowsAfterApplied(true)
-            .setKnowsGenerations(true)
+            .setRevision(Framing.REVISION)
             .setRetryWindowMs(cluster.retryWindow().toMillis())
             .setKeepFinishedMs(cluster.keepFinished().toMillis())
             .setVersion(source.version());

@@ -9,11 +9,11 @@ final class Abilities {
   /** {@code Write.after_applied}. */
   final boolean knowsAfterApplied;
 
-  /** {@code OpenSession.replaces}. */
-  final boolean knowsGenerations;
+  /** The fields of revision 1, such as {@code OpenSession.replaces}. */
+  final boolean hasFirstRevision;
 
   Abilities(ClusterMap map) {
     knowsAfterApplied = map.getKnowsAfterApplied();
-    knowsGenerations = map.getKnowsGenerations();
+    hasFirstRevision = map.getRevision() >= 1;
   }
 }

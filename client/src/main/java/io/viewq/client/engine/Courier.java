@@ -165,6 +165,11 @@ final class Courier implements Link.Listener {
     reviewNow();
   }
 
+  @Override
+  public void onDoubt() {
+    reviewNow();
+  }
+
   private void reviewNow() {
     if (!pending.isEmpty()) {
       alarm.ringNow();
@@ -234,17 +239,19 @@ final class Courier implements Link.Listener {
     }
   }
 
-  private void onAnswer(Exchange exchange, Copy latest, Link from, Reply reply) {
+  private void onAnswer(Exchange exchange, Copy latest, Link from, Reply received) {
     if (!exchange.isWaitingClaim() && exchange.refusals == 0) {
       hedgeDelay.onAnswer(exchange.startedAt(), loop.polledAt());
     }
-    long askedAt = latest.id == reply.getId() ? latest.sentAt : exchange.startedAt();
+    long askedAt = latest.id == received.getId() ? latest.sentAt : exchange.startedAt();
     // A node that answers pings may be cut off from its group, or wait for another's answer.
     long ageMillis = EventLoop.now() - askedAt;
+    Reply reply = exchange.answerFrom(received);
+    boolean isCheckSmall = exchange.hasSmallCheck(router.abilities());
     if (!exchange.isReported()
         && exchange.lateGrants.needsCheck(
-            exchange.request(), reply, ageMillis, hedgeDelay.millis())) {
-      exchange.outdateCopies();
+            exchange.request(), reply, ageMillis, hedgeDelay.millis(), isCheckSmall)) {
+      exchange.beginCheck(reply, router.abilities());
       cutOffSpareTransfers(exchange, from);
       sender.send(exchange);
     } else if (Canvass.isCalledFor(reply)) {

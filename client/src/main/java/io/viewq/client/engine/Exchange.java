@@ -62,6 +62,7 @@ public final class Exchange {
 
   private @Nullable Set<Link> hedgedFrom;
   private @Nullable Copy kept;
+  private @Nullable GrantCheck check;
 
   /** Why the request cannot be sent at all, if it cannot. */
   final @Nullable Reply defect;
@@ -165,7 +166,10 @@ public final class Exchange {
 
   /** Returns the request with what is left of the wait, and what it now follows or replaces. */
   private Request updatedRequest(Abilities nodes) {
-    if (seeksGeneration() && nodes.knowsGenerations) {
+    if (check != null) {
+      return check.question();
+    }
+    if (seeksGeneration() && nodes.hasFirstRevision) {
       return request.toBuilder()
           .setOpenSession(request.getOpenSession().toBuilder().setReplaces(generation))
           .build();
@@ -198,9 +202,22 @@ public final class Exchange {
     return isNews;
   }
 
+  /** Whether a late answer can be checked by a read without payloads. */
+  boolean hasSmallCheck(Abilities nodes) {
+    return nodes.hasFirstRevision && GrantCheck.suits(request);
+  }
+
   /** From now on, only a later copy's answer is recent enough. */
-  void outdateCopies() {
+  void beginCheck(Reply late, Abilities nodes) {
     outdatedCopies = copies;
+    if (hasSmallCheck(nodes)) {
+      check = new GrantCheck(request, late);
+    }
+  }
+
+  /** Returns the answer for the caller, given that to a copy which is not outdated. */
+  Reply answerFrom(Reply reply) {
+    return check == null ? reply : check.update(reply);
   }
 
   boolean isOutdated(Reply reply) {
@@ -274,6 +291,7 @@ public final class Exchange {
   /** From now on, asks for the operation to be ruled out if it has not happened. */
   void turnIntoResolve() {
     request = resolving(request);
+    check = null;
     deadline = EventLoop.NEVER;
   }
 

@@ -7,8 +7,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Tells which answers are too old to act on. One that says that the worker holds a task may have
- * waited in the network, or for a paused device, while the task went to another. The request is
- * then sent again, and the replay says what has been revoked.
+ * waited in the network, or for a paused device, while the task went to another. A {@link
+ * GrantCheck}, or else the request's replay, then says what has been revoked.
  */
 final class LateGrants {
   private static final long FRESH_MILLIS = 2_000;
@@ -36,8 +36,10 @@ final class LateGrants {
    * Whether the request must go again, which is then counted.
    *
    * @param awakeMillis the most monotonic time that can have passed since the reply was true
+   * @param isCheckSmall whether a check would leave the payloads out
    */
-  boolean needsCheck(Request request, Reply reply, long awakeMillis, long usualMillis) {
+  boolean needsCheck(
+      Request request, Reply reply, long awakeMillis, long usualMillis, boolean isCheckSmall) {
     if (!isGrant(request, reply)) {
       return false;
     }
@@ -47,7 +49,8 @@ final class LateGrants {
             + Math.max(0, slept - sleptBefore)
             - ((FRESH_MILLIS + usualMillis) << Math.min(checks, MAX_DOUBLINGS));
     // A reply's size takes work to find, and is seldom needed.
-    if (excessMillis <= 0 || excessMillis <= reply.getSerializedSize() / SLOWEST_BYTES_PER_MILLI) {
+    if (excessMillis <= 0
+        || (!isCheckSmall && excessMillis <= reply.getSerializedSize() / SLOWEST_BYTES_PER_MILLI)) {
       return false;
     }
     sleptBefore = slept;

@@ -4,10 +4,13 @@ import io.viewq.client.io.Connection;
 import io.viewq.client.io.EventLoop;
 import io.viewq.client.io.Frame;
 import io.viewq.protocol.AddressBook;
+import io.viewq.protocol.wire.DescribeCluster;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,9 @@ final class Link implements Connection.Listener {
 
     void onLinkLost();
 
+    /** Another node has said that a link's node seems silent. */
+    void onDoubt();
+
     /** The node's machine has taken a connection. */
     void onReached(Link link);
 
@@ -36,6 +42,7 @@ final class Link implements Connection.Listener {
 
   // It belongs to no exchange.
   private static final long PING_ID = 0;
+  private static final long WATCH_ID = 3;
 
   // A new connection needs a look-up and a handshake before the round trip that is being timed.
   private static final int HANDSHAKE_ALLOWANCE = 4;
@@ -69,9 +76,13 @@ final class Link implements Connection.Listener {
   private final HedgeDelay hedgeDelay;
   private final Listener listener;
   private final Setbacks setbacks = new Setbacks();
+  // By their nodes' numbers, the links of which this one's node has been asked to send word.
+  private final Map<Integer, Link> watched = new HashMap<>(0);
 
   private @Nullable Connection connection;
   private Transfers transfers = new Transfers();
+  // 0 until the node on the present connection has said it.
+  private int nodeNumber;
   private long openedAt;
   private boolean greeted;
   private boolean leaving;
@@ -345,6 +356,18 @@ final class Link implements Connection.Listener {
     }
   }
 
+  /** Has this node send word if the other seems silent, which a ping shows only much later. */
+  void askForWordOf(Link other) {
+    int node = other.nodeNumber;
+    if (connection != null && node != 0 && node != nodeNumber && watched.put(node, other) == null) {
+      Request question = listener.mapQuestion();
+      DescribeCluster.Builder watch =
+          question.getDescribeCluster().toBuilder().setWatchedNode(node);
+      connection.send(
+          new Frame(question.toBuilder().setDescribeCluster(watch).build()).withId(WATCH_ID));
+    }
+  }
+
   /** Pings the node if it has been quiet for that long, and returns when to look at it again. */
   long watch(long quietMillis) {
     wantedAt = loop.polledAt();
@@ -411,6 +434,8 @@ final class Link implements Connection.Listener {
       }
       connection = null;
       transfers = new Transfers();
+      watched.clear();
+      nodeNumber = 0;
       greeted = false;
       leaving = false;
       pinging = false;
@@ -467,6 +492,11 @@ final class Link implements Connection.Listener {
       listener.onLeaving(this);
       return;
     }
+    if (reply.getDoubted() != 0) {
+      onWordOf(reply.getDoubted());
+      return;
+    }
+    nodeNumber = reply.hasCluster() ? reply.getCluster().getNode() : nodeNumber;
     if (!greeted) {
       greeted = true;
       wasReached = true;
@@ -515,6 +545,16 @@ final class Link implements Connection.Listener {
         wasReached = true;
         reject(refusal.getFailure().getMessage());
       }
+    }
+  }
+
+  /** The other node counts as silent until it is heard. */
+  private void onWordOf(int node) {
+    Link doubted = watched.remove(node);
+    if (doubted != null && doubted.nodeNumber == node) {
+      doubted.ping();
+      doubted.owedSince = Math.min(doubted.owedSince, loop.polledAt() - hedgeDelay.millis());
+      listener.onDoubt();
     }
   }
 

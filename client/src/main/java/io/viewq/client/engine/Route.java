@@ -181,6 +181,14 @@ final class Route {
         == null;
   }
 
+  /** Has another replica send word if the node that holds a waiting claim seems silent. */
+  void watchFromElsewhere(Link holder) {
+    Link other = first(replicas, link -> !link.equals(holder) && isReady(link));
+    if (other != null) {
+      other.askForWordOf(holder);
+    }
+  }
+
   /** Whether some node talks. */
   boolean isHeard() {
     return first(link -> link.isEstablished() && !link.isSilent()) != null;

@@ -185,6 +185,9 @@ final class Sender {
     boolean waiting = loop.polledAt() < copy.sentAt + copy.waitMillis();
     long quietMillis = waiting ? pingIntervalMillis : 2 * hedgeDelay.millis();
     if (!copy.link.isSilent() && loop.polledAt() < overdueAt) {
+      if (waiting && router.abilities().hasFirstRevision) {
+        copy.route.watchFromElsewhere(copy.link);
+      }
       alarm.ringBy(Math.min(overdueAt, copy.link.watch(quietMillis)));
     } else if (exchange.links().anyMatch(Link::isTransferring)) {
       // That may well be this very request, or its answer.

@@ -10,7 +10,6 @@ import io.viewq.protocol.wire.Resolved;
 import io.viewq.protocol.wire.WorkerInfo;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LateGrantsTest {
   private final AtomicLong slept = new AtomicLong();
@@ -31,14 +30,10 @@ class LateGrantsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "it is fetched again until the doubled limit covers its transfer",
-      withExceptions = AssertionError.class)
-  void aLargeAnswerThatTheLinkCarriesNoFasterIsCheckedOnlyOnce() {
-    Reply large = claimOf("t".repeat(100_000));
+  void aLargeAnswerGetsNoMoreTimeIfItsCheckIsSmall() {
+    Reply large = claimOf("t".repeat(1_000_000));
 
-    assertThat(needsCheck(large, 12_500)).isTrue();
-    assertThat(needsCheck(large, 12_500)).isFalse();
+    assertThat(grants.needsCheck(Request.getDefaultInstance(), large, 2_100, 0, true)).isTrue();
   }
 
   @Test
@@ -58,7 +53,7 @@ class LateGrantsTest {
   }
 
   private boolean needsCheck(Reply reply, long awakeMillis) {
-    return grants.needsCheck(Request.getDefaultInstance(), reply, awakeMillis, 0);
+    return grants.needsCheck(Request.getDefaultInstance(), reply, awakeMillis, 0, false);
   }
 
   private static Reply claimOf(String task) {

@@ -16,6 +16,7 @@ import io.viewq.server.SystemClock;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 
 /** The node as its client ports see it. Any thread may call it, and no call blocks. */
 public interface Backend {
@@ -80,6 +81,14 @@ public interface Backend {
   default List<NodeId> suspected() {
     return List.of();
   }
+
+  /** Whether the node of that number is a neighbour that seems silent or slow from here. */
+  default boolean isDoubted(int node) {
+    return false;
+  }
+
+  /** Adds one that hears, on any thread, the number of each node that becomes doubted. */
+  default void onDoubt(IntConsumer listener) {}
 
   /** Says why no group may move to this node, and what to do about it. */
   default Optional<String> arrivalObstacle() {

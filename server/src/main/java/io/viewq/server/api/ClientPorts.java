@@ -18,6 +18,7 @@ import io.viewq.protocol.Framing;
 import io.viewq.server.SystemClock;
 import io.viewq.server.api.binary.NativeConnection;
 import io.viewq.server.api.binary.Throttles;
+import io.viewq.server.api.binary.Watchers;
 import io.viewq.server.api.connection.Connections;
 import io.viewq.server.api.connection.Handshakes;
 import io.viewq.server.api.connection.Loop;
@@ -121,6 +122,7 @@ public final class ClientPorts implements AutoCloseable {
         new HttpApi(httpAddress, backend, registry, ports.surveyor, limits.backupPatience());
     TokenVerifier tokens = secured == null ? null : secured.security().tokens();
     Map<Loop, Throttles> throttles = new ConcurrentHashMap<>();
+    Map<Loop, Watchers> watchers = new ConcurrentHashMap<>();
     try {
       ports.listen(
           httpAddress,
@@ -135,6 +137,7 @@ public final class ClientPorts implements AutoCloseable {
                   loop,
                   new Gate(tokens),
                   throttles.computeIfAbsent(loop, _ -> new Throttles()),
+                  watchers.computeIfAbsent(loop, _ -> Watchers.start(backend, loop::execute)),
                   backend),
           NativeConnection.plainTextRefusal());
       ports.beginAccepting(tokens);

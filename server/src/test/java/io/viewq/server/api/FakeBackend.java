@@ -18,9 +18,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /** Hands each request to the test, which replies from its own thread. */
 final class FakeBackend implements Backend {
@@ -41,6 +43,8 @@ final class FakeBackend implements Backend {
           .build();
 
   final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
+  private final List<Integer> doubted = new CopyOnWriteArrayList<>();
+  private final List<IntConsumer> doubtListeners = new CopyOnWriteArrayList<>();
   volatile boolean ready = true;
   volatile RecoveryOrder lastOrder;
   volatile int mostRequestBytes = Integer.MAX_VALUE;
@@ -67,6 +71,21 @@ final class FakeBackend implements Backend {
     beforeSubmit.accept(caller);
     calls.add(new Call(request.request(), caller));
     afterSubmit.run();
+  }
+
+  void doubt(int node) {
+    doubted.add(node);
+    doubtListeners.forEach(listener -> listener.accept(node));
+  }
+
+  @Override
+  public boolean isDoubted(int node) {
+    return doubted.contains(node);
+  }
+
+  @Override
+  public void onDoubt(IntConsumer listener) {
+    doubtListeners.add(listener);
   }
 
   @Override

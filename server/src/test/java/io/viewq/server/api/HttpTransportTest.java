@@ -5,11 +5,14 @@ import static io.viewq.server.api.HttpSocket.write;
 import static io.viewq.server.api.TestPorts.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Claims;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.WorkerInfo;
 import io.viewq.server.api.FakeBackend.Call;
 import io.viewq.server.api.HttpSocket.Answer;
 import java.time.Instant;
@@ -223,6 +226,18 @@ class HttpTransportTest {
     node.http().send(write("claim", CLAIM).replace("Content-Type", header + "\r\nContent-Type"));
 
     assertThat(node.backend.nextCall().request().getWrite().hasClaim()).isTrue();
+  }
+
+  @Test
+  void payloadsAreLeftOutOnRequest() throws Exception {
+    HttpSocket client = node.http().send(head("GET /v1/zones/z/workers/w", "Viewq-Payloads: omit"));
+    ClaimedTask.Builder task = ClaimedTask.newBuilder().setPayload(ByteString.copyFromUtf8("[1]"));
+
+    node.backend
+        .nextCall()
+        .reply(Reply.newBuilder().setWorker(WorkerInfo.newBuilder().addHeld(task)));
+
+    assertThat(client.receive().json().at("/held/0/payload").isNull()).isTrue();
   }
 
   @Test

@@ -7,12 +7,17 @@ import static io.viewq.server.api.NativeSocket.waitingClaim;
 import static io.viewq.server.api.TestPorts.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.viewq.protocol.Framing;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Abandon;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Claims;
+import io.viewq.protocol.wire.DescribeCluster;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Resolved;
 import io.viewq.server.api.FakeBackend.Call;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -45,6 +50,44 @@ class NativePortTest {
     Reply.Builder expected = Reply.newBuilder().setSequencer(FakeBackend.SEQUENCER);
     assertThat(client.receive()).isEqualTo(expected.setId(-2).setPosition(20).build());
     assertThat(client.receive()).isEqualTo(expected.setId(1).setPosition(10).build());
+  }
+
+  @Test
+  void aWatchedNodeIsToldOfOnceWhetherItIsDoubtedNowOrLater() throws Exception {
+    node.backend.doubt(4);
+    NativeSocket client = node.greeted();
+    for (int watched : List.of(2, 3)) {
+      assertThat(client.send(watch(watched)).receive().hasCluster()).isTrue();
+    }
+
+    List.of(5, 3, 3, 2).forEach(node.backend::doubt);
+
+    assertThat(client.receive()).isEqualTo(Reply.newBuilder().setDoubted(3).build());
+    assertThat(client.receive().getDoubted()).isEqualTo(2);
+    client.send(watch(4));
+    assertThat(List.of(client.receive(), client.receive()))
+        .extracting(Reply::getDoubted)
+        .containsExactlyInAnyOrder(0, 4);
+  }
+
+  @Test
+  void payloadsAreLeftOutOnRequest() throws Exception {
+    ClaimedTask task =
+        ClaimedTask.newBuilder().setToken(5).setPayload(ByteString.copyFromUtf8("[1]")).build();
+    Reply.Builder claimed = Reply.newBuilder().setClaims(Claims.newBuilder().addTasks(task));
+    NativeSocket client = node.greeted().send(read(1).setWithoutPayloads(true));
+
+    node.backend
+        .nextCall()
+        .reply(Reply.newBuilder().setResolved(Resolved.newBuilder().setOriginal(claimed)));
+
+    assertThat(client.receive().getResolved().getOriginal().getClaims().getTasksList())
+        .containsExactly(task.toBuilder().setPayload(ByteString.copyFromUtf8("null")).build());
+  }
+
+  private static Request.Builder watch(int node) {
+    return Request.newBuilder()
+        .setDescribeCluster(DescribeCluster.newBuilder().setWatchedNode(node));
   }
 
   @Test

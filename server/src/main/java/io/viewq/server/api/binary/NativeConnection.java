@@ -64,6 +64,7 @@ public final class NativeConnection extends Connection {
   private final WaitingClaims waiting = new WaitingClaims();
 
   private final Throttles throttles;
+  private final Watchers watchers;
   private final long number;
 
   private int requestsInFlight;
@@ -72,11 +73,17 @@ public final class NativeConnection extends Connection {
   private boolean carriesHolders;
   private long bytesToSkip;
 
-  /** All connections of the loop have the same throttles. */
+  /** All connections of the loop have the same throttles and watchers. */
   public NativeConnection(
-      SocketChannel channel, Loop loop, Gate gate, Throttles throttles, Backend backend) {
+      SocketChannel channel,
+      Loop loop,
+      Gate gate,
+      Throttles throttles,
+      Watchers watchers,
+      Backend backend) {
     super(channel, loop, Port.NATIVE, gate);
     this.throttles = throttles;
+    this.watchers = watchers;
     this.number = throttles.enrol();
     this.backend = backend;
   }
@@ -221,6 +228,20 @@ public final class NativeConnection extends Connection {
     }
   }
 
+  @Override
+  protected void forgetUnfinished() {
+    watchers.forget(this);
+  }
+
+  void tellOfDoubt(int node) {
+    later(
+        () -> {
+          if (isServing()) {
+            write(NO_REQUEST, 0, Reply.newBuilder().setDoubted(node).build());
+          }
+        });
+  }
+
   /** Answers with this node's preamble in any case, so that a client can tell what is wrong. */
   private void greet(int preamble) {
     output(Integer.BYTES).writeInt(Framing.PREAMBLE);
@@ -271,6 +292,9 @@ public final class NativeConnection extends Connection {
       } else if (exchange.waits()) {
         startWaiting(gate().permit(valid), exchange);
       } else if (request.hasDescribeCluster()) {
+        if (request.getDescribeCluster().getWatchedNode() > 0) {
+          watchers.add(this, request.getDescribeCluster().getWatchedNode());
+        }
         track(exchange)
             .reply(Descriptions.answer(request.getDescribeCluster(), backend.clusterMap()));
       } else {

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.viewq.group.Invariant;
+import io.viewq.protocol.Payloads;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
@@ -238,7 +239,10 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   final boolean deliver(Exchange exchange) {
     Reply reply = exchange.takeReply();
     if (!exchange.isCutShort) {
-      write(exchange, affordable(exchange.request(), reply));
+      Request request = exchange.request();
+      write(
+          exchange,
+          affordable(request, request.getWithoutPayloads() ? Payloads.leftOutOf(reply) : reply));
     }
     boolean first = !hasNewReplies;
     hasNewReplies = true;

@@ -182,7 +182,7 @@ public final class Loop {
   }
 
   /** Runs the task on the loop, unless that has shut down and taken its connections with it. */
-  void execute(Runnable task) {
+  public void execute(Runnable task) {
     try {
       thread.execute(task);
     } catch (RejectedExecutionException e) {

@@ -34,6 +34,7 @@ final class ZoneRoutes {
   /** A header and not a parameter, since an earlier release would refuse that. */
   private static final String EPISODES_HEADER = "Viewq-Episodes";
 
+  private static final String PAYLOADS_HEADER = "Viewq-Payloads";
   private static final String REPLACES_HEADER = "Viewq-Replaces";
 
   /** Fills in a request's kind. */
@@ -250,6 +251,8 @@ final class ZoneRoutes {
           Request.Builder request = Request.newBuilder().setZone(zone);
           request.setWithEpisodes(
               received.head().headers().contains(EPISODES_HEADER, "true", /* ignoreCase= */ true));
+          request.setWithoutPayloads(
+              received.head().headers().contains(PAYLOADS_HEADER, "omit", /* ignoreCase= */ true));
           return new Route.Call(kind.addTo(request, received, target).build());
         });
   }

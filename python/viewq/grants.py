@@ -1,0 +1,33 @@
+"""Brings an answer that gives tasks, and came late, up to date by a read without payloads.
+
+A replay would be as long on its way as the answer was, and so as old.
+"""
+
+from collections.abc import Mapping
+from typing import Any
+from urllib.parse import quote
+
+from viewq.request import Request
+
+
+def check_of(request: Request, late: Mapping[str, Any]) -> Request:
+    """Only an extension's replay tells whether its session has been superseded, and it is small."""
+    if request.path.endswith("/extend") and request.operation_id:
+        return request
+    zone_path = "/".join(request.path.split("/")[:4])
+    if request.operation_id:
+        subject = f"operations/{quote(request.operation_id, safe=':')}"
+    else:
+        subject = f"workers/{quote(late['worker'], safe='')}"
+    return Request(f"{zone_path}/{subject}", wants_payloads=False)
+
+
+def updated(late: Mapping[str, Any], current: Mapping[str, Any]) -> dict[str, Any]:
+    """Takes the answer to the check."""
+    if "held" in late:
+        payloads = {task["token"]: task["payload"] for task in late["held"]}
+        kept = [task for task in current["held"] if task["token"] in payloads]
+        return {**late, "held": [task | {"payload": payloads[task["token"]]} for task in kept]}
+    if current.get("outcome", "done") != "done":  # A recovery has lost the operation.
+        return {**late, "revoked": [task["id"] for task in late.get("result", late)["tasks"]]}
+    return {**late, "revoked": current.get("revoked", [])}
