@@ -43,6 +43,11 @@ And a scenario's `release` still reaches whichever process runs, so no scenario 
 A router keeps most requests away from a replica that is not serving, which is where several planted bugs show. So only half of the seeds relay. In those, every running node owes an answer within 5 s,
 whether or not it has a replica. `CatchUpChecker` cannot tell there which replica answered, and compares the answer with the group's head instead.
 
+## A safety net hid a planted bug
+
+The host answers a request after 4.3 s if its dispatcher has not. So `deferred-claim-forgotten`, which the check for a missing reply had caught at seed 4, was caught by luck or not at all.
+That deadline is for a thread that cannot run, and `SimulatedDeadlines` now fails a run in which one expires without such a fault.
+
 ## What it found
 
 I expected the real host to fail many seeds at first. It failed none of the first 200, and one scenario of 413. That one had relied on the copy: it sent an enqueue while three of five disks were full,

@@ -3,7 +3,6 @@ package io.viewq.simulator.cluster;
 import static io.viewq.simulator.core.Scheduler.MICROS_PER_MILLI;
 
 import io.viewq.server.loop.Agenda;
-import io.viewq.server.loop.Alarms;
 import io.viewq.server.loop.Scheduler;
 import io.viewq.simulator.core.Dice;
 import io.viewq.simulator.core.World;
@@ -14,10 +13,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /** One thread of a process: it runs tasks in order, in passes, each pass after some delay. */
-final class Lane implements Scheduler, Alarms {
+final class Lane implements Scheduler {
   private static final double HICCUP_RATE = 0.002;
   private static final int HICCUP_FACTOR = 10;
 
@@ -93,19 +91,6 @@ final class Lane implements Scheduler, Alarms {
             after(periodMillis, this);
           }
         });
-  }
-
-  @Override
-  public Alarm set(long delayMillis, Runnable task) {
-    AtomicBoolean isCancelled = new AtomicBoolean();
-    after(
-        delayMillis,
-        () -> {
-          if (!isCancelled.get()) {
-            task.run();
-          }
-        });
-    return () -> isCancelled.set(true);
   }
 
   @Override

@@ -42,6 +42,8 @@ final class SimulatedProcess {
   private final Intake intake;
   private boolean alive;
   private boolean retiring;
+  private boolean isApplyBlocked;
+  private long applyBlockedMillis;
 
   SimulatedProcess(Node node) throws IOException {
     this.node = node;
@@ -61,7 +63,8 @@ final class SimulatedProcess {
             new Surroundings(
                 config,
                 drawTuning(),
-                new HostThreads(ordering, detecting, appliers, newCpuLane()),
+                new HostThreads(
+                    ordering, detecting, appliers, new SimulatedDeadlines(this, newCpuLane())),
                 peers,
                 storage,
                 maps,
@@ -172,7 +175,17 @@ final class SimulatedProcess {
     }
   }
 
+  /** Whether nothing has held the apply thread up since that simulated time. */
+  boolean couldApplySince(long millis) {
+    return !isApplyBlocked && applyBlockedMillis < millis;
+  }
+
+  /** Call it whenever a fault begins or ends. */
   void wake() {
+    if (isApplyBlocked) {
+      applyBlockedMillis = node.world.scheduler().nowMillis();
+    }
+    isApplyBlocked = node.isBlocked(Lane.Kind.APPLY);
     lanes.forEach(Lane::resume);
   }
 
