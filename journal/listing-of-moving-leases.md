@@ -23,6 +23,9 @@ With 300 tasks held and each extended every 5 s, a reader of one page a second g
 A search reads that index to its end. A listing stops at the highest token of its first page, or a slow reader would never end.
 Each entry's rank has its queue's number, so a listing passes over other queues without reading their tasks.
 
+That passing over is bounded, so at first a queue with 301 claims behind 40,000 older ones of other queues gave an empty first page, which `viewq tasks` printed as if
+there were none. A queue with up to 16,384 claims is therefore listed by sorting its own leases, with the same cursors. Only a larger one goes through the zone's index.
+
 The wrong guess, twice before, was that such an index costs every claim too much and that the order of leases had to stay the default.
 Only a claim that lasts over 250 ms enters any index. And since neither index by token depends on the lease, `extend` now leaves both alone:
 it used to remove and add two entries, and now moves one. The order of leases stays as `order=due`.

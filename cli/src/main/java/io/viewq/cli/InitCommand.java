@@ -103,6 +103,13 @@ final class InitCommand implements Runnable {
   private String keepFinished;
 
   @Option(
+      names = "--keep-events",
+      defaultValue = "24h",
+      paramLabel = "DURATION",
+      description = "How long the tasks' events can be read (default: ${DEFAULT-VALUE}).")
+  private String keepEvents;
+
+  @Option(
       names = "--for-restore",
       description = "The cluster begins from a backup: each group waits for 'viewq restore'.")
   private boolean forRestore;
@@ -179,6 +186,7 @@ final class InitCommand implements Runnable {
             replicas.orElseGet(() -> defaultReplicas(first)),
             Durations.parse(retryWindow),
             Durations.parse(keepFinished),
+            Durations.parse(keepEvents),
             protection,
             new Origin.Founding(
                 racks,

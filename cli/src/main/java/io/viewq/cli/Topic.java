@@ -17,6 +17,7 @@ import io.viewq.cli.demo.DemoCommand;
 import io.viewq.cli.faults.FaultsCommand;
 import io.viewq.cli.zone.DeviceCommands;
 import io.viewq.cli.zone.EnqueueCommand;
+import io.viewq.cli.zone.EventsCommand;
 import io.viewq.cli.zone.NameCommand;
 import io.viewq.cli.zone.QueryCommands;
 import io.viewq.cli.zone.ReleaseCommand;
@@ -73,6 +74,7 @@ enum Topic {
   READ(
       "Look into a zone",
       QueryCommands.TaskCommand.class,
+      QueryCommands.HistoryCommand.class,
       QueryCommands.TasksCommand.class,
       QueryCommands.QueuesCommand.class,
       QueryCommands.WorkerCommand.class,
@@ -84,7 +86,8 @@ enum Topic {
       NameCommand.AnyNameCommand.class,
       SearchCommand.ZonesCommand.class,
       SearchCommand.OverdueCommand.class,
-      SearchCommand.DeadCommand.class),
+      SearchCommand.DeadCommand.class,
+      EventsCommand.class),
   SHELL("For your shell", CompletionCommand.class, WarmUpCommand.class, HelpCommand.class);
 
   private final String heading;

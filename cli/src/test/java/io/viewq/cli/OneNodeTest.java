@@ -71,6 +71,31 @@ class OneNodeTest {
   }
 
   @Test
+  void aTasksTimesHistoryAndEventsAreShown() {
+    viewq("enqueue told-a q 1 --id t --lock pallet");
+    viewq("enqueue told-b q 2 --id u");
+    assertThat(viewq("queues told-a").out()).containsPattern("OLDEST-READY\n.* [0-9]+s\n");
+    long token =
+        Json.MAPPER
+            .readTree(viewq("claim told-a q --worker r1 --json").out())
+            .at("/tasks/0/token")
+            .longValue();
+    viewq("complete told-a t " + token + " --worker r1 --result 7");
+    String time = "20[-0-9]{8}T[:0-9]{8}[.][0-9]{3}Z";
+
+    assertThat(viewq("task told-a t").out()).containsPattern("finished +" + time);
+    assertThat(viewq("history told-a t").out())
+        .containsPattern(time + " +completed +q +1 +r1 +r1 +7\n");
+    assertThat(viewq("events told-").out().lines()).hasSize(4);
+    Outcome first = viewq("events --zone told-a --limit 2");
+    String after = first.err().substring(first.err().indexOf("--after=")).strip();
+    assertThat(viewq("events --zone told-a --follow --limit 1 " + after).out())
+        .matches(time + "  told-a  q  t  completed  attempt=1  worker=r1  lock=pallet  result=7\n");
+    assertThat(viewq("events --zone told-b " + after).exitCode())
+        .isEqualTo(ExitCode.USAGE.number());
+  }
+
+  @Test
   void aLabelledFileThatIsEditedAddsOnlyItsNewRows() throws IOException {
     String options = "--zone equal --queue q --format payloads --label ";
     assertThat(load("a", "1\n1\n", options + "monday").out()).contains("2 tasks were added");

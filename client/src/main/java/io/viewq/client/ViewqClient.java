@@ -6,7 +6,9 @@ import io.viewq.client.engine.Engine;
 import io.viewq.client.engine.Settings;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.DescribeCluster;
+import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.Found;
+import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Search;
@@ -75,6 +77,14 @@ public final class ViewqClient implements AutoCloseable {
    */
   public Call<Found> search(Search page) {
     return call(Request.newBuilder().setSearch(page).build()).returning(Reply::getFound);
+  }
+
+  /**
+   * Like {@link Zone#events}, for all zones, or those with the {@code zone_prefix}. Each zone's
+   * events come in order. Those of a page's {@code unavailable_groups} come on later pages.
+   */
+  public Call<EventPage> events(ReadEvents page) {
+    return call(Request.newBuilder().setReadEvents(page).build()).returning(Reply::getEvents);
   }
 
   /** Asks for the nodes and the placement of groups. A node answers this without a quorum. */

@@ -2,6 +2,9 @@ package io.viewq.client;
 
 import io.viewq.client.engine.Engine;
 import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Event;
+import io.viewq.protocol.wire.EventPage;
+import io.viewq.protocol.wire.GetHistory;
 import io.viewq.protocol.wire.GetLock;
 import io.viewq.protocol.wire.GetOperation;
 import io.viewq.protocol.wire.GetQueue;
@@ -12,6 +15,7 @@ import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.LockInfo;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolve;
@@ -94,6 +98,25 @@ public final class Zone {
   /** Reads a task; fails as {@code TASK_NOT_FOUND} if there is none. */
   public Call<TaskInfo> task(String id) {
     return call(request().setGetTask(GetTask.newBuilder().setTask(id)), Reply::getTask);
+  }
+
+  /** Reads a task's last 100 events that are still kept, oldest first. */
+  public Call<List<Event>> history(String id) {
+    return call(
+        request().setGetHistory(GetHistory.newBuilder().setTask(id)),
+        reply -> reply.getHistory().getEventsList());
+  }
+
+  /**
+   * Reads a page of the zone's events. Passing each page's {@code next} as {@code after} gives
+   * every event once, in order. If events after the cursor are gone, it fails as {@code
+   * EVENTS_EXPIRED}, and that failure has a {@code next} which skips only those.
+   */
+  public Call<EventPage> events(ReadEvents page) {
+    if (name.isEmpty()) {
+      throw new IllegalArgumentException("the zone has no name; read all zones with the client");
+    }
+    return call(request().setReadEvents(page), Reply::getEvents);
   }
 
   /** Reads the first page of a queue's tasks in one unfinished state. */

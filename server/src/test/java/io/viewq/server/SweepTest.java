@@ -10,6 +10,7 @@ import io.viewq.group.Clock;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Found;
+import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Search;
@@ -92,6 +93,25 @@ class SweepTest {
     assertThatThrownBy(() -> prefixFor(grant, "wh08")).hasMessageContaining("only for zones");
     assertThatThrownBy(() -> prefixFor(Grant.of(Role.DEVICE, "robot"), ""))
         .hasMessageContaining("may not search");
+  }
+
+  @Test
+  void aTokenReadsOnlyItsOwnZonesEventsAndADevicesOnlyZoneByZone() throws Exception {
+    Grant reader = Grant.of(Role.READ_ONLY, "wms").inZones("wh07-");
+    Grant robot = Grant.of(Role.DEVICE, "robot").inZones("wh07-");
+
+    assertThat(feedFor(reader, "", "wh").getZonePrefix()).isEqualTo("wh07-");
+    assertThatThrownBy(() -> feedFor(reader, "", "wh08")).hasMessageContaining("only for zones");
+    assertThatThrownBy(() -> feedFor(reader, "wh08", "")).hasMessageContaining("only for zones");
+    assertThatThrownBy(() -> feedFor(robot, "", "wh07-")).hasMessageContaining("may not search");
+    assertThat(feedFor(robot, "wh07-dock", "")).isEqualTo(ReadEvents.getDefaultInstance());
+  }
+
+  private static ReadEvents feedFor(Grant grant, String zone, String prefix)
+      throws InvalidRequestException {
+    Request.Builder request = Request.newBuilder().setZone(zone);
+    request.setReadEvents(ReadEvents.newBuilder().setZonePrefix(prefix));
+    return grant.permit(ValidRequest.of(request.build())).request().getReadEvents();
   }
 
   private static String prefixFor(Grant grant, String asked) throws InvalidRequestException {

@@ -58,7 +58,7 @@ public abstract class NameCommand extends ReplyCommand {
 
   @Override
   final void afterPrinting(Reply reply) {
-    SearchCommand.requireWhole(reply.getFound());
+    SearchCommand.requireWhole(reply.getFound().getUnavailableGroupsList());
   }
 
   /** {@code viewq holder}. */

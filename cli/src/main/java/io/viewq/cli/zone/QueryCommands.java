@@ -28,6 +28,18 @@ public final class QueryCommands {
     }
   }
 
+  /** {@code viewq history}. */
+  @Command(name = "history", description = "Shows a task's last 100 events.")
+  public static final class HistoryCommand extends ZoneCommand {
+    @Parameters(index = "1", paramLabel = "TASK")
+    private String task;
+
+    @Override
+    Reply replyFrom(Zone zone) {
+      return ask(zone.history(task));
+    }
+  }
+
   /** {@code viewq tasks}. */
   @Command(name = "tasks", description = "Lists a queue's tasks in one state.")
   public static final class TasksCommand extends ZoneCommand {
@@ -62,7 +74,12 @@ public final class QueryCommands {
       order.ifPresent(_ -> page.setOrder(ListOrder.DUE));
       limit.ifPresent(page::setLimit);
       after.ifPresent(page::setAfter);
-      return ask(zone.tasks(page.build()));
+      Reply reply = ask(zone.tasks(page.build()));
+      // A page of claimed tasks can end among other queues' tasks, and would read as "none".
+      while (reply.getTasks().getTasksCount() == 0 && reply.getTasks().hasNext()) {
+        reply = ask(zone.tasks(page.setAfter(reply.getTasks().getNext()).build()));
+      }
+      return reply;
     }
   }
 

@@ -20,6 +20,11 @@ final class QueueTable {
           new Column("CLAIMED", QueueInfo::getClaimed),
           new Column("OVERDUE", QueueInfo::getOverdue),
           new Column("DEAD", QueueInfo::getDead));
+  private static final List<Column> OLDEST =
+      List.of(
+          new Column(
+              "OLDEST-READY",
+              queue -> queue.hasOldestReadyMs() ? ReplyText.age(queue.getOldestReadyMs()) : ""));
   private static final List<Column> TOTALS =
       List.of(
           new Column("COMPLETED", QueueInfo::getCompleted),
@@ -33,8 +38,9 @@ final class QueueTable {
           new Column("ON-OVERDUE", queue -> queue.getSettings().getOnOverdue()));
 
   static final QueueTable IN_A_ZONE =
-      new QueueTable(Stream.of(NAME, DEPTHS, TOTALS, PAUSED, RULES));
-  static final QueueTable ACROSS_ZONES = new QueueTable(Stream.of(ZONE, NAME, DEPTHS, PAUSED));
+      new QueueTable(Stream.of(NAME, DEPTHS, TOTALS, PAUSED, RULES, OLDEST));
+  static final QueueTable ACROSS_ZONES =
+      new QueueTable(Stream.of(ZONE, NAME, DEPTHS, PAUSED, OLDEST));
   static final QueueTable SETTINGS = new QueueTable(Stream.of(NAME, PAUSED, RULES));
 
   private final List<Column> columns;

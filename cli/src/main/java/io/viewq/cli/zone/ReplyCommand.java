@@ -41,7 +41,12 @@ abstract class ReplyCommand implements Runnable {
   abstract Reply replyFrom(ViewqClient client);
 
   final Reply ask(Call<?> call) {
-    return call.wholeReply().deadline(timeout).run();
+    return ask(call, Duration.ZERO);
+  }
+
+  /** The same, for a call that waits for so long. */
+  final Reply ask(Call<?> call, Duration wait) {
+    return call.wholeReply().deadline(timeout.plus(wait)).run();
   }
 
   /** May still fail the command. */
@@ -63,7 +68,7 @@ abstract class ReplyCommand implements Runnable {
     }
   }
 
-  private void print(Reply reply) {
+  final void print(Reply reply) {
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
       out.print(Terminal.escapeInJson(new String(ReplyJson.bodyOf(reply), UTF_8)));

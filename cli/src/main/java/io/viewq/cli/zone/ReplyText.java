@@ -2,6 +2,7 @@ package io.viewq.cli.zone;
 
 import io.viewq.cli.text.Table;
 import io.viewq.cli.text.Terminal;
+import io.viewq.protocol.Times;
 import io.viewq.protocol.wire.Changed;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Completed;
@@ -52,7 +53,9 @@ final class ReplyText {
       case WORKER -> worker(reply.getWorker());
       case LOCK -> lock(reply.getLock());
       case FOUND -> FoundText.print(out, reply.getFound());
-      case HISTORY, EVENTS, SESSION_OPENED, CLUSTER, KIND_NOT_SET ->
+      case HISTORY -> EventText.printHistory(out, reply.getHistory().getEventsList());
+      case EVENTS -> EventText.printFeed(out, reply.getEvents().getEventsList());
+      case SESSION_OPENED, CLUSTER, KIND_NOT_SET ->
           throw new IllegalArgumentException("no command prints " + reply.getKindCase().name());
     }
     if (reply.getRevokedCount() > 0) {
@@ -159,6 +162,10 @@ final class ReplyText {
         .row("lock", task.getLock())
         .row("cancel requested", task.getCancelRequested())
         .row("reason", task.getReason())
+        .row("enqueued", time(task.hasEnqueuedAtMs(), task.getEnqueuedAtMs()))
+        .row("claimed", time(task.hasClaimedAtMs(), task.getClaimedAtMs()))
+        .row("due", time(task.hasDueAtMs(), task.getDueAtMs()))
+        .row("finished", time(task.hasFinishedAtMs(), task.getFinishedAtMs()))
         .row("payload", task.getPayload().toStringUtf8())
         .row("result", task.getResult().toStringUtf8())
         .print(out);
@@ -186,11 +193,22 @@ final class ReplyText {
     out.println(Terminal.escape(text));
   }
 
+  /** Rounds down to a unit that a person takes in at a glance. */
+  static String age(long millis) {
+    long unitMillis = millis < 120_000 ? 1_000 : millis < 7_200_000 ? 60_000 : 3_600_000;
+    return duration(millis - millis % unitMillis);
+  }
+
   static String duration(long millis) {
     return millis == 0 ? "0s" : Durations.format(Duration.ofMillis(millis));
   }
 
-  private static String shortened(String text) {
+  /** Returns nothing for a time that is absent. */
+  static String time(boolean isPresent, long millis) {
+    return isPresent ? Times.format(millis) : "";
+  }
+
+  static String shortened(String text) {
     return text.codePointCount(0, text.length()) <= LISTED_PAYLOAD_CHARACTERS
         ? text
         : text.substring(0, text.offsetByCodePoints(0, LISTED_PAYLOAD_CHARACTERS)) + "...";

@@ -56,12 +56,11 @@ public abstract class SearchCommand extends ReplyCommand {
 
   @Override
   final void afterPrinting(Reply reply) {
-    requireWhole(reply.getFound());
+    requireWhole(reply.getFound().getUnavailableGroupsList());
   }
 
   /** A script must not take a partial list for the whole. */
-  static void requireWhole(Found found) {
-    List<Integer> missing = found.getUnavailableGroupsList();
+  static void requireWhole(List<Integer> missing) {
     if (!missing.isEmpty()) {
       throw new CommandException(
           ExitCode.UNAVAILABLE,

@@ -7,6 +7,7 @@ import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskPage;
 import io.viewq.protocol.wire.TaskState;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * otherwise.
  */
 final class Listing {
-  /** A page of claimed tasks looks at no more of the zone's held tasks than this. */
+  /** A page of claimed tasks looks at no more entries of an index than this. */
   static final int MOST_ENTRIES = 1 << 14;
 
   /** Nor does it read more overdue tasks than this, only to pass over them. */
@@ -80,16 +81,42 @@ final class Listing {
     return null;
   }
 
-  /** The same, from the index of the zone's held tasks. */
+  /**
+   * The same, for claimed tasks. Sorting a queue's leases leaves no page short, if they are few.
+   */
   private @Nullable Rank addByToken(TaskQueue queue, PageCursor cursor) {
-    long claimed = queue.count(TaskState.CLAIMED) - queue.count(TaskState.OVERDUE);
+    if (queue.count(TaskState.CLAIMED) - queue.count(TaskState.OVERDUE) > MOST_ENTRIES) {
+      return addFromZone(queue, cursor);
+    }
+    List<IndexEntry> entries =
+        tables.states().list(queue, TaskState.CLAIMED, Rank.LOWEST, MOST_ENTRIES).stream()
+            .map(
+                lease ->
+                    new IndexEntry(
+                        HeldTasks.rankInZone(lease.rank().ticket(), queue.number), lease.target()))
+            .filter(
+                entry ->
+                    !entry.rank().isBefore(cursor.task()) && entry.rank().isBefore(cursor.frame()))
+            .sorted(Comparator.comparing(IndexEntry::rank))
+            .toList();
+    for (IndexEntry entry : entries) {
+      if (room.isFull()) {
+        return entry.rank();
+      }
+      add(tables.live().peek(entry));
+    }
+    return null;
+  }
+
+  /** The same, from the index of the zone's held tasks, among which it passes over the others. */
+  private @Nullable Rank addFromZone(TaskQueue queue, PageCursor cursor) {
     int overdue = 0;
     Rank from = cursor.task();
     for (int seen = 0; seen < MOST_ENTRIES; seen += ENTRIES_PER_STEP) {
       List<IndexEntry> entries =
           tables.indexes().list(queue.zonesHeldIndex, from, ENTRIES_PER_STEP);
       for (IndexEntry entry : entries) {
-        if (page.getTasksCount() == claimed || !entry.rank().isBefore(cursor.frame())) {
+        if (!entry.rank().isBefore(cursor.frame())) {
           return null;
         } else if (!HeldTasks.isInQueue(entry, queue)) {
           continue;

@@ -1,7 +1,6 @@
 package io.viewq.dispatch.tasks;
 
 import static io.viewq.dispatch.tasks.TestBoard.claimOf;
-import static io.viewq.dispatch.tasks.TestBoard.completion;
 import static io.viewq.dispatch.tasks.TestBoard.listing;
 import static io.viewq.dispatch.tasks.TestBoard.task;
 import static io.viewq.protocol.wire.TaskState.CLAIMED;
@@ -93,26 +92,40 @@ class MovingLeasesTest {
   }
 
   @Test
-  void aPageDoesBoundedWorkAmongOverdueTasksAndThoseOfOtherQueues() {
+  void theFirstPageHasAQueuesFewClaimsHoweverManyOlderTasksAreHeld() {
     hold("pick", 3 * Listing.MOST_OVERDUE, 1);
     hold("lift", 2 * Listing.MOST_ENTRIES, 60_000);
-    board.enqueue("pick", task("last"));
-    ClaimedTask last = board.take("pick");
+    hold("pick", 500, 60_000);
     board.pass(10);
-    ListTasks.Builder request = listing("pick", CLAIMED);
-    List<TaskPage> pages = new ArrayList<>();
+
+    assertThat(board.read(listing("pick", CLAIMED)).getTasks().getTasksCount()).isEqualTo(100);
+  }
+
+  @Test
+  void aPageOfManyClaimsDoesBoundedWorkAmongOverdueTasksAndThoseOfOtherQueues() {
+    hold("pick", 3 * Listing.MOST_OVERDUE, 1);
+    hold("lift", 2 * Listing.MOST_ENTRIES, 60_000);
+    hold("pick", Listing.MOST_ENTRIES + 1, 60_000);
+    board.pass(10);
+    ListTasks.Builder request = listing("pick", CLAIMED).setLimit(1_000);
+    List<TaskInfo> listed = new ArrayList<>();
+    TaskPage page;
     do {
       board.restart();
       board.store.resetCounts();
-      pages.add(board.read(request).getTasks());
-      assertThat(board.store.gets).isLessThan(Listing.MOST_OVERDUE + Listing.MOST_ENTRIES / 32);
-      request.setAfter(pages.getLast().getNext());
-    } while (pages.getLast().hasNext());
+      page = board.read(request).getTasks();
+      assertThat(board.store.gets)
+          .isLessThan(Listing.MOST_OVERDUE + 1_000 + Listing.MOST_ENTRIES / 32);
+      listed.addAll(page.getTasksList());
+      request.setAfter(page.getNext());
+      board.enqueue("pick", task());
+      board.take("pick");
+    } while (page.hasNext());
 
-    assertThat(pages).hasSizeGreaterThan(4);
-    assertThat(pages).flatMap(TaskPage::getTasksList).map(TaskInfo::getId).containsExactly("last");
-    board.apply(completion(last));
-    assertThat(board.read(request.clearAfter()).getTasks().hasNext()).isFalse();
+    assertThat(listed)
+        .allMatch(task -> task.getState() == CLAIMED)
+        .doesNotHaveDuplicates()
+        .hasSize(16_500);
   }
 
   private void hold(String queue, int tasks, long leaseMillis) {

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
  * @param groups how many are shared, and have the zones of no site
  * @param siteGroups how many each site has; 0 if the cluster has no sites
  * @param replicas of each group
+ * @param keepEvents changes no result, so nodes may differ in it while an operator changes it
  */
 public record ClusterConfig(
     long id,
@@ -29,10 +30,16 @@ public record ClusterConfig(
     int replicas,
     Duration retryWindow,
     Duration keepFinished,
+    Duration keepEvents,
     Protection protection,
     Origin origin) {
+  public static final Duration DEFAULT_KEEP_EVENTS =
+      Duration.ofMillis(DispatchConfig.KEEP_EVENTS_MILLIS);
   public static final int MAX_GROUPS = 4096;
   public static final int MAX_NODES = 4096;
+
+  /** Far from where sums of times would overflow. */
+  private static final int MOST_KEPT_DAYS = 36_525;
 
   /** Describes a new cluster without racks. */
   public ClusterConfig(
@@ -64,7 +71,17 @@ public record ClusterConfig(
       Duration keepFinished,
       Protection protection,
       Origin origin) {
-    this(id, nodes, groups, 0, replicas, retryWindow, keepFinished, protection, origin);
+    this(
+        id,
+        nodes,
+        groups,
+        0,
+        replicas,
+        retryWindow,
+        keepFinished,
+        DEFAULT_KEEP_EVENTS,
+        protection,
+        origin);
   }
 
   public ClusterConfig {
@@ -88,6 +105,9 @@ public record ClusterConfig(
     if (!retryWindow.isPositive()) {
       throw new ConfigException("retry_window must be longer than 0");
     }
+    if (keepEvents.compareTo(Duration.ofSeconds(1)) < 0 || keepEvents.toDays() > MOST_KEPT_DAYS) {
+      throw new ConfigException("keep_events must be from 1s to 100 years");
+    }
   }
 
   /** Returns what a replica of the group is told, with a new salt. */
@@ -100,7 +120,8 @@ public record ClusterConfig(
         EntryLimits.DEFAULT,
         cacheBytes,
         DispatchConfig.OVERRUN_BYTES,
-        new SecureRandom().nextLong());
+        new SecureRandom().nextLong(),
+        keepEvents.toMillis());
   }
 
   /** Reads an id as {@link #name} writes it. */

@@ -43,6 +43,7 @@ public final class NodeFile {
       int replicas,
       String retryWindow,
       String keepFinished,
+      String keepEvents,
       boolean secure,
       boolean insecure,
       boolean restored,
@@ -113,6 +114,8 @@ public final class NodeFile {
         retry_window = "%s"
         keep_finished = "%s"
 
+        # This one can be changed. Give all nodes the same, and restart one after another.
+        keep_events = "%s"
         # TLS on every port, and tokens, with the certificate and keys in this directory.
         secure = %b
         # Allows hosts other than loopback to run without TLS or tokens.
@@ -130,6 +133,7 @@ public final class NodeFile {
                 cluster.replicas(),
                 Durations.format(cluster.retryWindow()),
                 Durations.format(cluster.keepFinished()),
+                Durations.format(cluster.keepEvents()),
                 cluster.isSecure(),
                 cluster.protection() == Protection.INSECURE,
                 nodesSetting(cluster.nodes()) + originSetting(cluster.origin()));
@@ -204,6 +208,7 @@ public final class NodeFile {
     ObjectNode defaults = TOML.createObjectNode().put("secure", false).put("restored", false);
     defaults.put("created", 0).put("founder", 0).put("founder_address", "");
     defaults.put("site_groups", 0).putArray("sites");
+    defaults.put("keep_events", Durations.format(ClusterConfig.DEFAULT_KEEP_EVENTS));
     defaults.putArray("racks");
     defaults.putArray("numbers");
     Fields fields =
@@ -218,6 +223,7 @@ public final class NodeFile {
             fields.replicas(),
             Durations.parse(fields.retryWindow()),
             Durations.parse(fields.keepFinished()),
+            Durations.parse(fields.keepEvents()),
             fields.protection(),
             fields.origin(mayHaveServed)));
   }

@@ -3,6 +3,7 @@ package io.viewq.server.security;
 import io.viewq.dispatch.access.RevokedTokens;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Request;
@@ -119,7 +120,7 @@ public final class Gate {
       permitted = new ValidRequest(borne, permitted.fingerprint());
     }
     requireRevocations();
-    return verifier == null || request.request().getWrite().getWaitMs() == 0
+    return verifier == null || Requests.waitMillis(request.request()) == 0
         ? permitted
         : permitted.waitingAtMost(verifier.millisLeft(grant));
   }

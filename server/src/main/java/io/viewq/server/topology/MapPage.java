@@ -16,7 +16,11 @@ import java.util.Optional;
 
 /** A map as operators get it: with the settings that a node needs in order to join. */
 public record MapPage(Settings settings, Topology map) {
-  /** What was fixed when the cluster was created. */
+  /**
+   * What was chosen when the cluster was created.
+   *
+   * @param keepEventsMs 0 for the default, which earlier releases did not name either
+   */
   public record Settings(
       String clusterId,
       int groups,
@@ -25,6 +29,8 @@ public record MapPage(Settings settings, Topology map) {
       int replicas,
       long retryWindowMs,
       long keepFinishedMs,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          long keepEventsMs,
       Protection protection) {}
 
   public static MapPage of(ClusterConfig cluster, Topology map) {
@@ -36,6 +42,9 @@ public record MapPage(Settings settings, Topology map) {
             cluster.replicas(),
             cluster.retryWindow().toMillis(),
             cluster.keepFinished().toMillis(),
+            cluster.keepEvents().equals(ClusterConfig.DEFAULT_KEEP_EVENTS)
+                ? 0
+                : cluster.keepEvents().toMillis(),
             cluster.protection()),
         map);
   }
@@ -77,6 +86,9 @@ public record MapPage(Settings settings, Topology map) {
             settings.replicas(),
             Duration.ofMillis(settings.retryWindowMs()),
             Duration.ofMillis(settings.keepFinishedMs()),
+            settings.keepEventsMs() == 0
+                ? ClusterConfig.DEFAULT_KEEP_EVENTS
+                : Duration.ofMillis(settings.keepEventsMs()),
             settings.protection(),
             new Origin.Added(nodes.stream().map(Member::node).toList(), founder)));
   }

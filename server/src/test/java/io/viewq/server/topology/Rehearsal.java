@@ -47,6 +47,7 @@ final class Rehearsal {
             replicas,
             window,
             window,
+            window,
             Protection.SECURE,
             new Origin.Founding(
                 nodes.stream().map(Change.Newcomer::rack).filter(rack -> !rack.isEmpty()).toList(),

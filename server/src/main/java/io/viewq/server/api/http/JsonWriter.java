@@ -1,10 +1,8 @@
 package io.viewq.server.api.http;
 
 import com.google.protobuf.ByteString;
+import io.viewq.protocol.Times;
 import java.io.ByteArrayOutputStream;
-import java.time.Instant;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BiConsumer;
@@ -22,10 +20,6 @@ final class JsonWriter {
 
   private static final JsonFactory GENERATORS =
       JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build();
-
-  /** Always three decimals, so that times sort as text. */
-  private static final DateTimeFormatter TIME =
-      new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
 
   private static final int USUAL_BYTES = 512;
 
@@ -68,7 +62,7 @@ final class JsonWriter {
 
   /** Takes milliseconds since 1970, and writes RFC 3339 in UTC. */
   JsonWriter timeIf(boolean present, String name, long millis) {
-    return present ? put(name, TIME.format(Instant.ofEpochMilli(millis))) : this;
+    return present ? put(name, Times.format(millis)) : this;
   }
 
   JsonWriter putIfSet(String name, boolean flag) {

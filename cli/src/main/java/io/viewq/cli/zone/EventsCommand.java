@@ -1,0 +1,107 @@
+package io.viewq.cli.zone;
+
+import io.viewq.cli.text.Terminal;
+import io.viewq.client.Call;
+import io.viewq.client.ViewqClient;
+import io.viewq.client.ViewqException;
+import io.viewq.protocol.Limits;
+import io.viewq.protocol.wire.EventPage;
+import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.ReadEvents;
+import io.viewq.protocol.wire.Reply;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+
+/** {@code viewq events}. It prints each page as it comes, so a day's events take no memory. */
+@Command(name = "events", description = "Prints what has happened to tasks, oldest first.")
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
+public final class EventsCommand extends ReplyCommand {
+  /** Short enough to notice soon that the output's reader, or a group, has gone. */
+  private static final int WAIT_MILLIS = 5_000;
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "PREFIX",
+      description = "Only the zones whose names begin with this.")
+  private String zonePrefix = "";
+
+  @Option(names = "--zone", paramLabel = "ZONE", description = "Only this zone.")
+  private Optional<String> zone;
+
+  @Option(
+      names = "--after",
+      paramLabel = "CURSOR|now",
+      description = "Where to begin (default: the oldest event that is kept).")
+  private Optional<String> after;
+
+  @Option(names = "--limit", paramLabel = "N", description = "Stop after this many.")
+  private long limit = Long.MAX_VALUE;
+
+  @Option(names = "--follow", description = "Go on printing new events, through any outage.")
+  private boolean follows;
+
+  @Override
+  Reply replyFrom(ViewqClient client) {
+    if (zone.isPresent() && (zone.get().isEmpty() || !zonePrefix.isEmpty())) {
+      throw new ParameterException(spec.commandLine(), "give either a zone's name or PREFIX");
+    }
+    ReadEvents.Builder read = ReadEvents.newBuilder().setZonePrefix(zonePrefix);
+    read.setWaitMs(follows ? WAIT_MILLIS : 0);
+    after.ifPresent(read::setAfter);
+    List<Integer> missing = List.of();
+    boolean isFirst = true;
+    for (long left = limit; ; isFirst = false) {
+      read.setLimit(Math.clamp(left, 0, Limits.EVENTS_PER_PAGE));
+      Call<EventPage> call =
+          zone.isPresent()
+              ? client.zone(zone.get()).events(read.build())
+              : client.events(read.build());
+      // Only the first page has a deadline while following, so that a wrong address is reported.
+      Reply reply =
+          follows && !isFirst
+              ? call.wholeReply().run()
+              : ask(call, Duration.ofMillis(read.getWaitMs()));
+      EventPage page = reply.getEvents();
+      left -= page.getEventsCount();
+      if (left == 0 || !(follows || page.getMore()) || spec.commandLine().getOut().checkError()) {
+        return reply;
+      }
+      if (page.getEventsCount() > 0) {
+        print(reply);
+        spec.commandLine().getOut().flush();
+      }
+      if (follows && !page.getUnavailableGroupsList().equals(missing)) {
+        missing = page.getUnavailableGroupsList();
+        note(
+            missing.isEmpty()
+                ? "All groups answer again."
+                : "Waiting for the events of groups " + Terminal.ranges(missing) + ".");
+      }
+      read.setAfter(page.getNext());
+    }
+  }
+
+  @Override
+  void afterPrinting(Reply reply) {
+    spec.commandLine().getOut().flush();
+    note("To go on from here, add --after=" + reply.getEvents().getNext());
+    SearchCommand.requireWhole(reply.getEvents().getUnavailableGroupsList());
+  }
+
+  @Override
+  String explain(ViewqException failure) {
+    Failure details = failure.reply().getFailure();
+    return super.explain(failure)
+        + (details.hasNext() ? " That is --after=" + details.getNext() : "");
+  }
+
+  private void note(String text) {
+    spec.commandLine().getErr().println(text);
+    spec.commandLine().getErr().flush();
+  }
+}
