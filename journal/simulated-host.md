@@ -41,7 +41,7 @@ And a scenario's `release` still reaches whichever process runs, so no scenario 
 ## Relayed and direct seeds
 
 A router keeps most requests away from a replica that is not serving, which is where several planted bugs show. So only half of the seeds relay. In those, every running node owes an answer within 5 s,
-whether or not it has a replica. `CatchUpChecker` cannot tell there which replica answered, and compares the answer with the group's head instead.
+whether or not it has a replica. `CatchUpChecker` at first compared a relayed answer only with the group's head, which was weaker than before. Answers are now observed where the replica gives them.
 
 ## A safety net hid a planted bug
 

@@ -6,8 +6,8 @@ import io.viewq.group.Checkpoint;
 import io.viewq.group.Incarnation;
 import io.viewq.group.NodeId;
 import io.viewq.simulator.observe.Observation;
-import io.viewq.simulator.observe.Observation.Answered;
 import io.viewq.simulator.observe.Observation.ProofLost;
+import io.viewq.simulator.observe.Observation.ReplicaAnswered;
 import io.viewq.simulator.observe.Observation.Started;
 import io.viewq.simulator.observe.Observation.StateSynced;
 import io.viewq.simulator.observe.Observation.StatusChanged;
@@ -23,14 +23,11 @@ import java.util.Set;
 final class CatchUpChecker extends Checker {
   private record Voter(ReplicaId replica, Incarnation incarnation) {}
 
-  private final boolean isRelayed;
   private final Set<Voter> discredited = new HashSet<>();
   private final Map<Voter, Long> headAtBirth = new HashMap<>();
 
-  /** {@code isRelayed} says that any replica may be behind a node's answer. */
-  CatchUpChecker(History history, boolean isRelayed) {
+  CatchUpChecker(History history) {
     super(history);
-    this.isRelayed = isRelayed;
   }
 
   @Override
@@ -44,15 +41,12 @@ final class CatchUpChecker extends Checker {
       case Tenured(var replica, long tenure) ->
           checkStart(new Voter(replica, history.incarnationOf(replica).during(tenure)));
       case StatusChanged(var replica, var status) when status.ready() -> checkVoter(replica);
-      case Answered(var attempt, var reply) -> {
-        var replica = new ReplicaId(attempt.node(), attempt.operation().group());
-        Checkpoint reached = isRelayed ? history.head(replica.group()) : history.reachedBy(replica);
-        require(
-            reply.getPosition() <= reached.position(),
-            "a replica answered from a position that it had not reached",
-            attempt,
-            reply);
-      }
+      case ReplicaAnswered(var replica, long position) ->
+          require(
+              position <= history.reachedBy(replica).position(),
+              "a replica answered from a position that it had not reached",
+              replica,
+              position);
       default -> {}
     }
   }

@@ -22,7 +22,7 @@ public final class Checkers implements Observer {
             new FlushChecker(history),
             new PrimaryViewChecker(history),
             new RosterChecker(history, setup.size()),
-            new CatchUpChecker(history, setup.isRelayed()),
+            new CatchUpChecker(history),
             new SenderOrderChecker(history),
             new BarrierChecker(history),
             new GroupTimeChecker(history),

@@ -13,6 +13,7 @@ import io.viewq.server.host.HostThreads;
 import io.viewq.server.host.HostTuning;
 import io.viewq.server.host.HostedReplicas;
 import io.viewq.server.host.Surroundings;
+import io.viewq.server.relay.Replicas;
 import io.viewq.server.relay.Router;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ final class SimulatedProcess {
   final ObservedReplicas replicas;
   final Host host;
   final SimulatedRelayLinks relayLinks;
+  private final Replicas own;
   private final @Nullable Router router;
   private final List<Lane> lanes = new ArrayList<>();
   private final Intake intake;
@@ -74,6 +76,7 @@ final class SimulatedProcess {
                 node.dice.generator().nextLong(),
                 replicas,
                 node::fail));
+    own = new ObservedAnswers(node, new HostedReplicas(host));
     relayLinks = new SimulatedRelayLinks(node, newCpuLane());
     router = node.cluster.setup().isRelayed() ? startRouter(config) : null;
     intake = host.holderWaits().newIntake();
@@ -85,15 +88,8 @@ final class SimulatedProcess {
 
   private Router startRouter(NodeConfig config) {
     Router started =
-        new Router(
-            config,
-            node::map,
-            new HostedReplicas(host),
-            MEMORY,
-            node.clock,
-            relayLinks.lane,
-            relayLinks);
-    host.passWaitsTo(started::submit);
+        new Router(config, node::map, own, MEMORY, node.clock, relayLinks.lane, relayLinks);
+    host.passWaitsTo((claim, caller) -> started.submit(claim, ObservedAnswers.original(caller)));
     return started;
   }
 
@@ -143,7 +139,7 @@ final class SimulatedProcess {
 
   /** For the clients' lane. See {@link Node#submit}. */
   void submit(int group, ValidRequest request, Caller caller) {
-    HostedReplicas own = new HostedReplicas(host);
+
     if (router != null) {
       router.submit(request, intake.watch(request.request(), caller));
     } else if (own.holds(group)) {

@@ -95,6 +95,9 @@ public sealed interface Observation {
   /** A copy has reached its node, which may be paused or down. */
   record Arrived(Attempt attempt) implements Observation {}
 
+  /** A replica answered a request, which another node may have passed to it. */
+  record ReplicaAnswered(ReplicaId replica, long position) implements Observation {}
+
   /** A node replied. The reply may yet be lost on its way. */
   record Answered(Attempt attempt, Reply reply) implements Observation {
     /** Returns the error's code, or {@link ErrorCode#ERROR_CODE_UNSPECIFIED} if there is none. */

@@ -17,6 +17,7 @@ import io.viewq.simulator.observe.Observation.Installed;
 import io.viewq.simulator.observe.Observation.Installing;
 import io.viewq.simulator.observe.Observation.Logged;
 import io.viewq.simulator.observe.Observation.ProofLost;
+import io.viewq.simulator.observe.Observation.ReplicaAnswered;
 import io.viewq.simulator.observe.Observation.Started;
 import io.viewq.simulator.observe.Observation.StatusChanged;
 import io.viewq.simulator.observe.Observation.Stopped;
@@ -89,7 +90,7 @@ final class GroupCheckersTest {
 
   @Test
   void aReplicaThatIsReadyOnTheAdmissionOfAnEarlierTenure() {
-    Forgery run = new Forgery(history -> new CatchUpChecker(history, /* isRelayed= */ false));
+    Forgery run = new Forgery(CatchUpChecker::new);
     run.see(new Tenured(B, 7));
     run.assertBreaks("its admission", () -> run.see(new StatusChanged(B, READY)));
   }
@@ -122,7 +123,7 @@ final class GroupCheckersTest {
 
   @Test
   void anIncarnationThatOutlivesItsProof() {
-    Forgery run = new Forgery(history -> new CatchUpChecker(history, /* isRelayed= */ false));
+    Forgery run = new Forgery(CatchUpChecker::new);
     Started restart = new Started(B, 4, Forgery.SEATED, Checkpoint.ORIGIN);
     run.see(restart);
     run.see(new ProofLost(B.node()));
@@ -131,7 +132,7 @@ final class GroupCheckersTest {
 
   @Test
   void aBlankReplicaThatIsReadyUnadmitted() {
-    Forgery run = new Forgery(history -> new CatchUpChecker(history, /* isRelayed= */ false));
+    Forgery run = new Forgery(CatchUpChecker::new);
     run.see(new StatusChanged(B, READY));
     run.see(new Started(B, 4, new Incarnation(2, 2), Checkpoint.ORIGIN));
     run.deliverView(B, 1, A, B, C);
@@ -184,5 +185,14 @@ final class GroupCheckersTest {
     run.nowMillis = 2_000;
     run.assertBreaks("faster", () -> run.deliverStamped(A, run.multicast(A), 1_600));
     run.assertBreaks("backwards", () -> run.deliverStamped(A, run.multicast(A), 499));
+  }
+
+  @Test
+  void aReplicaAnswersOnlyFromWhatItHasDelivered() {
+    Forgery run = new Forgery(CatchUpChecker::new);
+    long reached = run.history.reachedBy(A).position();
+
+    run.see(new ReplicaAnswered(A, reached));
+    run.assertBreaks("had not reached", () -> run.see(new ReplicaAnswered(A, reached + 1)));
   }
 }

@@ -1,0 +1,73 @@
+package io.viewq.simulator.cluster;
+
+import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.holders.HolderWaits;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.NodeId;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.server.relay.Replicas;
+import io.viewq.simulator.core.World;
+import io.viewq.simulator.observe.Observation.ReplicaAnswered;
+import io.viewq.simulator.observe.ReplicaId;
+
+/** Reports each answer where a replica gives it, whichever node the client has asked. */
+record ObservedAnswers(Node node, Replicas replicas) implements Replicas {
+  /** Returns the caller that a replica was given, for a request that it gives away unanswered. */
+  static Caller original(Caller observed) {
+    return ((ObservedCaller) observed).caller;
+  }
+
+  @Override
+  public void submit(int group, ValidRequest request, Caller caller) {
+    ReplicaId replica = new ReplicaId(node.id(), group);
+    replicas.submit(group, request, new ObservedCaller(node.world, replica, caller));
+  }
+
+  @Override
+  public boolean holds(int group) {
+    return replicas.holds(group);
+  }
+
+  @Override
+  public boolean serves(int group) {
+    return replicas.serves(group);
+  }
+
+  @Override
+  public int sequencerOf(int group) {
+    return replicas.sequencerOf(group);
+  }
+
+  @Override
+  public boolean suspects(NodeId peer) {
+    return replicas.suspects(peer);
+  }
+
+  @Override
+  public HolderWaits holderWaits() {
+    return replicas.holderWaits();
+  }
+
+  private record ObservedCaller(World world, ReplicaId replica, Caller caller) implements Caller {
+    @Override
+    public void reply(Reply reply) {
+      world.report(new ReplicaAnswered(replica, reply.getPosition()));
+      caller.reply(reply);
+    }
+
+    @Override
+    public boolean isGone() {
+      return caller.isGone();
+    }
+
+    @Override
+    public long waitedMillis() {
+      return caller.waitedMillis();
+    }
+
+    @Override
+    public boolean hasRoomFor(int replyBytes) {
+      return caller.hasRoomFor(replyBytes);
+    }
+  }
+}
