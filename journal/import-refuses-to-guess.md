@@ -25,15 +25,21 @@ The first version hashed the payload's bytes. A model that tested it saved a fil
 
 The header is the first row that names `id`, `payload`, two fields, or a column that an option names. The plan was to pass over whatever stands above it.
 That loses rows: in `Bob,WA` / `Al,ID` / `Cy,OR`, Idaho is the header. So a title may fill half as many cells at most. The reverse, a title `ID:,4711`, would make a task of the real header, so a later row that names as much is refused too.
+A first row has no title to give it away, so `Al,ID,3` / `Bob,WA,4` lost its first task. A header with one known name is now refused if that name stands above other codes of two letters, or is not first and has a number beside it. `ID,2024,2025` passes. Other first tasks with the cell `ID` are an assumption in the manual.
 The sample is divided by the same parser as the table, once for each delimiter. A second, rougher splitter is gone.
 
 ## Totals
 
 A missing id catches totals unless `--label` is given. With only the list of words, a labelled import would have taken AutoSum's `,,,11`, which the last release refused.
-One rule without arithmetic keeps that: a row of only numbers that leaves the payload's first column empty. It also refuses `note,qty` / `fragile,1` / `,2`, which has the same shape as `sku,qty` / `S-1,4` / `,12`. `--no-totals` settles it.
-With `--label`, a bare sum that stands in the payload's first column is a task.
 
-The same model found that `Freezer,,` and `Printed by J. Smith,,` pass for tasks, since their text stands in the column `id`. A row of one cell that lacks two of the payload is now refused.
+| rule for a sum or a caption without a word | result |
+|---|---|
+| None | Takes `sku,qty` / `S-1,4` / `S-2,5` / `,12` for three tasks. |
+| Only numbers, and the payload's first column empty; or one cell, and two of the payload empty | No arithmetic, but it refused `note,qty` / `fragile,1` / `,2` and `id,note,colour` / `o1,,`, which 0.2.0 took, and missed a sum in the first column. Of 17 new test tables, it misjudged 13. |
+| **The same shapes in any column, but only where all plain tasks fill that column, and the number could be a sum** | Chosen (`SparseRows`, `Sums`). |
+
+The aim was to delete rules, and this brings back about 170 lines. `note,qty` / `fragile,4` / `heavy,5` / `,3` differs from the first table only in its numbers, so nothing without arithmetic takes one and refuses the other.
+The verdict waits for the file's end, since one task with an empty note anywhere shows that notes are optional. A bare row right after a total or a single task shows nothing: it may be an average or that task's subtotal, and would excuse every sum in the file.
 
 ## The parser
 
@@ -46,5 +52,6 @@ FastCSV would have replaced `CellParser` and `ControlShield`. By its source, ver
 | `InterruptedImportTest` | Deleted with the marks. `OneNodeTest.aLabelledFileThatIsEditedAddsOnlyItsNewRows` has the stronger promise. |
 | Tables without `id` in `ImportReadingTest` | They get `--label` and `--header-line 1`. Without the latter all are refused, so the cases of guessed headers became one list. |
 | Drawn tables, which were read in part | All are refused. |
-| Five tables that begin a row with `Total`, or have a lone number after a gap, and `sum` as a lone cell | They were read as tasks, and now need `--no-totals`. |
+| A row that begins with `Total`, and `sum` as a lone cell | They were read as tasks, and now need `--no-totals`. |
+| `aSectionsHeadingOrAFooterIsNoTask` | Its one task fills both columns of the payload. Beside a task that leaves one empty, a row of one cell is ordinary. |
 | Scripts on real clusters whose rows lack ids | Copies pass `--label`, and `--header-line 1` where the header names no field. Their checks are the same. |

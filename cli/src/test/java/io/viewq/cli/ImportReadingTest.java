@@ -575,10 +575,81 @@ class ImportReadingTest extends CommandTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"sku,qty\nTotal,1\nShell,2\n", "note,qty\nfragile,1\n,2\n"})
+  @ValueSource(strings = {"sku,qty\nTotal,1\nShell,2\nBP,3\n", "note,qty\ncold,1\nwet,2\n,3\n"})
   void aTaskThatIsWrittenLikeATotalNeedsTheOption(String table) {
     assertRefused(headed(table), "looks like a total", "--no-totals");
-    assertThat(headed(table, "--no-totals").out()).contains("2 tasks were valid");
+    assertThat(headed(table, "--no-totals").out()).contains("3 tasks were valid");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "note,qty\nfragile,1\n,2\n",
+        "note,qty\nfragile,1\n,1\nheavy,3\n",
+        "note,qty\n,1\nfragile,1\n,7\n",
+        "note,qty\nfragile,4\nheavy,5\n,3\n",
+        "note,qty\n\"a\nb\",9\nc,1\nd,1\n,2\n",
+        "note,qty\ncold,1\nwet,1\n,2\ncold,5\nwet,4\n,1\n",
+        "qty,note\n4,fragile\n5,heavy\n3,\n",
+        "sku,qty,note\n100234,1,cold\n100235,1,wet\n100236,1,\n",
+        "sku,note,colour\nS-1,,\nS-2,fragile,\nS-3,,red\n",
+        "id,note,colour\no1,,\no2,fragile,\n",
+        "id,note,colour\no1,,\no2,,\n"
+      })
+  void emptyCellsAreOrdinary(String table) {
+    Outcome outcome = headed(table);
+
+    long rows = table.replace("a\nb", "").lines().count() - 1;
+    assertThat(outcome.out()).as(outcome.err()).contains(rows + " tasks were valid");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "qty,sku\n4,S-1\n5,S-2\n9,\n",
+        "lock,qty,sku\np1,4,S-1\np2,5,S-2\n,9,\n",
+        "note,sku,qty\ncold,S-1,4\n,S-2,5\n,,9\n",
+        "id,qty\no1,4\no2,5\n,9\n",
+        "sku,qty\nS-1,-4\nS-2,9\n,5\n",
+        "sku,kg\nS-1,1.125\nS-2,1.375\n,2.5\n"
+      })
+  void aBareSumIsFoundInAnyColumn(String table) {
+    assertRefused(headed(table), "line 4: It looks like a total", "--no-totals");
+  }
+
+  @Test
+  void theSubtotalOfOneRowHidesNoOther() {
+    String table = "sku,qty\nS-1,40\n,40\nS-2,1\nS-2,2\n,3\nS-3,7\n,7\n,50\n";
+
+    assertRefused(headed(table), "line 6: It looks like a total", "line 9:");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Al,ID,3\nBob,WA,4\nCy,OR,5\n",
+        "ID,Boise\nWA,Seattle\n",
+        "Ayu,id\nBob,en\n",
+        "Al,ID,3\nBob,Passport,4\n"
+      })
+  void aFirstTaskWithTheCellIdIsNotLost(String table) {
+    assertRefused(
+        check(table), "line 1 may be the header or a task", "--header-line 1", "--columns");
+    assertThat(headed(table).exitCode()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ID,Item,Qty\n1,Nut,3\n2,Bolt,4\n",
+        "Item,ID,Qty\nNut,A1,3\nBolt,A2,4\n",
+        "ID,2024,2025\nAB,1,2\nA2,3,4\n",
+        "ID,Lock,Item\nAA,p1,Nut\nAB,p2,Bolt\n"
+      })
+  void anOrdinaryHeaderNeedsNoOption(String table) {
+    Outcome outcome = check(table);
+
+    assertThat(outcome.out()).as(outcome.err()).contains("2 tasks were valid");
   }
 
   @ParameterizedTest
@@ -599,7 +670,7 @@ class ImportReadingTest extends CommandTest {
 
   @Test
   void aSectionsHeadingOrAFooterIsNoTask() {
-    String table = "id,sku,qty\nFreezer,,\no1,A,\n\nPrinted on Monday,,\n";
+    String table = "id,sku,qty\nFreezer,,\no1,A,1\n\nPrinted on Monday,,\n";
 
     assertRefused(check(table), "line 2: It fills only one cell", "line 5:", "2 rows are bad");
     assertThat(check(table, "--no-totals").out()).contains("3 tasks were valid");

@@ -23,6 +23,11 @@ final class BadRows {
     }
   }
 
+  void addAll(BadRows others) {
+    others.complaints.forEach(each -> add(each.line, each.problem));
+    count += others.count - others.complaints.size();
+  }
+
   long count() {
     return count;
   }

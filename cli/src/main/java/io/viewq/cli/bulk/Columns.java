@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.protocol.wire.NewTask;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -83,22 +84,23 @@ final class Columns {
     return id != null && !id.equals(label) && !Values.isPlaceholder(id);
   }
 
-  /** Returns whether the payload's first column is empty in the row, but not in the one above. */
-  boolean lacksFirstOfPayload(List<String> cells, List<String> above) {
-    int column = payloadFields.isEmpty() ? cells.size() : payloadFields.firstEntry().getValue();
-    return column < Math.min(cells.size(), above.size())
-        && !Spelling.hasLetterOrDigit(cells.get(column))
-        && Spelling.hasLetterOrDigit(above.get(column));
+  boolean hasId(List<String> cells) {
+    return hasIdBeside("", cells);
   }
 
-  /** Returns whether the row fills one cell and lacks several of the payload, as a caption does. */
-  boolean hasOnlyACaption(List<String> cells) {
-    return payloadFields.size() > 1
-        && cells.stream().filter(cell -> !cell.isEmpty()).limit(2).count() == 1
-        && payloadFields.values().stream()
-                .filter(i -> i < cells.size() && cells.get(i).isEmpty())
-                .count()
-            > 1;
+  /** Returns which of the columns of the id and the payload have nothing in the row. */
+  BitSet gapsIn(List<String> cells) {
+    BitSet gaps = new BitSet(0);
+    for (int column : payloadFields.values()) {
+      if (column >= cells.size() || !Spelling.hasLetterOrDigit(cells.get(column))) {
+        gaps.set(column);
+      }
+    }
+    Integer id = taskFields.get(Field.ID);
+    if (id != null && !hasId(cells)) {
+      gaps.set(id);
+    }
+    return gaps;
   }
 
   void requireId() {

@@ -36,6 +36,8 @@ final class Csv implements Source {
   private final Set<String> headings = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
   private final Columns columns;
   private final Widths widths;
+  private final SparseRows sparseRows;
+  private final boolean needsIds;
   private final boolean mayHaveTotals;
   private @Nullable Unparsed last;
 
@@ -69,6 +71,8 @@ final class Csv implements Source {
     if (needsIds) {
       columns.requireId();
     }
+    this.needsIds = needsIds;
+    this.sparseRows = new SparseRows(columns, names.size(), Csv::removeTotal);
     this.mayHaveTotals = !options.hasNoTotals;
     boolean mayLeaveCommasBare =
         delimiter == ',' && !options.quotes.equals(Optional.of(Quotes.CSV));
@@ -108,7 +112,7 @@ final class Csv implements Source {
     }
     List<String> above = last == null ? List.of() : last.cells();
     if (mayHaveTotals && Totals.mayBeTotal(cells, above, columns) && !isLiteral(cells)) {
-      return "It looks like a total, not a task. " + removeTotal(cells);
+      return Totals.COMPLAINT + removeTotal(cells);
     }
     if (mayHaveTotals
         && last != null
@@ -118,8 +122,8 @@ final class Csv implements Source {
       return "Line %d above it looks like a total, not a task. %s"
           .formatted(last.line(), removeTotal(above));
     }
-    if (mayHaveTotals && columns.hasOnlyACaption(cells) && !isLiteral(cells)) {
-      return "It fills only one cell, like a section's heading or a footer. " + removeTotal(cells);
+    if (mayHaveTotals && (columns.hasId(cells) || !needsIds) && !isLiteral(cells)) {
+      sparseRows.add(row.line(), cells);
     }
     return widths.problemOf(row);
   }
@@ -132,6 +136,11 @@ final class Csv implements Source {
               + removeOrKeep(cells));
     }
     return columns.parse(cells);
+  }
+
+  @Override
+  public void report(BadRows bad) {
+    sparseRows.report(bad);
   }
 
   @Override

@@ -14,6 +14,7 @@ import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -31,6 +32,15 @@ final class Header {
 
   /** A comma of running text, or a decimal one. */
   private static final Pattern COMMA_IN_TEXT = Pattern.compile(", \\S|(^|[, ])-?\\d+,\\d");
+
+  /** ID is also Idaho and Indonesia, and id is Indonesian. */
+  private static final List<Predicate<String>> CODES =
+      List.of(
+          Pattern.compile("[A-Z]{2}").asMatchPredicate(),
+          Pattern.compile("[a-z]{2}").asMatchPredicate());
+
+  private static final Predicate<String> NUMBER =
+      Pattern.compile("-?\\d+([.,]\\d+)*").asMatchPredicate();
 
   /** Excel reads the delimiter from such a first line. */
   private static final Pattern SEP = Pattern.compile("(?i)\"?sep=(.)\"?[,;\t ]*");
@@ -71,6 +81,7 @@ final class Header {
     }
     if (mustFind) {
       checkIsTheOnlyOne(rows);
+      checkIsNoTask(rows);
     }
     // Ahead of any complaint about the headings, which would not help.
     rows.stream()
@@ -163,6 +174,35 @@ final class Header {
             "line %1$d and line %2$d could each be the header. Give --header-line %1$d if it is, or --header-line %2$d if no line above that is a task, or --columns if there is no header."
                 .formatted(Math.min(row.line(), first.line()), Math.max(row.line(), first.line())));
       }
+    }
+  }
+
+  /**
+   * One known cell does not make a header of a row that reads as well as a task: one in which that
+   * cell stands above other codes of two letters, or follows a first cell and has a number beside.
+   */
+  private void checkIsNoTask(List<Reading> rows) {
+    if (known(first) > 1 || first.cells().stream().anyMatch(options::mentions)) {
+      return;
+    }
+    String name = headings(first).filter(options::isKnown).findFirst().orElse("");
+    int column = first.cells().indexOf(name);
+    if (column < 0) {
+      return;
+    }
+    List<String> below =
+        rows.stream()
+            .filter(row -> row.line() > first.line() && row.delimiter() == delimiter())
+            .flatMap(row -> row.cells().stream().skip(column).limit(1))
+            .filter(cell -> !cell.isEmpty())
+            .toList();
+    boolean isCode =
+        !below.isEmpty()
+            && CODES.stream().anyMatch(code -> code.test(name) && below.stream().allMatch(code));
+    if (isCode || (column > 0 && first.cells().stream().anyMatch(NUMBER))) {
+      throw usage(
+          "line %1$d may be the header or a task, since only its cell `%2$s` names a field, and it reads like the rows below. Give --header-line %1$d if it is the header. A table without one needs --columns, such as --columns id,lock,sku."
+              .formatted(first.line(), name));
     }
   }
 

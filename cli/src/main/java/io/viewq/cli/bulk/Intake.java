@@ -94,6 +94,7 @@ final class Intake {
     spool.finish();
     clashes.report(spool);
     wholeColumns.report(bad);
+    source.report(bad);
     return new Contents(summary.counts(), destinations.keySet(), bad);
   }
 

@@ -39,6 +39,9 @@ interface Source {
   /** Any thread may call this. */
   Parsed parse(List<String> cells) throws InvalidRequestException;
 
+  /** Adds the rows that only the whole file shows to be bad. */
+  default void report(BadRows bad) {}
+
   /**
    * Refuses the file if where its tasks would go shows that it was misread.
    *

@@ -6,10 +6,12 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Knows the rows with which a spreadsheet or a database shell sums up others. Most have no id, and
- * are refused for that unless {@code --label} is given.
+ * Knows the rows with which a spreadsheet or a database shell sums up others, by their words.
+ * {@link SparseRows} finds those that have none.
  */
 final class Totals {
+  static final String COMPLAINT = "It looks like a total, not a task. ";
+
   private static final String TOTAL =
       "(grand |sub-? ?|sous-)?(totals?|totaal|totale)|sum|(zwischen|gesamt)?summe|gesamt(ergebnis)?";
 
@@ -40,11 +42,8 @@ final class Totals {
     if (BARE.matcher(label).matches() || isSubtotalOf(cells, above, columns)) {
       return true;
     }
-    if (columns.hasIdBeside(label, cells)) {
-      return false;
-    }
-    // A bare sum has nothing in the column that says what a task is about.
-    return (OF_A_COLUMN.matcher(label).matches() || columns.lacksFirstOfPayload(cells, above))
+    return OF_A_COLUMN.matcher(label).matches()
+        && !columns.hasIdBeside(label, cells)
         && cells.stream().allMatch(cell -> isAmount(cell) || OF_A_COLUMN.matcher(cell).matches());
   }
 
@@ -76,7 +75,7 @@ final class Totals {
         && (value.equals(words.group("before")) || value.equals(words.group("after")));
   }
 
-  private static boolean isAmount(String cell) {
+  static boolean isAmount(String cell) {
     return !Spelling.hasLetterOrDigit(cell)
         || (Spelling.hasDigit(cell) && AMOUNT.matcher(cell).matches());
   }
