@@ -131,7 +131,20 @@ class RequeuesTest extends GroupScenario {
   }
 
   @Test
-  void soDoesOneThatDiesByARequeueWithoutAReason() {
+  void theReasonOutlastsEveryLapse() {
+    Configure.Builder configure = Configure.newBuilder().setQueue(LAPSING).setMaxAttempts(3);
+    a.send(Device.edit(manager.claim(), write -> write.setConfigure(configure))).result();
+    requeue(claim(LAPSING, "x"), Requeue.newBuilder().setReason("aisle blocked"));
+    for (int lapse = 0; lapse < 2; lapse++) {
+      claimFrom(LAPSING);
+      group.pass(LEASE_MILLIS + 500);
+    }
+
+    assertDead("x", "Its lease ran out on its last attempt. Before that: aisle blocked");
+  }
+
+  @Test
+  void aTaskThatDiesByARequeueWithoutAReason() {
     requeue(claim(LAPSING, "x"), Requeue.newBuilder());
     requeue(claimFrom(LAPSING), Requeue.newBuilder());
     requeue(claim(LAPSING, "y"), Requeue.newBuilder().setReason("first"));

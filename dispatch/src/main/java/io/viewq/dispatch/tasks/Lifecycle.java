@@ -95,33 +95,39 @@ final class Lifecycle {
 
   /** Takes a held task back, to be claimed again unless it is cancelled or out of attempts. */
   void requeue(Task task, Comeback comeback, long nowMillis) {
-    takeBack(task, comeback, "It was requeued on its last attempt.", nowMillis);
+    takeBack(task, comeback, comeback.reason(), "It was requeued on its last attempt.", nowMillis);
   }
 
-  /** Does the same to a task whose lease has run out. */
+  /** Does the same to a task whose lease has run out. Nobody has spoken, so its reason stays. */
   void lapse(Task task, long nowMillis) {
     Comeback comeback = new Comeback(task.priority, 0, null);
-    takeBack(task, comeback, "Its lease ran out on its last attempt.", nowMillis);
+    String kept = explainsDeaths() ? task.reason : null;
+    takeBack(task, comeback, kept, "Its lease ran out on its last attempt.", nowMillis);
   }
 
   /** A dead task waits for a person, who must be told why even if its holder gave no reason. */
-  private void takeBack(Task task, Comeback comeback, String causeOfDeath, long nowMillis) {
+  private void takeBack(
+      Task task, Comeback comeback, @Nullable String kept, String causeOfDeath, long nowMillis) {
     overdue.recordIfOwed(task, nowMillis);
     String earlier = task.reason;
     // A held task's place in the indexes does not depend on its priority.
     task.priority = comeback.priority();
-    task.reason = comeback.reason();
+    task.reason = kept;
     if (task.cancelRequested) {
-      finishAsCancelled(task, task.reason, nowMillis);
+      finishAsCancelled(task, comeback.reason(), nowMillis);
     } else if (task.attempt >= tables.queues().of(task).settings.getMaxAttempts()) {
-      if (isBlank(task.reason) && tables.budget().version().isAtLeast(LogVersion.V6)) {
+      if (isBlank(comeback.reason()) && explainsDeaths()) {
         task.reason = isBlank(earlier) ? causeOfDeath : causeOfDeath + " Before that: " + earlier;
       }
       bury(task, nowMillis);
     } else {
-      events.record(task, Kind.REQUEUED, task.reason, null, nowMillis);
+      events.record(task, Kind.REQUEUED, comeback.reason(), null, nowMillis);
       waitAgain(task, comeback.delayMillis(), nowMillis);
     }
+  }
+
+  private boolean explainsDeaths() {
+    return tables.budget().version().isAtLeast(LogVersion.V6);
   }
 
   private static boolean isBlank(@Nullable String reason) {

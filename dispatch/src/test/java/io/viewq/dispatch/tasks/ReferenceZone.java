@@ -60,6 +60,8 @@ import java.util.stream.Stream;
  * are. Its refusals have no message.
  */
 final class ReferenceZone {
+  private static final String LAPSE = "Its lease ran out";
+
   static final class Item {
     final TaskInfo.Builder info = TaskInfo.newBuilder();
     String replyTo = "";
@@ -115,7 +117,7 @@ final class ReferenceZone {
     }
     for (Item item : nowMillis < leasesHeldUntilMillis ? List.<Item>of() : due(CLAIMED)) {
       if (settings(item).getOnOverdue() == OnOverdue.REQUEUE) {
-        giveBack(item, 0, null, "Its lease ran out");
+        giveBack(item, 0, null, LAPSE);
       } else {
         item.info.setState(OVERDUE);
         record(item, Kind.OVERDUE);
@@ -392,12 +394,14 @@ final class ReferenceZone {
 
   private void giveBack(Item item, long delayMillis, String reason, String cause) {
     String earlier = item.info.getReason();
-    setIf(reason != null, item.info.clearReason()::setReason, reason);
+    if (!cause.equals(LAPSE)) {
+      setIf(reason != null, item.info.clearReason()::setReason, reason);
+    }
     if (item.info.getCancelRequested()) {
-      recordWithReason(item, Kind.CANCELLED);
+      record(item, Kind.CANCELLED, reason);
       end(item, CANCELLED);
     } else if (item.info.getAttempt() >= settings(item).getMaxAttempts()) {
-      if (item.info.getReason().isEmpty()) {
+      if (reason == null || reason.isEmpty()) {
         item.info.setReason(
             cause
                 + " on its last attempt."
@@ -406,7 +410,7 @@ final class ReferenceZone {
       recordWithReason(item, Kind.DEAD);
       end(item, DEAD);
     } else {
-      recordWithReason(item, Kind.REQUEUED);
+      record(item, Kind.REQUEUED, reason);
       becomeReady(item, delayMillis);
     }
   }
