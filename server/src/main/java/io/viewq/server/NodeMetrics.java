@@ -18,6 +18,7 @@ import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.function.DoubleSupplier;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 
 /** A node's metrics. Each is read when it is scraped, so none costs a request anything. */
@@ -140,17 +141,14 @@ final class NodeMetrics {
   }
 
   private void addPeers(Suspicions suspicions) {
-    GaugeWithCallback.builder()
-        .name("viewq_peer_suspected")
-        .help("1 while this node suspects that node, which may be itself.")
-        .labelNames("peer")
-        .callback(
-            sample -> {
-              for (NodeId node : suspicions.watched()) {
-                sample.call(flag(suspicions.isSuspected(node)), node.toString());
-              }
-            })
-        .register(registry);
+    perPeer(
+        "viewq_peer_suspected",
+        "1 while this node suspects that node, which may be itself.",
+        suspicions::isSuspected);
+    perPeer(
+        "viewq_peer_slow",
+        "1 while that node, which may be this one, answers much more slowly than the others.",
+        suspicions::isSlow);
     counter("viewq_suspicions_total", "Times that a node came under suspicion.", suspicions::count);
   }
 
@@ -188,6 +186,20 @@ final class NodeMetrics {
 
   private static double cpuSeconds() {
     return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1e3;
+  }
+
+  private void perPeer(String name, String help, Predicate<NodeId> isSet) {
+    GaugeWithCallback.builder()
+        .name(name)
+        .help(help)
+        .labelNames("peer")
+        .callback(
+            sample -> {
+              for (NodeId node : host.suspicions().watched()) {
+                sample.call(flag(isSet.test(node)), node.toString());
+              }
+            })
+        .register(registry);
   }
 
   private void perGroup(String name, String help, ToDoubleFunction<HostedGroup> value) {

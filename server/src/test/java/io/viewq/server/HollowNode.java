@@ -5,6 +5,7 @@ import io.viewq.group.detector.FailureDetector;
 import io.viewq.group.detector.Health;
 import io.viewq.group.detector.Heartbeat;
 import io.viewq.group.detector.Milestone;
+import io.viewq.group.detector.Pace;
 import io.viewq.server.loop.IoLoop;
 import io.viewq.server.peer.Connection;
 import io.viewq.server.peer.Identity;
@@ -86,6 +87,14 @@ final class HollowNode implements FailureDetector.Output, AutoCloseable {
 
   @Override
   public void healthChanged(NodeId peer, Health theirs) {}
+
+  @Override
+  public void paceChanged(NodeId node, Pace pace) {}
+
+  @Override
+  public long lastDataMillis(NodeId node) {
+    return Long.MIN_VALUE / 2;
+  }
 
   @Override
   public void foundOld(String why) {

@@ -4,13 +4,14 @@ import io.viewq.fleet.cluster.LocalNode;
 import io.viewq.fleet.measure.Figures.Waits;
 import io.viewq.fleet.stage.Script;
 import io.viewq.fleet.stage.Stage;
+import io.viewq.fleet.stage.Trial;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Peak load for an hour, in which nothing happens that should change a view. */
+/** Peak load for an hour, in which nothing happens that should cost a node its membership. */
 enum Soak implements Script {
   UNDISTURBED,
   WITH_PAUSES;
@@ -25,10 +26,19 @@ enum Soak implements Script {
     stage.trials(
         trial -> {
           Waits waits = stage.waitsDuring(() -> soak(stage));
-          stage.gauge("view changes").atMost(0).count(trial.countViewChanges());
+          judgeViews(stage, trial);
           stage.gauge("p99, ms").record(waits.p99Millis());
           stage.gauge("longest wait, ms").record(waits.longestMillis());
         });
+  }
+
+  /** A pause may move the role of sequencer. Without one, only a stall of the machine does. */
+  private void judgeViews(Stage stage, Trial trial) throws InterruptedException {
+    stage.gauge("members removed").atMost(0).count(trial.healthyMembersRemoved());
+    if (this == UNDISTURBED) {
+      stage.gauge("most takeovers in a group").atMost(1).count(trial.mostTakeoversInAGroup());
+    }
+    stage.gauge("view changes").count(trial.countViewChanges());
   }
 
   private void soak(Stage stage) throws IOException, InterruptedException {

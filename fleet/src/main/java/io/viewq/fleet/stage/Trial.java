@@ -84,8 +84,16 @@ public final class Trial {
     return stage.inspector().countChangesSince(viewsBefore);
   }
 
+  /** Returns how often any one group has replaced its sequencer without a handover. */
+  public long mostTakeoversInAGroup() throws InterruptedException {
+    return viewChanges().values().stream()
+        .mapToLong(changes -> changes.stream().filter(ViewChange::isFailover).count())
+        .max()
+        .orElse(0);
+  }
+
   /** Counts the pairs of a group and a node that was left out of one of its views unharmed. */
-  long healthyMembersRemoved() throws InterruptedException {
+  public long healthyMembersRemoved() throws InterruptedException {
     long removed = 0;
     for (Map.Entry<Integer, List<ViewChange>> group : viewChanges().entrySet()) {
       removed +=

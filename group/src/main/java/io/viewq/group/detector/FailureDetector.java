@@ -3,27 +3,31 @@ package io.viewq.group.detector;
 import io.viewq.group.AwakeClock;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
 /**
  * Tells all of a node's groups which peers it can work with: those that it hears, that hear it, and
- * that are not stuck. A wrong verdict costs time but never safety. One thread makes all calls.
+ * that are not stuck. Of those it also tells the {@link Pace}. A wrong verdict costs time but never
+ * safety. One thread makes all calls.
  *
  * <p>Peers are also each other's witnesses. Each remembers the other's last {@link Milestone} and
  * shows it in every heartbeat, so a machine that has been put back to an earlier time learns that
  * before such a peer trusts it again.
  */
 public final class FailureDetector {
-  /** How often the host calls {@link #tick}. */
+  /** How often the host calls {@link #tick}, which sends each peer a heartbeat. */
   public static final int TICK_MILLIS = 10;
 
   /** Says, after a node's name, why it is {@linkplain Output#stuck stuck}. */
   public static final String STUCK = "has a stuck disk or thread";
 
-  private static final long HEARTBEAT_MILLIS = 30;
+  /** A dead peer's last heartbeat may still be on its way for this long. */
+  private static final long MUTED_MILLIS = 30;
 
   /** A longer round trip is the echo of another process, or a silence that is judged as such. */
   private static final long LONGEST_WAY_MILLIS = 1_000;
@@ -41,6 +45,12 @@ public final class FailureDetector {
     void trust(NodeId node);
 
     void healthChanged(NodeId peer, Health health);
+
+    /** Names a peer, or this node once most of its peers find it slow. All start out good. */
+    void paceChanged(NodeId node, Pace pace);
+
+    /** Returns when the peer's data link last brought anything, by the monotonic clock. */
+    long lastDataMillis(NodeId peer);
 
     /**
      * Says that this node has forgotten what it had synced. It must stop, and distrust its disk.
@@ -60,13 +70,14 @@ public final class FailureDetector {
   private final Clock clock;
   private final AwakeClock awake;
   private final Output output;
+  private final Paces paces;
   private final NavigableMap<NodeId, Peer> peers = new TreeMap<>();
 
   private Health health = Health.GOOD;
   private WaitReports waitReports = WaitReports.NONE;
   private Waits waits = Waits.NONE;
   private long waitsMillis;
-  private long beatAt;
+  private Pace ownPace = Pace.GOOD;
 
   /**
    * Watches the peers.
@@ -87,6 +98,7 @@ public final class FailureDetector {
     this.clock = clock;
     this.output = output;
     awake = new AwakeClock(clock);
+    paces = new Paces(clock);
     waitsMillis = clock.monotonicMillis();
     setPeers(peers);
   }
@@ -102,23 +114,41 @@ public final class FailureDetector {
     watched.forEach(node -> peers.computeIfAbsent(node, Peer::new));
   }
 
-  /** Sends the heartbeats that are due, and judges silence. */
+  /** Sends the heartbeats, and judges silence. */
   public void tick(Health own) {
-    boolean wasPaused = awake.tick();
+    awake.tick();
     if (own.stuck() && !health.stuck()) {
       output.stuck(self);
     } else if (health.stuck() && !own.stuck()) {
       output.trust(self);
     }
     health = own;
-    if (wasPaused || awake.now() >= beatAt) {
-      beatAt = awake.now() + HEARTBEAT_MILLIS;
-      waits = waitReports.own();
-      waitsMillis = clock.monotonicMillis();
-      waitReports.heard(self, atStart.process(), waits);
-      peers.values().forEach(Peer::beat);
-    }
+    waits = waitReports.own();
+    waitsMillis = clock.monotonicMillis();
+    waitReports.heard(self, atStart.process(), waits);
+    peers.values().forEach(Peer::beat);
     peers.values().forEach(Peer::judgeSilence);
+    judgePaces();
+  }
+
+  private void judgePaces() {
+    paces.tick();
+    List<PeerHealth> trusted = new ArrayList<>(peers.size());
+    int critics = 0;
+    for (Peer peer : peers.values()) {
+      if (peer.measured.isTrusted()) {
+        paces.sample(peer.measured, output.lastDataMillis(peer.node), peer.last.echoMillis());
+        trusted.add(peer.measured);
+        critics += peer.last.findsYouSlow() ? 1 : 0;
+      }
+    }
+    paces.judge(trusted);
+    peers.values().forEach(Peer::reportPace);
+    Pace pace = 2 * critics > trusted.size() ? Pace.SLOW : Pace.GOOD;
+    if (pace != ownPace) {
+      ownPace = pace;
+      output.paceChanged(self, pace);
+    }
   }
 
   public void receive(NodeId from, Heartbeat heartbeat) {
@@ -152,10 +182,11 @@ public final class FailureDetector {
 
   private final class Peer {
     private final NodeId node;
-    private final Timeout timeout = new Timeout();
 
+    private PeerHealth measured = new PeerHealth();
+    private Pace pace = Pace.GOOD;
     private Heartbeat last =
-        new Heartbeat(Milestone.NONE, 0, 0, false, Health.GOOD, Milestone.NONE, Waits.NONE);
+        new Heartbeat(Milestone.NONE, 0, 0, false, false, Health.GOOD, Milestone.NONE, Waits.NONE);
     private Milestone witnessed = Milestone.NONE;
     private long lastArrivedMillis;
     private long heardAt = Integer.MIN_VALUE;
@@ -177,20 +208,29 @@ public final class FailureDetector {
               now,
               echoMillis,
               isHeard(),
+              pace == Pace.SLOW,
               health,
               witnessed,
               waits.after(now - waitsMillis)));
     }
 
-    /** Its last heartbeat may still be on its way, and must not revive it. */
+    void reportPace() {
+      if (pace != measured.pace()) {
+        pace = measured.pace();
+        output.paceChanged(node, pace);
+      }
+    }
+
+    /** Its last heartbeat must not revive it. */
     void died() {
-      mutedUntil = awake.now() + HEARTBEAT_MILLIS;
+      mutedUntil = awake.now() + MUTED_MILLIS;
       suspect("closed its connections");
     }
 
     void receive(Heartbeat heartbeat) {
       if (heartbeat.own().process() != last.own().process()) {
         suspect("restarted");
+        measured = new PeerHealth(); // It may have been mended, or moved.
       } else if (heartbeat.sentMillis() < last.sentMillis()
           || heartbeat.own().isBehind(last.own())
           || awake.now() < mutedUntil) {
@@ -207,6 +247,7 @@ public final class FailureDetector {
       last = heartbeat;
       lastArrivedMillis = clock.monotonicMillis();
       heardAt = awake.now();
+      measured.heard(paces.now());
       // It has been on its way for no longer than the round trip.
       long roundTripMillis = lastArrivedMillis - heartbeat.echoMillis();
       long wayMillis = Math.clamp(roundTripMillis, 0, LONGEST_WAY_MILLIS);
@@ -215,7 +256,7 @@ public final class FailureDetector {
         // That it does not hear this node counts only as time passes: this node may have been
         // paused.
         confirmedAt = heardAt;
-        timeout.sample(roundTripMillis);
+        measured.sampleRoundTrip(roundTripMillis);
         confirm(heartbeat.health().stuck() ? Verdict.STUCK : Verdict.TRUSTED);
       }
       if (!wasHeard) {
@@ -224,18 +265,19 @@ public final class FailureDetector {
     }
 
     void judgeSilence() {
-      if (verdict != Verdict.SUSPECTED && awake.since(confirmedAt) > timeout.millis()) {
+      if (verdict != Verdict.SUSPECTED && awake.since(confirmedAt) > measured.suspicionMillis()) {
         suspect(isHeard() ? "stopped hearing " + self : "went silent");
       }
     }
 
     private boolean isHeard() {
-      return awake.since(heardAt) <= timeout.millis();
+      return awake.since(heardAt) <= measured.suspicionMillis();
     }
 
     void suspect(String why) {
       if (verdict != Verdict.SUSPECTED) {
         verdict = Verdict.SUSPECTED;
+        measured.setTrusted(false, paces.now());
         output.suspect(node, why);
       }
     }
@@ -243,6 +285,7 @@ public final class FailureDetector {
     private void confirm(Verdict next) {
       if (verdict != next) {
         verdict = next;
+        measured.setTrusted(next == Verdict.TRUSTED, paces.now());
         if (next == Verdict.STUCK) {
           output.stuck(node);
         } else {

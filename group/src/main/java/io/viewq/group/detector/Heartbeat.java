@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
  * @param echoMillis the {@code sentMillis} of the last heartbeat from the receiver, plus the time
  *     since it arrived; gives the round trip
  * @param hearsYou whether the sender has lately heard from the receiver
+ * @param findsYouSlow whether the sender has judged the receiver {@link Pace#SLOW}
  * @param yours how far the sender has seen the receiver come
  * @param waits of the requests at the sender
  */
@@ -18,6 +19,7 @@ public record Heartbeat(
     long sentMillis,
     long echoMillis,
     boolean hearsYou,
+    boolean findsYouSlow,
     Health health,
     Milestone yours,
     Waits waits) {
@@ -31,7 +33,8 @@ public record Heartbeat(
             | (health.diskLow() ? 4 : 0)
             | (health.logCrowded() ? 8 : 0)
             | health.diskShortage() << 4
-            | (health.behind() ? 256 : 0);
+            | (health.behind() ? 256 : 0)
+            | (findsYouSlow ? 512 : 0);
     ByteBuffer bytes = own.writeTo(ByteBuffer.allocate(FIXED_BYTES + waits.bytes()));
     bytes.putLong(sentMillis).putLong(echoMillis).putShort((short) flags);
     return waits.writeTo(yours.writeTo(bytes)).array();
@@ -55,6 +58,7 @@ public record Heartbeat(
         sentMillis,
         echoMillis,
         (flags & 1) != 0,
+        (flags & 512) != 0,
         health,
         Milestone.readFrom(bytes),
         Waits.readFrom(bytes));

@@ -8,6 +8,7 @@ import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
 import io.viewq.group.View;
 import io.viewq.group.View.Cause;
+import io.viewq.group.detector.Pace;
 import io.viewq.group.flush.FlushRules.Cut;
 import io.viewq.group.flush.FlushRules.Verdict;
 import io.viewq.group.flush.FlushRules.Wait;
@@ -42,8 +43,9 @@ public final class Search {
   private static final long WIDE_TURN_MILLIS = 500;
 
   /**
-   * A replica lags if another has delivered this much more group time, or if its disk is slow. It
-   * would keep the group waiting, so its turn comes this long after those of all that do not lag.
+   * A replica lags if another has delivered this much more group time, or if it or its disk is
+   * slow. It would keep the group waiting, so its turn comes this long after those of all that do
+   * not lag.
    */
   private static final long LAG_MILLIS = 1_000;
 
@@ -260,7 +262,7 @@ public final class Search {
     Set<NodeId> behind = behindAmong(reports, cut);
     Set<NodeId> laggards =
         reports.keySet().stream()
-            .filter(node -> behind.contains(node) || local.suspicions().isSlow(node))
+            .filter(node -> behind.contains(node) || isSlow(node))
             .collect(toCollection(TreeSet::new));
     List<NodeId> ahead =
         cut.lineup().replicas().stream()
@@ -282,6 +284,10 @@ public final class Search {
         + (isNeedless ? NEEDLESS_LAGGARD_MILLIS : slowLinksMillis())
         + backoffMillis
         + (awaitsMore ? COLD_START_WAIT_MILLIS : 0);
+  }
+
+  private boolean isSlow(NodeId node) {
+    return local.suspicions().isSlow(node) || local.suspicions().paceOf(node) == Pace.SLOW;
   }
 
   /** Waited once in each outage, or a candidate that keeps failing would keep this one out. */
@@ -306,7 +312,7 @@ public final class Search {
 
   private boolean mightBeCandidate(NodeId node, @Nullable Report report, Cut cut) {
     return report == null
-        ? local.suspicions().trusts(node)
+        ? local.suspicions().trusts(node) && local.suspicions().paceOf(node) != Pace.LATE
         : report.willing() && cut.counted().contains(node);
   }
 }

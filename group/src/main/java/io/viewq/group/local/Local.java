@@ -6,6 +6,7 @@ import io.viewq.group.Clock;
 import io.viewq.group.GroupConfig;
 import io.viewq.group.NodeId;
 import io.viewq.group.Tuning;
+import io.viewq.group.detector.Pace;
 import io.viewq.group.log.GroupLog;
 import io.viewq.group.message.Message;
 import io.viewq.group.message.Report;
@@ -57,6 +58,11 @@ public record Local(
   /** Returns how many of the replicas with a seat this one trusts, itself included. */
   public int reach() {
     return suspicions.trustedAmong(whereabouts.latest().replicas());
+  }
+
+  /** Whether the node is slower than the others, or had slow links when it last led. */
+  public boolean isPoorSequencer(NodeId node) {
+    return suspicions.paceOf(node) == Pace.SLOW || links.wasSlow(node);
   }
 
   public void send(NodeId to, Message message) {

@@ -3,6 +3,7 @@ package io.viewq.group.local;
 import io.viewq.group.AwakeClock;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.FailureDetector;
+import io.viewq.group.detector.Pace;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +26,7 @@ public final class Suspicions {
   private final Map<NodeId, String> reasons = new HashMap<>();
   private final Map<NodeId, Long> stuckSince = new HashMap<>();
   private final Map<NodeId, Long> stuckUntil = new HashMap<>();
+  private final Map<NodeId, Pace> paces = new HashMap<>();
 
   Suspicions(NodeId self, AwakeClock awake) {
     this.awake = awake;
@@ -51,6 +53,14 @@ public final class Suspicions {
     if (stuckSince.remove(node) != null) {
       stuckUntil.put(node, awake.now());
     }
+  }
+
+  public void setPace(NodeId node, Pace pace) {
+    paces.put(node, pace);
+  }
+
+  public Pace paceOf(NodeId node) {
+    return paces.getOrDefault(node, Pace.GOOD);
   }
 
   public boolean trusts(NodeId node) {

@@ -2,6 +2,7 @@ package io.viewq.group.replica;
 
 import io.viewq.group.Epoch;
 import io.viewq.group.NodeId;
+import io.viewq.group.detector.Pace;
 import io.viewq.group.flush.Flush;
 import io.viewq.group.flush.FlushRules;
 import io.viewq.group.flush.Participant;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 final class Allegiance {
   /** A replica whose disk takes longer over a write declines a handover. */
   private static final long HEIRS_SYNC_MILLIS = 400;
+
+  /** A group without an entry for this long is idle, and gains nothing from a quicker sequencer. */
+  private static final long IDLE_MILLIS = 2_000;
 
   private final Local local;
   private final Search search;
@@ -104,7 +108,7 @@ final class Allegiance {
     }
     if (!handover.mayDecline()) {
       flush(Flush.Intent.handover(handover.reason()));
-    } else if (!isTryingDisk && !local.links().wasSlow(local.self())) {
+    } else if (!isTryingDisk && !local.isPoorSequencer(local.self())) {
       // The sequencer need not know of that: its own link to this node may have been good enough.
       takeOverIfDiskIsQuick(handover);
     }
@@ -205,12 +209,30 @@ final class Allegiance {
 
   /**
    * Says why this replica wants another sequencer, if it does. It goes on serving under one that is
-   * only slow, since the slow link may be its own.
+   * only late or slow, since the bad link may be its own.
    */
   private @Nullable String grievance() {
     watchLeader();
     String loss = phase.loss();
-    return loss != null ? loss : local.links().complaint();
+    if (loss != null) {
+      return loss;
+    }
+    String doubt = doubt();
+    return doubt != null ? doubt : local.links().complaint();
+  }
+
+  /** Only a sequencer is doubted. A candidate's flush is quicker finished than begun again. */
+  private @Nullable String doubt() {
+    if (!(phase instanceof Following(Follower follower))) {
+      return null;
+    }
+    NodeId sequencer = follower.leader().node();
+    Pace pace = local.suspicions().paceOf(sequencer);
+    if (pace == Pace.GOOD
+        || local.groupClock().now() - local.log().lastTimeMillis() > IDLE_MILLIS) {
+      return null;
+    }
+    return sequencer + (pace == Pace.LATE ? " went silent" : " is slower than the others");
   }
 
   /** Looks for a sequencer if there is none, and takes this replica's own flush further. */

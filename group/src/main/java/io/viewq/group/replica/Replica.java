@@ -10,6 +10,7 @@ import io.viewq.group.NodeId;
 import io.viewq.group.RosterStatus;
 import io.viewq.group.Status;
 import io.viewq.group.View;
+import io.viewq.group.detector.Pace;
 import io.viewq.group.flush.Consent;
 import io.viewq.group.flush.Flush;
 import io.viewq.group.flush.Participant;
@@ -345,6 +346,11 @@ public final class Replica implements Group {
   public void stuck(NodeId node) {
     local.suspicions().stuck(node);
     checkLeader();
+  }
+
+  /** Passes on how a node answers, compared with the others. It may be this one. */
+  public void setPace(NodeId node, Pace pace) {
+    local.suspicions().setPace(node, pace);
   }
 
   private void checkLeader() {

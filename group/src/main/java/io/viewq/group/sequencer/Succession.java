@@ -66,7 +66,7 @@ final class Succession {
       Stream<Progress> punctual =
           replicas
               .seatedIn(view)
-              .filter(it -> !punctuality.wasLateWithin(it, SLOW_MILLIS) && !hadSlowLinks(it));
+              .filter(it -> !punctuality.wasLateWithin(it, SLOW_MILLIS) && !isPoorSequencer(it));
       Optional<NodeId> heir = heir(view, punctual, local.reach());
       if (heir.isPresent()) {
         handOver(
@@ -97,12 +97,12 @@ final class Succession {
   }
 
   private boolean isFit(Progress replica) {
-    return !punctuality.wasLateWithin(replica, LATELY_MILLIS) && !hadSlowLinks(replica);
+    return !punctuality.wasLateWithin(replica, LATELY_MILLIS) && !isPoorSequencer(replica);
   }
 
   /** A follower sends little, so a slow uplink does not make it late. */
-  private boolean hadSlowLinks(Progress replica) {
-    return local.links().wasSlow(replica.node());
+  private boolean isPoorSequencer(Progress replica) {
+    return local.isPoorSequencer(replica.node());
   }
 
   /** Whether a move has come to the step that releases this replica. */
@@ -119,7 +119,7 @@ final class Succession {
     return replicas
         .seatedIn(view)
         .sorted(
-            comparing(this::hadSlowLinks)
+            comparing(this::isPoorSequencer)
                 .thenComparing(replica -> replica.wasAbsentWithin(SETTLE_MILLIS)));
   }
 

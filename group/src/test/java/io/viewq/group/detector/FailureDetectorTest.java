@@ -213,6 +213,14 @@ final class FailureDetectorTest implements Clock {
     public void healthChanged(NodeId node, Health changed) {}
 
     @Override
+    public void paceChanged(NodeId node, Pace pace) {}
+
+    @Override
+    public long lastDataMillis(NodeId node) {
+      return Long.MIN_VALUE / 2;
+    }
+
+    @Override
     public void foundOld(String why) {
       verdicts.add("old");
       paused = true;

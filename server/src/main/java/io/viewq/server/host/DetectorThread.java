@@ -6,6 +6,7 @@ import io.viewq.group.detector.FailureDetector;
 import io.viewq.group.detector.Health;
 import io.viewq.group.detector.Heartbeat;
 import io.viewq.group.detector.Milestone;
+import io.viewq.group.detector.Pace;
 import io.viewq.group.detector.StallWatch;
 import io.viewq.server.loop.Scheduler;
 import io.viewq.server.peer.Peers;
@@ -128,6 +129,16 @@ final class DetectorThread {
     @Override
     public void healthChanged(NodeId peer, Health health) {
       ordering.loop().execute(() -> ordering.suspicions().setHealth(peer, health));
+    }
+
+    @Override
+    public void paceChanged(NodeId subject, Pace pace) {
+      ordering.loop().execute(() -> ordering.suspicions().setPace(subject, pace));
+    }
+
+    @Override
+    public long lastDataMillis(NodeId peer) {
+      return ordering.suspicions().lastDataMillis(peer);
     }
 
     @Override

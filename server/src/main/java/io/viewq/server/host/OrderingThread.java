@@ -1,5 +1,6 @@
 package io.viewq.server.host;
 
+import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.group.TransferSlots;
 import io.viewq.group.message.Message;
@@ -24,6 +25,7 @@ final class OrderingThread {
   private static final long LEAST_UNSYNCED_BYTES = 1 << 20;
 
   private final Scheduler loop;
+  private final Clock clock;
   private final Peers.Data links;
   private final Suspicions suspicions;
   private final int directory;
@@ -35,6 +37,7 @@ final class OrderingThread {
   OrderingThread(Surroundings node) {
 
     this.loop = node.threads().ordering();
+    this.clock = node.clock();
     this.directory = node.cluster().directory();
     this.transferSlots = new TransferSlots(node.tuning().transferSlots());
     this.suspicions = new Suspicions(node.self(), loop, this::tellGroups);
@@ -113,6 +116,7 @@ final class OrderingThread {
   private final class DataListener implements Peers.DataListener {
     @Override
     public void received(NodeId from, int group, Message message) {
+      suspicions.noteData(from, clock.monotonicMillis());
       ReplicaHost host = byGroup.get(group);
       // Without one, the group is new or moving, and one of the two nodes has yet to hear of it.
       if (host != null) {

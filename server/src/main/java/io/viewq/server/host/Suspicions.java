@@ -3,6 +3,7 @@ package io.viewq.server.host;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.FailureDetector;
 import io.viewq.group.detector.Health;
+import io.viewq.group.detector.Pace;
 import io.viewq.group.replica.Replica;
 import io.viewq.server.loop.Scheduler;
 import java.util.Collections;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,8 @@ public final class Suspicions {
     volatile boolean isSuspected;
     volatile Health health = Health.GOOD;
     volatile boolean isUnknown;
+    volatile Pace pace = Pace.GOOD;
+    volatile long lastDataMillis = Long.MIN_VALUE / 2;
   }
 
   private final NodeId self;
@@ -52,6 +56,7 @@ public final class Suspicions {
   private final Consumer<Consumer<Replica>> replicas;
   private final Map<NodeId, Subject> subjects = new ConcurrentSkipListMap<>();
   private final AtomicLong count = new AtomicLong();
+  private final List<Consumer<NodeId>> doubtListeners = new CopyOnWriteArrayList<>();
 
   Suspicions(NodeId self, Scheduler loop, Consumer<Consumer<Replica>> replicas) {
     this.self = self;
@@ -82,6 +87,21 @@ public final class Suspicions {
     return subject.isSuspected && !subject.isUnknown && !subject.isParting;
   }
 
+  /** Whether a neighbour is late, slow or suspected, so that its groups are likely to move. */
+  public boolean isDoubted(NodeId node) {
+    return subject(node).pace != Pace.GOOD || hasFailed(node);
+  }
+
+  /** Adds one that hears, on the ordering thread, of each new reason for {@link #isDoubted}. */
+  public void onDoubt(Consumer<NodeId> listener) {
+    doubtListeners.add(listener);
+  }
+
+  /** Whether a neighbour, or this node, answers much more slowly than the others. */
+  public boolean isSlow(NodeId node) {
+    return subject(node).pace == Pace.SLOW;
+  }
+
   /** Counts the times that a trusted node has come under suspicion. */
   public long count() {
     return count.get();
@@ -97,6 +117,7 @@ public final class Suspicions {
       if (!node.equals(self) && !neighbours.contains(node)) {
         subjects.remove(node);
         replicas.accept(replica -> replica.suspect(node, "is no longer watched"));
+        replicas.accept(replica -> replica.setPace(node, Pace.GOOD));
       }
     }
     for (NodeId node : neighbours) {
@@ -113,6 +134,7 @@ public final class Suspicions {
   void brief(Replica replica) {
     subjects.forEach(
         (node, subject) -> {
+          replica.setPace(node, subject.pace);
           if (!subject.isSuspected) {
             replica.trust(node);
           } else if (subject.isOnlyStuck) {
@@ -140,6 +162,33 @@ public final class Suspicions {
 
   void setHealth(NodeId node, Health health) {
     subject(node).health = health;
+  }
+
+  void setPace(NodeId node, Pace pace) {
+    Subject subject = subjects.get(node);
+    if (subject == null) {
+      return;
+    }
+    if (pace == Pace.SLOW) {
+      LOG.warn(
+          "{} answers much more slowly than the others, and should lead no group", describe(node));
+    } else if (subject.pace == Pace.SLOW) {
+      LOG.info("{} is no longer slow", describe(node));
+    }
+    subject.pace = pace;
+    replicas.accept(replica -> replica.setPace(node, pace));
+    if (pace != Pace.GOOD) {
+      doubtListeners.forEach(listener -> listener.accept(node));
+    }
+  }
+
+  void noteData(NodeId peer, long nowMillis) {
+    subject(peer).lastDataMillis = nowMillis;
+  }
+
+  /** For any thread. */
+  long lastDataMillis(NodeId peer) {
+    return subject(peer).lastDataMillis;
   }
 
   void accuse(NodeId node, String why) {
@@ -200,6 +249,7 @@ public final class Suspicions {
       if (!subject.isParting) {
         count.incrementAndGet();
         LOG.warn("suspecting {}: {}", describe(node), why);
+        doubtListeners.forEach(listener -> listener.accept(node));
       }
     }
   }

@@ -127,6 +127,7 @@ class HealthTest {
             4,
             5,
             true,
+            true,
             new Health(false, true, false, 15, true),
             new Milestone(6, 7, 8),
             new Waits(9, Map.of(3, 10, 700, Waits.UNBOUNDED_MILLIS)));

@@ -62,6 +62,9 @@ public final class Network {
 
     boolean isStuck;
 
+    /** What the way takes beyond that of every link. */
+    long detourMicros;
+
     /** When all that it has been given will have left, if the bandwidth is limited. */
     long idleMicros;
 
@@ -99,6 +102,13 @@ public final class Network {
   /** Adds this much to every round trip, those of heartbeats included. */
   public void lengthen(Duration roundTrip) {
     distanceMicros = roundTrip.toMillis() * Scheduler.MICROS_PER_MILLI / 2;
+  }
+
+  /** Adds this much to the round trip between two nodes, in place of what was added before. */
+  public void lengthen(NodeId one, NodeId other, Duration roundTrip) {
+    long micros = roundTrip.toMillis() * Scheduler.MICROS_PER_MILLI / 2;
+    link(one, other).detourMicros = micros;
+    link(other, one).detourMicros = micros;
   }
 
   /** Has messages take time for their size. Heartbeats still pass at once. */
@@ -147,6 +157,7 @@ public final class Network {
     setWeather(Weather.FAIR);
     limitBandwidth(0);
     lengthen(Duration.ZERO);
+    Stream.of(links).flatMap(Stream::of).forEach(link -> link.detourMicros = 0);
     cluster.setup().nodes().forEach(node -> limitSize(node, Integer.MAX_VALUE));
     interceptors.clear();
     mendAll();
@@ -272,7 +283,8 @@ public final class Network {
     SimulatedPeers receiver = cluster.node(to).peers();
     if (receiver != null && passes(from, to)) {
       byte[] bytes = heartbeat.encode();
-      scheduler.afterMicros(latencyMicros(), () -> receiver.receive(from, bytes));
+      scheduler.afterMicros(
+          latencyMicros() + link(from, to).detourMicros, () -> receiver.receive(from, bytes));
     }
   }
 
@@ -339,7 +351,8 @@ public final class Network {
     link.bytesInFlight += bytes;
     long wireMicros = link.bytesPerSecond == 0 ? 0 : 1_000_000L * bytes / link.bytesPerSecond;
     link.idleMicros = Math.max(link.idleMicros, scheduler.nowMicros()) + wireMicros;
-    link.lastArrivalMicros = Math.max(link.lastArrivalMicros, link.idleMicros + latencyMicros());
+    link.lastArrivalMicros =
+        Math.max(link.lastArrivalMicros, link.idleMicros + latencyMicros() + link.detourMicros);
     scheduler.afterMicros(
         link.lastArrivalMicros - scheduler.nowMicros(),
         () -> {

@@ -9,6 +9,7 @@ import io.viewq.group.NodeId;
 import io.viewq.group.RosterStatus;
 import io.viewq.group.Status;
 import io.viewq.group.View;
+import io.viewq.group.detector.Pace;
 import io.viewq.group.flush.Consent;
 import io.viewq.group.log.Mark;
 import io.viewq.server.topology.Topology;
@@ -149,6 +150,13 @@ public final class Node {
       world.report(new DiskHarmed(id));
     }
     return withdrew;
+  }
+
+  /** Tells the replicas here of a pace that no failure detector has found. */
+  public void misjudge(NodeId node, Pace pace) {
+    for (int group = 0; group < cluster.setup().groups(); group++) {
+      observed(group).ifPresent(it -> it.replica().setPace(node, pace));
+    }
   }
 
   /** Tells the running process that the group is on record as founded. */

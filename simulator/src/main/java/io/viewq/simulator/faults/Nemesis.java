@@ -1,6 +1,7 @@
 package io.viewq.simulator.faults;
 
 import io.viewq.group.NodeId;
+import io.viewq.group.detector.Pace;
 import io.viewq.group.message.Message;
 import io.viewq.simulator.cluster.Cluster;
 import io.viewq.simulator.cluster.Interception;
@@ -128,6 +129,8 @@ public final class Nemesis {
               dice.pick(List.of(node::crash, node::reboot, this::cutPower)));
       case AMBUSH -> ambush(node);
       case PAUSE -> forAWhile(node::setPaused);
+      case STUTTER -> stutter(node, dice.spread(1, 40), dice.spread(20, 190));
+      case FALSE_DOUBTS -> doubtFalsely(node.id());
       case SPLIT -> partition("split", partitions.split(node.id()));
       case ISOLATION -> partition("isolation", partitions.isolate(node.id()));
       case ONE_WAY_PARTITION -> partition("one-way partition", partitions.oneWay(node.id()));
@@ -147,6 +150,30 @@ public final class Nemesis {
       case WITHDRAWAL -> withdrawals.begin(node);
       case FLIPPED_BIT -> tamper(node, budget.spendOnDeceit(node.id()), node::flipBit);
       case CLOCK_JUMP -> jumpClock();
+    }
+  }
+
+  /** Pauses a node again and again, each time too briefly for a suspicion. */
+  private void stutter(Node node, int pauses, int pauseMillis) {
+    node.setPaused(true);
+    campaign.after(
+        pauseMillis,
+        () -> {
+          node.setPaused(false);
+          if (pauses > 1) {
+            campaign.after(dice.spread(5, 50), () -> stutter(node, pauses - 1, pauseMillis));
+          }
+        });
+  }
+
+  /** No promise may depend on a pace, so any nodes may hold any opinion for any time. */
+  private void doubtFalsely(NodeId doubted) {
+    world.trace().fault(doubted, "false doubts");
+    for (Node node : cluster.nodes()) {
+      if (dice.chance(0.8)) {
+        node.misjudge(doubted, dice.chance(0.7) ? Pace.LATE : Pace.SLOW);
+        afterAWhile(() -> node.misjudge(doubted, Pace.GOOD));
+      }
     }
   }
 

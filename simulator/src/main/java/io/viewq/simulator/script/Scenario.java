@@ -139,6 +139,11 @@ public final class Scenario {
     cluster.network().lengthen(roundTrip);
   }
 
+  /** Lengthens only the way between two nodes. */
+  public void lengthen(NodeId one, NodeId other, Duration roundTrip) {
+    cluster.network().lengthen(one, other, roundTrip);
+  }
+
   /** See {@link io.viewq.simulator.cluster.Network#limitBandwidth(int)}. */
   public void limitBandwidth(int bytesPerSecond) {
     cluster.network().limitBandwidth(bytesPerSecond);

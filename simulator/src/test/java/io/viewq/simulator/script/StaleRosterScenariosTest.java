@@ -68,6 +68,7 @@ final class StaleRosterScenariosTest extends MoveStory {
     moveTo(D, E, F);
     enqueue(D, "x");
     awaitDropped(A, B);
+    story.runFor(ofSeconds(2)); // Until the new sequencer has forgotten how far A had come.
 
     story.partition(A, B, C);
     setCutFromRegistry(true, B, C);

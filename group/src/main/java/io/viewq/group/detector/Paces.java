@@ -1,0 +1,127 @@
+package io.viewq.group.detector;
+
+import io.viewq.group.Clock;
+import java.util.List;
+
+/**
+ * Judges each peer's {@link Pace} by comparing it with the other peers, so a cluster that is slow
+ * or distant everywhere, or a fault of this node's own, makes nobody late or slow. It goes by
+ * heartbeats and never by answers to requests, which an overload delays.
+ *
+ * <p>Its clock counts only the time in which this node listened. That allows for far shorter pauses
+ * than an {@link io.viewq.group.AwakeClock}, which would have a waking node find everybody late.
+ */
+final class Paces {
+  /** A longer gap between ticks is a pause of this node's own. */
+  private static final long LONGEST_STEP_MILLIS = FailureDetector.TICK_MILLIS + 2;
+
+  /** The silence after which a peer is late, on a network and machines that have been steady. */
+  private static final long LEAST_LIMIT_MILLIS = 30;
+
+  /** A longer pause of this node's own was a failure, and shows nothing of the peers' machines. */
+  private static final long LONGEST_HICCUP_MILLIS = 200;
+
+  /** So many other peers must have spoken during a silence, if there are that many. */
+  private static final int WITNESSES = 2;
+
+  /** A delay is excessive if it is this much more than twice that of every other peer. */
+  private static final long EXCESS_MILLIS = 10;
+
+  private final Clock clock;
+  private final RecentMaximum ownPauses = new RecentMaximum();
+
+  /** For how long a silence that was wrongly taken for lateness is tolerated from then on. */
+  private final BackOff tolerance = new BackOff(30_000, 1_920_000);
+
+  /** For how long a delay must be excessive. If slowness follows the role, moves become rare. */
+  private final BackOff patience = new BackOff(2_000, 512_000);
+
+  private long tickMillis;
+  private long listenedMillis;
+  private long stepMillis;
+  private long toleratedMillis;
+  private long toleratedUntil;
+
+  Paces(Clock clock) {
+    this.clock = clock;
+    tickMillis = clock.monotonicMillis();
+  }
+
+  long now() {
+    return listenedMillis + Math.min(clock.monotonicMillis() - tickMillis, LONGEST_STEP_MILLIS);
+  }
+
+  /** Begins a tick, in which each trusted peer is sampled, and then all are judged. */
+  void tick() {
+    long gapMillis = clock.monotonicMillis() - tickMillis;
+    tickMillis += gapMillis;
+    stepMillis = Math.min(gapMillis, LONGEST_STEP_MILLIS);
+    listenedMillis += stepMillis;
+    if (gapMillis <= LONGEST_HICCUP_MILLIS) {
+      ownPauses.add(gapMillis, listenedMillis);
+    }
+  }
+
+  /** Takes the monotonic times of the peer's last data, and of what it last answered. */
+  void sample(PeerHealth peer, long dataMillis, long answeredMillis) {
+    peer.heard(listenedMillis - Math.max(0, tickMillis - dataMillis));
+    long wrongMillis = peer.sample(listenedMillis, stepMillis, tickMillis - answeredMillis);
+    if (wrongMillis > 0) {
+      toleratedMillis = Math.max(toleratedMillis(), wrongMillis + 2 * LONGEST_STEP_MILLIS);
+      toleratedUntil = listenedMillis + tolerance.millis(listenedMillis);
+      tolerance.prolong(listenedMillis);
+    }
+  }
+
+  void judge(List<PeerHealth> trusted) {
+    long limitMillis = limitMillis(trusted);
+    for (PeerHealth peer : trusted) {
+      if (peer.isSettled(listenedMillis)
+          && peer.silenceMillis() > limitMillis
+          && hasWitnesses(peer, trusted)) {
+        peer.markLate();
+      }
+      long patienceMillis = patience.millis(listenedMillis);
+      if (peer.noteExcess(isExcessive(peer, trusted), listenedMillis, stepMillis, patienceMillis)) {
+        patience.prolong(listenedMillis);
+      }
+    }
+  }
+
+  /**
+   * Learns from all links, and from this node's own pauses: machines that share a host, a switch or
+   * a load tend to stutter alike. One that is known to stutter by itself is left out.
+   */
+  private long limitMillis(List<PeerHealth> trusted) {
+    long longestMillis = ownPauses.get(listenedMillis);
+    for (PeerHealth peer : trusted) {
+      if (peer.isSettled(listenedMillis) && peer.pace() != Pace.SLOW) {
+        longestMillis = Math.max(longestMillis, peer.longestSilenceMillis(listenedMillis));
+      }
+    }
+    // Silences are sampled at ticks, and so were on average half a tick longer.
+    long learnedMillis = 2 * longestMillis + FailureDetector.TICK_MILLIS / 2;
+    return Math.max(LEAST_LIMIT_MILLIS, Math.max(learnedMillis, toleratedMillis()));
+  }
+
+  private long toleratedMillis() {
+    return listenedMillis < toleratedUntil ? toleratedMillis : 0;
+  }
+
+  private static boolean hasWitnesses(PeerHealth silent, List<PeerHealth> trusted) {
+    int witnesses = 0;
+    for (PeerHealth other : trusted) {
+      witnesses += other.silenceMillis() < silent.silenceMillis() / 2 ? 1 : 0;
+    }
+    return witnesses >= Math.clamp(trusted.size() - 1L, 1, WITNESSES);
+  }
+
+  private static boolean isExcessive(PeerHealth peer, List<PeerHealth> trusted) {
+    for (PeerHealth other : trusted) {
+      if (!other.equals(peer) && peer.delayMillis() <= 2 * other.delayMillis() + EXCESS_MILLIS) {
+        return false;
+      }
+    }
+    return trusted.size() > 1;
+  }
+}
