@@ -33,8 +33,9 @@ A report that is not renewed grows older by itself, so a stalled thread or a fro
 | It lies behind a full window of a native connection that has carried claims | The connection's backlog keeps that time from advancing | Late by the backlog's age |
 | It is queued, in flight, deferred or passed on | `Intake` wraps its caller | Late by its age, in its group |
 | It is refused, or its outcome is unknown | The same wrapper, or the port if it was never decoded | Stopped in its group for 10 s |
-| Its node is silent for over a second, or restarts | No report comes | Stopped until 15 s after the last report |
-| Its node has no replica of the group | The node sends its report over a relay link, once a wait passes 150 ms | The same, which is why every requeue waits 300 ms more |
+| It is pipelined behind another HTTP request | The same as a full window, but dated afresh with each read | Late by the backlog's age |
+| Its node is silent for over a second, or restarts | No report comes, and the last one is kept for 15 s | Late by 15 s at most |
+| Its node has no replica of the group | The node reports over the relay links that it has used in the last 28 s, or with more than 32 links only once a wait passes 150 ms | The same, which is why every requeue waits 300 ms more |
 
 A refusal stops all of a group's requeues, not only those after its own arrival. A first draft kept the time of the first refusal.
 But a client that goes round the nodes starts afresh on each, and when the first node's record expires the lease is uncovered.
@@ -47,6 +48,10 @@ that one lease for 10 s, now in any queue, so that a switch to `requeue` finds i
 
 In the state machine, a due alarm of a queue that requeues moves to a second index until a timer message allows it. So it is not in the way of the
 queues that hold, and a postponement costs one step for a queue, however many of its leases are due.
+
+A model testing the first version found three gaps. A node without a replica reported only trouble, so its freezing went unseen. A pipelined
+HTTP request counted for nothing. And each silence stopped *all* requeues for 15 s, so a node that froze every 11 s stopped them for ever.
+A silence now holds only the leases that end after it began.
 
 ## Results
 
@@ -71,5 +76,6 @@ The race in `HolderScenariosTest` swept 120 ms around the lease's end, and so no
 
 ## Not covered
 
-A request that never reached a node that the sequencer hears: one in a node that has been cut off for over 15 s, in a frozen node
-that is no neighbour of the sequencer, or in a stalled one that has no relay link to the group yet.
+A request that never reached a node that the sequencer hears: one in a node that has been cut off for over 15 s, or in a frozen node
+that is no neighbour of the sequencer and is not reporting over a relay link. Watching those would take heartbeats between all nodes.
+A request whose client is still sending it has not been made yet.

@@ -32,23 +32,13 @@ public final class HolderWaits implements WaitReports {
   /** A silent node's clients get this long to give up on it, and to be answered by another. */
   public static final long SILENCE_MILLIS = 15_000;
 
-  /** A node that is not heard for this long may have lost requests, or made clients give up. */
-  private static final long GAP_MILLIS = 1_000;
-
-  /** A node that sends no heartbeats here tells of waits only once they are this long. */
+  /** A node that sends no heartbeats here may tell of waits only once they are this long. */
   private static final int NOTABLE_MILLIS = 150;
 
   /** Every requeue waits this long, for such news to arrive and for the clocks' error. */
   private static final long MARGIN_MILLIS = 300;
 
   private static final int ANY_GROUP = -1;
-
-  /** What a node last said. No requeue may come before {@code heldUntilMillis}. */
-  private record Report(Waits waits, long atMillis, long process, long heldUntilMillis) {
-    boolean isForgottenAt(long nowMillis) {
-      return nowMillis - atMillis > SILENCE_MILLIS;
-    }
-  }
 
   private final Clock clock;
   private final Supplier<ZoneTable> zones;
@@ -58,10 +48,10 @@ public final class HolderWaits implements WaitReports {
   private final Map<Integer, Long> refusedMillis = new ConcurrentHashMap<>();
 
   /** From heartbeats, by node. */
-  private final Map<NodeId, Report> reports = new ConcurrentHashMap<>();
+  private final Reports<NodeId> reports = new Reports<>();
 
   /** From nodes that pass requests on to this one, which need not be the sequencer's neighbours. */
-  private final Map<Object, Report> relayed = new ConcurrentHashMap<>();
+  private final Reports<Object> relayed = new Reports<>();
 
   public HolderWaits(Clock clock, Supplier<ZoneTable> zones) {
     this.clock = clock;
@@ -83,54 +73,27 @@ public final class HolderWaits implements WaitReports {
   /** The same, by the heartbeats of only some nodes. Others are heard over their relay links. */
   public long requeueLagMillis(int group, Predicate<NodeId> counts) {
     long nowMillis = clock.monotonicMillis();
-    long longestMillis = 0;
-    for (Map.Entry<NodeId, Report> entry : reports.entrySet()) {
-      Report report = entry.getValue();
-      if (!counts.test(entry.getKey())) {
-        continue;
-      }
-      if (nowMillis < report.heldUntilMillis) {
-        return Waits.UNBOUNDED_MILLIS;
-      } else if (!report.isForgottenAt(nowMillis)) {
-        long waitedMillis = report.waits.millisOf(group) + (nowMillis - report.atMillis);
-        longestMillis = Math.max(longestMillis, waitedMillis);
-      }
-    }
-    return longestMillis + MARGIN_MILLIS;
+    return reports.millisOf(group, counts, nowMillis) + MARGIN_MILLIS;
   }
 
   @Override
   public Waits own() {
-    long nowMillis = clock.monotonicMillis();
-    relayed.values().removeIf(report -> report.isForgottenAt(nowMillis));
-    Waits all = ofClients();
-    for (Report report : relayed.values()) {
-      all = all.and(report.waits.after(nowMillis - report.atMillis));
-    }
-    return all;
+    return ofClients().and(relayed.all(clock.monotonicMillis()));
   }
 
   @Override
   public void heard(NodeId node, long process, Waits waits) {
-    long nowMillis = clock.monotonicMillis();
-    Report last = reports.get(node);
-    long heldUntilMillis = Long.MIN_VALUE;
-    if (last != null) {
-      boolean wasAway = process != last.process || nowMillis - last.atMillis > GAP_MILLIS;
-      heldUntilMillis = wasAway ? last.atMillis + SILENCE_MILLIS : last.heldUntilMillis;
-    }
-    reports.put(node, new Report(waits, nowMillis, process, heldUntilMillis));
+    reports.add(node, process, waits, clock.monotonicMillis());
   }
 
   /**
-   * Takes what {@link #ofClients} gave on a node that passes requests on to this one. The last
-   * report of a link that has broken counts as that of a silent node does.
+   * Takes what {@link #ofClients} gave on a node that passes requests on to this one. Unless it is
+   * the last report, that node counts as silent until the next.
    */
-  public void heardOverRelay(Object link, Waits waits) {
-    if (isNotable(waits)) {
-      relayed.put(link, new Report(waits, clock.monotonicMillis(), 0, Long.MIN_VALUE));
-    } else {
-      relayed.remove(link);
+  public void heardOverRelay(Object link, Waits waits, boolean isLast) {
+    relayed.add(link, 0, waits, clock.monotonicMillis());
+    if (isLast) {
+      relayed.end(link);
     }
   }
 

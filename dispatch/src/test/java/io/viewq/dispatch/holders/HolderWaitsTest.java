@@ -115,7 +115,7 @@ class HolderWaitsTest {
     pass(100);
     nowMillis += 3_000;
 
-    assertStoppedFor(HolderWaits.SILENCE_MILLIS - 3_000);
+    assertHeldFor(3_000, HolderWaits.SILENCE_MILLIS - 3_000);
   }
 
   @Test
@@ -123,7 +123,7 @@ class HolderWaitsTest {
     pass(100);
     process++;
 
-    assertStoppedFor(HolderWaits.SILENCE_MILLIS);
+    assertHeldFor(0, HolderWaits.SILENCE_MILLIS);
   }
 
   @Test
@@ -131,13 +131,33 @@ class HolderWaitsTest {
     HolderWaits relay = new HolderWaits(clock, () -> ZoneTable.of(GROUPS));
     relay.refused(ZONE);
 
-    node.heardOverRelay(new NodeId(9), relay.ofClients());
+    node.heardOverRelay(relay, relay.ofClients(), /* isLast= */ false);
     pass(100);
     assertStopped(GROUP);
 
-    node.heardOverRelay(new NodeId(9), Waits.NONE);
+    node.heardOverRelay(relay, Waits.NONE, /* isLast= */ true);
     pass(100);
     assertHealthy(GROUP);
+  }
+
+  @Test
+  void aNodeThatKeepsFreezingDelaysRequeuesButDoesNotStopThem() {
+    for (int freeze = 0; freeze < 10; freeze++) {
+      nowMillis += 1_300;
+      pass(5_000);
+    }
+
+    assertThat(sequencer.requeueLagMillis(GROUP))
+        .isBetween(6_300L, HolderWaits.SILENCE_MILLIS + HEALTHY_MILLIS);
+  }
+
+  @Test
+  void aNodeThatPassesRequestsOnAndFreezesCountsAsASilentNeighbourDoes() {
+    node.heardOverRelay("link", Waits.NONE, /* isLast= */ false);
+    pass(1_500);
+    node.heardOverRelay("link", Waits.NONE, /* isLast= */ true);
+
+    assertHeldFor(1_500, HolderWaits.SILENCE_MILLIS - 1_500);
   }
 
   @Test
@@ -149,9 +169,10 @@ class HolderWaitsTest {
     IntStream.range(0, GROUPS).forEach(this::assertStopped);
   }
 
-  private void assertStoppedFor(long millis) {
+  /** No lease may end in that time that was due after the node was last heard. */
+  private void assertHeldFor(long heardAgoMillis, long millis) {
     pass(millis - 100);
-    assertStopped(GROUP);
+    assertThat(sequencer.requeueLagMillis(GROUP)).isGreaterThan(heardAgoMillis + millis - 100);
     pass(200);
     assertHealthy(GROUP);
   }

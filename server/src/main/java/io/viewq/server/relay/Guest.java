@@ -62,7 +62,8 @@ final class Guest implements RelayLinks.Listener {
           caller.isCancelled = true;
         }
       }
-      case RelayFrame.Waiting(Waits waits) -> replicas.holderWaits().heardOverRelay(this, waits);
+      case RelayFrame.Waiting(Waits waits, boolean isLast) ->
+          replicas.holderWaits().heardOverRelay(this, waits, isLast);
       case RelayFrame.Answer _, RelayFrame.Decline _, RelayFrame.Stamp _ ->
           throw new BadFrameException("it answered a request that was never made");
     }

@@ -42,8 +42,8 @@ sealed interface RelayFrame {
   /** Says that the request was given to no replica, so that another node may be tried. */
   record Decline(long id) implements RelayFrame {}
 
-  /** Says for how long the asking node's clients have waited. It concerns no one request. */
-  record Waiting(Waits waits) implements RelayFrame {
+  /** Says for how long the asking node's clients have waited, and whether it will say so again. */
+  record Waiting(Waits waits, boolean isLast) implements RelayFrame {
     @Override
     public long id() {
       return 0;
@@ -70,8 +70,10 @@ sealed interface RelayFrame {
       }
       case Decline _ -> link.send(head(4).flip(), new byte[0]);
       case Stamp(_, long millis) -> link.send(head(5).putLong(millis).flip(), new byte[0]);
-      case Waiting(Waits waits) ->
-          link.send(head(6).flip(), waits.writeTo(ByteBuffer.allocate(waits.bytes())).array());
+      case Waiting(Waits waits, boolean isLast) ->
+          link.send(
+              head(6).put((byte) (isLast ? 1 : 0)).flip(),
+              waits.writeTo(ByteBuffer.allocate(waits.bytes())).array());
     }
   }
 
@@ -91,7 +93,10 @@ sealed interface RelayFrame {
         case 3 -> new Answer(id, frame.getInt(), Reply.parseFrom(frame));
         case 4 -> new Decline(id);
         case 5 -> new Stamp(id, frame.getLong());
-        case 6 -> new Waiting(Waits.readFrom(frame));
+        case 6 -> {
+          boolean isLast = frame.get() != 0;
+          yield new Waiting(Waits.readFrom(frame), isLast);
+        }
         default -> throw new BadFrameException("it sent a frame of the unknown kind " + kind);
       };
     } catch (BufferUnderflowException | InvalidProtocolBufferException e) {

@@ -24,6 +24,13 @@ final class Route implements RelayLinks.Dialler {
   /** An unused link is closed, so that a node's connections do not grow with the cluster. */
   private static final int IDLE_MILLIS = 30_000;
 
+  /**
+   * Reports end this long after the last use, so that the last is sent before the link is reset.
+   */
+  private static final int WATCHED_MILLIS = IDLE_MILLIS - 2_000;
+
+  private static final int REPORT_MILLIS = 80;
+
   /** Takes back what this route could not finish, and hears what it learns. */
   interface Owner {
     void tryNext(Errand errand);
@@ -39,7 +46,8 @@ final class Route implements RelayLinks.Dialler {
   private final Map<Long, Errand> errands = new LinkedHashMap<>();
   private @Nullable End link;
   private boolean isDialling;
-  private boolean hasToldOfWaits;
+  private boolean isReporting;
+  private long reportedMillis;
   private long lastId;
   private long usedMillis;
   private long failedMillis;
@@ -90,13 +98,23 @@ final class Route implements RelayLinks.Dialler {
     return !isDown;
   }
 
-  /** Tells the peer of waits that are notable, and once more when they are over. */
-  void tell(Waits waits) {
-    boolean isNotable = HolderWaits.isNotable(waits);
+  /**
+   * Reports this node's waits while they are notable, and once more to say that they are over.
+   *
+   * @param isWatched whether to report all along while the link is in use, so that the peer also
+   *     notices if this node freezes or dies with a holder's command unread
+   */
+  void tell(Waits waits, boolean isWatched) {
+    long nowMillis = clock.monotonicMillis();
+    boolean goesOn =
+        HolderWaits.isNotable(waits) || (isWatched && nowMillis - usedMillis < WATCHED_MILLIS);
     // On a link without room the peer keeps the last report, whose waits go on growing.
-    if (link != null && (isNotable != hasToldOfWaits || (isNotable && link.hasRoom()))) {
-      new RelayFrame.Waiting(waits).sendOn(link);
-      hasToldOfWaits = isNotable;
+    if (link != null
+        && (goesOn != isReporting
+            || (goesOn && link.hasRoom() && nowMillis - reportedMillis >= REPORT_MILLIS))) {
+      new RelayFrame.Waiting(waits, /* isLast= */ !goesOn).sendOn(link);
+      isReporting = goesOn;
+      reportedMillis = nowMillis;
     }
   }
 

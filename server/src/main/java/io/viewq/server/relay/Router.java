@@ -270,7 +270,7 @@ public final class Router {
         }
       }
     }
-    routes.values().forEach(route -> route.tell(waits));
+    routes.values().forEach(route -> route.tell(waits, routes.size() <= FEW_ROUTES));
   }
 
   /** The replica here keeps its own deadline, but knows nothing of the time spent elsewhere. */

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.viewq.group.detector.Waits;
+import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Enqueued;
@@ -116,7 +118,9 @@ class BurstsTest {
     node.backend.calls.drainTo(calls);
     calls.forEach(call -> call.reply(Reply.newBuilder().setEnqueued(Enqueued.newBuilder())));
     assertThat(calls).anyMatch(call -> call.request().getWrite().hasClaim());
-    assertThat(calls).anyMatch(call -> call.request().getWrite().hasComplete());
+    assertThat(node.backend.holders.own().millisOf(ZoneTable.of(FakeBackend.GROUPS).groupOf("z")))
+        .as("the holder, which was refused with the rest of its session, stops requeues")
+        .isEqualTo(Waits.UNBOUNDED_MILLIS);
     assertThat(calls).anyMatch(call -> call.request().getWrite().getSession().startsWith("other"));
     assertThat(calls.size()).isLessThan(BURST);
   }

@@ -4,15 +4,18 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.holders.HolderWaits;
 import io.viewq.dispatch.store.MemoryStore;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Snapshot;
+import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.server.SystemClock;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,6 +35,7 @@ final class FakeBackend implements Backend {
     }
   }
 
+  static final int GROUPS = 64;
   static final int SEQUENCER = 2;
   static final ClusterMap MAP =
       ClusterMap.newBuilder()
@@ -45,6 +49,7 @@ final class FakeBackend implements Backend {
   final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
   private final List<Integer> doubted = new CopyOnWriteArrayList<>();
   private final List<IntConsumer> doubtListeners = new CopyOnWriteArrayList<>();
+  final HolderWaits holders = new HolderWaits(new SystemClock(), () -> ZoneTable.of(GROUPS));
   volatile boolean ready = true;
   volatile RecoveryOrder lastOrder;
   volatile int mostRequestBytes = Integer.MAX_VALUE;
@@ -86,6 +91,11 @@ final class FakeBackend implements Backend {
   @Override
   public void onDoubt(IntConsumer listener) {
     doubtListeners.add(listener);
+  }
+
+  @Override
+  public HolderWaits holderWaits() {
+    return holders;
   }
 
   @Override

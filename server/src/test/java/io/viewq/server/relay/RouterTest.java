@@ -205,6 +205,22 @@ class RouterTest {
   }
 
   @Test
+  void aReplicaNoticesThatAnOutsiderWhichUsesItHasGone() throws Exception {
+    RecordingCaller caller = node(4).ask(claim(0));
+    arrivalAt(1).caller.reply(RESULT);
+    caller.await();
+    for (int polls = 0; node(1).holders.own().anyMillis() == 0; polls++) {
+      assertThat(polls).as("polls until the first report").isLessThan(4_000);
+      Thread.sleep(5);
+    }
+
+    node(4).close();
+    Thread.sleep(1_200);
+
+    assertThat(node(1).holders.own().anyMillis()).isGreaterThan(1_000);
+  }
+
+  @Test
   void anOpeningsTimeOnTheLinkCountsAsItsAge() throws Exception {
     Caller lastSeenAsItLeaves =
         new Caller() {

@@ -125,7 +125,7 @@ final class Frames {
               true;
           default -> false;
         };
-    return new BulkyRequests.Envelope(zone, session, isHolders, frame.length);
+    return new BulkyRequests.Envelope(zone, session, isHolders);
   }
 
   /** Skips a few numbers, and returns the number of the length-delimited field after them, or 0. */

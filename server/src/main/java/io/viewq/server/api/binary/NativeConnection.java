@@ -268,7 +268,7 @@ public final class NativeConnection extends Connection {
   /** Takes the start of a frame that is refused for load, undecoded. */
   private void noteRefusal(byte[] frame) {
     BulkyRequests.Envelope envelope = Frames.envelopeOf(frame);
-    if (envelope.endsClaim() && !gate().isStranger()) {
+    if (envelope.isHolders() && !gate().isStranger()) {
       loop().intake().refused(envelope.zone().isEmpty() ? null : envelope.zone());
     }
   }

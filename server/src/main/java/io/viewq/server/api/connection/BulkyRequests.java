@@ -27,18 +27,15 @@ public final class BulkyRequests {
   /** A loader's window, which passes however slow the node is. So do as many zones and sessions. */
   static final int FEW = 64;
 
-  /** What a long pass still takes from holders, whose leases run on while they are refused. */
-  static final int HOLDER_BYTES = 8 << 20;
-
   /** With this many, the sessions' round begins again. */
   private static final int MAX_SESSIONS = 16_384;
 
   /**
    * What a request shows without being decoded. Its names are unchecked, and empty if not found.
    *
-   * @param endsClaim whether it is a {@code complete} or a {@code requeue}
+   * @param isHolders whether it may be a {@code complete}, a {@code requeue} or an {@code extend}
    */
-  public record Envelope(String zone, String session, boolean endsClaim, int bytes) {
+  public record Envelope(String zone, String session, boolean isHolders) {
     private int sender() {
       return Objects.hash(zone, session);
     }
@@ -57,7 +54,6 @@ public final class BulkyRequests {
   private int taken;
   private int lateZones;
   private int lateSessions;
-  private int lateHolderBytes;
 
   BulkyRequests(LongSupplier nanoTime, Executor afterPass) {
     this.nanoTime = nanoTime;
@@ -86,9 +82,7 @@ public final class BulkyRequests {
 
   /** Sockets that are always ready are read first, so in a flood all others are always late. */
   private boolean takeLateTurn(Envelope request) {
-    if (request.endsClaim() && lateHolderBytes < HOLDER_BYTES) {
-      lateHolderBytes += request.bytes();
-    } else if (lateZones < FEW && !zones.contains(request.zone().hashCode())) {
+    if (lateZones < FEW && !zones.contains(request.zone().hashCode())) {
       lateZones++;
     } else if (lateSessions < FEW && !sessions.contains(request.sender())) {
       lateSessions++;
@@ -105,7 +99,6 @@ public final class BulkyRequests {
     taken = 0;
     lateZones = 0;
     lateSessions = 0;
-    lateHolderBytes = 0;
     zones.clear();
   }
 }

@@ -103,6 +103,11 @@ public final class Loop {
     return progress.intake();
   }
 
+  /** See {@link ReadProgress#tookAll}. */
+  public void tookAllOf(Connection connection) {
+    progress.tookAll(connection);
+  }
+
   ReadProgress progress() {
     return progress;
   }

@@ -10,18 +10,23 @@ import java.util.Map;
  * and ends once the loop has been through all sockets. It runs on the loop's thread.
  */
 final class ReadProgress {
-  /** The input that a connection has yet to take arrived no earlier than {@code sinceMillis}. */
-  private record Backlog(long sinceMillis, long lastCheck) {}
+  /**
+   * The input that a connection has yet to take arrived no earlier than {@code sinceMillis}, and
+   * what is still in its socket no earlier than {@code socketMillis}.
+   */
+  private record Backlog(long sinceMillis, long socketMillis, long lastCheck) {}
 
   private final Intake intake;
   private final Clock clock;
   private final Map<Connection, Backlog> backlogs = new HashMap<>();
   private long check;
   private long beganMillis;
+  private long checkedMillis;
 
   ReadProgress(Intake intake, Clock clock) {
     this.intake = intake;
     this.clock = clock;
+    checkedMillis = intake.readUpToMillis();
   }
 
   Intake intake() {
@@ -36,8 +41,23 @@ final class ReadProgress {
   /** Notes a connection that has left input for later. More may wait in its socket. */
   void leftUnread(Connection connection) {
     Backlog known = backlogs.get(connection);
-    long sinceMillis = known == null ? intake.readUpToMillis() : known.sinceMillis;
-    backlogs.put(connection, new Backlog(sinceMillis, check));
+    long readMillis = intake.readUpToMillis();
+    backlogs.put(
+        connection,
+        known == null
+            ? new Backlog(readMillis, readMillis, check)
+            : new Backlog(known.sinceMillis, known.socketMillis, check));
+  }
+
+  /**
+   * Notes that a connection has taken all that was read, and will read its socket again. A client
+   * that always pipelines is never without a backlog, which must not grow ever older for that.
+   */
+  void tookAll(Connection connection) {
+    Backlog known = backlogs.isEmpty() ? null : backlogs.get(connection);
+    if (known != null) {
+      backlogs.put(connection, new Backlog(known.socketMillis, checkedMillis, known.lastCheck));
+    }
   }
 
   /** A backlog is over once its connection has kept up for a whole check. */
@@ -47,6 +67,7 @@ final class ReadProgress {
         .toList()
         .forEach(this::leftUnread);
     backlogs.values().removeIf(backlog -> backlog.lastCheck < check);
+    checkedMillis = beganMillis;
     long upToMillis = beganMillis;
     for (Backlog backlog : backlogs.values()) {
       upToMillis = Math.min(upToMillis, backlog.sinceMillis);

@@ -22,6 +22,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -34,6 +35,8 @@ public final class HttpApi {
 
   private static final List<String> BACKUP = List.of("v1", "node", "backup");
   private static final List<String> CHUNKS = List.of("v1", "node", "chunks");
+
+  private static final Set<String> HOLDERS_VERBS = Set.of("complete", "requeue", "extend");
 
   private static final String BEARER = "Bearer ";
   private static final AsciiString CLUSTER_HEADER = AsciiString.cached("viewq-cluster");
@@ -110,8 +113,21 @@ public final class HttpApi {
     return new BulkyRequests.Envelope(
         path.get(ZONES.size()),
         OperationId.sessionOf(received.head()),
-        path.getLast().equals("complete") || path.getLast().equals("requeue"),
-        received.body().length);
+        HOLDERS_VERBS.contains(path.getLast()));
+  }
+
+  /** Returns the zone of a request with which a holder ends or extends its claim, or else null. */
+  static @Nullable String zoneIfHolders(HttpRequest head) {
+    try {
+      List<String> path = Target.parse(head.uri()).path();
+      return isBelow(ZONES, path)
+              && head.method().equals(HttpMethod.POST)
+              && HOLDERS_VERBS.contains(path.getLast())
+          ? path.get(ZONES.size())
+          : null;
+    } catch (InvalidRequestException _) {
+      return null;
+    }
   }
 
   /** Adds the header that tells a client whose answer this is, and when to read the map anew. */

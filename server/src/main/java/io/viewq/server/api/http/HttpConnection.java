@@ -7,7 +7,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.ByteProcessor;
@@ -26,7 +25,6 @@ import io.viewq.server.api.connection.Loop;
 import io.viewq.server.api.connection.Port;
 import io.viewq.server.security.Gate;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +36,6 @@ public final class HttpConnection extends Connection {
 
   /** By default nginx gives up on a request after 60 s, and then takes its node for dead. */
   private static final int LONGEST_WAIT_MILLIS = 55_000;
-
-  private static final Set<String> HOLDERS_VERBS = Set.of("complete", "requeue", "extend");
 
   private static final Response NO_MEMORY =
       Errors.of(
@@ -120,6 +116,9 @@ public final class HttpConnection extends Connection {
         reader = null;
         serve(received);
       }
+      if (!input.isReadable()) {
+        loop().tookAllOf(this);
+      }
       return received != null;
     } catch (InvalidRequestException e) {
       reader = null;
@@ -155,9 +154,10 @@ public final class HttpConnection extends Connection {
     return current != null && waiting == null;
   }
 
+  /** Input behind the request that is being served has been pipelined. */
   @Override
   protected boolean keepsHoldersWaiting(boolean hasInput) {
-    return awaitingCheck != null;
+    return awaitingCheck != null || (hasInput && current != null && !gate().isStranger());
   }
 
   @Override
@@ -239,16 +239,9 @@ public final class HttpConnection extends Connection {
 
   /** Takes the head of a request that must be sent again, and never reached the backend. */
   private void noteRefusal(@Nullable HttpRequest head) {
-    if (head == null || !head.method().equals(HttpMethod.POST)) {
-      return;
-    }
-    try {
-      List<String> path = Target.parse(head.uri()).path();
-      if (path.size() == 4 && HOLDERS_VERBS.contains(path.getLast())) {
-        loop().intake().refused(path.get(2)); // As in /v1/zones/ZONE/complete.
-      }
-    } catch (InvalidRequestException _) {
-      // No retry of it could succeed.
+    String zone = head == null ? null : HttpApi.zoneIfHolders(head);
+    if (zone != null) {
+      loop().intake().refused(zone);
     }
   }
 

@@ -1,7 +1,6 @@
 package io.viewq.server.api.connection;
 
 import static io.viewq.server.api.connection.BulkyRequests.FEW;
-import static io.viewq.server.api.connection.BulkyRequests.HOLDER_BYTES;
 import static io.viewq.server.api.connection.BulkyRequests.LONG_PASS_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,11 +12,9 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BulkyRequestsTest {
   private static final int FLOOD = 10_000;
-  private static final int BYTES = 2 << 10;
 
   private final Queue<Runnable> afterPass = new ArrayDeque<>();
   private long nowNanos;
@@ -76,35 +73,8 @@ class BulkyRequestsTest {
     assertThat(served.size()).isEqualTo(FLOOD);
   }
 
-  @Test
-  void holdersGetPastAFloodOfManySessionsWithinABound() {
-    flood(session -> batch("busy", "s" + session));
-
-    assertThat(flood(session -> completion("robot" + session))).isEqualTo(HOLDER_BYTES / BYTES);
-  }
-
-  @ExpectedToFail(
-      value = "A refusal for load leaves no trace in the log, so the lease runs on",
-      withExceptions = AssertionError.class)
-  @Test
-  void aHolderGetsPastAFloodOfOtherHolders() {
-    flood(session -> completion("robot" + session));
-
-    assertThat(bulky.admit(completion("last"))).isTrue();
-  }
-
   private static Envelope batch(String zone, String session) {
-    return new Envelope(zone, session, /* endsClaim= */ false, BYTES);
-  }
-
-  private static Envelope completion(String session) {
-    return new Envelope("busy", session, /* endsClaim= */ true, BYTES);
-  }
-
-  private long flood(IntFunction<Envelope> request) {
-    return IntStream.range(0, FLOOD)
-        .filter(i -> take(request.apply(i), LONG_PASS_NANOS / 500))
-        .count();
+    return new Envelope(zone, session, /* isHolders= */ false);
   }
 
   private int admitted(IntFunction<String> zone, long nanosEach) {

@@ -1,0 +1,169 @@
+package io.viewq.server.api;
+
+import static io.viewq.server.api.HttpSocket.write;
+import static io.viewq.server.api.TestPorts.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.viewq.group.detector.Waits;
+import io.viewq.protocol.Replies;
+import io.viewq.protocol.ZoneTable;
+import io.viewq.protocol.wire.Changed;
+import io.viewq.protocol.wire.Complete;
+import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.Write;
+import io.viewq.server.api.FakeBackend.Call;
+import io.viewq.server.api.connection.PortLimits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** The ports report each way in which they keep a holder waiting. */
+class WaitingHoldersTest {
+  private static final int GROUP = ZoneTable.of(FakeBackend.GROUPS).groupOf("z");
+  private static final int OTHER_GROUP = GROUP + 1;
+  private static final int LONG_MILLIS = 1_000;
+  private static final String LARGE = "1".repeat(2_000);
+  private static final String COMPLETE = "{\"task\":\"t\",\"token\":1,\"result\":" + LARGE + "}";
+  private static final Reply.Builder DONE =
+      Reply.newBuilder().setChanged(Changed.newBuilder().setState(TaskState.READY));
+
+  @AutoClose private final TestPorts node = new TestPorts();
+
+  @Test
+  void aCommandCountsUntilItIsAnsweredThoughItsClientHasHungUp() throws Exception {
+    node.http().send(write("complete", COMPLETE)).close();
+    Call call = node.backend.nextCall();
+
+    eventually(() -> waitOf(GROUP) > LONG_MILLIS && waitOf(OTHER_GROUP) < LONG_MILLIS);
+    assertThat(call.caller().isGone()).isFalse();
+    call.reply(DONE);
+    eventually(() -> waitOf(GROUP) < LONG_MILLIS);
+  }
+
+  @Test
+  void aRefusalFromBehindThePortsCounts() throws Exception {
+    node.greeted().send(completion(1));
+    node.backend.nextCall().reply(Replies.failure(ErrorCode.OVERLOADED, "again").toBuilder());
+
+    assertOnlyItsGroupIsStopped();
+  }
+
+  @Test
+  void aBodyThatIsDiscardedCountsIfItsPathIsAHolders() throws Exception {
+    node.backend.mostRequestBytes = 1_000;
+    HttpSocket client = node.http();
+
+    assertThat(client.send(write("enqueue", COMPLETE)).receive().status()).isEqualTo(429);
+    assertThat(waitOf(GROUP)).isLessThan(Waits.UNBOUNDED_MILLIS);
+    assertThat(client.send(write("complete", COMPLETE)).receive().status()).isEqualTo(429);
+    assertOnlyItsGroupIsStopped();
+  }
+
+  @Test
+  void soDoesAFrameThatBeginsLikeAHolders() throws Exception {
+    node.backend.mostRequestBytes = 1_000;
+    NativeSocket client = node.greeted();
+    NewTask.Builder task = NewTask.newBuilder().setPayload(ByteString.copyFromUtf8(LARGE));
+    Request.Builder enqueue =
+        request(
+            1, Write.newBuilder().setEnqueue(Enqueue.newBuilder().setQueue("q").addTasks(task)));
+
+    assertThat(client.send(enqueue).receive().hasFailure()).isTrue();
+    assertThat(waitOf(GROUP)).isLessThan(Waits.UNBOUNDED_MILLIS);
+    assertThat(client.send(completion(2)).receive().hasFailure()).isTrue();
+    assertOnlyItsGroupIsStopped();
+  }
+
+  @Test
+  void aLoopThatReadsNothingCountsForAllGroups() throws Exception {
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    node.loops.execute(released::join);
+    try {
+      eventually(() -> waitOf(OTHER_GROUP) > LONG_MILLIS);
+    } finally {
+      released.complete(null);
+    }
+    eventually(() -> waitOf(OTHER_GROUP) < LONG_MILLIS);
+  }
+
+  @Test
+  void soDoesWhatLiesBehindTheFullWindowOfAConnectionWithHolders() throws Exception {
+    NativeSocket gateway = node.greeted().send(completion(1));
+    node.backend.nextCall().reply(DONE);
+    gateway.receive();
+    List<Call> window = new ArrayList<>();
+    for (int id = 2; id < 2 + PortLimits.standard().requestsInFlight(); id++) {
+      gateway.send(NativeSocket.read(id));
+      window.add(node.backend.nextCall());
+    }
+
+    gateway.send(completion(1));
+    eventually(() -> waitOf(OTHER_GROUP) > LONG_MILLIS);
+    window.getFirst().reply(DONE);
+    Call unread = node.backend.nextCall();
+
+    eventually(() -> waitOf(OTHER_GROUP) < LONG_MILLIS);
+    assertThat(waitOf(GROUP)).isGreaterThan(LONG_MILLIS);
+    unread.reply(DONE);
+    window.stream().skip(1).forEach(call -> call.reply(DONE));
+  }
+
+  @Test
+  void andWhatIsPipelinedBehindAWaitingClaim() throws Exception {
+    String claim = write("claim", "{\"queues\":[\"q\"],\"wait_ms\":50000}");
+    node.http().send(claim + write("complete", COMPLETE));
+    Call waiting = node.backend.nextCall();
+
+    eventually(() -> waitOf(GROUP) > LONG_MILLIS);
+    waiting.reply(DONE);
+    Call completion = node.backend.nextCall();
+
+    eventually(() -> waitOf(OTHER_GROUP) < LONG_MILLIS);
+    assertThat(waitOf(GROUP)).isGreaterThan(LONG_MILLIS);
+    completion.reply(DONE);
+  }
+
+  @Test
+  void aClientThatAlwaysPipelinesDelaysNothingForLong() throws Exception {
+    String request = write("complete", COMPLETE);
+    HttpSocket client = node.http().send(request + request);
+    long beganNanos = System.nanoTime();
+
+    while (System.nanoTime() - beganNanos < 2_000_000L * LONG_MILLIS
+        || waitOf(GROUP) > LONG_MILLIS) {
+      assertThat(System.nanoTime() - beganNanos)
+          .isLessThan(TestPorts.PATIENCE_SECONDS * 1_000_000_000L);
+      node.backend.nextCall().reply(DONE);
+      client.send(request).receive();
+    }
+    node.backend.nextCall().reply(DONE);
+    node.backend.nextCall().reply(DONE);
+  }
+
+  private void assertOnlyItsGroupIsStopped() {
+    assertThat(waitOf(GROUP)).isEqualTo(Waits.UNBOUNDED_MILLIS);
+    assertThat(waitOf(OTHER_GROUP)).isLessThan(Waits.UNBOUNDED_MILLIS);
+  }
+
+  private int waitOf(int group) {
+    return node.backend.holders.own().millisOf(group);
+  }
+
+  private static Request.Builder completion(long id) {
+    Complete.Builder complete =
+        Complete.newBuilder().setTask("t").setToken(1).setResult(ByteString.copyFromUtf8(LARGE));
+    return request(id, Write.newBuilder().setComplete(complete));
+  }
+
+  private static Request.Builder request(long id, Write.Builder write) {
+    return Request.newBuilder().setId(id).setZone("z").setWrite(write.setSession("s").setSeq(id));
+  }
+}
