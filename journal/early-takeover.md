@@ -32,6 +32,9 @@ would take the first turn in the next search, which the others leave out.
 
 **Heartbeats go every 10 ms,** the detector's tick. The prototype's 5 ms and limit of 25 would save 5 to 10 ms, for twice the wake-ups of every idle node.
 
+Quicker heartbeats had a side effect. Where all disks are slow, followers heard of the sequencer's stall a few milliseconds before they found their own,
+and replaced it; `SlowDiskScenariosTest` caught that. The old 30 ms between beats had mostly hidden the race. A stall is now told 30 ms late on purpose.
+
 ## Results
 
 Five nodes with TLS and 15 groups, 20,000 devices, 6,000 operations a second (3,000 with the throttle), data on tmpfs, and no optimising compiler.

@@ -29,6 +29,12 @@ public final class FailureDetector {
   /** A dead peer's last heartbeat may still be on its way for this long. */
   private static final long MUTED_MILLIS = 30;
 
+  /**
+   * A stall is kept from the peers for this long. If their disks are as slow, they then find their
+   * own stall first, and do not replace a sequencer that is no worse.
+   */
+  private static final long STUCK_UNTOLD_MILLIS = 30;
+
   /** A longer round trip is the echo of another process, or a silence that is judged as such. */
   private static final long LONGEST_WAY_MILLIS = 1_000;
 
@@ -74,6 +80,8 @@ public final class FailureDetector {
   private final NavigableMap<NodeId, Peer> peers = new TreeMap<>();
 
   private Health health = Health.GOOD;
+  private Health told = Health.GOOD;
+  private long stuckAt;
   private WaitReports waitReports = WaitReports.NONE;
   private Waits waits = Waits.NONE;
   private long waitsMillis;
@@ -118,11 +126,13 @@ public final class FailureDetector {
   public void tick(Health own) {
     awake.tick();
     if (own.stuck() && !health.stuck()) {
+      stuckAt = awake.now();
       output.stuck(self);
     } else if (health.stuck() && !own.stuck()) {
       output.trust(self);
     }
     health = own;
+    told = own.stuck() && awake.since(stuckAt) < STUCK_UNTOLD_MILLIS ? own.unstuck() : own;
     waits = waitReports.own();
     waitsMillis = clock.monotonicMillis();
     waitReports.heard(self, atStart.process(), waits);
@@ -209,7 +219,7 @@ public final class FailureDetector {
               echoMillis,
               isHeard(),
               pace == Pace.SLOW,
-              health,
+              told,
               witnessed,
               waits.after(now - waitsMillis)));
     }

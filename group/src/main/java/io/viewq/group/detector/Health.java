@@ -17,4 +17,8 @@ public record Health(
   public Health(boolean stuck, boolean diskLow, boolean logCrowded) {
     this(stuck, diskLow, logCrowded, 0, false);
   }
+
+  Health unstuck() {
+    return new Health(false, diskLow, logCrowded, diskShortage, behind);
+  }
 }
