@@ -74,6 +74,7 @@ interface Queue {
   overdue: number;
   dead: number;
   completed: number;
+  oldest_ready_ms?: number;
 }
 
 interface Task {
@@ -88,6 +89,21 @@ interface Task {
   lock?: string;
   reason?: string;
   payload?: unknown;
+  result?: unknown;
+  enqueued_at?: string;
+  claimed_at?: string;
+  due_at?: string;
+  finished_at?: string;
+}
+
+interface TaskEvent {
+  event: string;
+  at: string;
+  queue: string;
+  attempt: number;
+  worker?: string;
+  by?: string;
+  reason?: string;
   result?: unknown;
 }
 

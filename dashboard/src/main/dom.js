@@ -1,7 +1,9 @@
 // Builds elements. A string always becomes a text node, so nobody's text can become markup.
 
 import { uncover } from "./aim.js";
-import { printable } from "./format.js";
+import { printable, time } from "./format.js";
+
+const MAX_JSON_CHARS = 2_000;
 
 /** @typedef {Node | string | false | undefined} Child */
 /** @typedef {"good" | "fair" | "poor" | "bad" | ""} Tone */
@@ -123,6 +125,21 @@ export function badge(tone, text) {
  * @param {string | undefined} text */
 export function userText(text) {
   return text !== undefined && el("bdi", { className: "name" }, printable(text));
+}
+
+/** Shows a payload or a result. @param {unknown} value */
+export function jsonText(value) {
+  const text = JSON.stringify(value);
+  if (text === undefined) {
+    return undefined;
+  }
+  const cut = text.length > MAX_JSON_CHARS ? `${text.slice(0, MAX_JSON_CHARS)}…` : text;
+  return el("code", { className: "wrapped" }, printable(cut));
+}
+
+/** Shows one of the API's times in the viewer's time zone. @param {string | undefined} at */
+export function moment(at) {
+  return at !== undefined && el("time", { dateTime: at, title: at }, time(Date.parse(at)));
 }
 
 /** @param {"empty" | "quiet" | "problem"} kind @param {Child[]} children */

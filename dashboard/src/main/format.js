@@ -19,6 +19,20 @@ export function wait(millis) {
   return millis < 1000 ? `${number(millis)} ms` : `${number(millis / 1000)} s`;
 }
 
+/** Rounds down to a unit that a person takes in at a glance. @param {number} millis */
+export function duration(millis) {
+  const seconds = Math.floor(millis / 1000);
+  const minutes = Math.floor(seconds / 60);
+  const hours = Math.floor(minutes / 60);
+  if (minutes < 2) {
+    return `${seconds} s`;
+  }
+  if (hours < 2) {
+    return `${minutes} min`;
+  }
+  return hours < 48 ? `${hours} h` : `${Math.floor(hours / 24)} days`;
+}
+
 /** @param {number} bytes */
 export function size(bytes) {
   return bytes < 1e9 ? `${number(bytes / 1e6)} MB` : `${number(bytes / 1e9)} GB`;

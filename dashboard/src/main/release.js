@@ -37,7 +37,7 @@ export function releaseButton(task) {
  * @param {string} typedReason
  */
 function confirm(task, failure, typedReason = "") {
-  const dialog = /** @type {HTMLDialogElement} */ (byId("release"));
+  const dialog = /** @type {HTMLDialogElement} */ (byId("dialog"));
   const reason = el("input", {
     placeholder: "Reason (optional)",
     ariaLabel: "Reason",

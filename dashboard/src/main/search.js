@@ -1,7 +1,7 @@
 // Shows the tasks that go by a name, and keeps them up to date until the search is closed.
 
 import { noteReading } from "./age.js";
-import { byId, el, fill, inputById, note, show, userText } from "./dom.js";
+import { byId, el, fill, inputById, jsonText, note, show, userText } from "./dom.js";
 import { folded, number, printable } from "./format.js";
 import { lookUp, withContents } from "./look-up.js";
 import { poll } from "./poll.js";
@@ -9,7 +9,6 @@ import { arrange, forgetRows } from "./steady-rows.js";
 import { taskTable } from "./tasks.js";
 
 const MAX_ROWS = 100;
-const MAX_JSON_CHARS = 2_000;
 const MIN_REST_MS = 5_000;
 const MAX_REST_MS = 60_000;
 const REST_PER_SEARCH_TIME = 10;
@@ -120,10 +119,5 @@ function render({ unlisted, elsewhere, gap, none, limit }, rows) {
 
 /** @param {Task} task */
 function contents({ payload, result }) {
-  const text = JSON.stringify(payload === undefined ? result : payload);
-  if (text === undefined) {
-    return undefined;
-  }
-  const shown = text.length > MAX_JSON_CHARS ? `${text.slice(0, MAX_JSON_CHARS)}…` : text;
-  return el("code", { className: "wrapped" }, printable(shown));
+  return jsonText(payload === undefined ? result : payload);
 }

@@ -1,9 +1,7 @@
-import { badge, el, table, userText } from "./dom.js";
+import { badge, el, moment, table, userText } from "./dom.js";
+import { historyButton, TONES } from "./history.js";
 import { releaseButton } from "./release.js";
 import { isGap } from "./steady-rows.js";
-
-/** @type {Record<string, import("./dom.js").Tone>} */
-const TONES = { overdue: "poor", dead: "bad", completed: "good" };
 
 /**
  * @param {(Task | import("./steady-rows.js").Gap)[]} rows
@@ -20,7 +18,8 @@ export function taskTable(rows, isPartial, extraColumns = []) {
     { title: "Lock", cell: ({ lock }) => userText(lock) },
     { title: "Reason", cell: ({ reason }) => userText(reason) },
     ...extraColumns,
-    { title: "", isNumber: true, cell: releaseButton },
+    { title: "Time", cell: latestTime },
+    { title: "", isNumber: true, cell: (task) => [historyButton(task), " ", releaseButton(task)] },
   ];
   const absence = isPartial ? "Not known: this list is incomplete." : "A task has left this list.";
   return table(
@@ -34,6 +33,21 @@ function gapRow(heightPx, colSpan, text) {
   const row = el("tr", { className: "gap" }, el("td", { colSpan }, text));
   row.style.height = `${heightPx}px`;
   return row;
+}
+
+/** The time that says most about a task in its state. Its history has the others. @param {Task} task */
+function latestTime({ state = "", enqueued_at, claimed_at, due_at, finished_at }) {
+  /** @type {Record<string, [string, string | undefined]>} */
+  const times = {
+    delayed: ["due", due_at],
+    claimed: ["claimed", claimed_at],
+    overdue: ["since", due_at],
+    dead: ["last claimed", claimed_at],
+    completed: ["finished", finished_at],
+    cancelled: ["finished", finished_at],
+  };
+  const [label, at] = times[state] ?? ["enqueued", enqueued_at];
+  return at === undefined ? [] : [el("small", {}, label), " ", moment(at)];
 }
 
 /** A task without a state is one that its worker holds. @param {Task} task */

@@ -62,7 +62,10 @@ test("a release whose answer is lost happens once", async (t) => {
     times: 1,
   });
 
-  await page.locator("#stranded tr", { hasText: "order-2" }).getByRole("button").click();
+  await page
+    .locator("#stranded tr", { hasText: "order-2" })
+    .getByRole("button", { name: "Release" })
+    .click();
   await sees(page, "dialog", "robot-12 may still be carrying it out");
   await photograph(page, "release");
   await page.getByLabel("Reason").fill("towed away");
@@ -79,7 +82,10 @@ test("a release whose answer is lost happens once", async (t) => {
 test("a task that has changed hands since it was shown is not released", async (t) => {
   cluster.strand("race", "order-3");
   const page = await openDashboard(t);
-  await page.locator("#stranded tr", { hasText: "order-3" }).getByRole("button").click();
+  await page
+    .locator("#stranded tr", { hasText: "order-3" })
+    .getByRole("button", { name: "Release" })
+    .click();
 
   cluster.run("release", "race", "order-3");
   cluster.run("claim", "race", "pick", "--worker", "robot-13");

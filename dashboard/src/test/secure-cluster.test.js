@@ -36,7 +36,7 @@ test("a bad token shows nothing but why", async (t) => {
   assert.equal(await page.locator("#board").isVisible(), false);
 });
 
-test("a read-only token sees every node and zone, and no button", async (t) => {
+test("a read-only token sees every node and zone, and no Release", async (t) => {
   const page = await signIn(t, cluster.token("read-only"));
 
   await sees(page, "#verdict", "3 of 3 nodes ready");

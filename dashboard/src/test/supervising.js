@@ -4,7 +4,7 @@
 
 /** @param {Page} page @param {string} task */
 export function releaseButton(page, task) {
-  return page.locator("#stranded tr", { hasText: task }).getByRole("button");
+  return page.locator("#stranded tr", { hasText: task }).getByRole("button", { name: "Release" });
 }
 
 /** @param {Page} page @param {string} task */

@@ -283,7 +283,10 @@ test("a release expects exactly what was shown", async (t) => {
   cluster.run("claim", "running", "pick", "--worker", "robot-r");
   const page = await openDashboard(t);
   await find(page, "robot-r");
-  await page.locator("#found tr", { hasText: "order-r" }).getByRole("button").click();
+  await page
+    .locator("#found tr", { hasText: "order-r" })
+    .getByRole("button", { name: "Release" })
+    .click();
   await sees(page, "dialog", "Its lease is still running");
 
   const [request] = await Promise.all([page.waitForRequest("**/release"), press(page, "Release")]);
