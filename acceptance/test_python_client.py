@@ -1,6 +1,7 @@
 """The Python client and the two robots against a real, secure cluster."""
 
 import collections
+import functools
 import os
 import re
 import signal
@@ -10,6 +11,7 @@ import threading
 import unittest
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 from pathlib import Path
 
@@ -207,6 +209,45 @@ class PythonClientTest(unittest.TestCase):
             self.cluster.silence("n3")
             self.office.enqueue("q", NewTask(0, id="a"))
             self.assertEqual([task.id for task in waiting.result(timeout=50)], ["a"])
+
+    def test_a_tasks_times_and_history(self) -> None:
+        before = datetime.now(UTC) - timedelta(seconds=1)
+        robot = self.zone.open_session("robot")
+        self.office.enqueue("q", NewTask(0, id="a"))
+        self.assertIsNotNone(self.zone.queue("q").oldest_ready_ms)
+        (claim,) = robot.claim("q")
+        robot.complete(claim, result=Decimal("1.10"))
+
+        task, history = self.zone.task("a"), self.zone.history("a")
+        self.assertEqual([it.event for it in history], ["enqueued", "claimed", "completed"])
+        times = [claim.enqueued_at, task.claimed_at, task.finished_at]
+        self.assertEqual([it.at for it in history], times)
+        self.assertLess(before, history[0].at)
+        self.assertEqual((history[-1].worker, str(history[-1].result)), ("robot", "1.10"))
+
+    def test_readers_get_every_event_once_while_nodes_die(self) -> None:
+        nodes, ca = self.cluster.nodes, self.cluster.ca
+        client = self.enterContext(viewq.Client(nodes, ca=ca, token=self.token))
+        ids = [f"t{n}" for n in range(60)]
+
+        def follow(events: Callable[..., viewq.EventPage]) -> list[str]:
+            seen: list[str] = []
+            after = None
+            while ids[-1] not in seen:
+                page = events(after, limit=7, wait_ms=60_000)
+                seen += [event.task for event in page.events]
+                after = page.next
+            return seen
+
+        with ThreadPoolExecutor(2) as pool:
+            of_all = functools.partial(client.events, zone_prefix=self.zone.name)
+            readers = [pool.submit(follow, it) for it in (self.zone.events, of_all)]
+            for number, node in enumerate(["n1", "n2", "n3"]):
+                self.cluster.kill(node)
+                for task in ids[20 * number : 20 * (number + 1)]:
+                    self.office.enqueue("q", NewTask(0, id=task))
+                self.cluster.mend()
+            self.assertEqual([reader.result(PATIENCE_S) for reader in readers], [ids, ids])
 
     def test_the_python_robot(self) -> None:
         self.watch_robot([ROOT / "examples/robot.py"])

@@ -4,6 +4,7 @@ from viewq.client import Client
 from viewq.errors import (
     AccessError,
     AccessLostError,
+    EventsExpiredError,
     NoAnswerError,
     OutcomeUnknownError,
     SessionEndedError,
@@ -11,7 +12,18 @@ from viewq.errors import (
     ViewqError,
 )
 from viewq.exact import Number
-from viewq.records import Change, Claim, Enqueued, NewTask, Outcome, Queue, Settings, Task
+from viewq.records import (
+    Change,
+    Claim,
+    Enqueued,
+    Event,
+    EventPage,
+    NewTask,
+    Outcome,
+    Queue,
+    Settings,
+    Task,
+)
 from viewq.session import Session
 from viewq.zone import Zone
 
@@ -22,6 +34,9 @@ __all__ = [
     "Claim",
     "Client",
     "Enqueued",
+    "Event",
+    "EventPage",
+    "EventsExpiredError",
     "NewTask",
     "NoAnswerError",
     "Number",

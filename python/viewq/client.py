@@ -6,6 +6,8 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from viewq.nodes import Nodes
+from viewq.records import EventPage
+from viewq.request import Request
 from viewq.transport import Transport
 from viewq.zone import Zone
 
@@ -48,6 +50,22 @@ class Client:
 
     def zone(self, name: str) -> Zone:
         return Zone(self._transport, name)
+
+    def events(
+        self,
+        after: str | None = None,
+        *,
+        zone_prefix: str = "",
+        limit: int = 1000,
+        wait_ms: int = 0,
+    ) -> EventPage:
+        """Like `Zone.events`, for all zones with that prefix. Each zone's events come in order."""
+        body = {"after": after, "zone_prefix": zone_prefix, "limit": limit}
+        request = Request("/v1/events", body, wait_ms=wait_ms)
+        page = EventPage.of(self._transport.call(request, self._transport.deadline(wait_ms)))
+        if page.unavailable_groups and not page.events:
+            self._transport.turn()  # It may be the node that is cut off, and not those groups.
+        return page
 
     def close(self) -> None:
         """Ends the calls under way as a timeout would, and refuses later ones.

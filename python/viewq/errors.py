@@ -29,6 +29,12 @@ class SessionEndedError(ViewqError):
     """The session was superseded or has expired, and nothing was applied. Open another."""
 
 
+class EventsExpiredError(ViewqError):
+    """Events after the cursor have been dropped, or undone. `next` skips only those."""
+
+    next: str = ""
+
+
 class AccessError(ViewqError):
     """A certificate, the token or the cluster's id does not fit this call.
 
@@ -63,6 +69,10 @@ def error_of(error: Mapping[str, str]) -> ViewqError:
             refusal = TaskError(code, message)
             refusal.state, refusal.holder = error.get("state"), error.get("holder")
             return refusal
+        case "events_expired":
+            expiry = EventsExpiredError(code, message)
+            expiry.next = error["next"]
+            return expiry
         case "session_superseded" | "session_expired":
             return SessionEndedError(code, message)
         case "unauthenticated" | "forbidden" | "wrong_cluster":

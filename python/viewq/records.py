@@ -2,12 +2,27 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, fields
+from datetime import datetime
 from typing import Any, Literal, TypeVar
 
 Unfinished = Literal["ready", "delayed", "claimed", "overdue", "dead"]
 State = Unfinished | Literal["completed", "cancelled"]
 OnOverdue = Literal["hold", "requeue"]
 
+EventKind = Literal[
+    "enqueued",
+    "claimed",
+    "requeued",
+    "overdue",
+    "released",
+    "updated",
+    "cancel_requested",
+    "dead",
+    "cancelled",
+    "completed",
+]
+
+_TIMES = frozenset({"at", "enqueued_at", "claimed_at", "finished_at", "due_at"})
 _R = TypeVar("_R", bound="_Record")
 
 
@@ -16,7 +31,10 @@ class _Record:
     @classmethod
     def of(cls: type[_R], answer: Mapping[str, Any]) -> _R:
         """Takes the fields that it knows, since a later server may send more."""
-        return cls(**{f.name: answer[f.name] for f in fields(cls) if f.name in answer})
+        known = {f.name: answer[f.name] for f in fields(cls) if f.name in answer}
+        for name in _TIMES.intersection(known):
+            known[name] = datetime.fromisoformat(known[name].replace("Z", "+00:00"))
+        return cls(**known)
 
 
 @dataclass(frozen=True)
@@ -51,6 +69,7 @@ class Claim(_Record):
     token: int
     lease_ms: int
     lock: str | None = None
+    enqueued_at: datetime | None = field(default=None, compare=False)
 
 
 @dataclass(frozen=True)
@@ -76,6 +95,43 @@ class Task(_Record):
     reason: str | None = None
     # Tells this claim or death from every other of the id. It is only for `Session.release`.
     episode: int | None = field(default=None, compare=False, repr=False)
+    enqueued_at: datetime | None = field(default=None, compare=False)
+    claimed_at: datetime | None = field(default=None, compare=False)
+    finished_at: datetime | None = field(default=None, compare=False)
+    due_at: datetime | None = field(default=None, compare=False)
+
+
+@dataclass(frozen=True)
+class Event(_Record):
+    """One change of a task. `worker` is its holder, and `by` the worker that made the change."""
+
+    zone: str
+    task: str
+    queue: str
+    event: EventKind
+    at: datetime
+    position: int
+    attempt: int
+    worker: str | None = None
+    by: str | None = None
+    lock: str | None = None
+    reason: str | None = None
+    result: Any = None
+
+
+@dataclass(frozen=True)
+class EventPage:
+    """Pass `next` as the following page's `after`. With `more`, that need not be waited for."""
+
+    events: Sequence[Event]
+    next: str
+    more: bool
+    unavailable_groups: Sequence[int] = ()
+
+    @classmethod
+    def of(cls, answer: Mapping[str, Any]) -> "EventPage":
+        events = [Event.of(event) for event in answer["events"]]
+        return cls(events, answer["next"], answer["more"], answer.get("unavailable_groups", ()))
 
 
 @dataclass(frozen=True)
@@ -96,6 +152,7 @@ class Queue(Settings):
     dead: int
     completed: int
     cancelled: int
+    oldest_ready_ms: int | None = field(default=None, compare=False)
 
 
 @dataclass(frozen=True)

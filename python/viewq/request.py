@@ -4,6 +4,7 @@ import math
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Any
+from urllib.parse import urlencode
 
 from viewq import exact
 from viewq.attempt import Message
@@ -32,7 +33,7 @@ class Request:
     gives_tasks: Callable[[Mapping[str, Any]], bool] = lambda _: False
 
     def message(self, credentials: Credentials, wait_s: float, *, wants_receipt: bool) -> Message:
-        """`wait_s` is what remains of a claim's wait. A receipt is an interim response."""
+        """`wait_s` is what remains of its wait. A receipt is an interim response."""
         key = self.operation_id or self.opening_key
         headers = credentials() | ({"Idempotency-Key": key} if key else {})
         if not self.wants_payloads:
@@ -41,10 +42,13 @@ class Request:
             headers["Expect"] = "100-continue"
         if self.opening_key:
             headers["Viewq-Replaces"] = str(self.replaces)
+        wait = {"wait_ms": min(math.ceil(wait_s * 1000), self.wait_ms)} if self.wait_ms else {}
         if self.body is None:
             # A task's episode lets `release` tell whether it has changed since this read.
-            return Message("GET", self.path, headers | {"Viewq-Episodes": "true"})
-        wait = {"wait_ms": min(math.ceil(wait_s * 1000), self.wait_ms)} if self.wait_ms else {}
+            headers["Viewq-Episodes"] = "true"
+            joint = "&" if "?" in self.path else "?"
+            path = self.path + joint + urlencode(wait) if wait else self.path
+            return Message("GET", path, headers, wait_s=wait_s)
         body = exact.encode({**self.body, **wait})
         if len(body) > _MAX_BODY_BYTES:
             # A node would hang up before all of it was sent, and its refusal could be lost.

@@ -35,6 +35,13 @@ class Transport:
         if self._discovery:
             self._discovery.use_zone(path)
 
+    def turn(self) -> None:
+        """Has the next call begin with another node than the one that answered last."""
+        places = self._nodes.places()
+        if places:
+            self._nodes.redial(places[0])
+            self._nodes.prefer(places[1 % len(places)])
+
     def deadline(self, wait_ms: int = 0) -> float:
         """Returns when a call that begins now times out."""
         return time.monotonic() + wait_ms / 1000 + self._timeout_s

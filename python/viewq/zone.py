@@ -7,7 +7,7 @@ from typing import Any, Literal
 from urllib.parse import quote, urlencode
 
 from viewq.fate import outcome_unknown
-from viewq.records import Claim, Outcome, Queue, Task, Unfinished
+from viewq.records import Claim, Event, EventPage, Outcome, Queue, Task, Unfinished
 from viewq.request import Request
 from viewq.session import Session
 from viewq.transport import Transport
@@ -53,6 +53,20 @@ class Zone:
 
     def task(self, task_id: str) -> Task:
         return Task.of(self._get("tasks", task_id))
+
+    def history(self, task_id: str) -> list[Event]:
+        """Returns a task's last 100 events that are still kept, oldest first."""
+        return [Event.of(event) for event in self._get("tasks", task_id, "history")["events"]]
+
+    def events(self, after: str | None = None, *, limit: int = 1000, wait_ms: int = 0) -> EventPage:
+        """Returns the events after a page's `next`, or "now". Without it, the oldest come first.
+
+        Raises:
+            EventsExpiredError: events after the cursor are gone.
+        """
+        query = urlencode({"limit": limit} | ({} if after is None else {"after": after}))
+        request = Request(f"{self._path}/events?{query}", wait_ms=wait_ms)
+        return EventPage.of(self._transport.call(request, self._transport.deadline(wait_ms)))
 
     def tasks(
         self, queue: str, state: Unfinished = "ready", *, order: Literal["due"] | None = None

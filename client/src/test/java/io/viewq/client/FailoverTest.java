@@ -8,7 +8,9 @@ import io.viewq.client.FakeNode.Received;
 import io.viewq.client.io.BusyHandshakes;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.SessionOpened;
 import io.viewq.protocol.wire.TaskState;
@@ -339,6 +341,37 @@ class FailoverTest extends ScriptedTest {
     assertThat(resumed.write().getWaitMs()).isPositive();
     resumed.answer(claimed("t"));
     assertThat(claim.get()).extracting(ClaimedTask::getId).containsExactly("t");
+  }
+
+  @Test
+  void aWaitingReaderLeavesASilentNodeWithItsCursorAndWhatRemainsOfItsWait() throws Exception {
+    Zone zone = open(cluster.client().minHedgeDelay(HEDGE).pingInterval(HEDGE)).zone();
+    var _ = zone.events(ReadEvents.newBuilder().setAfter("c").setWaitMs(60_000).build()).start();
+    Received parked = cluster.next();
+    parked.node().silent = true;
+
+    Received resumed = cluster.next(copy -> copy.request().hasReadEvents());
+    assertThat(resumed.node()).isNotEqualTo(parked.node());
+    assertThat(resumed.request().getReadEvents().getAfter()).isEqualTo("c");
+    assertThat(resumed.request().getReadEvents().getWaitMs()).isBetween(1, 59_999);
+  }
+
+  @Test
+  void aReaderOfAllZonesTurnsFromANodeThatReachesNoGroup() throws Exception {
+    List<String> seeds = List.of(cluster.node(1).address(), cluster.node(2).address());
+    try (ViewqClient client = cluster.client(seeds).build()) {
+      Set<FakeNode> asked = new HashSet<>();
+      for (int pages = 0; pages < 200 && asked.size() < 2; pages++) {
+        var page = client.events(ReadEvents.getDefaultInstance()).start();
+        Received read = cluster.next();
+        asked.add(read.node());
+        read.answer(Reply.newBuilder().setEvents(EventPage.newBuilder().addUnavailableGroups(0)));
+        page.get();
+        Thread.sleep(10); // Another connection takes a moment.
+      }
+
+      assertThat(asked).hasSize(2);
+    }
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.viewq.client.io.Connection;
 import io.viewq.client.io.EventLoop;
 import io.viewq.client.io.Frame;
 import io.viewq.protocol.Limits;
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Abandon;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
@@ -39,7 +40,7 @@ final class Copy {
   }
 
   long waitMillis() {
-    return Math.max(0, request.getWrite().getWaitMs());
+    return Math.max(0, Requests.waitMillis(request));
   }
 
   /** Returns how many tasks it asks for beyond the first, each of which the node must fetch. */

@@ -5,6 +5,7 @@ import io.viewq.client.io.EventLoop;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import java.util.ArrayList;
@@ -240,7 +241,7 @@ final class Courier implements Link.Listener {
   }
 
   private void onAnswer(Exchange exchange, Copy latest, Link from, Reply received) {
-    if (!exchange.isWaitingClaim() && exchange.refusals == 0) {
+    if (!exchange.waits() && exchange.refusals == 0) {
       hedgeDelay.onAnswer(exchange.startedAt(), loop.polledAt());
     }
     long askedAt = latest.id == received.getId() ? latest.sentAt : exchange.startedAt();
@@ -260,6 +261,10 @@ final class Courier implements Link.Listener {
       exchange.canvass = canvass;
       reviewCanvass(exchange, canvass);
     } else {
+      EventPage page = reply.getEvents();
+      if (page.getUnavailableGroupsCount() > 0 && page.getEventsCount() == 0) {
+        latest.route.lookBeyond(from); // It may be this node that is cut off, and not the groups.
+      }
       finish(exchange);
       cutOffSpareTransfers(exchange, from);
       exchange.report(reply);

@@ -4,6 +4,7 @@ import io.viewq.client.io.EventLoop;
 import io.viewq.client.io.Frame;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.Replies;
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -147,13 +148,13 @@ public final class Exchange {
     return request.hasResolve() ? request.getResolve().getSeq() : request.getWrite().getSeq();
   }
 
-  boolean isWaitingClaim() {
-    return request.getWrite().getWaitMs() != 0;
+  boolean waits() {
+    return Requests.waitMillis(request) != 0;
   }
 
   /** Whether it has a place in its session's order. */
   boolean isOrdered() {
-    return request.hasWrite() && !isWaitingClaim();
+    return request.hasWrite() && !waits();
   }
 
   Frame nextCopy(Abilities nodes) {
@@ -174,10 +175,14 @@ public final class Exchange {
           .setOpenSession(request.getOpenSession().toBuilder().setReplaces(generation))
           .build();
     }
+    if (copies > 1 && request.hasReadEvents()) {
+      long leftMillis = Requests.waitMillis(request) - (EventLoop.now() - startedAt);
+      return Requests.withWait(request, (int) Math.max(0, leftMillis));
+    }
     Write write = request.getWrite();
     long after = predecessor == null ? 0 : predecessor.seq();
     // The first copy keeps the caller's wait, even an invalid one, for the node to judge.
-    if (copies > 1 && isWaitingClaim()) {
+    if (copies > 1 && waits()) {
       long leftMillis = write.getWaitMs() - (EventLoop.now() - startedAt);
       return with(write.toBuilder().setWaitMs((int) Math.max(0, leftMillis)).setAfter(after));
     }
@@ -285,7 +290,7 @@ public final class Exchange {
 
   /** Whether that node should answer soon. A waiting claim's answer may take minutes. */
   boolean isDueFrom(Link link) {
-    return state == State.SENT && copy != null && copy.link.equals(link) && !isWaitingClaim();
+    return state == State.SENT && copy != null && copy.link.equals(link) && !waits();
   }
 
   /** From now on, asks for the operation to be ruled out if it has not happened. */

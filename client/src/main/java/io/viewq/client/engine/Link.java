@@ -4,6 +4,7 @@ import io.viewq.client.io.Connection;
 import io.viewq.client.io.EventLoop;
 import io.viewq.client.io.Frame;
 import io.viewq.protocol.AddressBook;
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.DescribeCluster;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
@@ -332,7 +333,7 @@ final class Link implements Connection.Listener {
     open.hurry();
     open.send(frame);
     transfers.onSent(frame, open.lastSent(), EventLoop.now());
-    if (frame.request().getWrite().getWaitMs() == 0) {
+    if (Requests.waitMillis(frame.request()) == 0) {
       expectAnswer();
     } else {
       ping(); // A claim may wait, so this stands in for the node's word that it has got it.

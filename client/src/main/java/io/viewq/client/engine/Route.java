@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Chooses among the nodes that can serve one group. */
 final class Route {
   private static final long AVOID_MILLIS = 2_000;
+  private static final int OTHER_OPINIONS = 4;
 
   /** With this many requests under way, the sequencer's work per request counts more than a hop. */
   private static final int CROWD = 256;
@@ -268,6 +269,17 @@ final class Route {
         link.isGiven() && first(replicas, Link::isEstablished) == null && !hasReadyNode();
     if (isOnlyWayIn && link.redial()) {
       avoidedUntil.remove(link);
+    }
+  }
+
+  /** Avoids a node that answered, but with gaps, and connects to others for the next request. */
+  void lookBeyond(Link link) {
+    List<Link> others = seedsBesides(link, OTHER_OPINIONS);
+    if (others.isEmpty()) {
+      turnFrom(link);
+    } else {
+      avoid(link);
+      others.forEach(Link::want);
     }
   }
 

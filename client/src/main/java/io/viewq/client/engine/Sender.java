@@ -2,6 +2,7 @@ package io.viewq.client.engine;
 
 import io.viewq.client.engine.Exchange.State;
 import io.viewq.client.io.EventLoop;
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Failure;
 import java.util.function.IntSupplier;
@@ -233,7 +234,7 @@ final class Sender {
       return true;
     }
     long delay = hedgeDelay.millis() << (2 * Math.min(Math.max(0, open - 2), 2));
-    long dueAt = exchange.startedAt() + exchange.request().getWrite().getWaitMs();
+    long dueAt = exchange.startedAt() + Requests.waitMillis(exchange.request());
     // While one handshake waits for this process, another would only join the same line.
     long waitedMillis = loop.polledAt() - Math.max(dueAt, route.heldUpUntil());
     int silentPatience = open == 1 ? LONE_SILENT_PATIENCE : SILENT_PATIENCE;
