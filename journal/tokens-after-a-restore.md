@@ -35,4 +35,5 @@ Two comparisons wherever a token is given or checked.
 ## Tests
 
 `BackupTest` used to demand that later claims be an era above the restored tokens, since only those claims were dated by the start. It now demands that
-date of the restored tokens themselves. The rest is in `QuarantineTest`, and `BackupTest.aStandbyClusterGivesLargerTokensThanOneThatWasMadeLaterAndStartedSooner`.
+date of the restored tokens themselves. The rest is in `QuarantineTest`, and `BackupTest.aStandbyClusterGivesLargerTokensThanOneThatWasMadeLaterAndStartedSooner` and `twoRestoresOfOneBackupShareNoToken`.
+The last compares tokens within their eras, so it fails without the offset even if its two clusters begin in different seconds.

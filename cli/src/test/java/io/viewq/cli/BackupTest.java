@@ -416,6 +416,32 @@ class BackupTest {
     assertThat(heldTokenIn(standby)).isGreaterThan(earlier);
   }
 
+  @Test
+  @Tag("slow")
+  void twoRestoresOfOneBackupShareNoToken() throws Exception {
+    try (LocalCluster one = open(restoredSite("twin-a"));
+        LocalCluster other = open(restoredSite("twin-b"));
+        ViewqClient ofOne = one.client();
+        ViewqClient ofOther = other.client()) {
+      one.start();
+      other.start();
+      Session robot = ofOne.zone("dock").openSession("robot").run();
+      Session twin = ofOther.zone("dock").openSession("robot").run();
+      ClaimedTask held = robot.held().getFirst();
+      ClaimedTask heldByTwin = twin.held().getFirst();
+
+      assertThat(held.getId()).isEqualTo(heldByTwin.getId());
+      // Within their eras too, or the test would rest on the second in which each began.
+      assertThat(held.getToken() % (1 << 20)).isNotEqualTo(heldByTwin.getToken() % (1 << 20));
+      assertRefused(robot.complete(heldByTwin), ErrorCode.STALE_TOKEN);
+      assertRefused(twin.complete(held), ErrorCode.STALE_TOKEN);
+      robot.complete(held).run();
+      twin.complete(heldByTwin).run();
+      forget(one);
+      forget(other);
+    }
+  }
+
   private static Path restoredSite(String name) throws Exception {
     Path site = init(name, 1, "--for-restore --groups=2");
     succeed("restore", backup, site);
