@@ -18,6 +18,21 @@ A proxy may drop the interim response, or send its own. So a Python client that 
 
 A Java hedge used to call off the claim's first copy, though a late node is often the healthier of the two. It now stays until the claim is answered, or a third copy is sent.
 
+## A node that falls silent later
+
+A parked claim learned of that only by its ping, every 500 ms.
+
+| option | why not |
+|---|---|
+| Ping more often | 40,000 waiting devices at 50 ms are 800,000 pings a second. |
+| Park the claim at two nodes | Each task would wake a claim on every replica, and both nodes would send the device its payload. |
+| Have the standby send word | Chosen. It is one message for each connection, and none until the standby's detector doubts that node. |
+
+The word only makes the node count as silent until it is heard, so a wrong one costs a second copy. Ten Java claims waited at the sequencer of three nodes, which was frozen just before their tasks were enqueued.
+In five runs each, on a machine with a load of 80, the last had its task after 227 to 318 ms, against 513 to 540 without the word. The enqueue itself took 208 to 254 ms of that.
+
+The Python client still relies on its ping. It has no standby, and word would cost each waiting device a third connection.
+
 ## Without a standby
 
 A hedge that dialled a node chose again when it came to send, and took the silent node, whose connection was established. It now sends where it dialled.

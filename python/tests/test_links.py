@@ -15,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import viewq
 from scripted import CLAIM, Handler, ScriptedTest, Step, eventually, refusal
+from viewq.progress import Progress
 from viewq.sockets import prepare
 
 MEGABYTE = [viewq.NewTask("x" * 100_000)] * 10
@@ -61,6 +62,18 @@ class LinksTest(ScriptedTest):
 
         self.assertEqual(len(self.session.claim("q")), 1)
         self.assertEqual(len(seen), 1)
+
+    def test_one_that_has_been_long_under_way_may_stand_still_for_longer(self) -> None:
+        with unittest.mock.patch("viewq.progress._now", return_value=100) as now:
+            progress = Progress()
+            now.return_value = 150  # A claim's wait is no part of its transfer.
+            progress.note(1, is_more_due=True)
+            first_s = progress.patience_s()
+            for _ in range(5):
+                now.return_value += 1
+                progress.note(1, is_more_due=True)
+
+            self.assertEqual((first_s, progress.patience_s()), (2, 7))
 
     @unittest.skipUnless(shutil.which("openssl"), "It makes the certificate.")
     def test_nor_while_a_tls_record_moves(self) -> None:

@@ -5,7 +5,10 @@ import time
 
 BLOCK_BYTES = 16 << 10
 
-_LONGEST_PAUSE_S = 2.0  # Between two blocks of a transfer that is still going on.
+# Between two blocks of a transfer that is still going on. One that has been long under way is on a
+# slow link, whose queues and losses hide its progress for longer.
+_FIRST_PAUSE_S = 2.0
+_LONGEST_PAUSE_S = 30.0
 
 
 class Progress:
@@ -13,7 +16,7 @@ class Progress:
 
     def __init__(self) -> None:
         self.moved_bytes = 0
-        self._moved_at = _now()
+        self._begun = self._moved_at = _now()
         self._expected_at = self._moved_at
         self._sent_at = self._moved_at
         self._longest_silence_s = 0.0
@@ -24,7 +27,9 @@ class Progress:
         self._longest_silence_s = max(self._longest_silence_s, silence_s)
         self.moved_bytes += moved_bytes
         self._moved_at = now
-        self._expected_at = now + (_LONGEST_PAUSE_S if is_more_due else 0)
+        self._begun = self._begun if self.patience_s() > 0 else now
+        pause_s = min(_FIRST_PAUSE_S + now - self._begun, _LONGEST_PAUSE_S)
+        self._expected_at = now + (pause_s if is_more_due else 0)
 
     def note_sent(self) -> None:
         self._sent_at = _now()

@@ -26,6 +26,7 @@ import io.viewq.server.security.TokenVerifier;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** What the client ports call. */
@@ -127,6 +128,16 @@ final class NodeBackend implements Backend {
   @Override
   public CompletableFuture<Optional<String>> findTrouble() {
     return host.findTrouble();
+  }
+
+  @Override
+  public boolean isDoubted(int node) {
+    return host.suspicions().isDoubted(new NodeId(node));
+  }
+
+  @Override
+  public void onDoubt(IntConsumer listener) {
+    host.suspicions().onDoubt(node -> listener.accept(node.number()));
   }
 
   @Override

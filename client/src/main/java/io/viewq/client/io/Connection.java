@@ -396,7 +396,9 @@ public final class Connection {
 
   private void read(SocketChannel socket) throws IOException {
     if (tls != null) {
-      tls.read(this::received);
+      if (tls.read(this::received)) {
+        reader.noteHiddenBytes(listener);
+      }
       if (flushDue || tls.isComputing() || tls.hasUnsent()) {
         loop.flushAtEndOfTurn(this);
       }

@@ -41,6 +41,13 @@ final class FrameReader {
     partialBytes = end - consumed;
   }
 
+  /** Takes word that bytes have arrived which cannot be decrypted yet. */
+  void noteHiddenBytes(Connection.Listener listener) {
+    if (greeted && !isStopped && partialBytes >= Integer.BYTES) {
+      listener.onPartOfFrame(ByteBuffer.wrap(partial).getInt(0));
+    }
+  }
+
   private int deliverFrames(byte[] bytes, int end, Connection.Listener listener)
       throws IOException {
     ByteBuffer view = ByteBuffer.wrap(bytes);

@@ -75,8 +75,8 @@ final class TlsChannel implements WritableByteChannel {
     return unsent.hasRemaining();
   }
 
-  /** Reads the socket once, and decrypts every record that is whole. */
-  void read(Sink sink) throws IOException {
+  /** Reads the socket once, and decrypts every record that is whole. Returns whether bytes came. */
+  boolean read(Sink sink) throws IOException {
     ByteBuffer records = ByteBuffer.wrap(loop.cipherInput).put(undecrypted.duplicate());
     int count = socket.read(records);
     records.flip();
@@ -100,6 +100,7 @@ final class TlsChannel implements WritableByteChannel {
     if (count < 0 && !computing) {
       throw new IOException("closed by the other end");
     }
+    return count > 0;
   }
 
   /** Sends what is left over and what the handshake has to say. Returns whether data may follow. */

@@ -18,6 +18,7 @@ class FramesTest {
   /** A socket that takes a random few bytes at a time, straight into a reader. */
   private static final class Trickle implements WritableByteChannel, Connection.Listener {
     final List<Request> arrived = new ArrayList<>();
+    final List<Integer> underWay = new ArrayList<>();
     final FrameReader reader = new FrameReader();
     final Random random = new Random(1);
 
@@ -32,6 +33,11 @@ class FramesTest {
     @Override
     public void onFrame(byte[] bytes, int offset, int length) throws IOException {
       arrived.add(Request.parseFrom(Arrays.copyOfRange(bytes, offset, offset + length)));
+    }
+
+    @Override
+    public void onPartOfFrame(int frameBytes) {
+      underWay.add(frameBytes);
     }
 
     @Override
@@ -68,6 +74,20 @@ class FramesTest {
       Arrays.fill(scratch, (byte) 0);
     }
     assertThat(socket.arrived).isEqualTo(sent);
+  }
+
+  @Test
+  void bytesThatCannotBeDecryptedYetCountOnlyForAFrameThatHasBegun() throws IOException {
+    byte[] whole = ByteBuffer.allocate(8).putInt(Framing.PREAMBLE).putInt(0).array();
+    socket.reader.accept(whole, whole.length, socket);
+    socket.reader.noteHiddenBytes(socket);
+    assertThat(socket.underWay).isEmpty();
+
+    byte[] start = ByteBuffer.allocate(100).putInt(50_000).array();
+    socket.reader.accept(start, start.length, socket);
+    socket.reader.noteHiddenBytes(socket);
+
+    assertThat(socket.underWay).containsExactly(50_000, 50_000);
   }
 
   @Test

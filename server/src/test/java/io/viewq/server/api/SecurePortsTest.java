@@ -3,8 +3,10 @@ package io.viewq.server.api;
 import static io.viewq.server.api.NativeSocket.ping;
 import static io.viewq.server.api.NativeSocket.read;
 import static io.viewq.server.api.TestPorts.eventually;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -15,6 +17,7 @@ import io.viewq.protocol.wire.Claims;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.server.api.HttpSocket.Answer;
 import io.viewq.server.api.connection.PortLimits;
 import io.viewq.server.config.Address;
@@ -96,6 +99,25 @@ class SecurePortsTest {
     }
     assertThat(client.get("/v1/cluster", "Authorization: Bearer a.b.c").status()).isEqualTo(401);
     assertThat(node.backend.calls).isEmpty();
+  }
+
+  @Test
+  void aLargeAnswerShowsItsLengthInARecordThatFitsOnePacket() throws Exception {
+    open(MANY, LONG);
+    Socket socket = secure(node.port, "TLSv1.3");
+    new HttpSocket(socket).send(HttpSocket.head("GET /v1/zones/z/tasks/a", bearer(Role.DEVICE)));
+    ByteString payload = ByteString.copyFromUtf8("1".repeat(100_000));
+    node.backend
+        .nextCall()
+        .reply(Reply.newBuilder().setTask(TaskInfo.newBuilder().setPayload(payload)));
+
+    // A read of a TLS socket gives one record at most.
+    byte[] record = new byte[payload.size()];
+    int length = socket.getInputStream().read(record);
+
+    assertThat(length).isLessThan(1_000);
+    assertThat(new String(record, 0, length, US_ASCII)).contains("Content-Length: 100");
+    assertThat(socket.getInputStream().readNBytes(payload.size() - length)).endsWith('1');
   }
 
   @Test

@@ -14,6 +14,11 @@ final class Outbox {
   /** What a batch that waits takes beside its bytes, roughly. A batch may be one small reply. */
   private static final int BATCH_OVERHEAD_BYTES = 512;
 
+  /** A client takes a reply of this size for a transfer, and sends no copy while it moves. */
+  private static final int LARGE_BYTES = 32 << 10;
+
+  private static final int FIRST_RECORD_BYTES = 512;
+
   private final Channel channel;
   private final Runnable onProgress;
   private @Nullable ByteBuf batch;
@@ -63,6 +68,10 @@ final class Outbox {
     ByteBuf bytes = batch;
     int size = bytes.readableBytes() + BATCH_OVERHEAD_BYTES;
     batch = null;
+    if (size > LARGE_BYTES && channel.pipeline().get(TlsRecords.class) != null) {
+      // A full record can take seconds on a slow link, and hides the reply's length until then.
+      var _ = channel.writeAndFlush(bytes.readRetainedSlice(FIRST_RECORD_BYTES));
+    }
     ChannelFuture sent = channel.writeAndFlush(bytes);
     if (!sent.isDone()) {
       blockedBytes += size;
