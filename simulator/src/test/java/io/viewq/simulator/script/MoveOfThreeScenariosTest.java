@@ -12,7 +12,9 @@ import io.viewq.group.View;
 import io.viewq.group.View.Cause;
 import io.viewq.group.flush.Consent;
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.simulator.clients.Call;
 import io.viewq.simulator.cluster.Interception;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -34,6 +36,26 @@ final class MoveOfThreeScenariosTest extends MoveStory {
     assertThat(story.isReady(A)).isTrue();
     assertThat(lineup().replicas()).containsExactly(A, B, D);
     enqueue(B, "y");
+    story.finish();
+  }
+
+  /** A and B are a majority of the three seats, but not of the four that answer for the entry. */
+  @Test
+  void anEntryBehindANewSeatNeedsAMajorityOfTheNewRoster() {
+    Interception toOthers = story.intercept(packets().to(C, D).carrying(Cause.SEATED));
+    Interception toB = story.intercept(packets().to(B).carrying(Cause.SEATED));
+    story.wish(A, B, D);
+    story.awaitLogged(A, view -> view.cause() == Cause.SEATED);
+    Call behind = manager.enqueue(A, "x");
+    story.awaitHolders("x", A);
+
+    toB.lift();
+    story.awaitHolders("x", A, B);
+    story.runFor(Duration.ofMillis(300));
+
+    assertThat(lineup().replicas()).hasSize(4);
+    assertThat(behind.isDecided()).isFalse();
+    toOthers.lift();
     story.finish();
   }
 
