@@ -38,6 +38,7 @@ final class Allegiance {
 
   private Phase phase = new Unattached("the replicas restarted");
   private boolean retiring;
+  private boolean isSeeking;
   private boolean isTryingDisk;
   private boolean postponesCopy;
 
@@ -248,6 +249,7 @@ final class Allegiance {
 
   private void seekSequencer() {
     String loss = grievance();
+    isSeeking = loss != null;
     if (loss == null) {
       search.end();
       return;
@@ -292,6 +294,11 @@ final class Allegiance {
 
   void depart() {
     phase = new Phase.Departed();
+  }
+
+  /** Whether, as of the last {@link #step}, this replica wants no other sequencer. */
+  boolean isAtRest() {
+    return !isSeeking && !retiring;
   }
 
   /** Whether this replica would become the sequencer. */

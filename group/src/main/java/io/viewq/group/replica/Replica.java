@@ -55,6 +55,9 @@ public final class Replica implements Group {
   /** How often the host calls {@link #tick}. */
   public static final int TICK_MILLIS = 10;
 
+  /** Of so many ticks in a row, the host may {@linkplain #skipTickIfQuiet skip} all but one. */
+  public static final int QUIET_TICKS = 5;
+
   private final Local local;
   private final Application application;
   private final Outbox outbox;
@@ -66,6 +69,7 @@ public final class Replica implements Group {
   private final CrossCheck crossCheck;
   private final Allegiance allegiance;
   private final StatusReporter reporter;
+  private final QuietWatch quiet;
 
   private CompletableFuture<Void> foundingRecorded = CompletableFuture.completedFuture(null);
   private long unnotedBytes;
@@ -90,6 +94,7 @@ public final class Replica implements Group {
     receiver = new SnapshotReceiver(local, application, deliverer, this::snapshotInstalled);
     allegiance = new Allegiance(local, search, receiver);
     reporter = new StatusReporter(local, application, deliverer, search, receiver);
+    quiet = new QuietWatch(local);
     local.log().onStable(this::onStable);
     noteStableView();
   }
@@ -161,6 +166,20 @@ public final class Replica implements Group {
     }
   }
 
+  /**
+   * Takes the place of a tick and its drain, if the replica has nothing under way. It only notes
+   * the time, so that the next event does not find the clock behind.
+   *
+   * @return false, with nothing done, if the replica needs the tick
+   */
+  public boolean skipTickIfQuiet() {
+    if (!quiet.isQuiet()) {
+      return false;
+    }
+    local.awake().tick();
+    return true;
+  }
+
   /** Runs the timers. */
   public void tick() {
     if (hasStopped()) {
@@ -222,6 +241,7 @@ public final class Replica implements Group {
     local.memory().endTurns();
     local.log().evict(Math.min(wantedIndex(), deliverer.delivered().index()));
     reporter.update(phase);
+    quiet.update(reporter.status().ready() && allegiance.isAtRest(), deliverer.delivered().index());
   }
 
   private boolean hasStopped() {
@@ -354,6 +374,7 @@ public final class Replica implements Group {
   }
 
   private void checkLeader() {
+    quiet.disturb();
     Leader leader = allegiance.phase().leader();
     if (leader != null) {
       leader.checkSuspicion();

@@ -29,6 +29,8 @@ final class DiskGuard {
   private final Set<HostedGroup> refusing = new HashSet<>();
   private final Map<HostedGroup, Integer> shortages = new HashMap<>();
 
+  private boolean isAnyShort;
+
   DiskGuard(Surroundings node, Suspicions suspicions, List<HostedGroup> groups) {
     this.node = node;
     this.suspicions = suspicions;
@@ -84,6 +86,14 @@ final class DiskGuard {
   /** For the ordering thread. */
   void check() {
     boolean isOwnLow = node.storage().isDiskLow();
+    boolean wasAnyShort = isAnyShort;
+    isAnyShort = isOwnLow || suspicions.hasAnyReported(it -> it.diskLow() || it.diskShortage() > 0);
+    if (!isAnyShort
+        && !wasAnyShort
+        && shortages.size() == groups.size()
+        && shortages.keySet().containsAll(groups)) {
+      return; // Every group has been told that all is well.
+    }
     if (shortages.size() > groups.size()) {
       shortages.keySet().retainAll(groups);
     }

@@ -1,5 +1,6 @@
 package io.viewq.server.host;
 
+import io.viewq.group.detector.Health;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,6 +26,11 @@ final class LogGuard {
 
   /** For the ordering thread. */
   void check() {
+    if (holding.isEmpty()
+        && !isOwnCrowded.getAsBoolean()
+        && !suspicions.hasAnyReported(Health::logCrowded)) {
+      return;
+    }
     holding.retainAll(groups);
     for (HostedGroup group : groups) {
       boolean hold =

@@ -32,6 +32,7 @@ final class OrderingThread {
   private final TransferSlots transferSlots;
   private final List<ReplicaHost> replicas = new ArrayList<>();
   private final GroupTable<ReplicaHost> byGroup = new GroupTable<>();
+  private long ticks;
   private volatile boolean isRefusingEntries;
 
   OrderingThread(Surroundings node) {
@@ -51,7 +52,17 @@ final class OrderingThread {
           links.setReading(
               isRefusingEntries || node.log().pendingBytes() < mostUnsyncedBytes(node));
         });
-    loop.every(Replica.TICK_MILLIS, () -> replicas.forEach(host -> host.touch().tick()));
+    loop.every(Replica.TICK_MILLIS, this::tick);
+  }
+
+  /** Quiet replicas all tick in the same pass, so that their roll calls share one write a link. */
+  private void tick() {
+    boolean isForAll = ++ticks % Replica.QUIET_TICKS == 0;
+    for (ReplicaHost host : replicas) {
+      if (isForAll || !host.peek().skipTickIfQuiet()) {
+        host.touch().tick();
+      }
+    }
   }
 
   private static long mostUnsyncedBytes(Surroundings node) {

@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -153,6 +154,11 @@ public final class Suspicions {
 
   boolean isLogCrowded(NodeId node) {
     return !isSuspected(node) && subject(node).health.logCrowded();
+  }
+
+  /** Whether any neighbour has last said such a thing of itself, be it trusted or not. */
+  boolean hasAnyReported(Predicate<Health> trouble) {
+    return subjects.values().stream().anyMatch(it -> trouble.test(it.health));
   }
 
   /** Whether a trusted neighbour is behind. For any thread. */
