@@ -126,7 +126,7 @@ final class MessageCodecTest {
     bytes[0] = 99;
     assertThatIllegalArgumentException()
         .isThrownBy(() -> decode(bytes))
-        .withMessage("a group message has format version 99; this program reads 3");
+        .withMessage("a group message has format version 99; this program reads 4");
   }
 
   @Test

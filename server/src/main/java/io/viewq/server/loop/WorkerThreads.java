@@ -1,6 +1,5 @@
 package io.viewq.server.loop;
 
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
