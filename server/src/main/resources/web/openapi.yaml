@@ -1546,7 +1546,7 @@ components:
             revoked: { type: array, items: { type: string } }
             signing_keys:
               type: array
-              description: Those that nodes have used since the first revocation, oldest first.
+              description: Those that nodes have used since the first revocation, oldest first. Until one is retired, only a request with the header `Viewq-Signing-Keys` gets them.
               items:
                 type: object
                 required: [fingerprint, retired, revoked_before]

@@ -10,6 +10,7 @@ import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.server.config.Address;
 import io.viewq.server.directory.MapSeed;
+import io.viewq.server.topology.Topology;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Once {@code viewq revoke} has succeeded, no group takes the token. */
 @Timeout(120)
@@ -86,6 +88,10 @@ class RevokedTokensTest {
 
     assertThat(cluster.mapAt(other).revoked()).isEmpty();
     assertThat(status(stolen, other, zone + "/queues")).isEqualTo(401);
+    assertThat(status(good, other, "/v1/events")).isEqualTo(200);
+    assertThat(status(stolen, other, "/v1/events")).isEqualTo(401);
+    assertThat(status(good, other, zone + "/events")).isEqualTo(200);
+    assertThat(status(stolen, other, zone + "/events")).isEqualTo(401);
     assertThat(post(stolen, other, zone + "/sessions", "{}")).isEqualTo(401);
     assertThat(post(stolen, other, "/v1/node/backup/" + group, "{}")).isEqualTo(401);
     assertThat(post(good, other, "/v1/node/backup/" + group, "{}")).isEqualTo(200);
@@ -110,6 +116,58 @@ class RevokedTokensTest {
 
     assertThat(status(stolen, other, zone + "/queues")).isEqualTo(401);
     succeed(cluster.viewq("revoke --name=stolen"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a group copies revocations from the directory, and never gives them back",
+      withExceptions = AssertionError.class)
+  void aRevocationThatOnlyAnotherGroupsLogStillHasOutlastsARecovery() throws Exception {
+    foundTwoHalves();
+    Path stolen = token("stolen");
+    Path good = token("good");
+    String lost = zoneOn(keeper) + "/queues";
+    String kept = zoneOn(other) + "/queues";
+    Path old = cluster.archive("old");
+    Path map = cluster.data(other).resolve("map");
+    await(() -> Files.exists(map));
+    byte[] oldMap = Files.readAllBytes(map);
+    await(() -> cluster.viewq("revoke --name=stolen").exitCode() == 0);
+    cluster.crash(keeper, other);
+    cluster.install(keeper, old);
+    Files.write(map, oldMap);
+    Files.deleteIfExists(cluster.home(other).resolve(MapSeed.NAME));
+
+    cluster.start(keeper, other);
+    await(() -> cluster.viewq("recover --yes --start-empty").exitCode() == 0);
+    await(() -> status(good, keeper, lost) == 200 && status(stolen, other, kept) == 401);
+
+    assertThat(status(stolen, keeper, lost)).isEqualTo(401);
+  }
+
+  /** Commands of release 0.2.0 refuse a map with any other field. */
+  @Test
+  void theMapHasItsSigningKeysOnlyForThoseWhoAsk() throws Exception {
+    foundTwoHalves();
+    token("stolen");
+    succeed(cluster.viewq("revoke --name=stolen"));
+    String change = "{\"change\": {\"action\": \"revoke\", \"tokens\": [\"ffffffffffffffff\"]}}";
+
+    Topology seeded =
+        new MapSeed(
+                cluster.files().resolve("n1"),
+                cluster.get(keeper, "/v1/cluster").required("cluster_id").asString())
+            .read()
+            .orElseThrow();
+    assertThat(seeded.signingKeys()).hasSize(1);
+    assertThat(
+            List.of(
+                cluster.get(keeper, "/v1/cluster/map"),
+                cluster.post(keeper, "/v1/cluster/changes", change)))
+        .allSatisfy(
+            page ->
+                assertThat(page.required("map").propertyNames())
+                    .containsOnly("version", "nodes", "last_number", "ring", "groups", "revoked"));
   }
 
   @Test
@@ -177,6 +235,7 @@ class RevokedTokensTest {
     await(() -> cluster.post(keeper, "/v1/cluster/changes", change).has("map"));
 
     assertThat(cluster.mapAt(keeper).revoked()).containsExactly("ffffffffffffffff");
+    assertThat(cluster.get(keeper, "/v1/cluster/map").at("/map/signing_keys")).hasSize(2);
     assertThat(status(stolen, other, zone + "/queues")).isEqualTo(401);
     assertThat(cluster.get(keeper, zone + "/queues").has("queues")).isTrue();
   }

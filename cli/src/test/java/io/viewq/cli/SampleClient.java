@@ -3,6 +3,7 @@ package io.viewq.cli;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterDirectory;
+import io.viewq.server.topology.MapPage;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -104,6 +105,7 @@ final class SampleClient implements AutoCloseable {
     String token = Files.readString(site.resolve(question.tokenFile())).strip();
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create("https://" + node + question.path()))
+            .header(MapPage.KEYS_HEADER, "true")
             .header("Authorization", "Bearer " + token);
     if (!question.operation().isEmpty()) {
       request.header("Idempotency-Key", question.operation());

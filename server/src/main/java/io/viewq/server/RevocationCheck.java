@@ -6,6 +6,7 @@ import io.viewq.server.directory.Directory;
 import io.viewq.server.security.TokenVerifier;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Proposal;
+import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.Verdict;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +38,10 @@ final class RevocationCheck implements RevocationSource {
   private final AtomicLong lastTicket = new AtomicLong(FIRST_TICKET);
   private volatile Answer answer = new Answer(0, 0);
   private volatile long answeredTicket;
+
+  /** A map from a seed that an earlier command wrote lacks the keys until its next version. */
+  private volatile long announcedVersion;
+
   private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> announcing = CompletableFuture.completedFuture(null);
   private long checks;
@@ -84,8 +89,17 @@ final class RevocationCheck implements RevocationSource {
 
   /** Ids that are revoked from then on may be those of this key's tokens, and must outlast it. */
   private void announceKey() {
-    if (directory.map().revocations().lacksKey(tokens.key())) {
-      announcing = directory.propose(Proposal.of(new Change.Revoke(List.of())).under(tokens.key()));
+    Topology map = directory.map();
+    if (map.revocations().lacksKey(tokens.key()) && map.version() != announcedVersion) {
+      announcing =
+          directory
+              .propose(Proposal.of(new Change.Revoke(List.of())).under(tokens.key()))
+              .thenAccept(
+                  verdict -> {
+                    if (verdict instanceof Verdict.Accepted) {
+                      announcedVersion = map.version();
+                    }
+                  });
     }
   }
 

@@ -98,7 +98,8 @@ public final class DirectoryClient implements AutoCloseable {
   public MapPage map(long leastVersion) throws IOException, InterruptedException {
     MapPage page =
         persist(
-            node -> credentials.request(node, "/v1/cluster/map"),
+            node ->
+                credentials.request(node, "/v1/cluster/map").header(MapPage.KEYS_HEADER, "true"),
             json -> mapIn(json, Math.max(1, leastVersion)));
     moveOn();
     return page;
@@ -113,7 +114,7 @@ public final class DirectoryClient implements AutoCloseable {
       return persist(
           node -> {
             tries.incrementAndGet();
-            return post(node, "/v1/cluster/changes", body);
+            return post(node, "/v1/cluster/changes", body).header(MapPage.KEYS_HEADER, "true");
           },
           json -> mapIn(json, 0));
     } catch (FleetException e) {

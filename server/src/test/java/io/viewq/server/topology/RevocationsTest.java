@@ -7,6 +7,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RevocationsTest {
   private static final Revocations NONE = new Revocations(List.of(), List.of());
@@ -31,6 +32,17 @@ class RevocationsTest {
     Revocations full = NONE.revoking(MANY, "old").revoking(List.of(), "new").revoking(ONE, "old");
 
     assertThat(full.revoking(ANOTHER, "new").ids()).contains(ONE.getFirst());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an id does not say which key signed its token",
+      withExceptions = AssertionError.class)
+  void aTokenThatIsRevokedBeforeAnyNodeHasItsKeyOutlastsTheOldKey() {
+    List<String> ofNewKey = ONE;
+    Revocations full = NONE.revoking(MANY, "old").revoking(ofNewKey, "old");
+
+    assertThat(full.revoking(ANOTHER, "new").ids()).containsAll(ofNewKey);
   }
 
   @Test
