@@ -1,5 +1,6 @@
 package io.viewq.cli.zone;
 
+import io.viewq.cli.text.Parting;
 import io.viewq.cli.text.Terminal;
 import io.viewq.client.Call;
 import io.viewq.client.ViewqClient;
@@ -12,6 +13,8 @@ import io.viewq.protocol.wire.Reply;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -45,18 +48,34 @@ public final class EventsCommand extends ReplyCommand {
   @Option(names = "--follow", description = "Go on printing new events, through any outage.")
   private boolean follows;
 
+  /** Is taken while a page is printed, so that a signal finds the output and the cursor in step. */
+  private final Semaphore printing = new Semaphore(1);
+
+  /** The cursor after the last page that has been printed whole. */
+  private volatile Optional<String> printedUpTo = Optional.empty();
+
   @Override
   Reply replyFrom(ViewqClient client) {
     if (zone.isPresent() && (zone.get().isEmpty() || !zonePrefix.isEmpty())) {
       throw new ParameterException(spec.commandLine(), "give either a zone's name or PREFIX");
     }
+    if (limit < 1) {
+      throw new ParameterException(spec.commandLine(), "--limit must be at least 1");
+    }
+    try (var _ = new Parting(this::sayWhereStopped)) {
+      return lastPageFrom(client);
+    }
+  }
+
+  /** Prints all pages but the last. */
+  private Reply lastPageFrom(ViewqClient client) {
     ReadEvents.Builder read = ReadEvents.newBuilder().setZonePrefix(zonePrefix);
     read.setWaitMs(follows ? WAIT_MILLIS : 0);
     after.ifPresent(read::setAfter);
     List<Integer> missing = List.of();
     boolean isFirst = true;
     for (long left = limit; ; isFirst = false) {
-      read.setLimit(Math.clamp(left, 0, Limits.EVENTS_PER_PAGE));
+      read.setLimit((int) Math.min(left, Limits.EVENTS_PER_PAGE));
       Call<EventPage> call =
           zone.isPresent()
               ? client.zone(zone.get()).events(read.build())
@@ -71,9 +90,9 @@ public final class EventsCommand extends ReplyCommand {
       if (left == 0 || !(follows || page.getMore()) || spec.commandLine().getOut().checkError()) {
         return reply;
       }
-      if (page.getEventsCount() > 0) {
-        print(reply);
-        spec.commandLine().getOut().flush();
+      // A quiet zone's cursor expires with other zones' events, so a script needs each new one.
+      if (page.getEventsCount() > 0 || !page.getNext().equals(read.getAfter())) {
+        printPage(reply);
       }
       if (follows && !page.getUnavailableGroupsList().equals(missing)) {
         missing = page.getUnavailableGroupsList();
@@ -86,10 +105,37 @@ public final class EventsCommand extends ReplyCommand {
     }
   }
 
+  private void printPage(Reply reply) {
+    printing.acquireUninterruptibly();
+    try {
+      print(reply);
+      if (!spec.commandLine().getOut().checkError()) {
+        printedUpTo = Optional.of(reply.getEvents().getNext());
+      }
+    } finally {
+      printing.release();
+    }
+  }
+
+  /** If the output is stuck, the cursor repeats a part of the last page, and skips nothing. */
+  private void sayWhereStopped() {
+    try {
+      var _ = printing.tryAcquire(1, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    printedUpTo.ifPresent(this::offer);
+  }
+
+  private void offer(String cursor) {
+    note("To go on from here, add --after=" + cursor);
+  }
+
   @Override
   void afterPrinting(Reply reply) {
-    spec.commandLine().getOut().flush();
-    note("To go on from here, add --after=" + reply.getEvents().getNext());
+    if (!spec.commandLine().getOut().checkError()) {
+      offer(reply.getEvents().getNext());
+    }
     SearchCommand.requireWhole(reply.getEvents().getUnavailableGroupsList());
   }
 
