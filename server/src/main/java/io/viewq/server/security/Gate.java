@@ -106,7 +106,7 @@ public final class Gate {
     }
   }
 
-  /** Returns the request as the last token may submit it. No claim waits past the token's end. */
+  /** Returns the request as the last token may submit it. Nothing waits past the token's end. */
   public ValidRequest permit(ValidRequest request) throws InvalidRequestException {
     Grant grant = grant();
     if (request.request().hasBearer()

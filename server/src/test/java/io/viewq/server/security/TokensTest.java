@@ -7,6 +7,7 @@ import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.OpenSession;
+import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolve;
 import io.viewq.server.config.ConfigException;
@@ -28,6 +29,19 @@ class TokensTest {
   @BeforeEach
   void knowTheRevocations() {
     verifier.markCurrent();
+  }
+
+  @Test
+  void noReadOfEventsWaitsPastTheEndOfItsToken() throws Exception {
+    gate.present(ISSUER.issue(Grant.of(Role.ADMIN, "ada").until(now.plusSeconds(5))));
+
+    for (String zone : List.of("wh", "")) {
+      ReadEvents.Builder read = ReadEvents.newBuilder().setWaitMs(30_000);
+      Request request = Request.newBuilder().setZone(zone).setReadEvents(read).build();
+
+      assertThat(gate.permit(new ValidRequest(request, 0)).request().getReadEvents().getWaitMs())
+          .isEqualTo(5_000);
+    }
   }
 
   @Test
