@@ -56,6 +56,8 @@ When you add an entry, list it here.
 - [The apply path](apply-path.md)
 - [One heap for all groups](memory.md)
 - [The garbage collector](garbage-collector.md)
+- [A heap that follows the live data](heap-follows-live-data.md)
+- [What an idle node costs](idle-cost.md)
 - [Overload](overload.md)
 - [Stampedes](stampedes.md)
 - [Bulk load](bulk-load.md)

@@ -29,10 +29,15 @@ public final class Heap {
    * every thread until it has finished.
    */
   public static void aimFor(double share) {
+    var _ = aimAt((long) (share * (double) Runtime.getRuntime().maxMemory()));
+  }
+
+  /** Like {@link #aimFor}, in bytes. Returns the limit that now holds, which may be the user's. */
+  static long aimAt(long bytes) {
     var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     if (jvm.getVMOption(SOFT_LIMIT).getOrigin() != VMOption.Origin.VM_CREATION) {
-      long bytes = (long) (share * (double) Runtime.getRuntime().maxMemory());
       jvm.setVMOption(SOFT_LIMIT, Long.toString(bytes));
     }
+    return Long.parseLong(jvm.getVMOption(SOFT_LIMIT).getValue());
   }
 }

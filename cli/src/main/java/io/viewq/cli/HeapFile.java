@@ -25,15 +25,14 @@ final class HeapFile {
   private HeapFile() {}
 
   /**
-   * Has the kernel supply up to that much of the file's memory now, by reading it, which needs no
-   * such lock. {@code -Xms} would have the same effect, but the node could not start until it was
-   * done.
+   * Has the kernel supply that part of the file's memory now, by reading it, which needs no such
+   * lock. {@code -Xms} would have the same effect, but the node could not start until it was done.
    */
-  static void claimMemory(long bytes) {
+  static void claimMemory(long fromBytes, long toBytes) {
     try (DirectoryStream<Path> open = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
       for (Path file : open) {
         if (isHeap(file)) {
-          read(file, bytes);
+          read(file, fromBytes, toBytes);
           return;
         }
       }
@@ -66,10 +65,10 @@ final class HeapFile {
   }
 
   // A plain read would give zeros and leave the holes as they are.
-  private static void read(Path file, long bytes) throws IOException {
+  private static void read(Path file, long fromBytes, long toBytes) throws IOException {
     try (FileChannel heap = FileChannel.open(file)) {
-      long size = Math.min(heap.size(), bytes);
-      for (long offset = 0;
+      long size = Math.min(heap.size(), toBytes);
+      for (long offset = fromBytes;
           offset < size && isHalfAvailable(Files.readAllLines(MEMORY_REPORT));
           offset += STEP_BYTES) {
         try (Arena step = Arena.ofConfined()) {

@@ -26,7 +26,6 @@ import picocli.CommandLine.Parameters;
     description = "Runs one node in the foreground. SIGTERM hands its work over, then exits.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 final class NodeCommand implements Callable<Integer> {
-  private static final double HEAP_SHARE = 0.75;
 
   @Parameters(paramLabel = "DIR", description = "A node's directory from init, such as cluster/n1.")
   private Path directory;
@@ -40,7 +39,7 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> crash(thrown));
-    Heap.aimFor(HEAP_SHARE);
+
     Preload.awaitLibraries();
     startTimerThread();
     Node node = start();
@@ -80,7 +79,7 @@ final class NodeCommand implements Callable<Integer> {
       NodeConfig config = NodeFile.read(directory);
       // On loopback, the machine's memory is probably shared with the cluster's other nodes.
       long heapBytes = config.address().isLoopback() ? Heap.deferredBytes() : Long.MAX_VALUE;
-      Thread.ofPlatform().daemon().name("heap-claim").start(() -> HeapFile.claimMemory(heapBytes));
+      Thread.ofPlatform().daemon().name("heap").start(new HeapKeeper(heapBytes));
       Preload.beginRest(config);
       Preload.groupProtocol();
       return Node.start(

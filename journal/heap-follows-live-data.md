@@ -1,0 +1,32 @@
+# A heap that follows the live data
+
+**Problem.** A node took 4.4 GiB whatever it held. Its live objects are 0.2 to 0.8 GiB. The rest was garbage, which ZGC let pile up towards a soft limit of three quarters of the heap,
+and on a machine of its own the node also [claimed the whole heap](garbage-collector.md#a-heap-that-grows) at its start.
+
+**Design.** Once a second `HeapKeeper` sets `SoftMaxHeapSize` to what the last collection left of the old generation, plus room for garbage. It claims a third more than that ahead of need, which is the same
+margin for bursts as before, in proportion. The maximum is unchanged, so a burst that outruns the collector grows the heap and stalls no allocation. The target never falls, since the node gives no memory back.
+
+## How much room
+
+One node with 64 groups and 3 million tasks, under `viewq bench --servers 1 --backlog 3000000`, with a maximum heap of 5 GiB. Each figure is one run, on 32 cores with a load average of 15 to 90.
+The peak includes loading the backlog.
+
+| room for garbage | peak MiB at 15,000 a second | peak MiB, saturated | operations a second, saturated | collector's cores, saturated |
+|---|---|---|---|---|
+| Before: up to the soft limit | 4,392 | 4,462 | 148,000 | 0.20 |
+| 3 s of allocation, at least 768 MiB | 4,331 | | | |
+| **1 s, at least 768 MiB** | 2,312 | 2,383 | 153,000 | 0.32 |
+| Always 768 MiB | 1,979 | 2,185 | 145,000 | 0.42 |
+
+Three seconds was my first choice, and gained nothing. A bulk load allocates over 1 GB a second, so it drove the target to the old limit, where it stayed. Five nodes with 10 million tasks agreed:
+their largest took 3,859 to 4,538 MiB, against 4,649 to 4,737 before.
+
+A fixed room is the smallest, but the collector's work grows with the rate of allocation, and ran four times a second during the load. One second bounds that on a faster machine, for 0.2 to 0.3 GiB.
+The differences in throughput are within the noise.
+
+A multiple of the live data was not tried. Three times 0.8 GiB would already miss the aim of 2.25 GiB for the whole process.
+
+## Not measured
+
+The chosen form has not run on five nodes, or on machines whose host is slow to supply memory. There, a burst beyond the claimed third would meet the old stalls. `-XX:SoftMaxHeapSize` at three quarters of the heap
+brings back the old behaviour, claim included.
