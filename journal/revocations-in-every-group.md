@@ -61,6 +61,18 @@ An id does not say which key signed its token.
 Retiring only adds a fact, so maps still merge after a recovery. Keys are recorded only once something is revoked, so the map of a cluster that never revokes is as before.
 Left open: a token that is revoked before any node has its key is dropped with the older keys.
 
+## Commands of the last release
+
+They read the map strictly. Against a cluster with one revocation, `status`, `can-stop`, `revoke`, `recover` and the `cluster` commands of 0.2.0 ended with a stack trace on `signing_keys`.
+The map's page now has that field only for a request with `Viewq-Signing-Keys`. It is a header because older nodes refuse an unknown query parameter to a change.
+Leaving it out for all would have put maps without keys into the `cluster.map` files that today's command writes. An earlier command still writes such a file, so a node announces its key once for each version of its map, not until the map shows it.
+Once a key is retired the field is always there, since a file without it would vouch for that key's tokens.
+
+## What a recovery can still lose
+
+Revocations flow from the directory to the groups. Nodes give back what their maps have and the directory lacks, but a group's log gives nothing back. A recovered group therefore takes a token that only other groups' logs still refuse.
+Closing that needs a recovered directory to read every group before it answers, so one group that is down would keep all recovered groups from serving. It was not built, and has a test that is expected to fail.
+
 ## Tests that changed
 
 | test | change |
