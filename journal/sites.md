@@ -34,6 +34,8 @@ The group protocol did not change, and nor did the maps, files and stores of a c
 - **Backups read the zone `any` for their barrier**, which all groups but one refused once they knew their zones. They now make a search, which names no zone.
 - **A site that kept coming and going stopped every other site's requeues.** A sequencer holds requeues for 15 s after any neighbour has been away, and the shared groups make neighbours of
   all sites. A site's groups now go by the heartbeats of its own nodes (`SiteNodes`). Other nodes count as any that is no neighbour does, through their relay links.
+- **A secure site that was recovered behind a cut refused every request, while `status` said that it served.** Its groups wait for the directory's revocations, which only `/ready` showed.
+  Such replicas now count as not ready everywhere, and say why. To let them serve by their nodes' maps would give up a revocation that `revoke` had confirmed.
 - The waits of holders were filed under the hash's group, so they would have held back the wrong group's requeues. That was found by reading, and goes by the table now.
 
 ## Measured
@@ -51,7 +53,10 @@ It ran twice, on 32 cores that other work kept at a load of 80 to 150, and then 
 | The link returns | 80 / 143 | 58 / 139 | 41 / 167 | 35 / 101 |
 
 The first run's restart of 20 s compares with 17 s for that cluster's first start. Each includes 2 s of waiting for the directory's revocations. The robots of 0.2.0 waited 22 and 13 s there.
-No robot got an error in 330,000 operations, every count was right, and each of head office's 559 enqueues made one task. Narrow links, and a link that fails in one direction only, were not tried.
+No robot got an error in 330,000 operations, every count was right, and each of head office's 559 enqueues made one task.
+
+A third run, at a load of 90 to 120, cut `wh02`'s link in each direction alone, lost 30% of its packets, and broke it for 2 s in every 3.5. No robot at any site waited over 120 ms or got an error, against 110 ms
+before the first fault. A bulk load over a narrow link has not been tried.
 
 ## What remains
 

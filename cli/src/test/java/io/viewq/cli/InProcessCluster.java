@@ -64,7 +64,7 @@ final class InProcessCluster implements AutoCloseable {
   /** Leaves the host with nothing but a copy of its files from that cluster's directory. */
   void install(int number, Path from) throws IOException {
     if (Files.exists(home(number))) {
-      MappedWitness.delete(ownerOf(NodeFile.read(home(number))));
+      reboot(number);
       Directories.delete(home(number));
     }
     copy(from.resolve("n" + number), home(number));
@@ -89,6 +89,13 @@ final class InProcessCluster implements AutoCloseable {
 
   void crash(int... numbers) {
     IntStream.of(numbers).forEach(number -> nodes.remove(number).close());
+  }
+
+  /** Has stopped nodes lose what their machines kept in memory. */
+  void reboot(int... numbers) throws IOException {
+    for (int number : numbers) {
+      MappedWitness.delete(ownerOf(NodeFile.read(home(number))));
+    }
   }
 
   void awaitReady() throws Exception {

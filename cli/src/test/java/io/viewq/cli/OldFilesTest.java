@@ -136,8 +136,11 @@ class OldFilesTest extends InProcessClusterScenario {
     cluster.crash(2);
     cluster.start(2);
 
+    Outcome founding = cluster.viewq("cluster found");
     Outcome outcome = cluster.viewq("recover --yes --start-empty");
 
+    assertThat(founding.exitCode()).isEqualTo(ExitCode.UNAVAILABLE.number());
+    assertThat(founding.err()).contains("has served before");
     assertThat(outcome.exitCode()).as("%s", outcome).isEqualTo(ExitCode.UNAVAILABLE.number());
     assertThat(outcome.err()).contains("the directory cannot begin again", "'viewq init'");
     assertNothingBeginsAt(1);

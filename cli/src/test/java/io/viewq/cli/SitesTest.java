@@ -120,6 +120,28 @@ class SitesTest extends InProcessClusterScenario {
     }
   }
 
+  /** The recovery may have lost a revocation, which only the directory can supply again. */
+  @Test
+  @Tag("slow")
+  void aSiteThatIsRecoveredBehindACutIsNotSaidToServeUntilItDoes() throws Exception {
+    serve(6, "--sites=wh01,wh01,wh01,wh02,wh02,wh02", "--groups=1", "--site-groups=1");
+    enqueue("wh02");
+    cluster.crash(1, 2, 3, 4, 5, 6);
+    cluster.reboot(5, 6);
+    cluster.start(5, 6);
+    await(() -> cluster.get(5, "/v1/node").toString().contains("intact disks"));
+
+    Outcome recovery = cluster.viewq("recover --yes");
+
+    assertThat(recovery.out()).contains("is recovering group 3", "which tokens are revoked");
+    assertThat(cluster.viewq("status").out())
+        .contains("Not serving some zones: wh02.", "which tokens are revoked");
+    assertThat(cluster.statusOf(5, "/serving", "")).isEqualTo(503);
+    assertThat(cluster.viewq("recover --yes").out()).doesNotContain("TO-RECOVER");
+    cluster.start(1, 2, 3);
+    assertThat(readyIn("wh02", 5)).isOne();
+  }
+
   @Test
   @Tag("slow")
   void revokeNamesASiteThatIsCutOff() throws Exception {

@@ -10,6 +10,7 @@ import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.server.api.SiteSummary;
 import io.viewq.server.config.Address;
+import io.viewq.server.host.Host;
 import io.viewq.server.topology.Links;
 import io.viewq.server.topology.Majority;
 import java.util.ArrayList;
@@ -70,6 +71,13 @@ record Health(
       int canLose) {
     boolean serves() {
       return sequencer != null;
+    }
+
+    /**
+     * Whether it has a primary view, and lacks only the directory's word. No recovery would help.
+     */
+    boolean awaitsRevocations() {
+      return notReady.stream().anyMatch(it -> it.reason().endsWith(Host.AWAITS_REVOCATIONS));
     }
 
     boolean isOn(String node) {

@@ -42,9 +42,10 @@ public final class RecoverCommand implements Callable<Integer> {
           + " One that is being removed or replaced counts, and its successor does not. Start more"
           + " of them, and run this again.";
   private static final String STUCK =
-      "the recovery has got no further. A group goes on only from the log that was listed or a"
-          + " newer one, and only while most of its nodes reach each other. Check those nodes, and"
-          + " run this again.";
+      "the recovery has got no further; the table says what each group waits for. A group goes on"
+          + " only from the log that was listed or a newer one, and only while most of its nodes"
+          + " reach each other. Unless it waits for the directory, check those nodes, and run this"
+          + " again.";
 
   @Mixin private ClusterOptions cluster;
   @Mixin private Output output;
@@ -66,8 +67,8 @@ public final class RecoverCommand implements Callable<Integer> {
       Health health = plan.health();
       // A recovery would go on without the logs of a node that runs.
       HiddenNodes.requireNone(nodes, health);
-      if (health.waiting().isEmpty()) {
-        if (nodes.refuseForLackOfAMap(health)) {
+      if (health.waiting().stream().allMatch(Health.Group::awaitsRevocations)) {
+        if (!health.waiting().isEmpty() || nodes.refuseForLackOfAMap(health)) {
           throw new CommandException(
               ExitCode.UNAVAILABLE,
               "no zone's group needs a recovery, but " + HealthText.NO_MAP + ".");

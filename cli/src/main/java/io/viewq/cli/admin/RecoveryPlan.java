@@ -89,7 +89,9 @@ record RecoveryPlan(Health health, List<Step> steps, List<NodeId> displaced) {
       ClusterMap map, Topology whole, List<NodeReport> reports, List<NodeReport> directory) {
     Health health = Health.of(map, reports, directory);
     List<Step> steps = new ArrayList<>();
-    health.waiting().forEach(group -> step(group, whole, reports).ifPresent(steps::add));
+    health.waiting().stream()
+        .filter(group -> !group.awaitsRevocations())
+        .forEach(group -> step(group, whole, reports).ifPresent(steps::add));
     if (!health.directory().serves()) {
       step(health.directory(), whole, directory).ifPresent(steps::add);
     }

@@ -3,6 +3,7 @@ package io.viewq.cli.cluster;
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
 import io.viewq.cli.text.Terminal;
+import io.viewq.fleet.FleetException;
 import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.server.topology.Member;
 import io.viewq.server.topology.Topology;
@@ -27,6 +28,7 @@ final class FoundCommand extends DirectoryCommand {
   void run(DirectoryClient directory) throws IOException, InterruptedException {
     Topology map = directory.map(0).map();
     if (map.isPublished()) {
+      requireServing(directory);
       conclude(map, "The cluster has been founded already, so nothing was changed.");
       return;
     }
@@ -47,6 +49,18 @@ final class FoundCommand extends DirectoryCommand {
     conclude(
         directory.map(map.version() + 1).map(),
         "The cluster has been founded. 'viewq status' shows when its groups serve.");
+  }
+
+  /** The map may come from old files, and success would say that the cluster runs. */
+  private static void requireServing(DirectoryClient directory)
+      throws IOException, InterruptedException {
+    try {
+      var _ = MapCommands.newest(directory);
+    } catch (FleetException _) {
+      throw new CommandException(
+          ExitCode.UNAVAILABLE,
+          "this cluster has served before, so it is not founded again, but its directory gives no answer. 'viewq status' says what that waits for");
+    }
   }
 
   /** Returns whether any of them says that the cluster has been founded. */

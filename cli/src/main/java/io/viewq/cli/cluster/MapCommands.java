@@ -87,8 +87,7 @@ final class MapCommands {
   }
 
   /** A node's own copy might lack the last change, but the answer to an empty one cannot. */
-  private static Topology newest(DirectoryClient directory)
-      throws IOException, InterruptedException {
+  static Topology newest(DirectoryClient directory) throws IOException, InterruptedException {
     return directory.propose(Proposal.of(new Change.Drain(List.of()))).map();
   }
 

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * Surroundings} have them. Any thread may call it.
  */
 public final class Host {
+  /** What a sound replica waits for while its group has no complete copy of the revocations. */
+  public static final String AWAITS_REVOCATIONS =
+      "the directory to say which tokens are revoked, since the group is new, upgraded or recovered";
 
   private static final int SAMPLE_MILLIS = 100;
   private static final int COUNT_STRANDED_MILLIS = 1_000;
@@ -142,7 +145,7 @@ public final class Host {
         && (isInTouch || !seated.isEmpty())
         && seated.stream()
             .map(this::group)
-            .allMatch(group -> group != null && group.status().ready());
+            .allMatch(group -> group != null && takesRequests(group));
   }
 
   /**
@@ -151,7 +154,7 @@ public final class Host {
    */
   public boolean isServing() {
     return isReady()
-        || (!isRetiring && !isStuck() && groups.stream().anyMatch(group -> group.status().ready()));
+        || (!isRetiring && !isStuck() && groups.stream().anyMatch(Host::takesRequests));
   }
 
   /** See {@link io.viewq.server.api.Backend#findTrouble}. */
@@ -230,16 +233,30 @@ public final class Host {
     return answer;
   }
 
-  /** A replica keeps its vote for seconds after its node has ceased to be of use to the group. */
+  private static boolean takesRequests(HostedGroup group) {
+    return group.status().ready() && !group.awaitsRevocations();
+  }
+
+  /** Says why a replica would answer no request, though it votes. */
+  private Optional<String> obstacleTo(int number) {
+    if (isRetiring) {
+      return Optional.of("its node to stop and start again");
+    }
+    if (isStuck()) {
+      return Optional.of("its node's disk or a thread, which has stalled");
+    }
+    return Optional.ofNullable(group(number))
+        .filter(HostedGroup::awaitsRevocations)
+        .map(_ -> AWAITS_REVOCATIONS);
+  }
+
+  /** A replica may keep its vote though it is of no use to clients. */
   private ReplicaState asPartOfNode(ReplicaState replica) {
     Status own = replica.status();
-    if (!own.ready() || !(isStuck() || isRetiring)) {
+    String awaited = obstacleTo(replica.group()).orElse(null);
+    if (!own.ready() || awaited == null) {
       return replica;
     }
-    String awaited =
-        isRetiring
-            ? "its node to stop and start again"
-            : "its node's disk or a thread, which has stalled";
     return new ReplicaState(
         replica.group(),
         new Status(
