@@ -5,6 +5,7 @@ import io.viewq.dispatch.holders.HolderWaits;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.NodeId;
 import io.viewq.group.Snapshot;
+import io.viewq.group.Status;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.server.api.Administration;
@@ -123,6 +124,18 @@ final class NodeBackend implements Backend {
   @Override
   public CompletableFuture<List<ReplicaState>> replicas() {
     return host.replicas();
+  }
+
+  @Override
+  public CompletableFuture<Queues> sequencedQueues(String zonePrefix) {
+    List<Integer> groups =
+        router.zones().groupsWithPrefix(zonePrefix).stream().filter(this::sequences).toList();
+    return QueueCensus.of(groups, zonePrefix, router::submit, new SystemClock());
+  }
+
+  private boolean sequences(int group) {
+    HostedGroup hosted = host.group(group);
+    return hosted != null && hosted.status().role() == Status.Role.SEQUENCER;
   }
 
   @Override

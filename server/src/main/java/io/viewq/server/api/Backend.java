@@ -12,6 +12,7 @@ import io.viewq.group.log.Mark;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.server.SystemClock;
 import java.util.List;
 import java.util.Optional;
@@ -34,6 +35,9 @@ public interface Backend {
 
   /** A view, and when it was installed by this node's wall clock. */
   record SeenView(View view, long wallMillis) {}
+
+  /** Queues with their zones' names, and whether they are all that were asked for. */
+  record Queues(List<QueueInfo> queues, boolean isWhole) {}
 
   /**
    * Serves a request for any zone, here or through a node that can. Unless the caller leaves, it
@@ -68,6 +72,14 @@ public interface Backend {
 
   /** Returns this node's replicas, by ascending group. */
   CompletableFuture<List<ReplicaState>> replicas();
+
+  /**
+   * Reads a bounded number of the queues in the groups that this node sequences, within two
+   * seconds. It never fails.
+   */
+  default CompletableFuture<Queues> sequencedQueues(String zonePrefix) {
+    return CompletableFuture.completedFuture(new Queues(List.of(), true));
+  }
 
   /**
    * Tries the disk, for a second at most. Returns why groups should not depend on this node, though

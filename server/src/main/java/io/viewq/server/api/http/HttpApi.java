@@ -206,7 +206,9 @@ public final class HttpApi {
     }
     String name = String.join("/", path);
     return switch (name) {
-      case "metrics" -> monitoring(grant, name, pages::metrics);
+      case "metrics" -> // Only tokens of the same zones share a page, since it names queues.
+          monitoring(
+              grant, name + "?" + grant.zonePrefix(), () -> pages.metrics(grant.zonePrefix()));
       case "v1/queues" -> ZoneRoutes.allQueues();
       case "v1/tasks" -> ZoneRoutes.allTasks();
       case "v1/events" -> ZoneRoutes.allEvents();

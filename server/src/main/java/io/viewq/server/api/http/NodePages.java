@@ -70,14 +70,15 @@ final class NodePages {
                 + " GET /v1/node says what each group is waiting for.");
   }
 
-  CompletableFuture<Response> metrics() {
-    return inTime(CompletableFuture.completedFuture(registry), this::scrape);
+  CompletableFuture<Response> metrics(String zonePrefix) {
+    return inTime(backend.sequencedQueues(zonePrefix), this::scrape);
   }
 
-  private Response scrape(PrometheusRegistry metrics) {
+  private Response scrape(Backend.Queues queues) {
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     try {
-      metricsWriter.write(text, metrics.scrape());
+      metricsWriter.write(text, registry.scrape());
+      metricsWriter.write(text, QueueMetrics.of(queues));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

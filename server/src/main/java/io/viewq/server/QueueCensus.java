@@ -1,0 +1,99 @@
+package io.viewq.server;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.Clock;
+import io.viewq.protocol.Limits;
+import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Search;
+import io.viewq.protocol.wire.Sought;
+import io.viewq.server.api.Backend;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+
+/**
+ * Reads some groups' queues for one scrape of the metrics. It asks the groups all at once, in
+ * rounds that share the remaining room equally. So a silent group hides no other, and with too many
+ * queues each scrape reports the same ones, whichever group answers first.
+ */
+final class QueueCensus {
+  /** Each is six series, which Prometheus must store. */
+  static final int MAX_QUEUES = 2_000;
+
+  /** A round takes no longer, and none begins later, so the rest of the scrape is still in time. */
+  static final long PATIENCE_MILLIS = 1_000;
+
+  private final BiConsumer<ValidRequest, Caller> router;
+  private final Clock clock;
+  private final long lastRoundMillis;
+  private final List<QueueInfo> queues = new ArrayList<>();
+  private boolean isWhole = true;
+
+  private QueueCensus(BiConsumer<ValidRequest, Caller> router, Clock clock) {
+    this.router = router;
+    this.clock = clock;
+    this.lastRoundMillis = clock.monotonicMillis() + PATIENCE_MILLIS;
+  }
+
+  static CompletableFuture<Backend.Queues> of(
+      List<Integer> groups,
+      String zonePrefix,
+      BiConsumer<ValidRequest, Caller> router,
+      Clock clock) {
+    Search all = Search.newBuilder().setSought(Sought.ALL_QUEUES).setZonePrefix(zonePrefix).build();
+    return new QueueCensus(router, clock)
+        .round(groups.stream().map(group -> all.toBuilder().setGroup(group).build()).toList());
+  }
+
+  private CompletableFuture<Backend.Queues> round(List<Search> unread) {
+    int room = MAX_QUEUES - queues.size();
+    if (unread.isEmpty() || room < unread.size() || clock.monotonicMillis() > lastRoundMillis) {
+      return completedFuture(new Backend.Queues(queues, isWhole && unread.isEmpty()));
+    }
+    int share = Math.min(room / unread.size(), Limits.TASKS_PER_REQUEST);
+    List<CompletableFuture<Reply>> replies =
+        unread.stream().map(search -> ask(search.toBuilder().setLimit(share))).toList();
+    // The last reply comes on a thread that orders requests, which has better things to do.
+    return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
+        .thenComposeAsync(_ -> round(take(unread, replies)));
+  }
+
+  /** Returns the searches that go on. */
+  private List<Search> take(List<Search> asked, List<CompletableFuture<Reply>> replies) {
+    List<Search> unread = new ArrayList<>();
+    for (int i = 0; i < asked.size(); i++) {
+      Reply reply = replies.get(i).join();
+      isWhole &= reply.hasFound();
+      queues.addAll(reply.getFound().getQueuesList());
+      if (reply.getFound().hasNext()) {
+        unread.add(asked.get(i).toBuilder().setAfter(reply.getFound().getNext()).build());
+      }
+    }
+    return unread;
+  }
+
+  private CompletableFuture<Reply> ask(Search.Builder search) {
+    CompletableFuture<Reply> answer = new CompletableFuture<>();
+    router.accept(
+        new ValidRequest(Request.newBuilder().setSearch(search).build(), 0),
+        new Caller() {
+          @Override
+          public void reply(Reply reply) {
+            answer.complete(reply);
+          }
+
+          @Override
+          public boolean isGone() {
+            return answer.isDone();
+          }
+        });
+    return answer.completeOnTimeout(Reply.getDefaultInstance(), PATIENCE_MILLIS, MILLISECONDS);
+  }
+}
