@@ -48,6 +48,7 @@ When you add an entry, list it here.
 - [Restarts](restarts.md)
 - [Finding what is held under a name](search-by-name.md)
 - [Pages of held tasks follow their tokens](listing-of-moving-leases.md)
+- [Events and times](events.md)
 - [Requeues wait for the holders that asked in time](holders-that-wait.md)
 
 ### Speed and overload

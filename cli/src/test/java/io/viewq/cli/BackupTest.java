@@ -20,6 +20,7 @@ import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
@@ -63,6 +64,8 @@ class BackupTest {
   private static String oldSession;
   private static ClaimedTask heldInBackup;
   private static ClaimedTask claimedLater;
+  private static String cursorAtBackup;
+  private static String laterCursor;
   private static List<CommandTest.Outcome> denials;
 
   @BeforeAll
@@ -89,10 +92,12 @@ class BackupTest {
       old.node("n2").kill();
       heldInBackup = robot.claim("pick").run().getFirst();
 
+      cursorAtBackup = client.events(after("now")).run().getNext();
       succeed("backup", backup, "--cluster", scratch.resolve("old"));
 
       robot.enqueue("pick", List.of(named("lost"))).run();
       claimedLater = robot.claim("pick").run().getFirst();
+      laterCursor = client.events(after("now")).run().getNext();
       denials = List.of(backUpAs("--role=supervisor"), backUpAs("--role=admin --zones=d"));
       forget(old);
     }
@@ -115,6 +120,9 @@ class BackupTest {
       Zone dock = client.zone("dock");
       assertThat(dock.task("finished").run().getState()).isEqualTo(TaskState.COMPLETED);
       assertRefused(dock.task("lost"), ErrorCode.TASK_NOT_FOUND);
+      assertThat(dock.history("finished").run()).hasSize(3);
+      assertThat(client.events(after(cursorAtBackup)).run().getEventsList()).isEmpty();
+      assertRefused(client.events(after(laterCursor)), ErrorCode.EVENTS_EXPIRED);
       assertRefused(client.call(claimIn(oldSession)), ErrorCode.SESSION_EXPIRED);
       assertThat(
               viewq("status --cluster", site, "--token-file", scratch.resolve("old/admin.token"))
@@ -440,6 +448,10 @@ class BackupTest {
       forget(one);
       forget(other);
     }
+  }
+
+  private static ReadEvents after(String cursor) {
+    return ReadEvents.newBuilder().setAfter(cursor).build();
   }
 
   private static Path restoredSite(String name) throws Exception {

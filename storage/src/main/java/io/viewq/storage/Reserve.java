@@ -20,11 +20,14 @@ record Reserve(long bytes, long mostBytes) {
   private static final long LARGE_BYTES = 2L << 30;
   private static final long MAX_BYTES = 4L << 30;
 
-  /** What a claim and a completion store besides the payload: two results and a finished task. */
-  private static final int DRAIN_BYTES_PER_TASK = 64;
+  /**
+   * What a claim and a completion store besides the payload: two results, two events and a finished
+   * task.
+   */
+  private static final int DRAIN_BYTES_PER_TASK = 128;
 
   /** The part of that which outlasts the retry window, if the task has no result. */
-  private static final int FINISHED_BYTES_PER_TASK = 32;
+  private static final int FINISHED_BYTES_PER_TASK = 96;
 
   /** A group is held back by this many times its own results, since others may have as many. */
   private static final int GROUP_WEIGHT = 4;

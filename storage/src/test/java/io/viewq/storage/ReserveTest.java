@@ -35,7 +35,7 @@ class ReserveTest {
 
   @Test
   void aSmallDiskKeepsRoomForTheResultsOfAllItsTasks() {
-    assertThat(reserve.lowBytes(MIB, 500 * MIB)).isEqualTo(reserve.bytes() + 64 * MIB);
+    assertThat(reserve.lowBytes(MIB, 500 * MIB)).isEqualTo(reserve.bytes() + 128 * MIB);
   }
 
   @Test
@@ -43,8 +43,8 @@ class ReserveTest {
     Reserve large = Reserve.ofDisk(32_768 * MIB);
     long tasks = 200_000_000;
 
-    assertThat(large.lowBytes(tasks, 55 * tasks)).isEqualTo(2_048 * MIB);
-    assertThat(large.lowBytes(tasks, 12 * tasks)).isEqualTo(large.bytes() + 20 * tasks);
+    assertThat(large.lowBytes(tasks, 119 * tasks)).isEqualTo(2_048 * MIB);
+    assertThat(large.lowBytes(tasks, 12 * tasks)).isEqualTo(large.bytes() + 84 * tasks);
   }
 
   @Test

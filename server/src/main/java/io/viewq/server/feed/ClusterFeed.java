@@ -20,7 +20,8 @@ import java.util.function.Function;
  *
  * <p>A page waits for every group, so that a distant one is not crowded out by nearer ones. But a
  * group that is out of reach must delay only its own events. So for a while after one has failed
- * any page, the pages that have other events ask it without waiting for it.
+ * any page, the pages that have other events ask it without waiting for it, and a later page takes
+ * its answer from the {@link LateParts}.
  */
 public final class ClusterFeed {
   /** How often {@link #tick} is to be called. */
@@ -33,6 +34,7 @@ public final class ClusterFeed {
   final Budget memory;
   final Clock clock;
   final Executor loop;
+  final LateParts lateParts;
 
   private final Function<String, List<Integer>> groupsWithPrefix;
   private final Set<FeedPage> pages = new LinkedHashSet<>();
@@ -55,6 +57,7 @@ public final class ClusterFeed {
     this.memory = memory;
     this.clock = clock;
     this.loop = loop;
+    this.lateParts = new LateParts(memory, clock);
   }
 
   /** Whether it is a request for this, rather than for one zone's group. */
@@ -92,5 +95,6 @@ public final class ClusterFeed {
   /** Runs the pages' timers. */
   public void tick() {
     List.copyOf(pages).forEach(FeedPage::tick);
+    lateParts.dropOld();
   }
 }

@@ -106,6 +106,7 @@ final class FeedPage {
     }
     pastGone.putAll(places);
     groups.forEach(group -> sources.add(new Source(group)));
+    sources.forEach(this::takeLatePart);
     advance();
   }
 
@@ -119,7 +120,7 @@ final class FeedPage {
       if (source.state == State.FAILED
           && mayWait()
           && nowMillis >= source.sinceMillis + RETRY_MILLIS) {
-        ask(source, share(), 0);
+        askAgain(source);
       } else if (isLate(source)) {
         feed.noteFailed(source.group);
       }
@@ -127,15 +128,40 @@ final class FeedPage {
     advance();
   }
 
+  private void askAgain(Source failed) {
+    if (!takeLatePart(failed)) {
+      ask(failed, share(), 0);
+    }
+  }
+
+  /** Returns whether an earlier page has asked the group for the same events. */
+  private boolean takeLatePart(Source source) {
+    LateParts.Late late = feed.lateParts.take(requestFor(source));
+    if (late == null) {
+      return false;
+    }
+    source.sinceMillis = feed.clock.monotonicMillis();
+    if (late.part() == null) {
+      source.state = State.FAILED;
+    } else if (gathered.count() + late.part().getEventsCount() > limit) {
+      gathered.giveBack(late.heldBytes());
+      return false;
+    } else {
+      take(source, late.part().toBuilder().setMore(true).build(), late.heldBytes());
+    }
+    return true;
+  }
+
   private void hear(Source source, Reply reply, long heldBytes) {
     boolean hasFailed = Replies.asksForRetry(reply.getFailure().getCode());
-    if (hasFailed) {
+    if (hasFailed || isLate(source)) {
       feed.noteFailed(source.group);
     } else {
       feed.noteAnswered(source.group);
     }
     if (isOver) {
       gathered.giveBack(heldBytes);
+      feed.lateParts.arrive(requestFor(source), reply.getEvents());
       return;
     }
     source.sinceMillis = feed.clock.monotonicMillis();
@@ -226,18 +252,25 @@ final class FeedPage {
   }
 
   private void ask(Source source, int most, long waitMillis) {
-    Place place = places.get(source.group);
-    ReadEvents.Builder read =
-        request.getReadEvents().toBuilder()
-            .setGroup(source.group)
-            .setAfter(place == null ? EventCursor.NOW : EventCursor.format(scope, place))
-            .setLimit(most)
-            .setWaitMs(Math.clamp(waitMillis, 0, Limits.WAIT_MILLIS));
+    Request base = requestFor(source);
+    ReadEvents.Builder read = base.getReadEvents().toBuilder();
+    read.setLimit(most).setWaitMs(Math.clamp(waitMillis, 0, Limits.WAIT_MILLIS));
     source.state = read.getWaitMs() > 0 ? State.WAITING : State.ASKED;
     source.sinceMillis = feed.clock.monotonicMillis();
     feed.router.accept(
-        new ValidRequest(request.toBuilder().setReadEvents(read).build(), 0),
+        new ValidRequest(base.toBuilder().setReadEvents(read).build(), 0),
         new Part(source, read.getWaitMs() > 0));
+  }
+
+  /** Returns the request for a group's next events, without what differs from page to page. */
+  private Request requestFor(Source source) {
+    Place place = places.get(source.group);
+    ReadEvents.Builder read =
+        ReadEvents.newBuilder()
+            .setZonePrefix(scope.name())
+            .setGroup(source.group)
+            .setAfter(place == null ? EventCursor.NOW : EventCursor.format(scope, place));
+    return request.toBuilder().clearId().setReadEvents(read).build();
   }
 
   private Reply page() {
@@ -270,6 +303,11 @@ final class FeedPage {
     isOver = true;
     feed.forget(this);
     gathered.clear();
+    for (Source source : sources) {
+      if (source.state == State.ASKED && places.containsKey(source.group)) {
+        feed.lateParts.expect(requestFor(source));
+      }
+    }
     if (reply != null) {
       caller.reply(reply);
     }
@@ -287,7 +325,7 @@ final class FeedPage {
 
     @Override
     public void reply(Reply reply) {
-      long heldBytes = isOver ? Gathered.NO_ROOM : gathered.reserve(reply.getEvents());
+      long heldBytes = isOver ? 0 : gathered.reserve(reply.getEvents());
       Reply kept =
           heldBytes == Gathered.NO_ROOM && reply.hasEvents()
               ? Reply.newBuilder().setEvents(EventPage.getDefaultInstance()).build()
@@ -295,7 +333,7 @@ final class FeedPage {
       feed.loop.execute(() -> hear(source, kept, heldBytes));
     }
 
-    /** An answer that comes too late still shows that its group is no laggard. */
+    /** An answer that comes after the page has ended serves the next one. */
     @Override
     public boolean isGone() {
       return isOver && waits;

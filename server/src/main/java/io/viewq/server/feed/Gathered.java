@@ -43,11 +43,15 @@ final class Gathered {
       return 0;
     }
     long before = offeredBytes.getAndAdd(part.getSerializedSize());
-    long bytes = part.getSerializedSize() + (long) EVENT_BYTES * part.getEventsCount();
+    long bytes = heapBytesOf(part);
     if (before == 0) {
       return 0;
     }
     return before < FULL_BYTES && memory.tryTake(bytes) ? bytes : NO_ROOM;
+  }
+
+  static long heapBytesOf(EventPage part) {
+    return part.getSerializedSize() + (long) EVENT_BYTES * part.getEventsCount();
   }
 
   /** Takes what {@link #reserve} returned for a part that is dropped. */

@@ -121,7 +121,7 @@ class ClusterFeedTest {
 
   @AfterEach
   void allMemoryIsGivenBack() {
-    pass(5_000);
+    pass(15_000);
     assertThat(memory.used()).isZero();
   }
 
@@ -177,7 +177,28 @@ class ClusterFeedTest {
         .allMatch(page -> page.getUnavailableGroupsList().equals(List.of(1)));
     assertThat(second.getEventsList()).containsExactly(a.events.getLast());
     b.delayMillis = 1;
+    pass(1);
     assertThat(page(after(second.getNext())).getEventsList()).isEqualTo(b.events);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30_000})
+  void aGroupThatIsLateForEveryPageIsAskedOnceAtATimeAndStillDelivers(int waitMillis) {
+    c.add(2_000, 0);
+    c.delayMillis = 3 * FeedPage.PATIENCE_MILLIS;
+    List<Event> got = new ArrayList<>();
+    ReadEvents.Builder read = ReadEvents.newBuilder().setWaitMs(waitMillis);
+    while (nowMillis < 30_000) {
+      a.add(1, 0);
+      EventPage page = page(read);
+      got.addAll(page.getEventsList());
+      read.setAfter(page.getNext());
+      pass(100);
+      assertThat(asked).filteredOn(ask -> ask.read().getGroup() == 70).hasSizeLessThan(2);
+    }
+
+    assertThat(got.stream().collect(groupingBy(Event::getZone)))
+        .isEqualTo(Map.of("a", a.events, "c", c.events));
   }
 
   @Test

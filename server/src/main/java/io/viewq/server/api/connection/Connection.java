@@ -48,8 +48,8 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   private static final Reply REVOKED_MEANWHILE =
       Replies.failure(
           ErrorCode.OUTCOME_UNKNOWN,
-          "The token was revoked while the claim waited, which ended the wait. Retry with the same"
-              + " operation ID and another token.");
+          "The token was revoked while the request waited, which ended the wait. Retry with"
+              + " another token, and a claim with the same operation ID.");
 
   private enum Phase {
     SERVING,
