@@ -55,7 +55,8 @@ A wrong takeover costs what the frozen node's does, or less, and a hand-back 10 
 
 ## Tests
 
-`PaceScenariosTest` has each rule, and four planted bugs show that it can fail. The seeds have two new faults: a node that stutters, and
+`PaceScenariosTest` has each rule, and four planted bugs show that it can fail. Two survived the first tests, since the rules mask each other: a wrong doubt's
+tolerance hid a limit that learned nothing, and a node that held its own pause against its peers doubted nobody, but learned a limit of seconds. The seeds have two new faults: a node that stutters, and
 verdicts that are simply made up, on any nodes and for any time.
 
 The bench's `pauses` demanded no view change under pauses of 100 ms. It now demands that no member is removed, and `steady` allows one takeover in a group.

@@ -70,13 +70,14 @@ final class PaceScenariosTest extends DeviceStory {
   }
 
   @Test
-  void aPauseIsToleratedWhereAnotherNodeHasJustPausedNearlyAsLong() {
-    pause(E, 25);
-    work(ofSeconds(1));
-    pause(D, 45);
-    work(ofSeconds(1));
+  void aPauseIsToleratedWhereAnotherNodeHasJustPausedHalfAsLong() {
+    // None of these makes E late, so no doubt has proved wrong.
+    for (int i = 0; i < 20; i++) {
+      pause(E, 19);
+      work(ofMillis(43));
+    }
 
-    pause(A, 70);
+    pause(A, 45);
     work(ofSeconds(1));
 
     assertThat(causes()).isEmpty();
@@ -100,8 +101,10 @@ final class PaceScenariosTest extends DeviceStory {
     story.runFor(ofMillis(8));
     story.node(A).setPaused(false);
     work(ofSeconds(1));
-
     assertThat(causes()).isEmpty();
+
+    story.node(A).setPaused(true);
+    assertThat(timeOfAWrite()).as("nor do they grow tolerant").isLessThan(ofMillis(60));
   }
 
   @Test
