@@ -618,6 +618,11 @@ class ImportReadingTest extends CommandTest {
   }
 
   @Test
+  void aShortFooterIsOneBadRow() {
+    assertRefused(check("id,sku,qty\no1,A,1\nPage 1 of 1\n"), "It ends before", "1 row is bad");
+  }
+
+  @Test
   void theSubtotalOfOneRowHidesNoOther() {
     String table = "sku,qty\nS-1,40\n,40\nS-2,1\nS-2,2\n,3\nS-3,7\n,7\n,50\n";
 

@@ -92,7 +92,7 @@ final class Columns {
   BitSet gapsIn(List<String> cells) {
     BitSet gaps = new BitSet(0);
     for (int column : payloadFields.values()) {
-      if (column >= cells.size() || !Spelling.hasLetterOrDigit(cells.get(column))) {
+      if (column < cells.size() && !Spelling.hasLetterOrDigit(cells.get(column))) {
         gaps.set(column);
       }
     }
