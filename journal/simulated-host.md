@@ -43,6 +43,20 @@ And a scenario's `release` still reaches whichever process runs, so no scenario 
 A router keeps most requests away from a replica that is not serving, which is where several planted bugs show. So only half of the seeds relay. In those, every running node owes an answer within 5 s,
 whether or not it has a replica. `CatchUpChecker` at first compared a relayed answer only with the group's head, which was weaker than before. Answers are now observed where the replica gives them.
 
+## Cost and reach
+
+| | with the copy | with the real host and relay |
+|---|---|---|
+| CPU-seconds for 400 seeds, run side by side on a busy machine | 269 | 406 |
+| Claims answered in a seed | 64 | 67 |
+| Snapshots installed in a seed | 3.5 | 3.6 |
+| Failovers in a seed | 3.9 | 3.7 |
+
+The first row also includes what came in meanwhile: events, their checker, and the faster heartbeats of early takeover. I did not separate those. In a profile just after the switch, the host's guards took about a tenth.
+Timers of one length that are set in one pass share one simulated event, since the host has a dozen.
+
+All 62 planted bugs of the time were still caught. Those that no checker caught were caught as before, except that `results-apart-from-tasks` fell to an invariant and no longer to a checker.
+
 ## A safety net hid a planted bug
 
 The host answers a request after 4.3 s if its dispatcher has not. So `deferred-claim-forgotten`, which the check for a missing reply had caught at seed 4, was caught by luck or not at all.
