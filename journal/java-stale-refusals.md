@@ -25,3 +25,6 @@ A bad token fails its first call after about half a second, and later ones after
 ## Test
 
 `RejectionTest`.
+
+**Later.** A call that began within the millisecond of the last refusal still took that for its own, which a loaded machine showed once. A rejection now counts for a call only if its connection was opened after the call began,
+by the calls' numbers and not by the clock. Test: `RejectionTest.norOneThatBeginsTheMomentAfterIt`.

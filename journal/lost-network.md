@@ -41,7 +41,7 @@ One run each, on a machine that other work kept busy.
 | Python | The interface is down | 1,852; 1.4 | 137; 1.5 |
 | Python | That, and a new address | 1,753; 1.6 | 118; 1.5 |
 
-A waiting Python claim has a second connection for its pings, which is the extra half.
+After gaps of 60 s of all three kinds, the longest wait was 185 ms for Java and 126 ms for Python. A waiting Python claim has a second connection for its pings, which is the extra half.
 
 ## What remains
 

@@ -33,6 +33,26 @@ class RejectionTest extends ScriptedTest {
   }
 
   @Test
+  void norOneThatBeginsTheMomentAfterIt() throws Exception {
+    cluster.script = copy -> copy.answer(cancelled());
+    // Each round has a good chance of starting the second call within the refusal's millisecond.
+    for (int round = 0; round < 8; round++) {
+      Call<?> read = open(cluster.client()).zone().queues();
+      cluster.refusesTokens = true;
+      var second =
+          read.start()
+              .thenApply(_ -> "not refused")
+              .exceptionallyCompose(
+                  _ -> {
+                    cluster.refusesTokens = false;
+                    return read.start().thenApply(_ -> "served again");
+                  });
+
+      assertThat(second).succeedsWithin(Duration.ofSeconds(30)).isEqualTo("served again");
+    }
+  }
+
+  @Test
   void aSlowNodeBesideOneThatRefusesIsNotDown() {
     cluster.node(1).refusals.set(Integer.MAX_VALUE);
     cluster.node(2).silent = true;

@@ -195,6 +195,11 @@ final class Courier implements Link.Listener {
   }
 
   @Override
+  public long lastExchangeNumber() {
+    return lastNumber;
+  }
+
+  @Override
   public Request mapQuestion() {
     return router.mapQuestion();
   }
@@ -362,7 +367,7 @@ final class Courier implements Link.Listener {
   /** Ends the exchanges that no node will take with this client's trust and token. */
   private void failRejected() {
     for (Exchange exchange : new ArrayList<>(pending.values())) {
-      String rejection = rejectionsOf(exchange).endingCallOf(exchange.startedAt());
+      String rejection = rejectionsOf(exchange).ending(exchange);
       if (rejection != null && !exchange.isReported()) {
         refuse(exchange, Replies.failure(ErrorCode.UNAUTHENTICATED, rejection));
       }
@@ -375,9 +380,7 @@ final class Courier implements Link.Listener {
 
   private void expire(Exchange exchange) {
     String rejection =
-        router.hasRejectedLink()
-            ? rejectionsOf(exchange).explainingCallOf(exchange.startedAt())
-            : null;
+        router.hasRejectedLink() ? rejectionsOf(exchange).explaining(exchange) : null;
     if (rejection == null) {
       giveUp(exchange, explainDelay(exchange));
     } else if (!exchange.isReported()) {

@@ -34,6 +34,9 @@ final class Link implements Connection.Listener {
     /** The node's machine has taken a connection. */
     void onReached(Link link);
 
+    /** Returns the number of the latest exchange that has begun. */
+    long lastExchangeNumber();
+
     /** Returns the request for what the client lacks of the map, which serves as a ping. */
     Request mapQuestion();
 
@@ -85,6 +88,9 @@ final class Link implements Connection.Listener {
   // 0 until the node on the present connection has said it.
   private int nodeNumber;
   private long openedAt;
+  // The latest exchange when the present connection was opened, and when the last rejected one was.
+  private long exchangeAtOpening;
+  private long exchangeAtRejectedOpening;
   private boolean greeted;
   private boolean leaving;
   private boolean pinging;
@@ -240,6 +246,11 @@ final class Link implements Connection.Listener {
     return setbacks.rejections();
   }
 
+  /** Whether it has been rejected with a token that was fetched after that exchange had begun. */
+  boolean wasRejectedDuring(Exchange exchange) {
+    return rejections() > 0 && exchangeAtRejectedOpening >= exchange.number();
+  }
+
   long rejectedSince() {
     return setbacks.rejectedSince();
   }
@@ -286,6 +297,7 @@ final class Link implements Connection.Listener {
         Connection.open(loop, address.host, address.nativePort(), credentials.trust, this);
     connection = opened;
     openedAt = loop.polledAt();
+    exchangeAtOpening = listener.lastExchangeNumber();
     opensAt = EventLoop.NEVER;
     presentCredentials(opened);
     ping();
@@ -561,6 +573,7 @@ final class Link implements Connection.Listener {
 
   private void reject(String cause) {
     if (connection != null) {
+      exchangeAtRejectedOpening = exchangeAtOpening;
       setbacks.onRejection(cause, connection);
       connection.shunAddress();
       close();

@@ -33,7 +33,8 @@ final class Rejections {
   }
 
   /** Returns why trying on is futile, if it is: half of the nodes say so, and the rest are down. */
-  @Nullable String endingCallOf(long startedAt) {
+  @Nullable String ending(Exchange call) {
+    long startedAt = call.startedAt();
     long rejectedSince = rejected.stream().mapToLong(Link::rejectedSince).min().orElse(startedAt);
     boolean countsSilence = EventLoop.now() - Math.max(startedAt, rejectedSince) >= SILENCE_MILLIS;
     Predicate<Link> isDown =
@@ -42,21 +43,21 @@ final class Rejections {
         2 * rejected.size() >= voters.size()
             && rejected.stream().mapToInt(Link::rejections).sum() >= LEAST_REJECTIONS
             && all.stream().allMatch(isDown);
-    return isFutile ? causeSince(startedAt) : null;
+    return isFutile ? causeDuring(call) : null;
   }
 
   /** Returns why a call has missed its deadline, if most nodes say so and none has let it in. */
-  @Nullable String explainingCallOf(long startedAt) {
+  @Nullable String explaining(Exchange call) {
     List<Link> refusing =
         voters.stream().filter(link -> link.rejections() > 0).collect(Collectors.toList());
     boolean isCause =
         2 * refusing.size() > voters.size() && all.stream().noneMatch(Link::isEstablished);
-    return isCause ? causeSince(startedAt) : null;
+    return isCause ? causeDuring(call) : null;
   }
 
-  private @Nullable String causeSince(long startedAt) {
+  private @Nullable String causeDuring(Exchange call) {
     return voters.stream()
-        .filter(link -> link.rejections() > 0 && link.failedAt() >= startedAt)
+        .filter(link -> link.wasRejectedDuring(call))
         .findFirst()
         .map(Link::lastFailure)
         .orElse(null);
