@@ -989,6 +989,8 @@ paths:
       tags: [Inspection]
       operationId: getMap
       summary: Read this node's copy of the cluster's map
+      parameters:
+        - $ref: "#/components/parameters/SigningKeys"
       responses:
         "200":
           description: It may be a moment behind the directory.
@@ -1019,6 +1021,8 @@ paths:
       tags: [Inspection]
       operationId: changeCluster
       summary: Change the nodes, or revoke tokens
+      parameters:
+        - $ref: "#/components/parameters/SigningKeys"
       description: |
         Needs an admin's token. Repeating a change does no more than making it once.
         A revocation gets 200 only once every group has it, and until then 503 `revocation_unconfirmed`.
@@ -1123,6 +1127,11 @@ components:
       in: header
       description: Makes each claim's payload null, so that a late answer can be checked by a small read.
       schema: { const: omit }
+    SigningKeys:
+      name: Viewq-Signing-Keys
+      in: header
+      description: Adds `signing_keys` to the map, which commands before 0.3.0 cannot read.
+      schema: { const: "true" }
     AfterEvents:
       name: after
       in: query
