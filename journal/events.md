@@ -20,6 +20,9 @@ Blocks go into the `ARCHIVE` family, so snapshots, backups and the store's layou
 A history is a chain: the task's row has its last event's number, and each event the distance to the one before. That needs no index, but a finished task must outlast its events.
 So the archive keeps its space for the longer of the two times, while its answers still end at `keep_finished`. That also lets a result over 1 KiB be stored once.
 
+At first an upgraded cluster got the default of 24 hours. A model testing the upgrade ran results of 100 KB with `keep_finished = "10s"` on a disk of 256 MiB, which 0.2.0 held at 50 MiB
+and which was then full after a minute. A `node.toml` without `keep_events` now keeps events no longer than finished tasks.
+
 Each event and each task begins with a bit for each field that it has, and the kind has five numbers to spare. So tags and `unblocked` need no new format.
 
 **Overdue tasks** were the awkward case. A million leases end in one step, without a row being touched, and an event must touch the row. The state still changes at once.

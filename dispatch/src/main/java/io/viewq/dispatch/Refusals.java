@@ -76,7 +76,8 @@ final class Refusals {
       Replies.retryAfter(
           1_000,
           ErrorCode.DISK_FULL,
-          "This node is too low on disk space for new tasks. Free some, and retry the same ID.");
+          "This node is too low on disk space for new tasks. Free some, or shorten `keep_events` in its"
+              + " node.toml, and retry the same ID.");
   static final Reply OUTCOME_UNKNOWN =
       Replies.failure(
           ErrorCode.OUTCOME_UNKNOWN,

@@ -33,8 +33,6 @@ public record ClusterConfig(
     Duration keepEvents,
     Protection protection,
     Origin origin) {
-  public static final Duration DEFAULT_KEEP_EVENTS =
-      Duration.ofMillis(DispatchConfig.KEEP_EVENTS_MILLIS);
   public static final int MAX_GROUPS = 4096;
   public static final int MAX_NODES = 4096;
 
@@ -79,7 +77,7 @@ public record ClusterConfig(
         replicas,
         retryWindow,
         keepFinished,
-        DEFAULT_KEEP_EVENTS,
+        impliedKeepEvents(keepFinished),
         protection,
         origin);
   }
@@ -122,6 +120,15 @@ public record ClusterConfig(
         DispatchConfig.OVERRUN_BYTES,
         new SecureRandom().nextLong(),
         keepEvents.toMillis());
+  }
+
+  /**
+   * Returns the {@link #keepEvents} of a cluster from before release 0.3.0. Events keep results on
+   * disk, and its disks were sized for those of its finished tasks.
+   */
+  public static Duration impliedKeepEvents(Duration keepFinished) {
+    return Duration.ofMillis(
+        Math.clamp(keepFinished.toMillis(), 1_000, DispatchConfig.KEEP_EVENTS_MILLIS));
   }
 
   /** Reads an id as {@link #name} writes it. */

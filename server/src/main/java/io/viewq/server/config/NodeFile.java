@@ -208,7 +208,7 @@ public final class NodeFile {
     ObjectNode defaults = TOML.createObjectNode().put("secure", false).put("restored", false);
     defaults.put("created", 0).put("founder", 0).put("founder_address", "");
     defaults.put("site_groups", 0).putArray("sites");
-    defaults.put("keep_events", Durations.format(ClusterConfig.DEFAULT_KEEP_EVENTS));
+    defaults.put("keep_events", "");
     defaults.putArray("racks");
     defaults.putArray("numbers");
     Fields fields =
@@ -223,7 +223,9 @@ public final class NodeFile {
             fields.replicas(),
             Durations.parse(fields.retryWindow()),
             Durations.parse(fields.keepFinished()),
-            Durations.parse(fields.keepEvents()),
+            fields.keepEvents().isEmpty()
+                ? ClusterConfig.impliedKeepEvents(Durations.parse(fields.keepFinished()))
+                : Durations.parse(fields.keepEvents()),
             fields.protection(),
             fields.origin(mayHaveServed)));
   }

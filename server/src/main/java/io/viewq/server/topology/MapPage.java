@@ -19,7 +19,7 @@ public record MapPage(Settings settings, Topology map) {
   /**
    * What was chosen when the cluster was created.
    *
-   * @param keepEventsMs 0 for the default, which earlier releases did not name either
+   * @param keepEventsMs 0 for the one that earlier releases' settings imply
    */
   public record Settings(
       String clusterId,
@@ -45,7 +45,7 @@ public record MapPage(Settings settings, Topology map) {
             cluster.replicas(),
             cluster.retryWindow().toMillis(),
             cluster.keepFinished().toMillis(),
-            cluster.keepEvents().equals(ClusterConfig.DEFAULT_KEEP_EVENTS)
+            cluster.keepEvents().equals(ClusterConfig.impliedKeepEvents(cluster.keepFinished()))
                 ? 0
                 : cluster.keepEvents().toMillis(),
             cluster.protection()),
@@ -100,7 +100,7 @@ public record MapPage(Settings settings, Topology map) {
             Duration.ofMillis(settings.retryWindowMs()),
             Duration.ofMillis(settings.keepFinishedMs()),
             settings.keepEventsMs() == 0
-                ? ClusterConfig.DEFAULT_KEEP_EVENTS
+                ? ClusterConfig.impliedKeepEvents(Duration.ofMillis(settings.keepFinishedMs()))
                 : Duration.ofMillis(settings.keepEventsMs()),
             settings.protection(),
             new Origin.Added(nodes.stream().map(Member::node).toList(), founder)));

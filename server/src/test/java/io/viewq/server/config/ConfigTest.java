@@ -79,6 +79,22 @@ class ConfigTest {
     assertThat(NodeFile.read(home).cluster()).isEqualTo(cluster);
   }
 
+  @ParameterizedTest
+  @CsvSource({"10s, 10s", "168h, 24h", "1ms, 1s"})
+  void aFileWithoutKeepEventsKeepsThemNoLongerThanFinishedTasks(String finished, String events)
+      throws IOException {
+    Path home = ClusterDirectory.create(directory, cluster(THREE, 3, false)).getFirst();
+    Path file = home.resolve(NodeFile.NAME);
+    String text =
+        Files.readString(file)
+            .replaceFirst("keep_finished = .*", "keep_finished = '" + finished + "'");
+
+    Files.writeString(file, text.replaceFirst("keep_events = .*", ""));
+    assertThat(NodeFile.read(home).cluster().keepEvents()).isEqualTo(Durations.parse(events));
+    Files.writeString(file, text.replaceFirst("keep_events = .*", "keep_events = '48h'"));
+    assertThat(NodeFile.read(home).cluster().keepEvents()).isEqualTo(Duration.ofHours(48));
+  }
+
   @Test
   void aClusterIsNeverOverwritten() throws IOException {
     ClusterDirectory.create(directory, cluster(THREE, 3, false));
