@@ -22,6 +22,7 @@ So the archive keeps its space for the longer of the two times, while its answer
 
 At first an upgraded cluster got the default of 24 hours. A model testing the upgrade ran results of 100 KB with `keep_finished = "10s"` on a disk of 256 MiB, which 0.2.0 held at 50 MiB
 and which was then full after a minute. A `node.toml` without `keep_events` now keeps events no longer than finished tasks.
+The same model then shortened the setting, and nothing went for 45 minutes: events are dropped in spans, and the last span had its end from the old setting. It now ends with its last event.
 
 Each event and each task begins with a bit for each field that it has, and the kind has five numbers to spare. So tags and `unblocked` need no new format.
 

@@ -27,8 +27,21 @@ public final class EventLog {
   /** With n, events are kept up to 1/n longer than they must be. */
   private static final int SPANS_PER_WINDOW = 32;
 
-  /** The events from a number up to the next span, which happened between those two times. */
-  private record Span(long first, long fromMillis, long toMillis) {}
+  /**
+   * The events from a number up to the next span, with the times of the first and the last. It has
+   * no deadline of its own, so a shorter {@code keepMillis} applies to it at once.
+   */
+  private static final class Span {
+    final long first;
+    final long fromMillis;
+    long toMillis;
+
+    Span(long first, long fromMillis, long toMillis) {
+      this.first = first;
+      this.fromMillis = fromMillis;
+      this.toMillis = toMillis;
+    }
+  }
 
   private final Rows<byte[]> blocks;
   private final int tag;
@@ -72,9 +85,10 @@ public final class EventLog {
   public long add(Change change, long nowMillis) {
     long number = end++;
     stretches.note(mark, number);
-    if (spans.isEmpty() || nowMillis > spans.getLast().toMillis()) {
-      spans.addLast(new Span(number, nowMillis, nowMillis + keepMillis / SPANS_PER_WINDOW));
+    if (spans.isEmpty() || nowMillis > spans.getLast().fromMillis + keepMillis / SPANS_PER_WINDOW) {
+      spans.addLast(new Span(number, nowMillis, nowMillis));
     }
+    spans.getLast().toMillis = nowMillis;
     open.add(number, change);
     if (end % Block.SLOTS == 0 || open.isLarge()) {
       byte[] block = open.encode();
@@ -93,7 +107,7 @@ public final class EventLog {
 
   /** Returns when {@link #dropExpired} will have work, or {@link Long#MAX_VALUE}. */
   public long nextDropMillis() {
-    return spans.isEmpty() ? Long.MAX_VALUE : spans.getFirst().toMillis() + keepMillis + 1;
+    return spans.isEmpty() ? Long.MAX_VALUE : spans.getFirst().toMillis + keepMillis + 1;
   }
 
   public void dropExpired(long nowMillis) {
@@ -104,7 +118,7 @@ public final class EventLog {
 
   /** Returns the time of the oldest event that is kept, or {@link Long#MAX_VALUE}. */
   public long oldestMillis() {
-    return spans.isEmpty() ? Long.MAX_VALUE : spans.getFirst().fromMillis();
+    return spans.isEmpty() ? Long.MAX_VALUE : spans.getFirst().fromMillis;
   }
 
   /** Must follow each write-back of the cache, which may hold blocks that have been dropped. */
@@ -124,7 +138,7 @@ public final class EventLog {
 
   /** Returns the number from which on events are kept. */
   long first() {
-    return spans.isEmpty() ? end : spans.getFirst().first();
+    return spans.isEmpty() ? end : spans.getFirst().first;
   }
 
   /** Returns the number that the next event will get. */
@@ -149,7 +163,7 @@ public final class EventLog {
   private byte[] encodeHead() {
     RowWriter out = new RowWriter().unsigned(end).fixed(digestOfFullBlocks).unsigned(spans.size());
     spans.forEach(
-        span -> out.unsigned(span.first()).unsigned(span.fromMillis()).unsigned(span.toMillis()));
+        span -> out.unsigned(span.first).unsigned(span.fromMillis).unsigned(span.toMillis));
     stretches.write(out);
     byte[] block = open.encode();
     return out.raw(block, 0, block.length).finish();

@@ -74,6 +74,22 @@ class EventsTest {
   }
 
   @Test
+  void aShorterTimeAppliesAtOnceAlsoToTheEventsFromBeforeIt() {
+    board.keepEventsMillis = 86_400_000;
+    board.restart();
+    enqueue("pick", "before", 1);
+    board.keepEventsMillis = 10_000;
+    board.restart();
+    board.pass(5_000);
+    enqueue("pick", "after", 1);
+
+    board.pass(5_001);
+    assertThat(readAll(null)).map(Event::getTask).containsExactly("after0");
+    board.pass(5_000);
+    assertThat(readAll(null)).isEmpty();
+  }
+
+  @Test
   void aReaderThatHasMissedNothingIsNeverRefused() {
     enqueue("pick", "a", 256);
     String atEnd = page(null).getNext();

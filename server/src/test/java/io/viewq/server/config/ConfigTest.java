@@ -92,7 +92,7 @@ class ConfigTest {
     Files.writeString(file, text.replaceFirst("keep_events = .*", ""));
     assertThat(NodeFile.read(home).cluster().keepEvents()).isEqualTo(Durations.parse(events));
     Files.writeString(file, text.replaceFirst("keep_events = .*", "keep_events = '48h'"));
-    assertThat(NodeFile.read(home).cluster().keepEvents()).isEqualTo(Duration.ofHours(48));
+    assertThat(NodeFile.read(home).cluster().keepEvents()).isEqualTo(Duration.ofDays(2));
   }
 
   @Test
