@@ -13,6 +13,7 @@ When you add an entry, list it here.
 - [The flush and the primary-partition rule](flush-and-primary-partition.md)
 - [Where acknowledgements go](acknowledgements.md)
 - [Noticing that a node has failed](noticing-failure.md)
+- [Leaving a sequencer that is late or slow](early-takeover.md)
 - [Why a cluster's first failover took three seconds](first-failover.md)
 - [The Java client: order, hedging and giving up](client-failover.md)
 - [How soon an HTTP client should give up on a node](http-retries.md)
