@@ -43,6 +43,9 @@ Entries carry only group time. A wall time in every entry would have changed the
 the sequencer's offset when it drifts by over 50 ms. Until the first, any sender adds its own, so that no event lacks a time. A failover between skewed clocks costs one message.
 
 `oldest_ready_ms` needs no index: within a priority, claim order is the order of becoming ready, so it compares the first ranks of up to 100 priorities and reads one task.
+That is not cheap enough for an unpaged list: with 40,000 queues, one read of a zone's `/queues` held the group's claims up for a second, and 40 readers starved
+the group's other zones. A cache in each queue would not bound the first read, which can take 100 look-ups a queue. So that list has the wait for its first 1,000
+queues with ready tasks. Keeping the time in the queue's row would lift the limit, at a cost to every claim; that was not tried.
 
 ## The feed of all zones
 

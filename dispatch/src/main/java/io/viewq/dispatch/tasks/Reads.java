@@ -23,6 +23,9 @@ final class Reads {
   static final int MAX_HELD_BYTES = 16 << 20;
   static final int MAX_QUEUES = 50_000;
 
+  /** A zone's list has no pages, and finding the oldest task of each queue would stop the group. */
+  static final int MAX_LISTED_WAITS = 1_000;
+
   private final Tables tables;
   private final EventReads events;
 
@@ -112,11 +115,20 @@ final class Reads {
 
   private QueueList.Builder queues(String zone, long nowMillis) throws Refusal {
     QueueList.Builder list = QueueList.newBuilder();
-    tables
-        .queues()
-        .allOf(zone, MAX_QUEUES)
-        .sorted(Comparator.comparing(queue -> queue.name))
-        .forEachOrdered(queue -> list.addQueues(tables.states().describe(queue, nowMillis)));
+    int waits = 0;
+    for (TaskQueue queue :
+        tables
+            .queues()
+            .allOf(zone, MAX_QUEUES)
+            .sorted(Comparator.comparing(it -> it.name))
+            .toList()) {
+      QueueInfo.Builder info =
+          waits < MAX_LISTED_WAITS
+              ? tables.states().describe(queue, nowMillis)
+              : tables.states().describeCounts(queue);
+      waits += info.hasOldestReadyMs() ? 1 : 0;
+      list.addQueues(info);
+    }
     return list;
   }
 

@@ -61,12 +61,18 @@ record States(Tables tables) {
   }
 
   QueueInfo.Builder describe(TaskQueue queue, long nowMillis) {
+    QueueInfo.Builder info = describeCounts(queue);
+    return info.getReady() == 0
+        ? info
+        : info.setOldestReadyMs(waitedMillis(oldestReady(queue), nowMillis));
+  }
+
+  /** Leaves out the oldest task's wait, which takes many times as long to find as all the rest. */
+  QueueInfo.Builder describeCounts(TaskQueue queue) {
     long ripe = tables.delays().countDueBy(queue, delaysEndedMillis());
-    QueueInfo.Builder info = queue.describeSettings();
-    if (queue.count(READY) + ripe > 0) {
-      info.setOldestReadyMs(waitedMillis(oldestReady(queue), nowMillis));
-    }
-    return info.setReady(queue.count(READY) + ripe)
+    return queue
+        .describeSettings()
+        .setReady(queue.count(READY) + ripe)
         .setDelayed(queue.count(DELAYED) - ripe)
         .setClaimed(queue.count(CLAIMED) - queue.count(OVERDUE))
         .setOverdue(queue.count(OVERDUE))

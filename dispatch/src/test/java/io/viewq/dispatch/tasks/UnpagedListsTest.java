@@ -7,7 +7,9 @@ import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.GetQueue;
 import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.WorkerInfo;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class UnpagedListsTest {
@@ -28,6 +30,22 @@ class UnpagedListsTest {
     assertThat(
             board.read(GetQueue.newBuilder().setQueue("last")).getQueue().getSettings().getPaused())
         .isTrue();
+  }
+
+  @Test
+  void aListLooksForTheOldestTaskOfOnlySoManyQueues() {
+    board.apply(Configure.newBuilder().setQueue("empty"));
+    for (int i = 0; i < Reads.MAX_LISTED_WAITS; i++) {
+      board.enqueue("q" + i, NewTask.newBuilder());
+    }
+    board.enqueue("z", NewTask.newBuilder());
+
+    List<QueueInfo> listed = board.read(ListQueues.newBuilder()).getQueues().getQueuesList();
+
+    assertThat(listed).filteredOn(QueueInfo::hasOldestReadyMs).hasSize(Reads.MAX_LISTED_WAITS);
+    assertThat(listed.getLast().getReady()).isEqualTo(1);
+    assertThat(listed.getLast().hasOldestReadyMs()).isFalse();
+    assertThat(board.queue("z").hasOldestReadyMs()).isTrue();
   }
 
   @Test
