@@ -71,3 +71,19 @@ group's sequencer still had the progress of a replica that had just left, and en
 - A narrow link counts as slow only if heartbeats wait in its queue too. That was not measured, and there a single busy group may try a few sequencers before it rests.
 - Two slow nodes hide each other.
 - A slow node still answers `/ready`, so devices that a balancer sends there stay slow.
+
+## At full load, the first failover got worse
+
+The figures above are from small loads. This is the warehouse load, with 40,000 devices, 30,000 operations a second and a million tasks, on an otherwise idle machine with 32 cores:
+`viewq bench --scenario silent --backlog 1000000 --payload 40 --rate 30000 --warmup 25s --duration 2s --rest 0s --trials 2`, three clusters of each build, in turn. Every answer was right, and no
+healthy member was removed. The host was noisy during the first run of 0.2.0.
+
+| | 0.2.0 | `bb74cc13` |
+|---|---|---|
+| Longest wait in a cluster's first trial, ms | 996; 400; 343 | **526; 611; 595** |
+| In its second | 721; 289; 384 | 229; 266; 173 |
+| The largest node's peak memory, MiB | 4,440; 4,457; 4,586 | 2,178; 2,124; 2,142 |
+
+So a later failover is about a third shorter, and the first is about 200 ms longer, in all three runs. Neither is near the 77 ms of a small load. The cause has not been traced, nor whether the wait comes at the
+fault or at the node's return. `bb74cc13` also has the clients' new failover and the [smaller heap](heap-follows-live-data.md), so the suspects are: compiled code that the new paths throw away
+when they first run; clients with one connection, which now dial after 5 hedge delays instead of 9; and a heap that must grow just then. Each should be switched off by itself.

@@ -30,3 +30,8 @@ A multiple of the live data was not tried. Three times 0.8 GiB would already mis
 
 The chosen form has not run on five nodes, or on machines whose host is slow to supply memory. There, a burst beyond the claimed third would meet the old stalls. `-XX:SoftMaxHeapSize` at three quarters of the heap
 brings back the old behaviour, claim included.
+
+## On five nodes
+
+Under the warehouse load with a million tasks, the largest node's peak was 2,178, 2,124 and 2,142 MiB, against 4,440, 4,457 and 4,586 for 0.2.0.
+[Those runs](early-takeover.md#at-full-load-the-first-failover-got-worse) also had a slower first failover, which may be this change's doing. Ten million tasks have not been run with it.
