@@ -7,7 +7,6 @@ import io.viewq.group.Tuning;
 import io.viewq.protocol.Zones;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
-import io.viewq.server.config.Origin;
 import io.viewq.server.config.Protection;
 import io.viewq.simulator.core.Dice;
 import io.viewq.storage.log.LogLimits;
@@ -48,9 +47,6 @@ public record Setup(
 
   /** The checkers count on no run outlasting this, and one waits for a session to expire. */
   private static final Duration KEEP_FINISHED = Duration.ofDays(2);
-
-  /** Longer than any story, since the checker demands every event since the start. */
-  private static final Duration KEEP_EVENTS = Duration.ofDays(365);
 
   /** A cluster without spare nodes. */
   public Setup(
@@ -163,13 +159,10 @@ public record Setup(
         CLUSTER_ID,
         nodes().stream().map(node -> new Address(node.toString(), 7400)).toList(),
         groups,
-        /* siteGroups= */ 0,
         size,
         Duration.ofMillis(retryWindowMillis),
         KEEP_FINISHED,
-        KEEP_EVENTS,
-        Protection.INSECURE,
-        new Origin.Founding(List.of()));
+        Protection.INSECURE);
   }
 
   boolean isPlaced() {

@@ -120,7 +120,8 @@ final class SimulatedProcess {
         cacheBytes,
         // Its entries are small, so it would otherwise never crash with rows spilled.
         /* overrunBytes= */ node.dice.chance(0.5) ? 0 : DispatchConfig.OVERRUN_BYTES,
-        /* hashSalt= */ node.dice.generator().nextLong());
+        /* hashSalt= */ node.dice.generator().nextLong(),
+        /* keepEventsMillis= */ cluster.keepFinished().toMillis());
   }
 
   Lane newCpuLane() {
