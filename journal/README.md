@@ -142,6 +142,7 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [A node that a restore had left out kept an earlier release's cluster waiting](left-out-node-vetoed-a-restore.md)
 - [A node that a restore left out took groups' only copies](moves-to-a-node-left-out-of-a-restore.md)
 - [Putting back an outranked copy needed the consent to lose every task](putting-back-asked-to-lose-everything.md)
+- [A revocation is a write in every group](revocations-in-every-group.md)
 - [A recovered directory could lose revocations, and use a version twice](recovering-the-directory.md)
 - [A recovery emptied a group that had moved away](recovery-by-a-map-from-mid-move.md)
 - [A recovery's plan left out the nodes that a group was moving to](recovery-left-out-a-moves-targets.md)

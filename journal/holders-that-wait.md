@@ -79,3 +79,7 @@ The race in `HolderScenariosTest` swept 120 ms around the lease's end, and so no
 A request that never reached a node that the sequencer hears: one in a node that has been cut off for over 15 s, or in a frozen node
 that is no neighbour of the sequencer and is not reporting over a relay link. Watching those would take heartbeats between all nodes.
 A request whose client is still sending it has not been made yet.
+
+Nor is a command on a new plain connection that hangs up before its first turn. Such connections are closed unread, which spares a node the requests that a stampede has given up.
+A test that sent a command and closed at once showed it, by failing once on a busy machine. That test now uses a connection that has been served, and the other case is a known issue.
+The stand-in handler could keep the bytes and note a refusal for their zone; that has not been tried.

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The ports report each way in which they keep a holder waiting. */
 class WaitingHoldersTest {
@@ -39,13 +40,34 @@ class WaitingHoldersTest {
 
   @Test
   void aCommandCountsUntilItIsAnsweredThoughItsClientHasHungUp() throws Exception {
-    node.http().send(write("complete", COMPLETE)).close();
+    HttpSocket client = node.http();
+    assertThat(client.get("/live").status()).as("the connection has had its turn").isEqualTo(200);
+    client.send(write("complete", COMPLETE)).close();
     Call call = node.backend.nextCall();
 
     eventually(() -> waitOf(GROUP) > LONG_MILLIS && waitOf(OTHER_GROUP) < LONG_MILLIS);
     assertThat(call.caller().isGone()).isFalse();
     call.reply(DONE);
     eventually(() -> waitOf(GROUP) < LONG_MILLIS);
+  }
+
+  @Test
+  @ExpectedToFail("A connection that has hung up before its first turn is closed unread")
+  void soDoesOneOnANewConnectionThatHangsUpWhileTheNodeIsBusy() throws Exception {
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    node.loops.execute(released::join);
+    int clients = 20;
+    try {
+      for (int i = 0; i < clients; i++) {
+        node.http().send(write("complete", COMPLETE)).close();
+      }
+    } finally {
+      released.complete(null);
+    }
+
+    for (int i = 0; i < clients; i++) {
+      node.backend.nextCall().reply(DONE);
+    }
   }
 
   @Test
