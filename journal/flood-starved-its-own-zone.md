@@ -16,3 +16,7 @@ The [notice](refused-holder-loses-its-lease.md) that a full disk sends would hav
 A notice from each of those places would be more work for a node that has no room for any, so that was not built.
 
 **Test.** `BulkyRequestsTest` and `BurstsTest`. `aHolderGetsPastAFloodOfOtherHolders` is expected to fail.
+
+## Since then
+
+The holders' lane and its tests are gone. A holder's completion may now be refused in a flood, but its task is not requeued meanwhile; see [holders that wait](holders-that-wait.md).
