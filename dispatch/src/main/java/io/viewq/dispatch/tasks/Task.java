@@ -23,6 +23,26 @@ final class Task {
   int attempt;
   boolean cancelRequested;
 
+  /** Those of its attempts that count towards neither {@code max_attempts} nor the backoff. */
+  int uncountedAttempts;
+
+  /** How many sessions its holder has opened while holding it. */
+  int resumed;
+
+  /** Whether that has passed its queue's {@code max_attempts}. */
+  boolean isCrashLooping;
+
+  @Nullable String tag;
+
+  /** Its first ticket. It is stored only with a tag. */
+  long createdTicket;
+
+  /** The number of the index of the tasks that wait for it, or 0 if none ever has. */
+  long dependants;
+
+  /** Null unless it is blocked. */
+  @Nullable Prerequisites prerequisites;
+
   /** Tells when the task entered its state. While it is held, see {@link Ledger#tokenOf}. */
   long ticket;
 
@@ -123,6 +143,9 @@ final class Task {
     separatePayloadBytes = 0;
     payloadHash = 0;
     replyTo = null;
+    uncountedAttempts = 0;
+    dependants = 0;
+    prerequisites = null;
   }
 
   boolean isHeld() {

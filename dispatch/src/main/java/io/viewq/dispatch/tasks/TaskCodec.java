@@ -28,7 +28,15 @@ final class TaskCodec implements RowCodec<Task> {
   private static final int HAS_CLAIMED_AT = 1 << 11;
   private static final int HAS_ENTERED_AT = 1 << 12;
   private static final int HAS_OVERDUE_EVENT = 1 << 13;
-  private static final int ALL_BITS = (1 << 14) - 1;
+
+  // These take a third byte, which a task without any of them does not pay for.
+  private static final int HAS_TAG = 1 << 14;
+  private static final int HAS_UNCOUNTED_ATTEMPTS = 1 << 15;
+  private static final int HAS_RESUMED = 1 << 16;
+  private static final int IS_CRASH_LOOPING = 1 << 17;
+  private static final int HAS_DEPENDANTS = 1 << 18;
+  private static final int HAS_PREREQUISITES = 1 << 19;
+  private static final int ALL_BITS = (1 << 20) - 1;
 
   @Override
   public void write(Task task, RowWriter out) {
@@ -79,7 +87,13 @@ final class TaskCodec implements RowCodec<Task> {
             | (task.enqueuedAtMillis != 0 ? HAS_ENQUEUED_AT : 0)
             | (task.claimedAtMillis != 0 ? HAS_CLAIMED_AT : 0)
             | (task.enteredAtMillis != task.enqueuedAtMillis ? HAS_ENTERED_AT : 0)
-            | (task.hasOverdueEvent ? HAS_OVERDUE_EVENT : 0));
+            | (task.hasOverdueEvent ? HAS_OVERDUE_EVENT : 0)
+            | (task.tag != null ? HAS_TAG : 0)
+            | (task.uncountedAttempts != 0 ? HAS_UNCOUNTED_ATTEMPTS : 0)
+            | (task.resumed != 0 ? HAS_RESUMED : 0)
+            | (task.isCrashLooping ? IS_CRASH_LOOPING : 0)
+            | (task.dependants != 0 ? HAS_DEPENDANTS : 0)
+            | (task.prerequisites != null ? HAS_PREREQUISITES : 0));
     if (task.inlinePayload != null) {
       out.bytes(task.inlinePayload);
     }
@@ -99,6 +113,15 @@ final class TaskCodec implements RowCodec<Task> {
     }
     if (task.enteredAtMillis != task.enqueuedAtMillis) {
       out.signed(task.enteredAtMillis - Math.max(task.enqueuedAtMillis, task.claimedAtMillis));
+    }
+    if (task.tag != null) {
+      out.text(task.tag).unsigned(task.createdTicket);
+    }
+    writeUnlessZero(task.uncountedAttempts, out);
+    writeUnlessZero(task.resumed, out);
+    writeUnlessZero(task.dependants, out);
+    if (task.prerequisites != null) {
+      task.prerequisites.write(out);
     }
   }
 
@@ -121,17 +144,29 @@ final class TaskCodec implements RowCodec<Task> {
             ? task.enqueuedAtMillis
             : Math.max(task.enqueuedAtMillis, task.claimedAtMillis) + in.signed();
     task.hasOverdueEvent = (bits & HAS_OVERDUE_EVENT) != 0;
+    task.tag = (bits & HAS_TAG) == 0 ? null : in.text();
+    task.createdTicket = (bits & HAS_TAG) == 0 ? 0 : in.unsigned();
+    task.uncountedAttempts = (bits & HAS_UNCOUNTED_ATTEMPTS) == 0 ? 0 : in.unsignedInt();
+    task.resumed = (bits & HAS_RESUMED) == 0 ? 0 : in.unsignedInt();
+    task.isCrashLooping = (bits & IS_CRASH_LOOPING) != 0;
+    task.dependants = (bits & HAS_DEPENDANTS) == 0 ? 0 : in.unsigned();
+    task.prerequisites = (bits & HAS_PREREQUISITES) == 0 ? null : Prerequisites.read(in);
   }
 
   @Override
   public int heapBytes(Task task) {
-    int options = heapBytes(task.lock) + heapBytes(task.replyTo) + heapBytes(task.reason);
+    int options =
+        heapBytes(task.lock)
+            + heapBytes(task.replyTo)
+            + heapBytes(task.reason)
+            + heapBytes(task.tag)
+            + (task.prerequisites == null ? 0 : task.prerequisites.heapBytes());
     int payload = task.inlinePayload == null ? 0 : task.inlinePayload.size();
     // A task that was read from the store shares no name, and has two again in its queue's key.
     int names =
         2 * (task.zone.length() + task.queue.length())
             + (task.holder == null ? 0 : task.holder.length());
-    return 232 + names + options + payload;
+    return 264 + names + options + payload;
   }
 
   private static int heapBytes(@Nullable String text) {
