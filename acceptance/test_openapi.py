@@ -39,8 +39,6 @@ class OpenApiTest(unittest.TestCase):
         """Makes a request by its operationId, and has the contract judge the exchange."""
         operation = self.contract.operations[name]
         headers = {"Viewq-Replaces": given.pop("replaces")} if "replaces" in given else {}
-        if given.pop("with_keys", False):
-            headers["Viewq-Signing-Keys"] = "true"
         given = {"zone": self.zone, **given} if "{zone}" in operation.path else given
         path = re.sub(r"{(\w+)}", lambda at: quote(str(given.pop(at[1], 0))), operation.path)
         needs_id = any(p["in"] == "header" and p.get("required") for p in operation.parameters)
@@ -213,7 +211,6 @@ class OpenApiTest(unittest.TestCase):
         with Cluster(1, "--secure") as cluster, patch.object(self, "cluster", cluster):
             change = {"change": {"action": "revoke", "tokens": ["f" * 16]}}
             eventually(lambda: "map" in self.call("changeCluster", change))
-            self.assertIn("signing_keys", self.call("changeCluster", change, with_keys=True)["map"])
 
     def tour_outage(self) -> None:
         self.addCleanup(self.cluster.mend)

@@ -1,6 +1,6 @@
 # A revocation is a write in every group
 
-This replaces the waiting of [three](stale-nodes-vouched-for-each-other.md) [earlier](revoked-token-behind-a-slow-link.md) [fixes](revoked-token-behind-a-stale-neighbour.md), and closes [the full list](full-list-of-revocations.md).
+This replaces the waiting of [three](stale-nodes-vouched-for-each-other.md) [earlier](revoked-token-behind-a-slow-link.md) [fixes](revoked-token-behind-a-stale-neighbour.md), and gives [the full list](full-list-of-revocations.md) five times the room.
 
 ## The problem
 
@@ -25,7 +25,7 @@ To close it, either `revoke` waits for *all* nodes, and fails whenever one is do
 
 ## The design
 
-- A request carries a `Bearer`: 8 bytes of its token id's digest, and 4 of its key's. A logged write grows by up to 14 bytes in a secure cluster, and by 1 in any other.
+- A request carries a `Bearer`: 8 bytes of its token id's digest. A logged write grows by 9 bytes in a secure cluster, and by 1 in any other.
 - `RevocationCopier` has the sequencer log what its node knows and the group lacks. It logs differences, so a failover costs nothing, and a stale sequencer takes nothing back.
 - The group refuses a write at delivery, and a read or backup behind its barrier. A check before sending would miss a replica that lags. A retry of a finished write gets `outcome_unknown`, since 401 says that nothing was applied.
 - A copy is complete only in the era in which the directory's answer was added to it. The question is asked after the era has begun, so the answer has whatever the recovery took from the log. A restart keeps its era, and needs no directory.
@@ -56,17 +56,16 @@ An id does not say which key signed its token.
 | File an id under the key of the node that took the revocation | Halfway through a change of keys, an old node files a new key's token under the old key, and it is dropped with that. |
 | The first revocation under a new key retires the old | A node whose old key was never recorded would pass for the newest, and void every token in use. |
 | Put the key into new ids | Tokens that other programs sign, or an older command, have no such mark. |
-| **Record keys in the order in which nodes show them. Only when the list is full, retire those before the proposer's, and drop the ids revoked before its key was seen** | Chosen. No cluster meets it before 20,000 revocations, and an old key never retires a newer one. |
+| Record keys in the order in which nodes show them. When the list is full, retire those before the proposer's, and drop the ids revoked before its key was seen | Built first, and taken out again; commit `751d5449` has it. A token that was revoked before any node had its key went with the older keys, and worked again. The map's new field also broke the commands of 0.2.0, so it needed a header to ask for it. |
+| Hide a check of the key in the id's 16 digits | With 16 bits, one foreign id in 65,536 passes for the old key's. With 24, two of a million tokens share an id one time in three. |
+| Longer ids, or `revoke` sends the key from `issued.tsv` | Exact, but nodes of 0.2.0 refuse both, and every token issued so far would stay on the list anyway. |
+| **Never drop an id, and allow 100,000** | Chosen. |
 
-Retiring only adds a fact, so maps still merge after a recovery. Keys are recorded only once something is revoked, so the map of a cluster that never revokes is as before.
-Left open: a token that is revoked before any node has its key is dropped with the older keys.
+The cause was the wish to drop ids at all. Two ids that were revoked at the same moment look alike, whichever key signed them, so every rule that goes by time is wrong for one of them.
+A list that only grows merges by union, and needs no keys in the map, in requests or in logs. That deleted about 300 lines.
 
-## Commands of the last release
-
-They read the map strictly. Against a cluster with one revocation, `status`, `can-stop`, `revoke`, `recover` and the `cluster` commands of 0.2.0 ended with a stack trace on `signing_keys`.
-The map's page now has that field only for a request with `Viewq-Signing-Keys`. It is a header because older nodes refuse an unknown query parameter to a change.
-Leaving it out for all would have put maps without keys into the `cluster.map` files that today's command writes. An earlier command still writes such a file, so a node announces its key once for each version of its map, not until the map shows it.
-Once a key is retired the field is always there, since a file without it would vouch for that key's tokens.
+**The price.** The limit is for a cluster's life: two and a half times the largest fleet that we plan for, or 50 tokens a day for five years. A full list costs each replica 800 KB, and each version of the map about as much.
+`RevokedTokensTest` fills it on two real nodes, across a change of keys.
 
 ## What a recovery can still lose
 

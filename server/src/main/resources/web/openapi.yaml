@@ -989,8 +989,6 @@ paths:
       tags: [Inspection]
       operationId: getMap
       summary: Read this node's copy of the cluster's map
-      parameters:
-        - $ref: "#/components/parameters/SigningKeys"
       responses:
         "200":
           description: It may be a moment behind the directory.
@@ -1021,8 +1019,6 @@ paths:
       tags: [Inspection]
       operationId: changeCluster
       summary: Change the nodes, or revoke tokens
-      parameters:
-        - $ref: "#/components/parameters/SigningKeys"
       description: |
         Needs an admin's token. Repeating a change does no more than making it once.
         A revocation gets 200 only once every group has it, and until then 503 `revocation_unconfirmed`.
@@ -1127,11 +1123,6 @@ components:
       in: header
       description: Makes each claim's payload null, so that a late answer can be checked by a small read.
       schema: { const: omit }
-    SigningKeys:
-      name: Viewq-Signing-Keys
-      in: header
-      description: Adds `signing_keys` to the map, which commands before 0.3.0 cannot read.
-      schema: { const: "true" }
     AfterEvents:
       name: after
       in: query
@@ -1553,16 +1544,6 @@ components:
                   target: { $ref: "#/components/schemas/Nodes" }
                   founded: { type: boolean, description: Whether it has ever served. }
             revoked: { type: array, items: { type: string } }
-            signing_keys:
-              type: array
-              description: Those that nodes have used since the first revocation, oldest first. Until one is retired, only a request with the header `Viewq-Signing-Keys` gets them.
-              items:
-                type: object
-                required: [fingerprint, retired, revoked_before]
-                properties:
-                  fingerprint: { type: string }
-                  retired: { type: boolean, description: Whether all its tokens are revoked. }
-                  revoked_before: { type: array, items: { type: string }, description: The ids that go when the key before it is retired. }
     Overview:
       allOf: [$ref: "#/components/schemas/Speaker"]
       required: [nodes, groups, directory, events]

@@ -288,7 +288,7 @@ class ChangingClusterTest {
   }
 
   @Test
-  void aNewSigningKeyMakesRoomForRevocations() throws Exception {
+  void revocationsGoOnUnderANewSigningKey() throws Exception {
     found(1, "--groups=1");
     List<String> ids = LongStream.range(0, 20_000).mapToObj(HexFormat.of()::toHexDigits).toList();
     nodes.get(1).backend().administration().propose(Proposal.of(new Change.Revoke(ids))).join();

@@ -10,7 +10,9 @@ import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.server.config.Address;
 import io.viewq.server.directory.MapSeed;
-import io.viewq.server.topology.Topology;
+import io.viewq.server.security.Grant;
+import io.viewq.server.security.Role;
+import io.viewq.server.security.TokenIssuer;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -19,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -147,19 +150,12 @@ class RevokedTokensTest {
 
   /** Commands of release 0.2.0 refuse a map with any other field. */
   @Test
-  void theMapHasItsSigningKeysOnlyForThoseWhoAsk() throws Exception {
+  void aRevocationAddsNoFieldToTheMap() throws Exception {
     foundTwoHalves();
     token("stolen");
     succeed(cluster.viewq("revoke --name=stolen"));
     String change = "{\"change\": {\"action\": \"revoke\", \"tokens\": [\"ffffffffffffffff\"]}}";
 
-    Topology seeded =
-        new MapSeed(
-                cluster.files().resolve("n1"),
-                cluster.get(keeper, "/v1/cluster").required("cluster_id").asString())
-            .read()
-            .orElseThrow();
-    assertThat(seeded.signingKeys()).hasSize(1);
     assertThat(
             List.of(
                 cluster.get(keeper, "/v1/cluster/map"),
@@ -213,31 +209,36 @@ class RevokedTokensTest {
   }
 
   @Test
-  void aNewSigningKeyMakesRoomAndTheOldOneIsThenVoid() throws Exception {
+  void aTokenThatIsRevokedBeforeAnyNodeHasItsKeyOutlastsTheOldKey() throws Exception {
     foundTwoHalves();
-    Path stolen = token("stolen");
-    String zone = zoneOn(other);
-    succeed(cluster.viewq("revoke --name=stolen"));
-    succeed(revoke(LongStream.range(1, 20_000)));
-    assertThat(revoke(LongStream.of(-1)).err()).contains("at most 20000", "Replace the key");
-
+    List<String> zones = List.of(zoneOn(keeper), zoneOn(other));
     Path fresh = scratch.resolve("fresh");
     succeed(run("init", fresh.toString(), "--secure", "--nodes=" + cluster.address(1)));
+    Grant grant = Grant.of(Role.ADMIN, "stolen");
+    Path stolen = Files.writeString(scratch.resolve("stolen"), TokenIssuer.of(fresh).issue(grant));
+    succeed(revoke(LongStream.of(HexFormat.fromHexDigitsToLong(grant.id()))));
+    Random ids = new Random(1);
+    succeed(revoke(ids.longs(19_999)));
+
     for (String file : List.of("keys/token.key", "admin.token")) {
       Files.copy(fresh.resolve(file), cluster.files().resolve(file), REPLACE_EXISTING);
     }
-    cluster.crash(keeper);
-    Files.copy(
-        fresh.resolve("n1/token.pub"), cluster.home(keeper).resolve("token.pub"), REPLACE_EXISTING);
-    cluster.start(keeper);
+    for (int node : List.of(keeper, other)) {
+      cluster.crash(node);
+      Files.copy(
+          fresh.resolve("n1/token.pub"), cluster.home(node).resolve("token.pub"), REPLACE_EXISTING);
+      cluster.start(node);
+    }
     cluster.awaitReady();
-    String change = "{\"change\": {\"action\": \"revoke\", \"tokens\": [\"ffffffffffffffff\"]}}";
-    await(() -> cluster.post(keeper, "/v1/cluster/changes", change).has("map"));
+    for (int batch = 0; batch < 4; batch++) {
+      succeed(revoke(ids.longs(20_000)));
+    }
 
-    assertThat(cluster.mapAt(keeper).revoked()).containsExactly("ffffffffffffffff");
-    assertThat(cluster.get(keeper, "/v1/cluster/map").at("/map/signing_keys")).hasSize(2);
-    assertThat(status(stolen, other, zone + "/queues")).isEqualTo(401);
-    assertThat(cluster.get(keeper, zone + "/queues").has("queues")).isTrue();
+    assertThat(revoke(ids.longs(1)).err()).contains("at most 100000", "replace the signing key");
+    for (String zone : zones) {
+      assertThat(status(stolen, keeper, zone + "/queues")).isEqualTo(401);
+      assertThat(cluster.get(keeper, zone + "/queues").has("queues")).isTrue();
+    }
   }
 
   private void foundTwoHalves() throws Exception {

@@ -3,7 +3,6 @@ package io.viewq.cli;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterDirectory;
-import io.viewq.server.topology.MapPage;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -50,12 +49,6 @@ final class SampleClient implements AutoCloseable {
       }
       if (rest.has("held") && List.of("0.1.0", "6ff92d9", "0.2.0").contains(release)) {
         rest.remove("generation"); // They gave none with a worker.
-      }
-      if (rest.path("map") instanceof ObjectNode map
-          && map.path("signing_keys").size() == 1
-          && List.of("0.1.0", "6ff92d9", "0.2.0").contains(release)) {
-        // They recorded no key. An upgraded node adds its own, in one version of the map.
-        map.put("version", map.path("version").asInt() - 1).remove("signing_keys");
       }
       if (List.of("0.1.0", "6ff92d9", "0.2.0").contains(release)) {
         // They gave no times.
@@ -105,7 +98,6 @@ final class SampleClient implements AutoCloseable {
     String token = Files.readString(site.resolve(question.tokenFile())).strip();
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create("https://" + node + question.path()))
-            .header(MapPage.KEYS_HEADER, "true")
             .header("Authorization", "Bearer " + token);
     if (!question.operation().isEmpty()) {
       request.header("Idempotency-Key", question.operation());

@@ -176,12 +176,12 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
   private void writeBearer(RowWriter out) {
     out.flag(request.hasBearer());
     if (request.hasBearer()) {
-      out.fixed(request.getBearer().getToken()).signed(request.getBearer().getKey());
+      out.fixed(request.getBearer().getToken());
     }
   }
 
   private static Bearer readBearer(RowReader in) {
-    return Bearer.newBuilder().setToken(in.fixed()).setKey((int) in.signed()).build();
+    return Bearer.newBuilder().setToken(in.fixed()).build();
   }
 
   private RowWriter writeTerms(RowWriter out) {

@@ -17,9 +17,8 @@ import org.junit.jupiter.api.Test;
 
 /** Only the sequencer's node ever hears of a revocation here. */
 class RevocationsTest extends GroupScenario {
-  private static final int KEY = -7;
-  private static final Bearer STOLEN = Bearer.newBuilder().setToken(11).setKey(KEY).build();
-  private static final Bearer GOOD = Bearer.newBuilder().setToken(12).setKey(KEY).build();
+  private static final Bearer STOLEN = Bearer.newBuilder().setToken(11).build();
+  private static final Bearer GOOD = Bearer.newBuilder().setToken(12).build();
 
   private static final class Directory implements RevocationSource {
     RevokedTokens known = RevokedTokens.NONE;
@@ -167,20 +166,6 @@ class RevocationsTest extends GroupScenario {
     assertThat(probe(GOOD).error()).isEqualTo(ErrorCode.NO_QUORUM);
   }
 
-  @Test
-  void aRetiredKeyTakesThePlaceOfItsTokens() {
-    revoke(STOLEN);
-
-    directory.known =
-        RevokedTokens.of(LongStream.of(13), LongStream.of(Integer.toUnsignedLong(KEY)));
-    tick();
-
-    assertThat(probe(STOLEN).error()).isEqualTo(ErrorCode.NO_QUORUM);
-    assertThat(b.send(with(STOLEN, robot.claim())).error()).isEqualTo(ErrorCode.UNAUTHENTICATED);
-    assertThat(b.send(with(GOOD.toBuilder().setKey(8).build(), robot.claim())).taskIds())
-        .containsExactly("x");
-  }
-
   private Client probe(Bearer bearer) {
     Search.Builder search =
         Search.newBuilder().setSought(Sought.ALL_QUEUES).addRevokedTokens(bearer.getToken());
@@ -188,7 +173,7 @@ class RevocationsTest extends GroupScenario {
   }
 
   private void revoke(Bearer bearer) {
-    directory.known = RevokedTokens.of(LongStream.of(bearer.getToken()), LongStream.empty());
+    directory.known = RevokedTokens.of(LongStream.of(bearer.getToken()));
     tick();
   }
 

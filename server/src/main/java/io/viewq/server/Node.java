@@ -304,7 +304,7 @@ public final class Node implements AutoCloseable {
   }
 
   private RevocationCheck followRevocations(TokenVerifier tokens) {
-    directory.watch(map -> tokens.revoke(map.revoked(), map.revocations().retiredKeys()));
+    directory.watch(map -> tokens.revoke(map.revoked()));
     RevocationCheck revocations = new RevocationCheck(directory, tokens);
     directory.setRevocations(revocations);
     return revocations;

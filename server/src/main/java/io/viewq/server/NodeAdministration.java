@@ -17,13 +17,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/**
- * What the client ports call to read or change the cluster's map.
- *
- * @param signingKey the fingerprint of this node's, or empty if the cluster has no tokens
- */
-record NodeAdministration(
-    ClusterConfig cluster, Directory directory, Host host, Router router, String signingKey)
+/** What the client ports call to read or change the cluster's map. */
+record NodeAdministration(ClusterConfig cluster, Directory directory, Host host, Router router)
     implements Administration {
   @Override
   public MapPage map() {
@@ -37,7 +32,7 @@ record NodeAdministration(
 
   @Override
   public CompletableFuture<Verdict> propose(Proposal proposal) {
-    CompletableFuture<Verdict> made = directory.propose(proposal.under(signingKey));
+    CompletableFuture<Verdict> made = directory.propose(proposal);
     return proposal.change() instanceof Change.Revoke(var ids) && !proposal.dryRun()
         ? made.thenCompose(verdict -> confirm(ids, verdict))
         : made;

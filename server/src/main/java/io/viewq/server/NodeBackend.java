@@ -72,9 +72,7 @@ final class NodeBackend implements Backend {
 
     this.map = new ClientMap(config, directory::map, router::sequencerOf);
     this.recoveries = new Recoveries(host, directory, config.cluster().directory());
-    this.administration =
-        new NodeAdministration(
-            config.cluster(), directory, host, router, tokens == null ? "" : tokens.key());
+    this.administration = new NodeAdministration(config.cluster(), directory, host, router);
   }
 
   @Override

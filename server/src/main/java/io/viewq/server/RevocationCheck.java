@@ -6,9 +6,7 @@ import io.viewq.server.directory.Directory;
 import io.viewq.server.security.TokenVerifier;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Proposal;
-import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.Verdict;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -39,11 +37,7 @@ final class RevocationCheck implements RevocationSource {
   private volatile Answer answer = new Answer(0, 0);
   private volatile long answeredTicket;
 
-  /** A map from a seed that an earlier command wrote lacks the keys until its next version. */
-  private volatile long announcedVersion;
-
   private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
-  private CompletableFuture<?> announcing = CompletableFuture.completedFuture(null);
   private long checks;
   private long checksWithGroup;
 
@@ -81,25 +75,6 @@ final class RevocationCheck implements RevocationSource {
     }
     if (!tokens.isCurrent() && (isAnswered(FIRST_TICKET) || mayDoWithout(scout))) {
       tokens.markCurrent();
-    }
-    if (isAnswered(FIRST_TICKET) && announcing.isDone() && ++checks % CHECKS_PER_CALL == 0) {
-      announceKey();
-    }
-  }
-
-  /** Ids that are revoked from then on may be those of this key's tokens, and must outlast it. */
-  private void announceKey() {
-    Topology map = directory.map();
-    if (map.revocations().lacksKey(tokens.key()) && map.version() != announcedVersion) {
-      announcing =
-          directory
-              .propose(Proposal.of(new Change.Revoke(List.of())).under(tokens.key()))
-              .thenAccept(
-                  verdict -> {
-                    if (verdict instanceof Verdict.Accepted) {
-                      announcedVersion = map.version();
-                    }
-                  });
     }
   }
 

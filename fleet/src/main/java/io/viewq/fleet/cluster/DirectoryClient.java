@@ -98,8 +98,7 @@ public final class DirectoryClient implements AutoCloseable {
   public MapPage map(long leastVersion) throws IOException, InterruptedException {
     MapPage page =
         persist(
-            node ->
-                credentials.request(node, "/v1/cluster/map").header(MapPage.KEYS_HEADER, "true"),
+            node -> credentials.request(node, "/v1/cluster/map"),
             json -> mapIn(json, Math.max(1, leastVersion)));
     moveOn();
     return page;
@@ -114,7 +113,7 @@ public final class DirectoryClient implements AutoCloseable {
       return persist(
           node -> {
             tries.incrementAndGet();
-            return post(node, "/v1/cluster/changes", body).header(MapPage.KEYS_HEADER, "true");
+            return post(node, "/v1/cluster/changes", body);
           },
           json -> mapIn(json, 0));
     } catch (FleetException e) {

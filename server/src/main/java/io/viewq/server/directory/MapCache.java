@@ -174,7 +174,7 @@ public final class MapCache implements Supplier<Topology> {
   }
 
   private void keepRevocationsOf(Topology older) {
-    lostRevocations.addAll(map.revocations().lostFrom(older.revocations()));
+    lostRevocations.addAll(older.revoked());
     map.revoked().forEach(lostRevocations::remove);
   }
 

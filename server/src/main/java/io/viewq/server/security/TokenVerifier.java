@@ -7,7 +7,6 @@ import java.security.PublicKey;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -28,21 +27,17 @@ public final class TokenVerifier {
   }
 
   private final PublicKey key;
-  private final int keyDigest;
   private final InstantSource clock;
   private final AtomicReferenceArray<@Nullable Verified> recent = new AtomicReferenceArray<>(SLOTS);
 
   private final CompletableFuture<@Nullable Void> current = new CompletableFuture<>();
 
   private List<String> revokedIds = List.of();
-  private List<String> retiredKeys = List.of();
   private volatile RevokedTokens revoked = RevokedTokens.NONE;
   private volatile Runnable onRevocation = () -> {};
 
   TokenVerifier(PublicKey key, InstantSource clock) {
     this.key = key;
-    this.keyDigest =
-        ByteBuffer.wrap(Sha256.of(HexFormat.of().formatHex(key.getEncoded()))).getInt();
     this.clock = clock;
   }
 
@@ -51,13 +46,8 @@ public final class TokenVerifier {
     return ByteBuffer.wrap(Sha256.of(tokenId)).getLong();
   }
 
-  /** Returns the fingerprint of the key that tokens are checked against. */
-  public String key() {
-    return HexFormat.of().toHexDigits(keyDigest);
-  }
-
   Bearer bearerOf(String tokenId) {
-    return Bearer.newBuilder().setToken(digestOf(tokenId)).setKey(keyDigest).build();
+    return Bearer.newBuilder().setToken(digestOf(tokenId)).build();
   }
 
   /** Returns null if the token is not this cluster's. {@code likely} is tried first. */
@@ -80,15 +70,11 @@ public final class TokenVerifier {
     return verified;
   }
 
-  /** Refuses the tokens with these ids, and all of these keys, on open connections too. */
-  public synchronized void revoke(List<String> ids, List<String> keys) {
-    if (!ids.equals(revokedIds) || !keys.equals(retiredKeys)) {
+  /** Refuses the tokens with these ids, on open connections too. */
+  public synchronized void revoke(List<String> ids) {
+    if (!ids.equals(revokedIds)) {
       revokedIds = ids;
-      retiredKeys = keys;
-      revoked =
-          RevokedTokens.of(
-              ids.stream().mapToLong(TokenVerifier::digestOf),
-              keys.stream().mapToLong(HexFormat::fromHexDigitsToLong));
+      revoked = RevokedTokens.of(ids.stream().mapToLong(TokenVerifier::digestOf));
       onRevocation.run();
     }
   }

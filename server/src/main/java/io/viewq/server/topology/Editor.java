@@ -42,7 +42,7 @@ public final class Editor {
           case Change.Replace(var node, var address) -> replace(map, node, address);
           case Change.Rebalance() ->
               each(map, Pool.allOf(map), (m, pool) -> replan(m, pool, Double.POSITIVE_INFINITY));
-          case Change.Revoke(var tokens) -> revoke(map, tokens, proposal.key());
+          case Change.Revoke(var tokens) -> revoke(map, tokens);
           case Change.Ask() -> map;
           case Change.Started(var node) -> start(map, node);
           case Change.Moved(int group, Lineup lineup) -> record(map, group, lineup);
@@ -265,11 +265,11 @@ public final class Editor {
     return map.withGroups(groups);
   }
 
-  private Topology revoke(Topology map, List<String> tokens, String key) {
+  private Topology revoke(Topology map, List<String> tokens) {
     if (!cluster.isSecure()) {
       throw new ConfigException("this cluster has no tokens");
     }
-    return map.with(map.revocations().revoking(tokens, key));
+    return map.withRevoked(Revocations.adding(map.revoked(), tokens));
   }
 
   private Topology adapt(Topology before, Topology edited) {

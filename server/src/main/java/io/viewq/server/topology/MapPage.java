@@ -33,9 +33,6 @@ public record MapPage(Settings settings, Topology map) {
           long keepEventsMs,
       Protection protection) {}
 
-  /** A request with this header gets the map with all its signing keys. */
-  public static final String KEYS_HEADER = "Viewq-Signing-Keys";
-
   public static MapPage of(ClusterConfig cluster, Topology map) {
     return new MapPage(
         new Settings(
@@ -50,16 +47,6 @@ public record MapPage(Settings settings, Topology map) {
                 : cluster.keepEvents().toMillis(),
             cluster.protection()),
         map);
-  }
-
-  /**
-   * Returns the page as commands before 0.3.0 can read it. They copy it to the hosts' files, so
-   * once a key is retired they had better fail than leave that out.
-   */
-  public MapPage withoutKeysUnlessRetired() {
-    return map.revocations().retiredKeys().isEmpty()
-        ? new MapPage(settings, map.with(new Revocations(map.revoked(), List.of())))
-        : this;
   }
 
   /** Returns the nodes that are not on their way out. */

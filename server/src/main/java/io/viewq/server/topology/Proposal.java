@@ -12,16 +12,14 @@ import com.fasterxml.jackson.annotation.JsonSetter;
  * @param dryRun only says what the map would become
  * @param force goes ahead even if one rack's failure could then stop a group
  * @param token the id of the token with which it was made, or empty. Only a node sets it
- * @param key the fingerprint of that node's signing key, or empty. Only a node sets it
  */
 public record Proposal(
     Change change,
     boolean dryRun,
     boolean force,
-    @JsonInclude(NON_EMPTY) @JsonSetter(nulls = AS_EMPTY) String token,
-    @JsonInclude(NON_EMPTY) @JsonSetter(nulls = AS_EMPTY) String key) {
+    @JsonInclude(NON_EMPTY) @JsonSetter(nulls = AS_EMPTY) String token) {
   public Proposal(Change change, boolean dryRun, boolean force) {
-    this(change, dryRun, force, "", "");
+    this(change, dryRun, force, "");
   }
 
   public static Proposal of(Change change) {
@@ -29,16 +27,11 @@ public record Proposal(
   }
 
   public Proposal by(String tokenId) {
-    return new Proposal(change, dryRun, force, tokenId, key);
-  }
-
-  public Proposal under(String signingKey) {
-    return new Proposal(change, dryRun, force, token, signingKey);
+    return new Proposal(change, dryRun, force, tokenId);
   }
 
   /** Whether its token is revoked in that map, of which the node that took it may not know. */
   public boolean isDeniedBy(Topology map) {
-    return !token.isEmpty()
-        && (map.revoked().contains(token) || map.revocations().retiredKeys().contains(key));
+    return !token.isEmpty() && map.revoked().contains(token);
   }
 }

@@ -31,7 +31,6 @@ import java.util.stream.Stream;
  *     site's
  * @param sites in the order of their groups
  * @param revoked the ids of the tokens that are no longer accepted, in ascending order
- * @param signingKeys see {@link Revocations}. Maps of earlier releases have none
  */
 public record Topology(
     long version,
@@ -41,11 +40,8 @@ public record Topology(
     List<Placement> groups,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Site> sites,
-    List<String> revoked,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<SigningKey> signingKeys) {
+    List<String> revoked) {
   public Topology {
-    signingKeys = List.copyOf(signingKeys);
     nodes = nodes.stream().sorted(comparing(Member::node)).toList();
     ring = List.copyOf(ring);
     groups = List.copyOf(groups);
@@ -53,7 +49,7 @@ public record Topology(
     revoked = revoked.stream().distinct().sorted().toList();
   }
 
-  /** Makes a map that has no sites, and knows of no signing key. */
+  /** Makes a map that has no sites. */
   public Topology(
       long version,
       List<Member> nodes,
@@ -61,7 +57,7 @@ public record Topology(
       List<NodeId> ring,
       List<Placement> groups,
       List<String> revoked) {
-    this(version, nodes, lastNumber, ring, groups, List.of(), revoked, List.of());
+    this(version, nodes, lastNumber, ring, groups, List.of(), revoked);
   }
 
   /** Returns the map that a node's configuration amounts to. Stored data depends on this. */
@@ -89,7 +85,7 @@ public record Topology(
       sites.add(new Site(name, groups.size(), cluster.siteGroups(), ring.names()));
       groups.addAll(Planner.found(ring, cluster.siteGroups(), /* endsWithDirectory= */ false));
     }
-    return new Topology(1, nodes, lastNumber, shared.names(), groups, sites, List.of(), List.of());
+    return new Topology(1, nodes, lastNumber, shared.names(), groups, sites, List.of());
   }
 
   /** Returns the directory's number, or -1 if the map has not been heard yet. */
@@ -209,20 +205,13 @@ public record Topology(
   }
 
   public Topology withVersion(long newVersion) {
-    return new Topology(newVersion, nodes, lastNumber, ring, groups, sites, revoked, signingKeys);
+    return new Topology(newVersion, nodes, lastNumber, ring, groups, sites, revoked);
   }
 
   Topology withNodes(List<Member> newNodes) {
     int highest = newNodes.stream().mapToInt(member -> member.node().number()).max().orElse(0);
     return new Topology(
-        version,
-        newNodes,
-        Math.max(lastNumber, highest),
-        ring,
-        groups,
-        sites,
-        revoked,
-        signingKeys);
+        version, newNodes, Math.max(lastNumber, highest), ring, groups, sites, revoked);
   }
 
   /** Adds the member, or replaces the one of that name. */
@@ -232,27 +221,19 @@ public record Topology(
   }
 
   Topology withRing(List<NodeId> newRing) {
-    return new Topology(version, nodes, lastNumber, newRing, groups, sites, revoked, signingKeys);
+    return new Topology(version, nodes, lastNumber, newRing, groups, sites, revoked);
   }
 
   Topology withGroups(List<Placement> newGroups) {
-    return new Topology(version, nodes, lastNumber, ring, newGroups, sites, revoked, signingKeys);
+    return new Topology(version, nodes, lastNumber, ring, newGroups, sites, revoked);
   }
 
   Topology withSites(List<Site> newSites) {
-    return new Topology(version, nodes, lastNumber, ring, groups, newSites, revoked, signingKeys);
+    return new Topology(version, nodes, lastNumber, ring, groups, newSites, revoked);
   }
 
   public Topology withRevoked(List<String> ids) {
-    return new Topology(version, nodes, lastNumber, ring, groups, sites, ids, signingKeys);
-  }
-
-  public Revocations revocations() {
-    return new Revocations(revoked, signingKeys);
-  }
-
-  Topology with(Revocations next) {
-    return new Topology(version, nodes, lastNumber, ring, groups, sites, next.ids(), next.keys());
+    return new Topology(version, nodes, lastNumber, ring, groups, sites, ids);
   }
 
   Member member(NodeId node) {

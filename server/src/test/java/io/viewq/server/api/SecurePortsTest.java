@@ -253,7 +253,7 @@ class SecurePortsTest {
     gateway.receive();
     gateway.receive();
 
-    security.tokens().revoke(List.of(stolen.id()), List.of());
+    security.tokens().revoke(List.of(stolen.id()));
 
     assertThat(http.receive().error()).isEqualTo("504 outcome_unknown");
     Reply ended = gateway.receive();
@@ -313,7 +313,7 @@ class SecurePortsTest {
     assertThat(thief.receive().hasFailure()).isFalse();
     assertThat(node.http().isAtEnd()).isTrue();
 
-    security.tokens().revoke(List.of(stolen.id()), List.of());
+    security.tokens().revoke(List.of(stolen.id()));
     node.loops.submit(() -> {}).sync();
 
     assertThat(https().get("/live").status()).isEqualTo(200);

@@ -45,13 +45,13 @@ final class DirectoryPages {
   }
 
   /** A node that has been removed hears of no later change, so its map would mislead. */
-  CompletableFuture<Response> map(boolean withKeys) {
+  CompletableFuture<Response> map() {
     NodeId self = new NodeId(backend.clusterMap().getNode());
     return NodePages.inTime(
         CompletableFuture.completedFuture(backend.administration().map()),
         page ->
             page.map().find(self).isPresent()
-                ? page(page, withKeys)
+                ? page(page)
                 : Errors.notReady("This node has been removed from the cluster. Ask another."));
   }
 
@@ -71,8 +71,7 @@ final class DirectoryPages {
       throws InvalidRequestException {
     target.allowOnly(List.of());
     return NodePages.inTime(
-        backend.administration().propose(read(received.body()).by(tokenId)),
-        verdict -> responseTo(verdict, asksForKeys(received)));
+        backend.administration().propose(read(received.body()).by(tokenId)), this::responseTo);
   }
 
   CompletableFuture<Response> replica() {
@@ -106,10 +105,10 @@ final class DirectoryPages {
     return CompletableFuture.completedFuture(Response.ok(json -> json.put("founded", isFounded)));
   }
 
-  private Response responseTo(Verdict verdict, boolean withKeys) {
+  private Response responseTo(Verdict verdict) {
     return switch (verdict) {
       case Verdict.Accepted(Topology map) ->
-          page(new MapPage(backend.administration().map().settings(), map), withKeys);
+          page(new MapPage(backend.administration().map().settings(), map));
       case Verdict.Noted _ -> throw new IllegalStateException("only a node makes reports");
       case Verdict.Refused(String reason) -> Errors.changeRefused(reason);
       case Verdict.Denied() -> Errors.of(ErrorCode.UNAUTHENTICATED, RevokedTokens.MESSAGE);
@@ -138,12 +137,7 @@ final class DirectoryPages {
             sites.isEmpty() ? "" : " Their sites are: %s.".formatted(String.join(", ", sites)));
   }
 
-  static boolean asksForKeys(Received received) {
-    return received.head().headers().contains(MapPage.KEYS_HEADER);
-  }
-
-  private static Response page(MapPage whole, boolean withKeys) {
-    MapPage page = withKeys ? whole : whole.withoutKeysUnlessRetired();
+  private static Response page(MapPage page) {
     return Response.json(
         HttpResponseStatus.OK,
         (TopologyJson.MAPPER.writeValueAsString(page) + "\n").getBytes(UTF_8));

@@ -226,17 +226,7 @@ public final class HttpApi {
       case "v1/node/directory" -> monitoring(grant, name, directory::replica);
       case "v1/node/directory/recover" -> action(grant, Permission.ADMINISTER, directory::recover);
       case "v1/node/directory/found" -> action(grant, Permission.ADMINISTER, directory::found);
-      case "v1/cluster/map" -> {
-        grant.require(Permission.MONITOR);
-        yield new Endpoint(
-            HttpMethod.GET,
-            (received, _) -> {
-              boolean withKeys = DirectoryPages.asksForKeys(received);
-              return new Route.Pending(
-                  reads.shared(
-                      withKeys ? name + " with keys" : name, () -> directory.map(withKeys)));
-            });
-      }
+      case "v1/cluster/map" -> monitoring(grant, name, directory::map);
       case "v1/cluster/founder" -> monitoring(grant, name, directory::founder);
       case "v1/cluster/changes" -> {
         grant.require(Permission.ADMINISTER);
