@@ -261,6 +261,7 @@ record Command(
     queue.configure(configure);
     tables.leases().resume(queue); // It may no longer requeue, and then has nothing to wait for.
     tables.queues().changed(queue);
+    tables.forgetting().noteIfIdle(queue, nowMillis);
     tables.offers().announce(queue);
     return Configured.newBuilder().setQueue(queue.name).setSettings(queue.settings);
   }

@@ -20,6 +20,9 @@ final class EntryBudget {
   /** So one zone cannot use up an entry and keep the others out. */
   private static final int ZONES_PER_ENTRY = 2;
 
+  /** A step of a job changes a task, which costs several times as much as reading one. */
+  private static final int WORK_PER_STEP = 4;
+
   private static final class Work {
     long done;
   }
@@ -43,6 +46,9 @@ final class EntryBudget {
   /** The lanes that go with the lock that it last took or freed. It spends them first. */
   private int earnedLanes;
 
+  /** How many more tasks or queues its {@linkplain Job jobs} may look at. */
+  private int stepsLeft;
+
   EntryBudget(EntryLimits limits) {
     this.limits = limits;
     beginEntry();
@@ -65,6 +71,7 @@ final class EntryBudget {
     this.version = version;
     sharedLanes = Math.max(1, lanesOfEntry / 2);
     earnedLanes = 0;
+    stepsLeft = 0;
   }
 
   /** Whether the operation was logged by a release without limits, and must do all it did then. */
@@ -94,6 +101,24 @@ final class EntryBudget {
 
   void spendOnBytes(int bytes) {
     spend(bytes / BYTES_PER_WORK);
+  }
+
+  /** Gives the operation an entry's worth of steps, but at most that many and at least one. */
+  void allowSteps(int most) {
+    stepsLeft = Math.max(1, Math.min(most, limits.workPerZone() / WORK_PER_STEP));
+  }
+
+  int stepsLeft() {
+    return stepsLeft;
+  }
+
+  /** Returns whether a step was left. */
+  boolean takeStep() {
+    if (stepsLeft == 0) {
+      return false;
+    }
+    stepsLeft--;
+    return true;
   }
 
   int lanesPerLock() {

@@ -11,7 +11,8 @@ package io.viewq.dispatch.tasks;
  *     share
  * @param workPerZone once one zone has done this much in an entry, its remaining operations are
  *     deferred, and all are once the entry has done twice as much. Each task and each KiB that is
- *     read counts as one, and a claimed task with long names as up to five.
+ *     read counts as one, and a claimed task with long names as up to five. Jobs take a quarter as
+ *     many steps in a timer message.
  */
 public record EntryLimits(int lanesPerLock, int lanesPerEntry, int workPerZone) {
   public static final EntryLimits DEFAULT = new EntryLimits(8, 1_024, 4_096);

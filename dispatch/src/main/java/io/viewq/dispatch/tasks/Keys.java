@@ -7,13 +7,14 @@ import io.viewq.protocol.wire.TaskState;
 final class Keys {
   static final Key LEDGER = Key.tagged(0x01).build();
 
-  /** The counts of five kinds of row. */
+  /** The counts of some kinds of row. */
   static final Key TASK_CENSUS = Key.tagged(0x07).build();
 
   static final Key PAGE_CENSUS = Key.tagged(0x08).build();
   static final Key HOLDER_CENSUS = Key.tagged(0x09).build();
   static final Key NOTICE_CENSUS = Key.tagged(0x0A).build();
   static final Key REOPENING_CENSUS = Key.tagged(0x0B).build();
+  static final Key JOB_CENSUS = Key.tagged(0x60).build();
 
   static final Key ARCHIVE_HEAD = Key.tagged(0x0C).build();
 
@@ -187,6 +188,21 @@ final class Keys {
   /** The same, for one zone. */
   static Key reopeningIn(String zone) {
     return Key.tagged(0x46).text(zone).build();
+  }
+
+  /** A {@link Job}, under the number of its next turn. */
+  static Key job(long turn) {
+    return Key.tagged(0x61).number(turn).build();
+  }
+
+  /** The index of all jobs, by that number. */
+  static Key jobsInTurn() {
+    return Key.tagged(0x62).build();
+  }
+
+  /** The index of the alarms of {@link Forgetting}. */
+  static Key idleAlarms() {
+    return Key.tagged(0x63).build();
   }
 
   /** An index page other than a root. */

@@ -50,6 +50,9 @@ final class Ledger {
 
   long countedDowntimeMillis;
 
+  /** Whether {@link Forgetting} has begun, as it does with {@link LogVersion#V6}. */
+  boolean forgetsQueues;
+
   long lastRunNumber;
   long liveRuns;
   long tasksInRuns;
@@ -154,7 +157,7 @@ final class Ledger {
       conversion.write(out);
     }
     out.unsigned(downtimeMillis).flag(countsDowntime).unsigned(countedDowntimeMillis);
-    return wallClock.write(restoredTokens.write(out)).finish();
+    return wallClock.write(restoredTokens.write(out)).flag(forgetsQueues).finish();
   }
 
   private void decode(RowReader in) {
@@ -193,6 +196,7 @@ final class Ledger {
     if (format == FORMAT) {
       restoredTokens = RestoredTokens.read(in);
       wallClock.read(in);
+      forgetsQueues = in.flag();
     }
   }
 

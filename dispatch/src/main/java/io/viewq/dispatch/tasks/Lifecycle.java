@@ -64,11 +64,13 @@ final class Lifecycle {
 
   /** A ready task stays as old as it was, and a delayed one keeps its time. */
   void update(Task task, String queue, long priority, long nowMillis) {
+    TaskQueue former = tables.queues().of(task);
     filing.unfile(task);
     task.join(tables.queues().findOrCreate(task.zone, queue));
     task.priority = priority;
     events.record(task, Kind.UPDATED, nowMillis);
     filing.file(task, nowMillis);
+    tables.forgetting().noteIfIdle(former, nowMillis);
   }
 
   void complete(Task task, @Nullable ByteString result, long nowMillis) {
@@ -165,7 +167,9 @@ final class Lifecycle {
   private void finish(Task task, TaskState state, @Nullable ByteString result, long nowMillis) {
     report(task, state, result, nowMillis);
     leave(task);
-    tables.queues().addToCount(tables.queues().of(task), state, 1);
+    TaskQueue queue = tables.queues().of(task);
+    tables.queues().addToCount(queue, state, 1);
+    tables.forgetting().noteIfIdle(queue, nowMillis);
     tables.live().delete(task);
     task.end(state);
     tables.finished().add(task, result, nowMillis);

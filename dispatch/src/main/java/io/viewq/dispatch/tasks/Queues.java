@@ -9,8 +9,14 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of queues. A queue exists from when it first gets a task or is configured. */
+/**
+ * The rows of queues. A queue exists from when it first gets a task or is configured, until it is
+ * {@linkplain Forgetting forgotten}.
+ */
 final class Queues {
+  /** Built once, since it is looked at after every entry. */
+  final Key idleAlarms = Keys.idleAlarms();
+
   private final Rows<TaskQueue> rows;
   private final Indexes indexes;
   private final Ledger ledger;
@@ -43,6 +49,13 @@ final class Queues {
       indexes.add(Keys.allQueues(), ZoneOrder.rank(zone, queue.number), queue.key);
     }
     return queue;
+  }
+
+  /** Takes an idle queue, whose own indexes are all empty. */
+  void delete(TaskQueue queue) {
+    indexes.remove(Keys.queuesOf(queue.zone), Rank.ofTicket(queue.number));
+    indexes.remove(Keys.allQueues(), ZoneOrder.rank(queue.zone, queue.number));
+    rows.discard(queue.key);
   }
 
   /** Returns the queue of a task that is on the board. */

@@ -23,6 +23,7 @@ record Tables(
     Offers offers,
     HeldTasks held,
     Locks locks,
+    Jobs jobs,
     HeapRoom room) {
 
   static Tables in(
@@ -61,7 +62,12 @@ record Tables(
         offers,
         held,
         new Locks(room, indexes, queues, offers, ledger, budget),
+        new Jobs(cache, indexes),
         room);
+  }
+
+  Forgetting forgetting() {
+    return new Forgetting(this);
   }
 
   States states() {

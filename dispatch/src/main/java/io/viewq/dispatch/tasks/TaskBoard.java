@@ -187,11 +187,12 @@ public final class TaskBoard {
   }
 
   /**
-   * Does a bounded part of the work of ending timers and reopening locks, and drops old tasks.
+   * Does a bounded part of the work of timers, jobs and reopening locks, and drops what is old.
    *
    * @param leasesDueByMillis stands in for the present, at most, for leases
    * @param requeuesDueByMillis it postpones the requeue of a task whose lease is due later
-   * @return whether it has requeued {@code mostRequeues} tasks, and so may have left some due
+   * @return whether it has requeued, or its jobs have changed, {@code mostRequeues} tasks, and so
+   *     may have left some due
    */
   public boolean runTimers(
       LogVersion version,
@@ -321,5 +322,6 @@ public final class TaskBoard {
     tables.room().make();
     tables.budget().beginOperation(zone, version);
     tables.ledger().countsDowntime |= version.isAtLeast(LogVersion.V5);
+    IdleQueueSearch.beginIfDue(tables, version);
   }
 }

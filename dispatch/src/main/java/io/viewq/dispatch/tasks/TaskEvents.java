@@ -42,6 +42,13 @@ final class TaskEvents {
     this.by = by;
   }
 
+  /** Puts the following events down to that worker, or to none, and returns the one before. */
+  @Nullable String actAs(@Nullable String worker) {
+    String before = by;
+    by = worker;
+    return before;
+  }
+
   boolean isRecording() {
     return isRecording;
   }

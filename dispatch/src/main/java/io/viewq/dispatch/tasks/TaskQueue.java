@@ -48,6 +48,7 @@ final class TaskQueue {
   @Nullable IndexEntry firstRun;
 
   final ReadAhead readAhead = new ReadAhead();
+  final Idleness idleness = new Idleness();
 
   // How far it has got in each Timetable.
   private long delaysPassedMillis;
@@ -104,6 +105,16 @@ final class TaskQueue {
     return counts[state.getNumber() - 1];
   }
 
+  /** Whether it has no unfinished task, and the default settings. */
+  boolean isIdle() {
+    long unfinished =
+        -count(TaskState.OVERDUE) - count(TaskState.COMPLETED) - count(TaskState.CANCELLED);
+    for (long count : counts) {
+      unfinished += count;
+    }
+    return unfinished == 0 && settings.equals(DEFAULT_SETTINGS);
+  }
+
   long passedMillis(TaskState timed) {
     return timed == TaskState.DELAYED ? delaysPassedMillis : leasesPassedMillis;
   }
@@ -143,6 +154,7 @@ final class TaskQueue {
       for (long count : queue.counts) {
         out.unsigned(count);
       }
+      queue.idleness.write(out);
     }
 
     @Override
@@ -163,12 +175,15 @@ final class TaskQueue {
       for (int i = 0; i < queue.counts.length; i++) {
         queue.counts[i] = in.unsigned();
       }
+      if (in.hasMore()) { // Since release 0.3.0.
+        queue.idleness.read(in);
+      }
       return queue;
     }
 
     @Override
     public int heapBytes(TaskQueue queue) {
-      return 504 + 2 * queue.zone.length() + queue.name.length();
+      return 536 + 2 * queue.zone.length() + queue.name.length();
     }
   }
 }

@@ -7,8 +7,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Ends delays and leases, earliest first, reopens free locks, and drops old finished tasks and
- * events.
+ * Ends delays and leases, earliest first, reopens free locks, advances jobs, and drops old finished
+ * tasks, events and queues.
  */
 final class Timers {
   /**
@@ -33,12 +33,15 @@ final class Timers {
   }
 
   long nextMillis() {
-    if (tables.locks().hasLanesToReopen() || overdueEvents.areWaiting()) {
+    if (tables.locks().hasLanesToReopen()
+        || overdueEvents.areWaiting()
+        || !tables.jobs().isEmpty()) {
       return 0;
     }
     long leaseMillis = Math.max(firstLeaseMillis(), tables.ledger().leasesHeldUntilMillis);
     return Math.min(
-        Math.min(firstDueMillis(tables.delays()), leaseMillis), tables.finished().nextDropMillis());
+        Math.min(firstDueMillis(tables.delays()), leaseMillis),
+        Math.min(tables.finished().nextDropMillis(), tables.forgetting().nextMillis()));
   }
 
   long firstRunningMillis() {
@@ -79,7 +82,18 @@ final class Timers {
     overdueEvents.recordSome(nowMillis);
     tables.locks().reopenSome();
     tables.finished().dropExpired(nowMillis);
-    return requeuesLeft == 0;
+    boolean hasUsedAllSteps = advanceJobs(mostRequeues, nowMillis);
+    if (!overdueEvents.areWaiting()) { // Their index may still name an idle queue.
+      tables.forgetting().forgetSome(nowMillis);
+    }
+    return requeuesLeft == 0 || hasUsedAllSteps;
+  }
+
+  /** Returns whether any is left. */
+  private boolean advanceJobs(int mostSteps, long nowMillis) {
+    tables.budget().allowSteps(mostSteps);
+    tables.jobs().advance(tables, lifecycle, nowMillis);
+    return !tables.jobs().isEmpty();
   }
 
   void holdLeasesUntil(long millis) {

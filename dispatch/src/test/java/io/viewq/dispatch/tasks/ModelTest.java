@@ -295,6 +295,8 @@ class ModelTest {
         }
       }
     }
+    reference.pass(10_000);
+    reference.runTimers();
     calm.pass(10_000);
     harried.pass(10_000);
     assertThat(harried.board.nextTimerMillis()).isEqualTo(Long.MAX_VALUE);

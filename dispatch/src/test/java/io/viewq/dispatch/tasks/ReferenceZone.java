@@ -88,6 +88,10 @@ final class ReferenceZone {
   long leasesHeldUntilMillis;
 
   private final Map<String, QueueInfo.Builder> queues = new TreeMap<>();
+
+  /** When each queue last lost a task or was configured. */
+  private final Map<String, Long> usedMillis = new TreeMap<>();
+
   private final String zone;
   private final long keepFinishedMillis;
   private long nowMillis;
@@ -123,6 +127,19 @@ final class ReferenceZone {
         record(item, Kind.OVERDUE);
       }
     }
+    queues.keySet().removeIf(this::isForgotten);
+  }
+
+  private boolean isForgotten(String queue) {
+    return queues.get(queue).getSettings().equals(TaskQueue.DEFAULT_SETTINGS)
+        && all().allMatch(item -> item.isFinished() || !item.info.getQueue().equals(queue))
+        && isLongAgo(usedMillis.get(queue));
+  }
+
+  /** Forgetting may be a sixteenth late. */
+  private boolean isLongAgo(long millis) {
+    long unit = Math.max(1, keepFinishedMillis / 16);
+    return millis + keepFinishedMillis < nowMillis / unit * unit;
   }
 
   boolean hasDueTimer() {
@@ -287,6 +304,7 @@ final class ReferenceZone {
 
   private Changed.Builder update(Update update) {
     Item item = available(update.getTask(), it -> it.is(READY) || it.is(DELAYED));
+    usedMillis.put(item.info.getQueue(), nowMillis);
     setIf(update.hasPriority(), item.info::setPriority, update.getPriority());
     setIf(update.hasQueue(), item.info::setQueue, update.getQueue());
     queue(item.info.getQueue());
@@ -437,6 +455,7 @@ final class ReferenceZone {
     }
     item.info.clearPayload().setFinishedAtMs(WALL_MILLIS + nowMillis);
     item.dueMillis = nowMillis + keepFinishedMillis + 1;
+    usedMillis.put(item.info.getQueue(), nowMillis);
     QueueInfo.Builder totals = queue(item.info.getQueue());
     totals.setCompleted(totals.getCompleted() + (state == COMPLETED ? 1 : 0));
     totals.setCancelled(totals.getCancelled() + (state == CANCELLED ? 1 : 0));
@@ -485,6 +504,7 @@ final class ReferenceZone {
     setIf(given.hasMaxAttempts(), settings::setMaxAttempts, given.getMaxAttempts());
     setIf(given.hasOnOverdue(), settings::setOnOverdue, given.getOnOverdue());
     queue(given.getQueue()).setSettings(settings);
+    usedMillis.put(given.getQueue(), nowMillis);
     return Configured.newBuilder().setQueue(given.getQueue()).setSettings(settings);
   }
 

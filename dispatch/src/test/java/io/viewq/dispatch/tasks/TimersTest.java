@@ -178,6 +178,8 @@ class TimersTest {
 
   @Test
   void finishedTasksAreDroppedByRange() {
+    // With a setting of its own, the queue stays.
+    board.apply(Configure.newBuilder().setQueue("pick").setMaxAttempts(3));
     for (int i = 0; i < 100; i++) {
       board.cancel(board.enqueue("pick", task()).getFirst().getId());
     }

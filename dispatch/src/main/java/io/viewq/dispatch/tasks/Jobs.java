@@ -1,0 +1,73 @@
+package io.viewq.dispatch.tasks;
+
+import io.viewq.dispatch.store.Key;
+import io.viewq.dispatch.store.RowCache;
+import io.viewq.dispatch.store.RowCodec;
+import io.viewq.dispatch.store.RowReader;
+import io.viewq.dispatch.store.RowWriter;
+import io.viewq.dispatch.store.Rows;
+import io.viewq.dispatch.store.Table;
+
+/**
+ * The group's unfinished {@linkplain Job jobs}. While there are any, the sequencer sends one timer
+ * message after another, and each takes a bounded number of steps. A job that uses them up goes to
+ * the back, so a long one delays a short one by one message.
+ */
+final class Jobs {
+  private final Key inTurn = Keys.jobsInTurn();
+
+  private final Rows<Job> rows;
+  private final Indexes indexes;
+
+  Jobs(RowCache cache, Indexes indexes) {
+    this.rows = cache.countedRows(Table.ROWS, new Codec(), Keys.JOB_CENSUS);
+    this.indexes = indexes;
+  }
+
+  boolean isEmpty() {
+    return rows.count() == 0;
+  }
+
+  /** Puts the job behind all others. No row leaves the cache. */
+  void add(Job job) {
+    IndexEntry last = indexes.floor(inTurn, Rank.ofTicket(Long.MAX_VALUE));
+    long turn = last == null ? 0 : last.rank().ticket() + 1;
+    Key key = Keys.job(turn);
+    rows.create(key, job);
+    indexes.add(inTurn, Rank.ofTicket(turn), key);
+  }
+
+  /** Gives the jobs their turns until the message's steps are used up. */
+  void advance(Tables tables, Lifecycle lifecycle, long nowMillis) {
+    while (!isEmpty() && tables.budget().stepsLeft() > 0) {
+      tables.room().make();
+      IndexEntry first = Linked.row(indexes.first(inTurn), inTurn);
+      Job job = Linked.row(rows.get(first.target()), first.target());
+      rows.discard(first.target());
+      indexes.remove(inTurn, first.rank());
+      Job rest = job.advance(tables, lifecycle, nowMillis);
+      if (rest != null) {
+        add(rest);
+      }
+      tables.budget().takeStep(); // Any number of jobs may find nothing left to do.
+    }
+  }
+
+  private static final class Codec implements RowCodec<Job> {
+    @Override
+    public void write(Job job, RowWriter out) {
+      job.write(out);
+    }
+
+    @Override
+    public Job read(Key key, RowReader in) {
+      return Job.read(in);
+    }
+
+    /** A job has a cursor and a few names. */
+    @Override
+    public int heapBytes(Job job) {
+      return 512;
+    }
+  }
+}
