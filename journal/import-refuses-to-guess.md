@@ -41,6 +41,13 @@ A missing id catches totals unless `--label` is given. With only the list of wor
 The aim was to delete rules, and this brings back about 170 lines. `note,qty` / `fragile,4` / `heavy,5` / `,3` differs from the first table only in its numbers, so nothing without arithmetic takes one and refuses the other.
 The verdict waits for the file's end, since one task with an empty note anywhere shows that notes are optional. A bare row right after a total or a single task shows nothing: it may be an average or that task's subtotal, and would excuse every sum in the file.
 
+## Headings, and sums that 0.2.0 refused
+
+Counting gaps cannot tell `Freezer,,` beside `o1,A,` from `o1,,` beside `o2,fragile,`, and for a while the test of headings was changed to fit. The cell itself can: a row's only cell is refused if it holds words
+in a column where every task has a code, a number or nothing. The test has its first table again. Version 0.2.0 took all such headings for tasks. `Freezer,` among `Nut,3` and `Bolt,4` stays an assumption.
+
+Running 33 small tables through both versions showed 14 sums that only 0.2.0 refused, of two kinds: a label such as `Order total` or `Somme` beside the exact sum, and `,5` under a single task. Both are refused again.
+
 ## The parser
 
 FastCSV would have replaced `CellParser` and `ControlShield`. By its source, versions 4.1 and 4.2 end a quoted cell at the end of the file without an error, so one stray quote would swallow all later rows. Jackson stays.
@@ -53,5 +60,4 @@ FastCSV would have replaced `CellParser` and `ControlShield`. By its source, ver
 | Tables without `id` in `ImportReadingTest` | They get `--label` and `--header-line 1`. Without the latter all are refused, so the cases of guessed headers became one list. |
 | Drawn tables, which were read in part | All are refused. |
 | A row that begins with `Total`, and `sum` as a lone cell | They were read as tasks, and now need `--no-totals`. |
-| `aSectionsHeadingOrAFooterIsNoTask` | Its one task fills both columns of the payload. Beside a task that leaves one empty, a row of one cell is ordinary. |
 | Scripts on real clusters whose rows lack ids | Copies pass `--label`, and `--header-line 1` where the header names no field. Their checks are the same. |

@@ -594,6 +594,8 @@ class ImportReadingTest extends CommandTest {
         "sku,qty,note\n100234,1,cold\n100235,1,wet\n100236,1,\n",
         "sku,note,colour\nS-1,,\nS-2,fragile,\nS-3,,red\n",
         "id,note,colour\no1,,\no2,fragile,\n",
+        "id,note\nsweep,\nmop,wet\n",
+        "item,note\nHex bolt,\nNut,small\nM8,\n",
         "id,note,colour\no1,,\no2,,\n"
       })
   void emptyCellsAreOrdinary(String table) {
@@ -675,10 +677,40 @@ class ImportReadingTest extends CommandTest {
 
   @Test
   void aSectionsHeadingOrAFooterIsNoTask() {
-    String table = "id,sku,qty\nFreezer,,\no1,A,1\n\nPrinted on Monday,,\n";
+    String table = "id,sku,qty\nFreezer,,\no1,A,\n\nPrinted on Monday,,\n";
 
     assertRefused(check(table), "line 2: It fills only one cell", "line 5:", "2 rows are bad");
     assertThat(check(table, "--no-totals").out()).contains("3 tasks were valid");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,sku,qty\nFreezer,,\no1,A,1\n",
+        "id,sku,qty\nA17,,\no1,A,1\n",
+        "id,sku\nFreezer,\no1,A\no2,B\n",
+        "id,sku\nAisle 2,\n1001,A\n1002,\n",
+        "id,sku,note\nFreezer,,\no1,A,\no2,,cold\n",
+        "id,priority\nPage 1 of 1,\no1,1\n",
+        "sku,qty\nFreezer,\nS-1,4\nS-2,5\n",
+        "lock,item\nFreezer,\np1,Nut\n",
+        "section,sku\nFreezer,\n,S-1\n,S-2\n"
+      })
+  void aHeadingIsNoTaskHoweverFewColumnsTheTasksFill(String table) {
+    assertRefused(headed(table), "line 2: It fills only one cell", "--literal", "1 row is bad");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sku,qty\n\nS-1,5\n,5\n",
+        "sku,qty\nS-1,4\nS-2,5\nSomme,9\n",
+        "item,qty\nNut,4\nBolt,5\nOrder total,9\nWasher,1\n",
+        "item,eur\nNut,0.1\nBolt,0.2\nWeek 3 total:,0.30\n",
+        "id,sku,qty\no1,A,4\no2,B,5\nResult,,9\n"
+      })
+  void anExactSumIsNoTaskUnderAVagueLabelOrAtTheEnd(String table) {
+    assertRefused(headed(table), "line 4: It looks like a total", "--literal", "1 row is bad");
   }
 
   @Test

@@ -64,6 +64,20 @@ final class Sums {
     return false;
   }
 
+  /** Returns whether a row has numbers, and each is its column's sum. */
+  boolean addUpTo(double[] numbers) {
+    boolean hasNumber = false;
+    for (int i = 0; i < sums.length; i += READINGS) {
+      boolean isSum =
+          (float) sums[i] == (float) numbers[i] || (float) sums[i + 1] == (float) numbers[i + 1];
+      if (numbers[i] != 0 && !isSum) {
+        return false;
+      }
+      hasNumber |= numbers[i] != 0;
+    }
+    return hasNumber;
+  }
+
   /** The last point or comma is the decimal one. Before three digits, it may instead group them. */
   private static void read(String cell, double[] numbers, int at) {
     double digits = 0;

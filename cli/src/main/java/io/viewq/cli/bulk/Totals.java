@@ -15,8 +15,12 @@ final class Totals {
   private static final String TOTAL =
       "(grand |sub-? ?|sous-)?(totals?|totaal|totale)|sum|(zwischen|gesamt)?summe|gesamt(ergebnis)?";
 
-  private static final String FUNCTION =
-      TOTAL + "|somme|result|résultat|resultado|risultato|ergebnis|count|average";
+  private static final String SUM = TOTAL + "|somme|result|résultat|resultado|risultato|ergebnis";
+  private static final String FUNCTION = SUM + "|count|average";
+
+  /** Such as Order total. Goods have such names too, so only the row's numbers can bear it out. */
+  private static final Pattern NAMES_A_SUM =
+      Pattern.compile("(?iu)(.* )?(%s)([ :].*)?".formatted(SUM));
 
   private static final Pattern BARE =
       Pattern.compile(
@@ -45,6 +49,14 @@ final class Totals {
     return OF_A_COLUMN.matcher(label).matches()
         && !columns.hasIdBeside(label, cells)
         && cells.stream().allMatch(cell -> isAmount(cell) || OF_A_COLUMN.matcher(cell).matches());
+  }
+
+  /** Returns whether a row has only numbers, beside a label with a word for a sum. */
+  static boolean namesASum(List<String> cells, Columns columns) {
+    String label = Records.label(cells);
+    return !columns.hasIdBeside(label, cells)
+        && NAMES_A_SUM.matcher(label).matches()
+        && cells.stream().allMatch(cell -> isAmount(cell) || cell.equals(label));
   }
 
   /**
