@@ -30,7 +30,7 @@ A report that is not renewed grows older by itself, so a stalled thread or a fro
 | what happens to a command | how it is seen | requeues are |
 |---|---|---|
 | It lies unread | Every 50 ms a client thread notes the time, and reports it once it has been through all its sockets (`ReadProgress`) | Late by the thread's lag |
-| It lies behind a full window of a native connection that has carried claims | The connection's backlog keeps that time from advancing | Late by the backlog's age |
+| It lies behind a full window of a native connection | The connection's backlog keeps that time from advancing | Late by the backlog's age |
 | It is queued, in flight, deferred or passed on | `Intake` wraps its caller | Late by its age, in its group |
 | It is refused, or its outcome is unknown | The same wrapper, or the port if it was never decoded | Stopped in its group for 10 s |
 | It is pipelined behind another HTTP request | The same as a full window, but dated afresh with each read | Late by the backlog's age |
@@ -78,8 +78,29 @@ The race in `HolderScenariosTest` swept 120 ms around the lease's end, and so no
 
 A request that never reached a node that the sequencer hears: one in a node that has been cut off for over 15 s, or in a frozen node
 that is no neighbour of the sequencer and is not reporting over a relay link. Watching those would take heartbeats between all nodes.
-A request whose client is still sending it has not been made yet.
+A request whose client is slow by itself has not been made yet.
 
-Nor is a command on a new plain connection that hangs up before its first turn. Such connections are closed unread, which spares a node the requests that a stampede has given up.
-A test that sent a command and closed at once showed it, by failing once on a busy machine. That test now uses a connection that has been served, and the other case is a known issue.
-The stand-in handler could keep the bytes and note a refusal for their zone; that has not been tried.
+## Requests that the node kept from being made
+
+A test that sent a command and closed at once failed once on a busy machine: a plain connection that hung up before its first turn was closed unread.
+Going through every place that drops or leaves bytes found nine more of its kind.
+
+| place | now |
+|---|---|
+| A plain connection hangs up before its turn, or a TLS one right behind its handshake, which was lost even on an idle node | Its bytes are served by a connection that is gone from the start, so only holders' commands get further |
+| An HTTP client hangs up during its token's check | Refused in its group, if the token is good |
+| A connection ends with input that waited for room, or the node drops one that has a good token | Refused in all groups |
+| A full window on a connection that has carried no claim yet | Counts like any other |
+| A stopping node closes its sockets | Refused in all groups |
+| A newcomer is turned away, loses its seat within 2 s, or its handshake makes room for another | Refused in all groups |
+| The kernel's backlog, and the handshake threads' queues | One more intake, driven by the thread that accepts (`AcceptProgress`). It wakes the handshake threads only while they have work |
+| A body that goes on only as it is read; a client that waits for a handshake or the greeting | A *holdup*, below |
+
+Reporting what has been read does not cover the last row. The node catches up, reports that, and only then does the request come. Two designs were dropped:
+
+- **Count an unfinished request from its first byte.** One robot that loses its Wi-Fi in the middle of a body would hold up all requeues for a minute, and so could any stranger.
+- **Take any wait of over 150 ms as a refusal.** Each hiccup would stop all requeues for 10 s.
+
+Instead a connection adds up only the time in which its *loop* was late (`Holdup`), and for the next 10 to 20 s all of the node's waits count as that much longer.
+On a healthy node that is 0, whatever clients do. A client that hangs up after a holdup of 150 ms has been refused.
+The price: after a freeze of 3 s with clients connecting, requeues stay 3 s late for up to 20 s. And strangers who keep every seat of a node turning over stop its groups' requeues, since a holder could not get in either.

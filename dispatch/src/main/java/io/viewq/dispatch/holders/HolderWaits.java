@@ -107,9 +107,12 @@ public final class HolderWaits implements WaitReports {
     long nowMillis = clock.monotonicMillis();
     // Intakes first: a command is noted as refused before it leaves its intake.
     Waits all = Waits.NONE;
+    long heldUpMillis = 0;
     for (Intake intake : intakes) {
       all = all.and(intake.waitsAt(nowMillis));
+      heldUpMillis += intake.heldUpMillis(); // A new connection passes through several threads.
     }
+    all = all.after(heldUpMillis);
     // A holder's first try may have gone to any node, at any time, so its age is unknown.
     Map<Integer, Integer> refused = new HashMap<>();
     refusedMillis.forEach(

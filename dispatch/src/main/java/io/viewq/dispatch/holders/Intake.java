@@ -28,6 +28,9 @@ public final class Intake {
 
   private static final int FEW_WATCHED = 1_024;
 
+  /** A client that gives up after the node has held it up for less had some other reason. */
+  private static final long DISCOURAGING_MILLIS = 150;
+
   private record Progress(Waits waits, long atMillis) {}
 
   private final HolderWaits node;
@@ -37,7 +40,13 @@ public final class Intake {
   private final List<Watched> watched = new ArrayList<>();
 
   private int sweepAtSize = FEW_WATCHED;
-  private long readUpToMillis;
+  private volatile long readUpToMillis;
+
+  // The longest that was given to heldUp in the present period of RETRY_MILLIS, and in the last.
+  private volatile long heldUpMillis;
+  private volatile long earlierHeldUpMillis;
+  private long periodBeganMillis;
+
   private volatile Progress progress;
 
   Intake(HolderWaits node, Clock clock) {
@@ -55,13 +64,20 @@ public final class Intake {
 
   /** Returns the caller to submit a request with, which has just been read. */
   public Caller watch(Request request, Caller caller) {
-    if (!isHolders(request)) {
-      return caller;
-    }
+    return isHolders(request) ? watchIn(request.getZone(), caller) : caller;
+  }
+
+  /** Counts what may be a holder's command for that zone as waiting, until the result is run. */
+  public Runnable watchUndecoded(String zone) {
+    Caller command = watchIn(zone, null);
+    return () -> command.reply(Reply.getDefaultInstance());
+  }
+
+  private Caller watchIn(String zone, @Nullable Caller caller) {
     if (watched.size() >= sweepAtSize) {
       sweep();
     }
-    Watched command = new Watched(request.getZone(), caller, readUpToMillis);
+    Watched command = new Watched(zone, caller, readUpToMillis);
     watched.add(command);
     return command;
   }
@@ -73,9 +89,38 @@ public final class Intake {
     }
   }
 
-  /** See {@link HolderWaits#refused}. It is for requests that were not even decoded. */
+  /**
+   * See {@link HolderWaits#refused}. It is for requests that were not even decoded, and for any
+   * thread.
+   */
   public void refused(@Nullable String zone) {
     node.refused(zone);
+  }
+
+  /**
+   * Says that this thread has held up, for that long in all, a client that has yet to send all of
+   * its request: one with a large body, or with a new connection. The request would have come that
+   * much sooner, so for a while all of the node's waits count as that much longer.
+   */
+  public void heldUp(long millis) {
+    heldUpMillis = Math.max(heldUpMillis, millis);
+  }
+
+  /** Says that such a client has hung up. It may have been a holder. For any thread. */
+  public void gaveUpAfter(long millis) {
+    if (millis >= DISCOURAGING_MILLIS) {
+      node.refused(null);
+    }
+  }
+
+  /** Returns the most that {@link #heldUp} was given lately. For any thread. */
+  public long heldUpMillis() {
+    return Math.max(heldUpMillis, earlierHeldUpMillis);
+  }
+
+  /** Returns by how much this thread's reading is behind a healthy one's. For any thread. */
+  public long lateMillis(long nowMillis) {
+    return Math.max(0, nowMillis - readUpToMillis - BRIEF_MILLIS);
   }
 
   /** Returns the time before which all that reached this thread's sockets has been read. */
@@ -88,6 +133,11 @@ public final class Intake {
     readUpToMillis = millis;
     sweep();
     long nowMillis = clock.monotonicMillis();
+    if (nowMillis - periodBeganMillis >= HolderWaits.RETRY_MILLIS) {
+      periodBeganMillis = nowMillis;
+      earlierHeldUpMillis = heldUpMillis;
+      heldUpMillis = 0;
+    }
     long anySinceMillis = millis;
     Map<Integer, Integer> groupMillis = new HashMap<>();
     for (Watched command : watched) {
@@ -118,7 +168,7 @@ public final class Intake {
   }
 
   private void sweep() {
-    watched.removeIf(command -> command.caller == null);
+    watched.removeIf(command -> command.isOver);
     sweepAtSize = Math.max(FEW_WATCHED, 2 * watched.size());
   }
 
@@ -127,10 +177,12 @@ public final class Intake {
     final String zone;
     final long sinceMillis;
 
-    /** Null once it is answered. */
+    volatile boolean isOver;
+
+    /** Null once it is answered, so that the list keeps no request alive. */
     volatile @Nullable Caller caller;
 
-    Watched(String zone, Caller caller, long sinceMillis) {
+    Watched(String zone, @Nullable Caller caller, long sinceMillis) {
       this.zone = zone;
       this.caller = caller;
       this.sinceMillis = sinceMillis;
@@ -143,6 +195,7 @@ public final class Intake {
       }
       Caller waiting = caller;
       caller = null;
+      isOver = true;
       if (waiting != null) {
         waiting.reply(reply);
       }

@@ -175,7 +175,11 @@ public final class ClientPorts implements AutoCloseable {
   }
 
   private void beginAccepting(@Nullable TokenVerifier tokens) {
-    Runnable accept = () -> listeners.forEach(listener -> listener.config().setAutoRead(true));
+    Runnable accept =
+        () -> {
+          listeners.forEach(listener -> listener.config().setAutoRead(true));
+          connections.beganAccepting(handshakes);
+        };
     if (tokens == null) {
       accept.run();
     } else {

@@ -11,7 +11,10 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.holders.Intake;
+import io.viewq.group.detector.Waits;
 import io.viewq.protocol.Framing;
+import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.Authenticate;
 import io.viewq.protocol.wire.Claims;
 import io.viewq.protocol.wire.ErrorCode;
@@ -37,6 +40,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
@@ -118,6 +122,42 @@ class SecurePortsTest {
     assertThat(length).isLessThan(1_000);
     assertThat(new String(record, 0, length, US_ASCII)).contains("Content-Length: 100");
     assertThat(socket.getInputStream().readNBytes(payload.size() - length)).endsWith('1');
+  }
+
+  @Test
+  void aHoldersCommandCountsThoughItsClientHangsUpRightBehindItsHandshake() throws Exception {
+    open(MANY, LONG);
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    node.loops.execute(released::join);
+    try {
+      https().send(completion(bearer(Role.DEVICE))).close();
+    } finally {
+      released.complete(null);
+    }
+
+    eventually(() -> holdersWait() == Waits.UNBOUNDED_MILLIS || !node.backend.calls.isEmpty());
+  }
+
+  @Test
+  void aStrangerCannotStopRequeuesThatWay() throws Exception {
+    open(MANY, LONG);
+    https().send(completion("Authorization: Bearer a.b.c")).close();
+
+    eventually(() -> node.gauge("viewq_client_connections") == 0);
+    assertThat(https().get("/live").status()).isEqualTo(200);
+    assertThat(holdersWait()).isLessThan(Waits.UNBOUNDED_MILLIS);
+  }
+
+  @Test
+  void aConnectionThatTheNodeKeepsWaitingCountsUntilItsRequestCanHaveCome() throws Exception {
+    // A node that has yet to learn the revocations accepts nobody for two seconds.
+    node = new TestPorts(PortLimits.standard(), new ClientPorts.Secured(security, 1));
+    ((SSLSocket) secure(node.port, "TLSv1.3")).startHandshake();
+
+    for (int i = 0; i < 10; i++) {
+      Thread.sleep(Intake.PERIOD_MILLIS);
+      assertThat(holdersWait()).isGreaterThan(1_000);
+    }
   }
 
   @Test
@@ -345,6 +385,15 @@ class SecurePortsTest {
   private void open(PortLimits limits) {
     security.tokens().markCurrent();
     node = new TestPorts(limits, new ClientPorts.Secured(security, 1));
+  }
+
+  private int holdersWait() {
+    return node.backend.holders.own().millisOf(ZoneTable.of(FakeBackend.GROUPS).groupOf("z"));
+  }
+
+  private static String completion(String authorization) {
+    return HttpSocket.write("complete", "{\"task\":\"t\",\"token\":1}")
+        .replaceFirst("\r\n", "\r\n" + authorization + "\r\n");
   }
 
   private HttpSocket https() throws IOException {

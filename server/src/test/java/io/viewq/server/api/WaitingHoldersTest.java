@@ -5,7 +5,9 @@ import static io.viewq.server.api.TestPorts.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.viewq.dispatch.holders.Intake;
 import io.viewq.group.detector.Waits;
+import io.viewq.protocol.Framing;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.Changed;
@@ -19,12 +21,12 @@ import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
 import io.viewq.server.api.FakeBackend.Call;
 import io.viewq.server.api.connection.PortLimits;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The ports report each way in which they keep a holder waiting. */
 class WaitingHoldersTest {
@@ -52,7 +54,6 @@ class WaitingHoldersTest {
   }
 
   @Test
-  @ExpectedToFail("A connection that has hung up before its first turn is closed unread")
   void soDoesOneOnANewConnectionThatHangsUpWhileTheNodeIsBusy() throws Exception {
     CompletableFuture<Void> released = new CompletableFuture<>();
     node.loops.execute(released::join);
@@ -68,6 +69,67 @@ class WaitingHoldersTest {
     for (int i = 0; i < clients; i++) {
       node.backend.nextCall().reply(DONE);
     }
+  }
+
+  @Test
+  void anyOtherRequestOfSuchAConnectionIsGivenUp() throws Exception {
+    whileTheLoopIsBusy(() -> node.http().send(write("claim", "{\"queues\":[\"q\"]}")).close());
+
+    assertThat(node.backend.nextCall().caller().isGone()).isTrue();
+  }
+
+  @Test
+  void aBodyThatTheNodeWasSlowToReadCountsFromWhenItCouldHaveCome() throws Exception {
+    String request = write("complete", COMPLETE);
+    HttpSocket client = node.http();
+    whileTheLoopIsBusy(() -> client.send(request.substring(0, 1_000)));
+
+    assertWaitsStayLong();
+    client.send(request.substring(1_000));
+    node.backend.nextCall().reply(DONE);
+  }
+
+  @Test
+  void soDoesARequestWhoseClientWaitsForTheNodesGreeting() throws Exception {
+    whileTheLoopIsBusy(() -> node.ungreeted().out.writeInt(Framing.PREAMBLE));
+
+    assertWaitsStayLong();
+  }
+
+  @Test
+  void aClientThatGivesUpOnSuchABodyHasBeenRefused() throws Exception {
+    whileTheLoopIsBusy(
+        () -> node.http().send(write("complete", COMPLETE).substring(0, 1_000)).close());
+
+    eventually(() -> waitOf(GROUP) == Waits.UNBOUNDED_MILLIS);
+  }
+
+  @Test
+  void aClientThatIsSlowByItselfDelaysNothing() throws Exception {
+    HttpSocket client = node.http().send(write("complete", COMPLETE).substring(0, 1_000));
+    for (int i = 0; i < 20; i++) {
+      Thread.sleep(LONG_MILLIS / 10);
+      client.send("1");
+    }
+
+    eventually(() -> waitOf(GROUP) < LONG_MILLIS);
+  }
+
+  @Test
+  void whatIsStillPipelinedWhenItsClientHangsUpHasBeenRefused() throws Exception {
+    node.http()
+        .send(HttpSocket.head("GET /v1/zones/z/queues") + write("complete", COMPLETE))
+        .close();
+
+    eventually(() -> waitOf(GROUP) == Waits.UNBOUNDED_MILLIS);
+  }
+
+  @Test
+  void soHasWhatAStoppingNodeLeavesInItsSockets() throws Exception {
+    TestPorts stopped = new TestPorts();
+    stopped.close();
+
+    assertThat(stopped.backend.holders.own().millisOf(GROUP)).isEqualTo(Waits.UNBOUNDED_MILLIS);
   }
 
   @Test
@@ -117,10 +179,8 @@ class WaitingHoldersTest {
   }
 
   @Test
-  void soDoesWhatLiesBehindTheFullWindowOfAConnectionWithHolders() throws Exception {
-    NativeSocket gateway = node.greeted().send(completion(1));
-    node.backend.nextCall().reply(DONE);
-    gateway.receive();
+  void soDoesWhatLiesBehindAFullWindow() throws Exception {
+    NativeSocket gateway = node.greeted();
     List<Call> window = new ArrayList<>();
     for (int id = 2; id < 2 + PortLimits.standard().requestsInFlight(); id++) {
       gateway.send(NativeSocket.read(id));
@@ -168,6 +228,31 @@ class WaitingHoldersTest {
     }
     node.backend.nextCall().reply(DONE);
     node.backend.nextCall().reply(DONE);
+  }
+
+  private interface Step {
+    void run() throws IOException;
+  }
+
+  /** Takes a step, and keeps the loop from seeing it for a long time. */
+  private void whileTheLoopIsBusy(Step step) throws Exception {
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    node.loops.execute(released::join);
+    try {
+      eventually(() -> waitOf(GROUP) > LONG_MILLIS / 4);
+      step.run();
+      eventually(() -> waitOf(GROUP) > 2 * LONG_MILLIS);
+    } finally {
+      released.complete(null);
+    }
+    node.settle();
+  }
+
+  private void assertWaitsStayLong() throws InterruptedException {
+    for (int i = 0; i < 10; i++) {
+      Thread.sleep(Intake.PERIOD_MILLIS);
+      assertThat(waitOf(GROUP)).isBetween(LONG_MILLIS, Waits.UNBOUNDED_MILLIS - 1);
+    }
   }
 
   private void assertOnlyItsGroupIsStopped() {

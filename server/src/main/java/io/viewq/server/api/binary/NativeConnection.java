@@ -7,7 +7,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.socket.SocketChannel;
-import io.viewq.dispatch.holders.Intake;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.protocol.Framing;
@@ -17,7 +16,6 @@ import io.viewq.protocol.wire.Authenticate;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
-import io.viewq.protocol.wire.Write;
 import io.viewq.server.api.Backend;
 import io.viewq.server.api.WrongCluster;
 import io.viewq.server.api.connection.BulkyRequests;
@@ -37,6 +35,9 @@ public final class NativeConnection extends Connection {
 
   /** The {@code id} of a failure that concerns the connection, or a frame without a legible id. */
   private static final long NO_REQUEST = 0;
+
+  /** A token and the map, and then the request for which the client has come. */
+  private static final int OPENING_STEPS = 3;
 
   private static final int THROTTLED_RETRY_AFTER_MILLIS = 100;
   private static final Reply THROTTLED =
@@ -70,7 +71,7 @@ public final class NativeConnection extends Connection {
   private int requestsInFlight;
   private long bytesInFlight;
   private boolean greeted;
-  private boolean carriesHolders;
+  private int openingStepsLeft = OPENING_STEPS;
   private long bytesToSkip;
 
   /** All connections of the loop have the same throttles and watchers. */
@@ -201,15 +202,14 @@ public final class NativeConnection extends Connection {
     return requestsInFlight > 0;
   }
 
-  /** Nobody can tell what waits behind a full window, but a mere loader's is no holder's. */
   @Override
-  protected boolean keepsHoldersWaiting(boolean hasInput) {
-    return carriesHolders && hasInput && !hasRoom();
+  protected boolean isOpening() {
+    return openingStepsLeft > 0;
   }
 
   @Override
   protected void explain(Drop reason) {
-    if (reason == Drop.BUFFERS_FULL && carriesHolders) {
+    if (reason == Drop.BUFFERS_FULL && !gate().isStranger()) {
       loop().intake().refused(null);
     }
     if (greeted) {
@@ -275,8 +275,7 @@ public final class NativeConnection extends Connection {
 
   private void serve(Request request) {
     Exchange exchange = new Exchange(this, request, arrivedMillis());
-    Write write = request.getWrite();
-    carriesHolders |= Intake.isHolders(request) || write.hasClaim() || write.hasClaimTask();
+    openingStepsLeft = request.getZone().isEmpty() ? Math.max(0, openingStepsLeft - 1) : 0;
     if (isThrottled(exchange)) {
       loop().intake().answered(request, THROTTLED);
       refuse(request.getId(), THROTTLED);

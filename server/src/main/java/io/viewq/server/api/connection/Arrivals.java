@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.concurrent.RejectedExecutionException;
 
 /**
  * The first steps of new connections on one thread. Each costs as much as many requests, and
@@ -16,6 +17,9 @@ import java.util.SequencedSet;
  */
 final class Arrivals {
   private static final long SLICE_NANOS = MICROSECONDS.toNanos(500);
+
+  /** A pass reads at most 4,096 sockets at first, and twice as many after each that was full. */
+  private static final int PASSES_OVER_ALL_SOCKETS = 8;
 
   private final EventExecutor thread;
   private final SequencedSet<Runnable> waiting = new LinkedHashSet<>();
@@ -43,6 +47,22 @@ final class Arrivals {
     while (!waiting.isEmpty()) {
       waiting.removeFirst().run();
     }
+  }
+
+  /**
+   * Runs a step once the connections that were accepted so far have been read. It takes their way,
+   * first as a task and then in turn, so that it stays behind them. For any thread.
+   */
+  void onceAllIsRead(Runnable step) {
+    try {
+      thread.execute(() -> addLast(() -> afterPasses(PASSES_OVER_ALL_SOCKETS, step)));
+    } catch (RejectedExecutionException _) {
+      // The thread has ended, and reads nothing any more.
+    }
+  }
+
+  private void afterPasses(int count, Runnable step) {
+    var _ = thread.schedule(count == 1 ? step : () -> afterPasses(count - 1, step), 0, NANOSECONDS);
   }
 
   private void takeSlice() {

@@ -1,7 +1,6 @@
 package io.viewq.server.api.connection;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.util.concurrent.EventExecutor;
 import io.viewq.group.Clock;
@@ -14,11 +13,6 @@ import java.util.Collection;
  */
 final class Awakenings {
   private static final long TICK_MILLIS = 50;
-
-  /**
-   * The ports' backlogs hold no more, so a stream of newer connections delays the end no longer.
-   */
-  private static final long MOST_WAITING = 2L * Connections.ACCEPT_BACKLOG;
 
   private final EventExecutor thread;
   private final Seats seats;
@@ -43,21 +37,7 @@ final class Awakenings {
     tickMillis = clock.monotonicMillis();
     if (tickMillis - lastMillis > Pauses.LONGEST_STEP_MILLIS) {
       loops.forEach(loop -> loop.unread().addPause(lastMillis));
-      awaitLastAccept(seats.accepted() + MOST_WAITING);
+      seats.onceAllAreAccepted(thread, () -> loops.forEach(Loop::endPauseOnceRead));
     }
-  }
-
-  /** A timer runs after the next pass over the ports. One that accepts nobody has emptied them. */
-  private void awaitLastAccept(long limit) {
-    long before = seats.accepted();
-    Runnable check =
-        () -> {
-          if (seats.accepted() == before || seats.accepted() >= limit) {
-            loops.forEach(Loop::endPauseOnceRead);
-          } else {
-            awaitLastAccept(limit);
-          }
-        };
-    var _ = thread.schedule(check, 0, NANOSECONDS);
   }
 }

@@ -69,6 +69,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   private final @Nullable TlsRecords records;
   private final Outbox outbox;
   private final InputDate inputDate;
+  private final Holdup holdup;
   private ByteBuf input = Unpooled.EMPTY_BUFFER;
   private Phase phase = Phase.SERVING;
   private long countedBytes;
@@ -97,6 +98,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     this.records = channel.pipeline().get(TlsRecords.class);
     this.outbox = new Outbox(channel, this::readerProgressed);
     this.inputDate = new InputDate(channel, loop.unread(), loop.clock());
+    this.holdup = new Holdup(loop.intake());
   }
 
   /** Whether another request may be in flight. */
@@ -131,8 +133,10 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     return false;
   }
 
-  /** Whether a holder's command may have arrived here that this node is not yet ready to take. */
-  protected abstract boolean keepsHoldersWaiting(boolean hasInput);
+  /** Whether the client may be waiting for an answer before it sends its first real request. */
+  protected boolean isOpening() {
+    return false;
+  }
 
   /** Frees what is held for an unfinished request, once the connection has closed. */
   protected void forgetUnfinished() {}
@@ -195,27 +199,20 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public final void channelRead(ChannelHandlerContext context, Object message) {
-    inputDate.noteRead();
-    input =
-        ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, (ByteBuf) message);
-    takeRequests();
+    take((ByteBuf) message);
   }
 
   @Override
   public final void channelReadComplete(ChannelHandlerContext context) {
     hasNewInput = true; // Also if it was only a part of a TLS record.
     inputDate.noteEndOfRead();
+    holdup.noteRead(isUnfinished(), loop.clock().monotonicMillis());
     proceed();
   }
 
   @Override
   public final void handlerRemoved(ChannelHandlerContext context) {
-    close();
-    discardInput();
-    forgetUnfinished();
-    outbox.discard();
-    loop.buffers().giveBack(countedBytes);
-    loop.forget(this);
+    end();
   }
 
   @Override
@@ -223,12 +220,24 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     fail(cause);
   }
 
+  /**
+   * Serves a channel that closed before it had a connection. Its client is gone, so only a holder's
+   * commands get any further.
+   */
+  final void takeLastInput(List<ByteBuf> last) {
+    unreachable = true;
+    last.forEach(bytes -> guarded(() -> take(bytes.retainedSlice())));
+    last.forEach(ByteBuf::release);
+    end();
+  }
+
   final InputDate inputDate() {
     return inputDate;
   }
 
+  /** Nobody can tell what waits for room, so anything but a stranger's may be a holder's. */
   final boolean keepsHoldersWaiting() {
-    return isServing() && !closed && keepsHoldersWaiting(input.isReadable());
+    return isServing() && !closed && isBackedUp() && !gate.isStranger();
   }
 
   final boolean isUnreachable() {
@@ -350,9 +359,32 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
         });
   }
 
+  private void take(ByteBuf bytes) {
+    inputDate.noteRead();
+    input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(channel.alloc(), input, bytes);
+    takeRequests();
+  }
+
+  private void end() {
+    if (isBackedUp() && !gate.isStranger()) {
+      loop.intake().refused(null);
+    } else if (isUnfinished()) {
+      holdup.noteHangUp(loop.clock().monotonicMillis());
+    }
+    close();
+    discardInput();
+    forgetUnfinished();
+    outbox.discard();
+    loop.buffers().giveBack(countedBytes);
+    loop.forget(this);
+  }
+
   private void takeRequests() {
     while (isServing() && !closed && input.isReadable() && !isFull() && takeRequest(input)) {
       sweepsAwaitingInput = 0;
+      if (!isOpening()) {
+        holdup.noteRequest();
+      }
       if (outbox.batchBytes() >= BATCH_BYTES) {
         outbox.send();
       }
@@ -363,14 +395,25 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     } else {
       discardInput();
     }
-    boolean isBackedUp = input.isReadable() && isFull();
+    boolean isBackedUp = isBackedUp();
+    boolean wasBackedUp = !channel.config().isAutoRead();
     channel.config().setAutoRead(!isBackedUp);
     if (isBackedUp) {
       inputDate.noteLeftUnread();
+    } else if (wasBackedUp) {
+      loop.progress().tookAll(this);
     }
     if (keepsHoldersWaiting()) {
       loop.progress().leftUnread(this);
     }
+  }
+
+  private boolean isBackedUp() {
+    return input.isReadable() && isFull();
+  }
+
+  private boolean isUnfinished() {
+    return isOpening() || isReceiving();
   }
 
   private boolean awaitsInput() {
@@ -494,6 +537,9 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void drop(Drop reason) {
+    if (!gate.isStranger()) {
+      loop.intake().refused(null); // A holder's command may be in the socket.
+    }
     loop.metrics().dropped(reason);
     close();
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -14,14 +15,18 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.EventExecutor;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.viewq.dispatch.holders.HolderWaits;
+import io.viewq.dispatch.holders.Intake;
 import io.viewq.group.Clock;
 import io.viewq.server.loop.Budget;
 import io.viewq.server.loop.ReplyBacklog;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** All of a node's client connections, and the bounds that they share. */
 public final class Connections {
@@ -36,6 +41,11 @@ public final class Connections {
   final EventLoopGroup threads;
   final PortMetrics metrics;
 
+  /** Of the connections that have yet to reach a loop. */
+  final Intake newcomers;
+
+  private final EventExecutor acceptor;
+  private final Clock clock;
   private final Seats seats;
   private final IdentityHashMap<EventExecutor, Loop> loops = new IdentityHashMap<>();
 
@@ -51,12 +61,22 @@ public final class Connections {
     Budget buffers = new Budget(limits.bufferedBytes());
     ReplyBacklog backlog = new ReplyBacklog(limits.replyBytes());
     metrics = new PortMetrics(registry, open, buffers);
-    seats = new Seats(open, metrics, this::reviewTokens);
+    this.acceptor = acceptor.next();
+    this.clock = clock;
+    newcomers = holders.newIntake();
+    seats = new Seats(open, metrics, this::reviewTokens, () -> newcomers.refused(null));
     for (EventExecutor thread : threads) {
       loops.put(
           thread, new Loop(thread, limits, buffers, backlog, metrics, holders.newIntake(), clock));
     }
     new Awakenings(acceptor.next(), seats, List.copyOf(loops.values()), clock).start();
+  }
+
+  /** Says that the ports have begun to accept. Until then, their clients are kept waiting. */
+  public void beganAccepting(@Nullable Handshakes handshakes) {
+    Supplier<CompletableFuture<Boolean>> catchUp =
+        handshakes == null ? () -> CompletableFuture.completedFuture(false) : handshakes::catchUp;
+    acceptor.execute(new AcceptProgress(acceptor, seats, newcomers, clock, catchUp)::check);
   }
 
   /** Returns a port without TLS. */
@@ -86,16 +106,21 @@ public final class Connections {
   }
 
   private void admitInTurn(SocketChannel channel, Factory protocol) {
-    ChannelHandler standIn = new CloseOnError();
+    Loop loop = loopOn(channel.eventLoop());
+    ChannelHandler standIn = new StandIn(input -> loop.takeLastInput(channel, protocol, input));
     channel.pipeline().addLast(standIn);
-    loopOn(channel.eventLoop())
-        .receive(
-            () -> {
-              if (channel.isActive()) {
-                channel.pipeline().remove(standIn);
-              }
-              admit(channel, protocol);
-            });
+    loop.receive(
+        () -> {
+          if (channel.isActive()) {
+            channel.pipeline().remove(standIn);
+          }
+          admit(channel, protocol);
+        });
+  }
+
+  void handshakeWasGivenUp() {
+    newcomers.gaveUpAfter(
+        Math.max(newcomers.heldUpMillis(), newcomers.lateMillis(clock.monotonicMillis())));
   }
 
   Loop loopOn(EventExecutor thread) {
@@ -114,6 +139,7 @@ public final class Connections {
 
   /** Lets each connection send what it owes, for at most {@code grace}, and then closes it. */
   public void close(Duration grace) {
+    newcomers.refused(null); // Whatever is in the sockets from now on is never read.
     CompletableFuture<?>[] emptied =
         loops.values().stream().map(loop -> loop.close(grace)).toArray(CompletableFuture[]::new);
     // A loop that is stuck must not keep the node from exiting.
@@ -122,8 +148,28 @@ public final class Connections {
         .join();
   }
 
-  /** Clients reset what they give up, and Netty would log a stack trace for each. */
-  private static final class CloseOnError extends ChannelInboundHandlerAdapter {
+  /** Stands in for a connection until its turn. Its socket is read only if its client hangs up. */
+  private static final class StandIn extends ChannelInboundHandlerAdapter {
+    private final Consumer<List<ByteBuf>> lastInputTaker;
+    private final List<ByteBuf> input = new ArrayList<>();
+
+    StandIn(Consumer<List<ByteBuf>> lastInputTaker) {
+      this.lastInputTaker = lastInputTaker;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      input.add((ByteBuf) message);
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+      if (!input.isEmpty()) {
+        lastInputTaker.accept(input);
+      }
+    }
+
+    /** Clients reset what they give up, and Netty would log a stack trace for each. */
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       var _ = context.close();

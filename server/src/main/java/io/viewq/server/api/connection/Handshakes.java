@@ -24,6 +24,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 
@@ -83,6 +84,21 @@ public final class Handshakes implements Executor, AutoCloseable {
     }
   }
 
+  /**
+   * Completes once all that has reached the handshakes by now is answered, and tells whether any of
+   * them is still in progress.
+   */
+  CompletableFuture<Boolean> catchUp() {
+    CompletableFuture<Boolean> all = CompletableFuture.completedFuture(false);
+    for (Desk desk : desks.values()) {
+      CompletableFuture<Boolean> one = new CompletableFuture<>();
+      Runnable end = () -> one.complete(!desk.inProgress.isEmpty());
+      desk.unbegun.onceAllIsRead(() -> desk.unbegun.addLast(end));
+      all = all.thenCombine(one, Boolean::logicalOr);
+    }
+    return all;
+  }
+
   /** Closes the connections that have not finished their handshakes. */
   @Override
   public void close() {
@@ -108,9 +124,10 @@ public final class Handshakes implements Executor, AutoCloseable {
     private final Runnable beginning = this::begin;
     private final Future<?> deadline;
 
-    private final List<Object> early = new ArrayList<>(1);
+    private final List<ByteBuf> early = new ArrayList<>(1);
     private int earlyBytes;
     private boolean hasSpoken;
+    private boolean hasSucceeded;
     private boolean isOver;
 
     Handshake(SocketChannel channel, Connections.Factory protocol, byte[] plainRefusal) {
@@ -130,6 +147,7 @@ public final class Handshakes implements Executor, AutoCloseable {
       seat.setStranger(true);
       desk.inProgress.add(this);
       if (desk.inProgress.size() > maxPerThread) {
+        connections.newcomers.refused(null);
         desk.inProgress.getFirst().drop(Drop.SLOW_HANDSHAKE);
       }
     }
@@ -158,6 +176,7 @@ public final class Handshakes implements Executor, AutoCloseable {
         if (!outcome.isSuccess()) {
           drop(Drop.FAILED_HANDSHAKE);
         } else if (end()) {
+          hasSucceeded = true;
           var _ = channel.deregister().addListener(_ -> move());
         }
       }
@@ -171,14 +190,22 @@ public final class Handshakes implements Executor, AutoCloseable {
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
       end();
+      if (hasSucceeded && !early.isEmpty()) {
+        Loop loop = connections.loopOn(connections.threads.next());
+        loop.execute(() -> loop.takeLastInput(channel, protocol, early));
+        return;
+      }
       early.forEach(ReferenceCountUtil::release);
+      if (hasSpoken && !channel.isOpen()) {
+        connections.handshakeWasGivenUp();
+      }
     }
 
     /** Runs once all that has arrived is read, so a client that has hung up costs nothing. */
     @SuppressWarnings("ThreadPriorityCheck") // Only waits depend on it.
     private void begin() {
       if (channel.isActive()) {
-        List<Object> hello = takeEarly();
+        List<ByteBuf> hello = takeEarly();
         channel.pipeline().addFirst(new TlsRecords(), tls.acceptClient(channel.alloc()));
         hello.forEach(channel.pipeline()::fireChannelRead);
         channel.pipeline().fireChannelReadComplete();
@@ -196,10 +223,10 @@ public final class Handshakes implements Executor, AutoCloseable {
       }
     }
 
-    private List<Object> takeEarly() {
+    private List<ByteBuf> takeEarly() {
       earlyBytes = 0;
       channel.config().setAutoRead(true);
-      List<Object> taken = List.copyOf(early);
+      List<ByteBuf> taken = List.copyOf(early);
       early.clear();
       return taken;
     }
@@ -218,7 +245,7 @@ public final class Handshakes implements Executor, AutoCloseable {
 
     private void arrive() {
       if (channel.isActive()) {
-        List<Object> requests = takeEarly();
+        List<ByteBuf> requests = takeEarly();
         ChannelHandlerContext decrypted = channel.pipeline().remove(this).context(SslHandler.class);
         connections.admit(channel, protocol);
         requests.forEach(decrypted::fireChannelRead);

@@ -3,6 +3,7 @@ package io.viewq.server.api.connection;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.EventExecutor;
 import io.viewq.dispatch.holders.Intake;
@@ -35,9 +36,6 @@ public final class Loop {
 
   /** With more than this in answered exchanges, their replies are sent before the next request. */
   private static final long MAX_POSTED_BYTES = 1 << 20;
-
-  /** A pass reads at most 4,096 sockets at first, and twice as many after each that was full. */
-  private static final int PASSES_OVER_ALL_SOCKETS = 8;
 
   private final EventExecutor thread;
   private final PortLimits limits;
@@ -103,11 +101,6 @@ public final class Loop {
     return progress.intake();
   }
 
-  /** See {@link ReadProgress#tookAll}. */
-  public void tookAllOf(Connection connection) {
-    progress.tookAll(connection);
-  }
-
   ReadProgress progress() {
     return progress;
   }
@@ -130,7 +123,7 @@ public final class Loop {
 
   /** Ends the oldest pause once what gathered in it has been read. For any thread. */
   void endPauseOnceRead() {
-    execute(() -> onceAllIsRead(unread::removePause));
+    arrivals.onceAllIsRead(unread::removePause);
   }
 
   /** Runs a new connection's first step on the loop, in its turn. For any thread. */
@@ -147,6 +140,11 @@ public final class Loop {
     connections.add(connection);
     channel.pipeline().addLast(connection);
     channel.config().setAutoRead(true);
+  }
+
+  /** Takes what a client sent that hung up before it was admitted. It may be a holder's command. */
+  void takeLastInput(SocketChannel channel, Connections.Factory protocol, List<ByteBuf> input) {
+    protocol.create(channel, this).takeLastInput(input);
   }
 
   void watch(Connection connection) {
@@ -232,17 +230,9 @@ public final class Loop {
     }
   }
 
-  /**
-   * Runs a step once the connections that were accepted so far have been read. It takes their way,
-   * first as a task and then in turn, so that it stays behind them.
-   */
-  private void onceAllIsRead(Runnable step) {
-    receive(() -> afterPasses(PASSES_OVER_ALL_SOCKETS, step));
-  }
-
   private void checkProgress() {
     progress.beginCheck();
-    onceAllIsRead(
+    arrivals.onceAllIsRead(
         () -> {
           progress.endCheck();
           var _ = thread.schedule(this::checkProgress, Intake.PERIOD_MILLIS, MILLISECONDS);
@@ -252,10 +242,6 @@ public final class Loop {
   /** A timer, unlike a task, also lets the tasks go first that this pass has yet to add. */
   private void afterPass(Runnable step) {
     var _ = thread.schedule(step, 0, NANOSECONDS);
-  }
-
-  private void afterPasses(int count, Runnable step) {
-    afterPass(count == 1 ? step : () -> afterPasses(count - 1, step));
   }
 
   private void deliverReplies() {

@@ -1,6 +1,7 @@
 package io.viewq.server.api.connection;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.Channel;
@@ -8,6 +9,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.AttributeKey;
+import io.netty.util.concurrent.EventExecutor;
 import io.viewq.server.loop.Budget;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -37,9 +39,13 @@ final class Seats extends ChannelInboundHandlerAdapter {
   /** A newcomer is let in before the stranger's own thread has closed that, and both are files. */
   private static final int MAX_LEAVING = 128;
 
+  /** The ports' backlogs hold no more, so a stream of newer connections delays no step longer. */
+  private static final long MOST_WAITING = 2L * Connections.ACCEPT_BACKLOG;
+
   private final Budget seats;
   private final PortMetrics metrics;
   private final Runnable reviewTokens;
+  private final Runnable refused;
   private long accepted;
   private long nextWarningNanos = System.nanoTime();
   private long nextReviewNanos = System.nanoTime();
@@ -49,8 +55,14 @@ final class Seats extends ChannelInboundHandlerAdapter {
   private final SequencedSet<Seat> sheltered = new LinkedHashSet<>();
   private int leaving;
 
-  /** {@code reviewTokens} finds the connections whose tokens have expired while they were idle. */
-  Seats(Budget seats, PortMetrics metrics, Runnable reviewTokens) {
+  /**
+   * Makes the seats.
+   *
+   * @param reviewTokens finds the connections whose tokens have expired while they were idle
+   * @param refused runs whenever a client is sent away before it has had time to show its token
+   */
+  Seats(Budget seats, PortMetrics metrics, Runnable reviewTokens, Runnable refused) {
+    this.refused = refused;
     this.seats = seats;
     this.metrics = metrics;
     this.reviewTokens = reviewTokens;
@@ -65,6 +77,25 @@ final class Seats extends ChannelInboundHandlerAdapter {
     return accepted;
   }
 
+  /** Runs a step once the connections that wait in the kernel now have been accepted. */
+  void onceAllAreAccepted(EventExecutor thread, Runnable step) {
+    awaitLastAccept(thread, accepted + MOST_WAITING, step);
+  }
+
+  /** A timer runs after the next pass over the ports. One that accepts nobody has emptied them. */
+  private void awaitLastAccept(EventExecutor thread, long limit, Runnable step) {
+    long before = accepted;
+    Runnable check =
+        () -> {
+          if (accepted == before || accepted >= limit) {
+            step.run();
+          } else {
+            awaitLastAccept(thread, limit, step);
+          }
+        };
+    var _ = thread.schedule(check, 0, NANOSECONDS);
+  }
+
   @Override
   public void channelRead(ChannelHandlerContext context, Object connection) {
     accepted++;
@@ -77,6 +108,7 @@ final class Seats extends ChannelInboundHandlerAdapter {
     } else {
       channel.unsafe().closeForcibly(); // It has no event loop yet.
       metrics.dropped(Drop.TOO_MANY_CONNECTIONS);
+      refused.run();
       noteFull();
     }
   }
@@ -88,7 +120,11 @@ final class Seats extends ChannelInboundHandlerAdapter {
       if (exposed.isEmpty() || leaving >= MAX_LEAVING) {
         return null;
       }
-      exposed.removeFirst().evict();
+      Seat oldest = exposed.removeFirst();
+      if (nowNanos - oldest.takenNanos < SHELTER_NANOS) {
+        refused.run();
+      }
+      oldest.evict();
     }
     seats.take(1);
     return new Seat(nowNanos, isFull);

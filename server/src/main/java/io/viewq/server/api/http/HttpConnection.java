@@ -66,6 +66,8 @@ public final class HttpConnection extends Connection {
   /** It waits here and not in the executor's queue, which would keep it after a close. */
   private @Nullable Received awaitingCheck;
 
+  private boolean hasRouted;
+
   public HttpConnection(
       SocketChannel channel,
       Loop loop,
@@ -116,9 +118,7 @@ public final class HttpConnection extends Connection {
         reader = null;
         serve(received);
       }
-      if (!input.isReadable()) {
-        loop().tookAllOf(this);
-      }
+
       return received != null;
     } catch (InvalidRequestException e) {
       reader = null;
@@ -152,12 +152,6 @@ public final class HttpConnection extends Connection {
   @Override
   protected boolean owesReplies() {
     return current != null && waiting == null;
-  }
-
-  /** Input behind the request that is being served has been pipelined. */
-  @Override
-  protected boolean keepsHoldersWaiting(boolean hasInput) {
-    return awaitingCheck != null || (hasInput && current != null && !gate().isStranger());
   }
 
   @Override
@@ -201,12 +195,34 @@ public final class HttpConnection extends Connection {
     // A signature costs more than a request, and a stampede brings thousands.
     awaitingCheck = received;
     String token = HttpApi.tokenOf(received);
+    String zone = HttpApi.zoneIfHolders(received.head());
+    Runnable endWatch = zone == null ? () -> {} : loop().intake().watchUndecoded(zone);
     var _ =
         CompletableFuture.runAsync(() -> gate().expect(token), elsewhere)
-            .whenComplete((_, _) -> later(() -> route(requireNonNull(awaitingCheck))));
+            .whenComplete(
+                (_, _) -> {
+                  later(() -> route(requireNonNull(awaitingCheck)));
+                  loop().execute(() -> endCheck(token, zone, endWatch));
+                });
+  }
+
+  /** A holder that hung up during its token's check must send its command again. */
+  private void endCheck(String token, @Nullable String zone, Runnable endWatch) {
+    if (zone != null && !hasRouted) {
+      try {
+        var _ = gate().present(token);
+        loop().intake().refused(zone);
+      } catch (InvalidRequestException refusal) {
+        if (Replies.asksForRetry(refusal.reply().getFailure().getCode())) {
+          loop().intake().refused(zone);
+        }
+      }
+    }
+    endWatch.run();
   }
 
   private void route(Received received) {
+    hasRouted = true;
     awaitingCheck = null;
     try {
       switch (api.route(received, gate(), loop().bulky())) {

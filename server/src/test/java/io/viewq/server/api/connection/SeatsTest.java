@@ -7,6 +7,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.viewq.server.loop.Budget;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -15,10 +16,14 @@ class SeatsTest {
   private static final int FREE = 10;
 
   private final Budget seats = new Budget(FREE);
+  private final AtomicInteger refusals = new AtomicInteger();
   private final EmbeddedChannel port =
       new EmbeddedChannel(
           new Seats(
-              seats, new PortMetrics(new PrometheusRegistry(), seats, new Budget(0)), () -> {}));
+              seats,
+              new PortMetrics(new PrometheusRegistry(), seats, new Budget(0)),
+              () -> {},
+              refusals::incrementAndGet));
 
   @BeforeEach
   void fillWithStrangers() {
@@ -34,6 +39,16 @@ class SeatsTest {
 
     assertThat(first).filteredOn(EmbeddedChannel::isOpen).hasSize(FREE / 2);
     assertThat(rest.reversed().subList(0, FREE / 2)).allMatch(EmbeddedChannel::isOpen);
+  }
+
+  @Test
+  void onlyAStrangerThatHadNoTimeToShowItsTokenCountsAsRefused() {
+    port.advanceTimeBy(2, SECONDS);
+    arrive(FREE);
+    assertThat(refusals).hasValue(0);
+
+    arrive();
+    assertThat(refusals).hasValue(1);
   }
 
   @Test
