@@ -84,20 +84,21 @@ record ScenarioText(PrintWriter out) {
                 waits.longestMillis()));
   }
 
+  /** One line: each trial's value, and then how they stand to the targets. */
   private void score(Score score) {
     out.printf(
-        "%s: %s%n",
+        "%s: %s",
         score.name(),
         score.values().stream().map(ScenarioText::number).collect(Collectors.joining("  ")));
     for (Score.Target target : score.targets()) {
       out.printf(
-          "  %-8s%s %s; target %s %s%n",
-          target.met() ? "met" : "MISSED",
+          "  [%s%s %s, target %s]",
+          target.met() ? "" : "MISSED: ",
           target.bound() == Score.Bound.MEDIAN_AT_MOST ? "median" : "worst",
           target.measured() == null ? "not measured" : number(target.measured()),
-          target.bound() == Score.Bound.ALL_AT_LEAST ? "at least" : "at most",
           number(target.limit()));
     }
+    out.println();
   }
 
   private static String number(double value) {

@@ -27,8 +27,11 @@ final class TemporaryOptions {
   @Option(names = "--servers", paramLabel = "N", description = "Its nodes (default: 5).")
   private int nodes = LocalCluster.Shape.DEFAULT.nodes();
 
-  @Option(names = "--groups", paramLabel = "N", description = "Its groups (default: 64).")
-  private int groups = LocalCluster.Shape.DEFAULT.groups();
+  @Option(
+      names = "--groups",
+      paramLabel = "N",
+      description = "Its groups (default: 64, or as the scenario says).")
+  private Optional<Integer> groups = Optional.empty();
 
   @Option(
       names = "--data",
@@ -97,7 +100,10 @@ final class TemporaryOptions {
 
   LocalCluster.Shape shape(Workload workload) {
     boolean byDefault = workload.profile() == Profile.WAREHOUSE && !insecure;
-    return shape(secure || byDefault, LocalCluster.Shape.DEFAULT.retryWindow());
+    return shape(
+        LocalCluster.Shape.DEFAULT.groups(),
+        secure || byDefault,
+        LocalCluster.Shape.DEFAULT.retryWindow());
   }
 
   LocalCluster.Shape shape(Scenario scenario, Setup setup) {
@@ -109,7 +115,7 @@ final class TemporaryOptions {
       throw new IllegalArgumentException(
           "%s needs at least %d servers".formatted(scenario, scenario.fewestNodes()));
     }
-    return shape(!insecure, scenario.retryWindow(setup.duration()));
+    return shape(scenario.groups(), !insecure, scenario.retryWindow(setup.duration()));
   }
 
   private Launcher launcher() {
@@ -146,10 +152,10 @@ final class TemporaryOptions {
     }
   }
 
-  private LocalCluster.Shape shape(boolean withTls, Duration retryWindow) {
+  private LocalCluster.Shape shape(int defaultGroups, boolean withTls, Duration retryWindow) {
     if (secure && insecure) {
       throw new IllegalArgumentException("give --secure or --insecure, not both");
     }
-    return new LocalCluster.Shape(nodes, groups, withTls, retryWindow);
+    return new LocalCluster.Shape(nodes, groups.orElse(defaultGroups), withTls, retryWindow);
   }
 }

@@ -6,10 +6,12 @@ import io.viewq.fleet.measure.Figures.Waits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** Folds a fleet's samples into a timeline, and into the watches that are open. Thread-safe. */
 public final class Recorder implements Consumer<Sample> {
@@ -26,6 +28,7 @@ public final class Recorder implements Consumer<Sample> {
     private final Histogram micros = Waits.histogram();
     private final long startNanos = System.nanoTime();
     private volatile long endNanos = Long.MAX_VALUE;
+    private volatile @Nullable Sample slowest;
 
     private Watch(Predicate<Sample> filter) {
       this.filter = filter;
@@ -45,11 +48,18 @@ public final class Recorder implements Consumer<Sample> {
       }
     }
 
+    public Optional<Sample> slowest() {
+      return Optional.ofNullable(slowest);
+    }
+
     private void record(Sample sample) {
       if (sample.answeredNanos() >= startNanos
           && sample.dueNanos() < endNanos
           && filter.test(sample)) {
         micros.recordValue(sample.waitMicros());
+        if (slowest == null || sample.waitMicros() > slowest.waitMicros()) {
+          slowest = sample;
+        }
       }
     }
   }

@@ -29,7 +29,7 @@ public record Sample(
         exchange.answeredNanos());
   }
 
-  long waitMicros() {
+  public long waitMicros() {
     return (answeredNanos - dueNanos) / 1_000;
   }
 }

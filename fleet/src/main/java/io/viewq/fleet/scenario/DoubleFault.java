@@ -3,8 +3,7 @@ package io.viewq.fleet.scenario;
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.cluster.LocalNode;
 import io.viewq.fleet.cluster.LogTail;
-import io.viewq.fleet.measure.Figures.Waits;
-import io.viewq.fleet.stage.Gauge;
+import io.viewq.fleet.stage.Outage;
 import io.viewq.fleet.stage.Script;
 import io.viewq.fleet.stage.Stage;
 import io.viewq.fleet.stage.Trial;
@@ -24,19 +23,18 @@ enum DoubleFault implements Script {
 
   @Override
   public void play(Stage stage) throws IOException, InterruptedException {
-    Gauge longest = stage.gauge("longest wait, ms").atMost(1_000);
+
     stage.startFleet();
     List<LocalNode> replicas = stage.groups().replicasOf(stage.groups().busiest());
     stage.trials(
         trial -> {
-          Waits waits =
-              stage.waitsDuring(
-                  () -> {
-                    harm(stage, trial, replicas.get(0), replicas.get(1));
-                    Thread.sleep(stage.setup().duration());
-                    trial.restoreAndRest();
-                  });
-          longest.record(waits.longestMillis());
+          Outage outage = new Outage(stage, stage.fleet(), 400, 700);
+          outage.beginFault();
+          harm(stage, trial, replicas.get(0), replicas.get(1));
+          Thread.sleep(stage.setup().duration());
+          outage.beginReturn();
+          trial.restoreAndRest();
+          outage.end();
         });
   }
 
@@ -47,8 +45,8 @@ enum DoubleFault implements Script {
     switch (this) {
       case BOTH_SILENT -> trial.silence(successor);
       case SUCCESSOR_KILLED -> {
-        // It starts the flush as soon as a majority shares its suspicion.
-        awaitLine(log, "suspecting " + sequencer.name() + ":");
+        // It starts the flush as soon as a majority shares its doubt.
+        awaitDoubt(log, sequencer);
         trial.kill(successor);
         boolean inTime = log.timeOf("group " + stage.groups().busiest() + " view").isEmpty();
         stage.gauge("killed before it delivered its view (1 if so)").count(inTime ? 1 : 0);
@@ -57,11 +55,12 @@ enum DoubleFault implements Script {
   }
 
   /** A flush takes milliseconds, so this polls far faster than the stage would. */
-  private static void awaitLine(LogTail log, String text) throws IOException {
+  private static void awaitDoubt(LogTail log, LocalNode node) throws IOException {
     Instant deadline = Instant.now().plus(DETECTION_LIMIT);
-    while (log.timeOf(text).isEmpty()) {
+    while (log.timeOf("doubting " + node.name() + ":").isEmpty()
+        && log.timeOf("suspecting " + node.name() + ":").isEmpty()) {
       if (Instant.now().isAfter(deadline)) {
-        throw new FleetException("the successor never logged '" + text + "'");
+        throw new FleetException("the successor never doubted " + node.name());
       }
       LockSupport.parkNanos(LOG_POLL.toNanos());
     }

@@ -66,7 +66,8 @@ final class FlushBacklog implements Script {
     try (Backlog backlog = prepare(stage, messages)) {
       // Frozen first, or it would order the messages as fast as they come.
       trial.silence(sequencer);
-      Instant death = Instant.now().plus(FROZEN);
+      Instant fault = Instant.now();
+      Instant death = fault.plus(FROZEN);
       backlog.send();
       Thread.sleep(Duration.between(Instant.now(), death));
       sequencer.killWithoutWaiting();
@@ -77,9 +78,9 @@ final class FlushBacklog implements Script {
       if (messages > 0) {
         stage.gauge("in flight at its death").atLeast(messages).count(backlog.sentBefore(death));
         stage
-            .gauge("death to last answer, ms")
-            .atMost(1_000)
-            .count(Duration.between(death, drained).toMillis());
+            .gauge("fault to last answer, ms")
+            .atMost(500)
+            .count(Duration.between(fault, drained).toMillis());
         stage.gauge("messages refused").atMost(0).count(backlog.refused());
         List<ViewChange> views = stage.inspector().changesSince(group, before);
         stage.gauge("flushes").atMost(1).count(views.stream().filter(ViewChange::isFlush).count());

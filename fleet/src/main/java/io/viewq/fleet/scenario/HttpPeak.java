@@ -24,7 +24,7 @@ final class HttpPeak implements Script {
           stage.gauge("p99, ms").atMost(5).record(waits.p99Millis());
           stage.gauge("p99.9, ms").atMost(20).record(waits.p999Millis());
           stage.gauge("cores a node").atMost(1.5).record(cores / stage.cluster().nodes().size());
-          stage.gauge("view changes").atMost(0).count(trial.countViewChanges());
+          stage.gauge("view changes").atMost(0).count(trial.views().viewChanges());
         });
   }
 }

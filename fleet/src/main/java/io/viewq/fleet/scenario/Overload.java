@@ -52,7 +52,7 @@ final class Overload implements Script {
                 .gauge("p99 from 2 s later, times normal")
                 .atMost(2)
                 .record(after.p99Millis() / normal.p99Millis());
-            stage.gauge("view changes").atMost(0).count(trial.countViewChanges());
+            stage.gauge("view changes").atMost(0).count(trial.views().viewChanges());
             flood.audit(stage);
           }
         });

@@ -1,16 +1,15 @@
 package io.viewq.fleet.scenario;
 
 import io.viewq.fleet.cluster.Inspector;
-import io.viewq.fleet.cluster.Inspector.ViewChange;
 import io.viewq.fleet.cluster.LocalNode;
-import io.viewq.fleet.measure.Figures.Waits;
-import io.viewq.fleet.stage.Gauge;
+import io.viewq.fleet.stage.Outage;
 import io.viewq.fleet.stage.Script;
 import io.viewq.fleet.stage.Stage;
 import io.viewq.fleet.stage.Trial;
 import io.viewq.server.config.Address;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 
 /** Nodes get SIGTERM and are started again, each as soon as the one before is ready. */
 enum Restarts implements Script {
@@ -19,32 +18,34 @@ enum Restarts implements Script {
 
   @Override
   public void play(Stage stage) throws IOException, InterruptedException {
-    Gauge longest = stage.gauge("longest wait, ms").atMost(50);
+
     stage.startFleet();
     List<LocalNode> nodes =
         this == ALL_IN_TURN ? stage.cluster().nodes() : List.of(stage.groups().busiestSequencer());
     stage.trials(
         trial -> {
-          Waits waits =
-              stage.waitsDuring(
-                  () -> {
-                    for (LocalNode node : nodes) {
-                      restart(stage, trial, node);
-                    }
-                    trial.restoreAndRest();
-                  });
-          longest.record(waits.longestMillis());
-          stage.gauge("failovers, where handovers were due").atMost(0).count(failovers(trial));
+          Outage outage = new Outage(stage, stage.fleet(), 80, 200);
+          for (LocalNode node : nodes) {
+            restart(stage, trial, outage, node);
+          }
+          trial.restoreAndRest();
+          outage.end();
+          stage
+              .gauge("takeovers, where handovers were due")
+              .atMost(0)
+              .count(trial.views().takeoversExceptFrom(Set.of()));
         });
   }
 
-  private static void restart(Stage stage, Trial trial, LocalNode node)
+  private static void restart(Stage stage, Trial trial, Outage outage, LocalNode node)
       throws IOException, InterruptedException {
     // The node's own counters end with its process, so it starts again from none.
     List<Address> addresses = stage.groups().allBut(node).stream().map(LocalNode::address).toList();
     long errorsBefore = new Inspector(addresses, stage.credentials()).total(Restarts::countsErrors);
+    outage.beginFault();
     trial.stop(node);
     Thread.sleep(stage.setup().duration());
+    outage.beginReturn();
     stage.cluster().start();
     long errors = stage.inspector().total(Restarts::countsErrors) - errorsBefore;
     stage.gauge("error replies").atMost(0).count(errors);
@@ -54,12 +55,5 @@ enum Restarts implements Script {
   private static boolean countsErrors(String series) {
     return series.startsWith("viewq_request_duration_seconds_count")
         && !series.contains("outcome=\"ok\"");
-  }
-
-  private static long failovers(Trial trial) throws InterruptedException {
-    return trial.viewChanges().values().stream()
-        .flatMap(List::stream)
-        .filter(ViewChange::isFailover)
-        .count();
   }
 }

@@ -16,18 +16,20 @@ import java.util.stream.Stream;
 @SuppressWarnings("ImmutableEnumChecker") // Scripts keep no state.
 public enum Scenario {
   SILENT(SequencerFault.SILENT, 20, "10s"),
-  KILLED(SequencerFault.KILLED, 20, "10s"),
-  SIGTERM(Restarts.BUSIEST_SEQUENCER, 20, "1s"),
-  ROLLING_RESTART(Restarts.ALL_IN_TURN, 3, "1s"),
+  KILLED(SequencerFault.KILLED, 10, "10s"),
+  SILENT_PYTHON(SequencerFault.SILENT_FOR_PYTHON, 10, "10s"),
+  KILLED_MANY_GROUPS(SequencerFault.KILLED_WITH_MANY_GROUPS, 10, "10s"),
+  SIGTERM(Restarts.BUSIEST_SEQUENCER, 10, "1s"),
+  ROLLING_RESTART(Restarts.ALL_IN_TURN, 10, "1s"),
   FOLLOWER_KILLED(FollowerFault.KILLED, 5, "10s"),
   FOLLOWER_SLOW_DISK(FollowerFault.SLOW_DISK, 5, "10s"),
   TWO_SILENT(DoubleFault.BOTH_SILENT, 10, "10s"),
   SUCCESSOR_KILLED(DoubleFault.SUCCESSOR_KILLED, 10, "10s"),
   STAMPEDE_SPREAD(Stampede.SPREAD, 3, "2s"),
-  STAMPEDE_ONE_NODE(Stampede.ONE_NODE, 3, "2s"),
+  STAMPEDE_ONE_NODE(Stampede.ONE_NODE, 10, "2s"),
   STAMPEDE_ONE_GROUP(Stampede.ONE_GROUP, 3, "2s"),
   STAMPEDE_WAITING(Stampede.WAITING, 3, "2s"),
-  FLUSH_BACKLOG(new FlushBacklog(), 5, "2s"),
+  FLUSH_BACKLOG(new FlushBacklog(), 10, "2s"),
   DEDUP_GROWTH(new DedupGrowth(), 1, "30m"),
   REBUILD(new Rebuild(), 1, "30s"),
   GROW(new Grow(), 1, "30m"),
@@ -35,8 +37,8 @@ public enum Scenario {
   WAVE(new Wave(), 3, "1s"),
   COMING_DUE(new ComingDue(), 3, "30s"),
   HTTP(new HttpPeak(), 3, "20s"),
-  STEADY(Soak.UNDISTURBED, 1, "1h"),
-  PAUSES(Soak.WITH_PAUSES, 1, "1h"),
+  STEADY(new Steady(), 1, "20m"),
+  PAUSES(new Pauses(), 1, "20m"),
   EXTERNAL(new External(), 1, "1m");
 
   private final Script script;
@@ -66,6 +68,11 @@ public enum Scenario {
 
   public Duration duration() {
     return duration;
+  }
+
+  /** Returns the default number of groups. */
+  public int groups() {
+    return this == KILLED_MANY_GROUPS ? 640 : LocalCluster.Shape.DEFAULT.groups();
   }
 
   /** Returns the size of the smallest cluster that can survive the scenario. */

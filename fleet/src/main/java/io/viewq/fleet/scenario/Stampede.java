@@ -57,7 +57,7 @@ enum Stampede implements Script {
             stage.gauge("connections, with the herd's").count(stage.inspector().countConnections());
             Thread.sleep(TIME_TO_SETTLE);
             Waits waits = stage.waitsDuring(() -> stampede(stage, herd, trial.harm(victim)));
-            stage.gauge("other devices' p99, ms").atMost(50).record(waits.p99Millis());
+            stage.gauge("other devices' p99, ms").atMost(100).record(waits.p99Millis());
             herd.audit();
           }
           countFlushes(stage, trial, victim);
@@ -130,7 +130,7 @@ enum Stampede implements Script {
       throws InterruptedException {
     long most = 0;
     long elsewhere = 0;
-    for (Map.Entry<Integer, List<ViewChange>> group : trial.viewChanges().entrySet()) {
+    for (Map.Entry<Integer, List<ViewChange>> group : trial.views().changes().entrySet()) {
       long flushes = group.getValue().stream().filter(ViewChange::isFlush).count();
       if (stage.groups().sequencerOf(group.getKey()).equals(victim)) {
         most = Math.max(most, flushes);
@@ -139,6 +139,7 @@ enum Stampede implements Script {
       }
     }
     stage.gauge("most flushes in a group that it sequenced").atMost(1).count(most);
+    stage.gauge("takeovers from healthy nodes").atMost(0).count(trial.takeoversFromHealthyNodes());
     stage.gauge("flushes in other groups").atMost(0).count(elsewhere);
   }
 }

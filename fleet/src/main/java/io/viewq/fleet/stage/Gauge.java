@@ -36,8 +36,13 @@ public final class Gauge {
   }
 
   public void record(double value) {
+    record(value, "");
+  }
+
+  /** Takes a remark for the line of progress. */
+  void record(double value, String remark) {
     values.add(value);
-    progress.accept("  %s: %,.1f".formatted(name, value));
+    progress.accept("  %s: %,.1f%s".formatted(name, value, remark));
   }
 
   public void count(long value) {

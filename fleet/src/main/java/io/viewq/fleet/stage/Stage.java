@@ -155,9 +155,37 @@ public final class Stage {
     drivers.awaitAnswers(watch.stop(), SETTLE_LIMIT);
     Waits waits = watch.close();
     if (waits.count() == 0) {
-      throw new FleetException("no operation fell into a measurement; raise --rate or --duration");
+      throw nothingMeasured();
     }
     return waits;
+  }
+
+  static FleetException nothingMeasured() {
+    return new FleetException("no operation fell into a measurement; raise --rate or --duration");
+  }
+
+  public Waiters fleet() {
+    return new Waiters() {
+      @Override
+      public String label() {
+        return "";
+      }
+
+      @Override
+      public Recorder recorder() {
+        return recorder;
+      }
+
+      @Override
+      public void awaitAnswers(long dueNanos) throws IOException, InterruptedException {
+        drivers.awaitAnswers(dueNanos, SETTLE_LIMIT);
+      }
+    };
+  }
+
+  /** Takes a result of {@link Inspector#views}. A silent node makes this slow. */
+  public ViewHistory viewsSince(Map<Integer, Inspector.View> before) throws InterruptedException {
+    return new ViewHistory(before, inspector.changesSince(before));
   }
 
   public List<Double> longestWaitsByTrial() {

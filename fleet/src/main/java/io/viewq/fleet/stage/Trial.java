@@ -1,10 +1,8 @@
 package io.viewq.fleet.stage;
 
-import static java.util.Objects.requireNonNull;
 
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.cluster.Inspector.View;
-import io.viewq.fleet.cluster.Inspector.ViewChange;
 import io.viewq.fleet.cluster.LocalNode;
 import java.io.IOException;
 import java.time.Duration;
@@ -75,33 +73,16 @@ public final class Trial {
     Thread.sleep(stage.setup().rest());
   }
 
-  /** Returns each group's views since the trial began. A silent node makes this slow. */
-  public Map<Integer, List<ViewChange>> viewChanges() throws InterruptedException {
-    return stage.inspector().changesSince(viewsBefore);
+  /** Returns the views since the trial began. */
+  public ViewHistory views() throws InterruptedException {
+    return stage.viewsSince(viewsBefore);
   }
 
-  public int countViewChanges() throws InterruptedException {
-    return stage.inspector().countChangesSince(viewsBefore);
+  public long takeoversFromHealthyNodes() throws InterruptedException {
+    return views().takeoversExceptFrom(harmed);
   }
 
-  /** Returns how often any one group has replaced its sequencer without a handover. */
-  public long mostTakeoversInAGroup() throws InterruptedException {
-    return viewChanges().values().stream()
-        .mapToLong(changes -> changes.stream().filter(ViewChange::isFailover).count())
-        .max()
-        .orElse(0);
-  }
-
-  /** Counts the pairs of a group and a node that was left out of one of its views unharmed. */
-  public long healthyMembersRemoved() throws InterruptedException {
-    long removed = 0;
-    for (Map.Entry<Integer, List<ViewChange>> group : viewChanges().entrySet()) {
-      removed +=
-          requireNonNull(viewsBefore.get(group.getKey())).members().stream()
-              .filter(node -> !harmed.contains(node))
-              .filter(node -> group.getValue().stream().anyMatch(v -> !v.members().contains(node)))
-              .count();
-    }
-    return removed;
+  long healthyMembersRemoved() throws InterruptedException {
+    return views().membersRemovedExcept(harmed);
   }
 }
