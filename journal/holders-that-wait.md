@@ -35,7 +35,7 @@ A report that is not renewed grows older by itself, so a stalled thread or a fro
 | It is refused, or its outcome is unknown | The same wrapper, or the port if it was never decoded | Stopped in its group for 10 s |
 | It is pipelined behind another HTTP request | The same as a full window, but dated afresh with each read | Late by the backlog's age |
 | Its node is silent for over a second, or restarts | No report comes, and the last one is kept for 15 s | Late by 15 s at most |
-| Its node has no replica of the group | The node reports over the relay links that it has used in the last 28 s, or with more than 32 links only once a wait passes 150 ms | The same, which is why every requeue waits 300 ms more |
+| Its node has no replica of the group | [A tree of all nodes](#nodes-that-the-sequencer-never-hears) carries its reports, and a relay link to the group does once a wait passes 150 ms | The same, which is why every requeue waits 300 ms more |
 
 A refusal stops all of a group's requeues, not only those after its own arrival. A first draft kept the time of the first refusal.
 But a client that goes round the nodes starts afresh on each, and when the first node's record expires the lease is uncovered.
@@ -74,10 +74,31 @@ The race in `HolderScenariosTest` swept 120 ms around the lease's end, and so no
   its token, which cannot be done for a request that was never decoded. A cap would turn that delay into a task done twice, so there is
   none: `viewq_group_requeue_delay_seconds` and an alert show it.
 
+## Nodes that the sequencer never hears
+
+At first a node without a replica was watched only over the relay links that it had used in the last 28 s. A command that lay in any other frozen node held nothing back, and I
+thought that watching those would take heartbeats between all nodes. `HolderAtAnOutsiderScenariosTest` lost its task in three stories of three.
+
+| option | verdict |
+|---|---|
+| The group records through which node each holder claimed, and watches those | Behind a load balancer the next command goes to any node. It also puts nodes into the replicated state |
+| Heartbeats pass on their neighbours' waits | The ring of 1,000 nodes is 125 hops across, and a drained node has no neighbours |
+| Use the map's tree | It follows the directory's replicas, and its thread may block on the disk |
+| **A tree of its own, on relay links** | Chosen. The sequencer needs only the maximum, and a maximum can be gathered |
+
+Every 60 ms a node tells its parent the longest waits below it, and its children those of all nodes (`WaitTree`). What comes down never goes up again, so a node can have two parents while it changes over.
+A parent has a lower number and at most 16 children by choice, so 1,000 nodes are three levels deep. Each report is dated in its receiver's clock, so time on the way counts as waiting.
+The last report of a broken link goes on ageing at both ends for 15 s. That covers the failed node, and also the second or two in which its children find another parent.
+The tree's waits are cut off at 15 s, so that one broken node cannot stop the requeues of a whole cluster.
+
+The price is that the loss of *any* node now makes the requeues of all groups up to 15 s late, where only its neighbours' were. Nothing else waits, and the default, which holds, is untouched.
+
+A site's groups go by a second tree, of that site alone, since a site must not notice another's failures. To them a node of another site is part of the network, until it has passed on a claim or a
+holder's command for the group. From then on it reports to the group for as long as it runs, since a lease may be of any length.
+
 ## Not covered
 
-A request that never reached a node that the sequencer hears: one in a node that has been cut off for over 15 s, or in a frozen node
-that is no neighbour of the sequencer and is not reporting over a relay link. Watching those would take heartbeats between all nodes.
+A request in a node that has been frozen or cut off for over 15 s, which equals one that was lost on its way.
 A request whose client is slow by itself has not been made yet.
 
 ## Requests that the node kept from being made

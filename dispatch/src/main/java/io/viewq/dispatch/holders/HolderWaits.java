@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Knows for how long a holder's {@code complete}, {@code requeue} or {@code extend} may have been
- * waiting, on this node or on any that it hears from. A sequencer requeues only the leases that
- * ended before that, so a holder that asked in time keeps its task.
+ * waiting, on this node or on any other. A sequencer requeues only the leases that ended before
+ * that, so a holder that asked in time keeps its task.
  *
  * <p>Nodes report what they have <i>finished</i>: each heartbeat says that all such commands up to
  * some age are decided. So a thread that stalls, or a node that freezes, holds requeues back by
@@ -32,6 +32,9 @@ public final class HolderWaits implements WaitReports {
   /** A silent node's clients get this long to give up on it, and to be answered by another. */
   public static final long SILENCE_MILLIS = 15_000;
 
+  /** A node that is not heard for this long may have made its clients give up. */
+  public static final long GAP_MILLIS = 1_000;
+
   /** A node that sends no heartbeats here may tell of waits only once they are this long. */
   private static final int NOTABLE_MILLIS = 150;
 
@@ -39,6 +42,13 @@ public final class HolderWaits implements WaitReports {
   private static final long MARGIN_MILLIS = 300;
 
   private static final int ANY_GROUP = -1;
+
+  /** The nodes whose waits are gathered in one report. */
+  public enum Scope {
+    CLUSTER,
+    /** This node's. */
+    SITE
+  }
 
   private final Clock clock;
   private final Supplier<ZoneTable> zones;
@@ -52,6 +62,9 @@ public final class HolderWaits implements WaitReports {
 
   /** From nodes that pass requests on to this one, which need not be the sequencer's neighbours. */
   private final Reports<Object> relayed = new Reports<>();
+
+  /** Of all nodes, including those that this one never hears from. */
+  private final Reports<Scope> gathered = new Reports<>();
 
   public HolderWaits(Clock clock, Supplier<ZoneTable> zones) {
     this.clock = clock;
@@ -67,13 +80,20 @@ public final class HolderWaits implements WaitReports {
 
   /** Returns how long ago a lease of the group must have ended for its task to be requeued. */
   public long requeueLagMillis(int group) {
-    return requeueLagMillis(group, _ -> true);
+    return requeueLagMillis(group, Scope.CLUSTER, _ -> true);
   }
 
-  /** The same, by the heartbeats of only some nodes. Others are heard over their relay links. */
-  public long requeueLagMillis(int group, Predicate<NodeId> counts) {
+  /** The same for a site's group. Other sites' nodes count only over their relay links. */
+  public long requeueLagMillis(int group, Predicate<NodeId> isOfSite) {
+    return requeueLagMillis(group, Scope.SITE, isOfSite);
+  }
+
+  private long requeueLagMillis(int group, Scope scope, Predicate<NodeId> counts) {
     long nowMillis = clock.monotonicMillis();
-    return reports.millisOf(group, counts, nowMillis) + MARGIN_MILLIS;
+    return Math.max(
+            reports.millisOf(group, counts, nowMillis),
+            gathered.millisOf(group, scope::equals, nowMillis))
+        + MARGIN_MILLIS;
   }
 
   @Override
@@ -95,6 +115,11 @@ public final class HolderWaits implements WaitReports {
     if (isLast) {
       relayed.end(link);
     }
+  }
+
+  /** Takes the longest waits of all the nodes in a scope, as of now. */
+  public void heardOfAll(Scope scope, Waits waits) {
+    gathered.add(scope, 0, waits, clock.monotonicMillis());
   }
 
   /** Whether waits are too long for the margin that every requeue has. */

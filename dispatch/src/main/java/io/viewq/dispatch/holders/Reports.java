@@ -14,9 +14,6 @@ import java.util.function.Predicate;
  * that a node can cause by failing again and again. Any thread may call it.
  */
 final class Reports<K> {
-  /** A node that is not heard for this long may have made its clients give up. */
-  private static final long GAP_MILLIS = 1_000;
-
   private record Report<K>(K source, long process, Waits waits, long atMillis) {}
 
   private final Map<K, Report<K>> latest = new HashMap<>();
@@ -28,7 +25,9 @@ final class Reports<K> {
     forgetOld(nowMillis);
     Report<K> report = new Report<>(source, process, waits, nowMillis);
     Report<K> last = latest.put(source, report);
-    if (last != null && last.process == process && nowMillis - last.atMillis <= GAP_MILLIS) {
+    if (last != null
+        && last.process == process
+        && nowMillis - last.atMillis <= HolderWaits.GAP_MILLIS) {
       counted.remove(last);
     }
     counted.add(report);

@@ -49,6 +49,12 @@ public record Waits(int anyMillis, SortedMap<Integer, Integer> groupMillis) {
     return new Waits(bounded(anyMillis + millis), later);
   }
 
+  public Waits atMost(long millis) {
+    SortedMap<Integer, Integer> shorter = new TreeMap<>(groupMillis);
+    shorter.replaceAll((_, waited) -> bounded(Math.min(waited, millis)));
+    return new Waits(bounded(Math.min(anyMillis, millis)), shorter);
+  }
+
   /** Returns the longer wait of the two for each group. */
   public Waits and(Waits other) {
     SortedMap<Integer, Integer> both = new TreeMap<>(groupMillis);

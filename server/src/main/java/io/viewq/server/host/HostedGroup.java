@@ -3,12 +3,12 @@ package io.viewq.server.host;
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.DispatchConfig;
 import io.viewq.dispatch.Dispatcher;
+import io.viewq.dispatch.holders.HolderWaits;
 import io.viewq.dispatch.tasks.Stranded;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Assignment;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
-import io.viewq.group.NodeId;
 import io.viewq.group.Status;
 import io.viewq.protocol.Requests;
 import io.viewq.server.loop.Alarms;
@@ -18,7 +18,6 @@ import io.viewq.server.loop.Workers.Haste;
 import io.viewq.server.topology.SiteNodes;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /**
  * This node's part in one group: a replica on the ordering thread, a dispatcher on the apply
@@ -70,14 +69,17 @@ public final class HostedGroup {
     dispatcher.setFirstZones(applying.zones().get());
     // Another site's failures must not hold up this one's requeues, though its nodes are
     // neighbours.
-    Predicate<NodeId> isNear =
+    HolderWaits holders = applying.holders();
+    SiteNodes near =
         applying
             .zones()
             .get()
             .siteOf(group)
-            .<Predicate<NodeId>>map(site -> new SiteNodes(site, node.directory()::map))
-            .orElse(_ -> true);
-    dispatcher.setRequeueLag(() -> applying.holders().requeueLagMillis(group, isNear));
+            .map(site -> new SiteNodes(site, node.directory()::map))
+            .orElse(null);
+    dispatcher.setRequeueLag(
+        () ->
+            near == null ? holders.requeueLagMillis(group) : holders.requeueLagMillis(group, near));
     node.directory().revocations().ifPresent(dispatcher::setRevocationSource);
     this.toDispatcher =
         new ToDispatcher(dispatcher, strand, thread.loop().output(), views, flushes, standing);

@@ -180,6 +180,8 @@ public final class Suspicions {
           "{} answers much more slowly than the others, and should lead no group", describe(node));
     } else if (subject.pace == Pace.SLOW) {
       LOG.info("{} is no longer slow", describe(node));
+    } else if (pace == Pace.LATE) {
+      LOG.info("doubting {}: it is silent while others speak", describe(node));
     }
     subject.pace = pace;
     replicas.accept(replica -> replica.setPace(node, pace));

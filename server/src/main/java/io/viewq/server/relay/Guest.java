@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the requests that one other node passes to this one. It never passes them further. */
 final class Guest implements RelayLinks.Listener {
@@ -28,11 +29,15 @@ final class Guest implements RelayLinks.Listener {
   private final ReplyBacklog backlog;
   private final Pauses pauses;
   private final Clock clock;
+  private final WaitTrees waitTrees;
   // Bounded by the dispatchers, which refuse claims when too many wait.
   private final Map<Long, RemoteCaller> waitingClaims = new HashMap<>();
 
   /** Large answers that wait for room on the link. They still count in the backlog. */
   private final Queue<RelayFrame.Answer> unsent = new ArrayDeque<>();
+
+  /** Set if the other node opened the link to be this one's child in a {@link WaitTree}. */
+  private WaitTree.@Nullable Edge child;
 
   private int otherRequests;
   private volatile boolean hasLeft;
@@ -43,7 +48,9 @@ final class Guest implements RelayLinks.Listener {
       Supplier<ZoneTable> zones,
       ReplyBacklog backlog,
       Pauses pauses,
-      Clock clock) {
+      Clock clock,
+      WaitTrees waitTrees) {
+    this.waitTrees = waitTrees;
     this.clock = clock;
     this.pauses = pauses;
     this.backlog = backlog;
@@ -64,6 +71,12 @@ final class Guest implements RelayLinks.Listener {
       }
       case RelayFrame.Waiting(Waits waits, boolean isLast) ->
           replicas.holderWaits().heardOverRelay(this, waits, isLast);
+      case RelayFrame.TreeReport report -> {
+        if (child == null) {
+          child = waitTrees.of(report.scope()).adopt(link);
+        }
+        child.heard(report);
+      }
       case RelayFrame.Answer _, RelayFrame.Decline _, RelayFrame.Stamp _ ->
           throw new BadFrameException("it answered a request that was never made");
     }
@@ -71,12 +84,15 @@ final class Guest implements RelayLinks.Listener {
 
   @Override
   public boolean mayRest() {
-    return otherRequests == 0 && waitingClaims.isEmpty() && unsent.isEmpty();
+    return child == null && otherRequests == 0 && waitingClaims.isEmpty() && unsent.isEmpty();
   }
 
   @Override
   public void closed(End link) {
     hasLeft = true;
+    if (child != null) {
+      child.closed();
+    }
     hasRoomAgain(link);
   }
 

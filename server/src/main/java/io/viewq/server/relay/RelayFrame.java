@@ -1,6 +1,7 @@
 package io.viewq.server.relay;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.viewq.dispatch.holders.HolderWaits.Scope;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Group;
@@ -50,6 +51,21 @@ sealed interface RelayFrame {
     }
   }
 
+  /**
+   * Goes either way on a link of a {@link WaitTree}, which carries nothing else.
+   *
+   * @param echoMillis a time by the receiver's clock at which it had not yet been sent, or {@link
+   *     #UNSTAMPED} in the first
+   * @param isLast whether the sender has found a better parent
+   */
+  record TreeReport(Scope scope, long sentMillis, long echoMillis, boolean isLast, Waits waits)
+      implements RelayFrame {
+    @Override
+    public long id() {
+      return 0;
+    }
+  }
+
   long id();
 
   default void sendOn(End link) {
@@ -71,9 +87,15 @@ sealed interface RelayFrame {
       case Decline _ -> link.send(head(4).flip(), new byte[0]);
       case Stamp(_, long millis) -> link.send(head(5).putLong(millis).flip(), new byte[0]);
       case Waiting(Waits waits, boolean isLast) ->
+          link.send(head(6).put((byte) (isLast ? 1 : 0)).flip(), bytesOf(waits));
+      case TreeReport report ->
           link.send(
-              head(6).put((byte) (isLast ? 1 : 0)).flip(),
-              waits.writeTo(ByteBuffer.allocate(waits.bytes())).array());
+              head(report.scope == Scope.CLUSTER ? 7 : 8)
+                  .putLong(report.sentMillis)
+                  .putLong(report.echoMillis)
+                  .put((byte) (report.isLast ? 1 : 0))
+                  .flip(),
+              bytesOf(report.waits));
     }
   }
 
@@ -97,6 +119,13 @@ sealed interface RelayFrame {
           boolean isLast = frame.get() != 0;
           yield new Waiting(Waits.readFrom(frame), isLast);
         }
+        case 7, 8 ->
+            new TreeReport(
+                kind == 7 ? Scope.CLUSTER : Scope.SITE,
+                frame.getLong(),
+                frame.getLong(),
+                frame.get() != 0,
+                Waits.readFrom(frame));
         default -> throw new BadFrameException("it sent a frame of the unknown kind " + kind);
       };
     } catch (BufferUnderflowException | InvalidProtocolBufferException e) {
@@ -119,6 +148,10 @@ sealed interface RelayFrame {
     } catch (InvalidRequestException e) {
       throw new BadFrameException("it passed on an invalid request", e);
     }
+  }
+
+  private static byte[] bytesOf(Waits waits) {
+    return waits.writeTo(ByteBuffer.allocate(waits.bytes())).array();
   }
 
   private ByteBuffer head(int kind) {

@@ -160,7 +160,8 @@ final class Route implements RelayLinks.Dialler {
     RelayFrame frame = RelayFrame.decode(bytes);
     if (frame instanceof RelayFrame.Ask
         || frame instanceof RelayFrame.Cancel
-        || frame instanceof RelayFrame.Waiting) {
+        || frame instanceof RelayFrame.Waiting
+        || frame instanceof RelayFrame.TreeReport) {
       throw new BadFrameException("it made a request on a link for answers");
     }
     Errand errand = errands.remove(frame.id());

@@ -27,6 +27,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
@@ -63,6 +64,7 @@ public final class Router {
   private final ReplyBacklog backlog;
   private final AtomicIntegerArray sequencersSeen;
   private final LongAdder passedOn = new LongAdder();
+  private final OtherSites otherSites;
   private final Map<NodeId, Route> routes = new HashMap<>();
   private final Set<Errand> returnedHere = new LinkedHashSet<>();
 
@@ -87,6 +89,7 @@ public final class Router {
     this.self = config.self();
     this.zones = new KnownZones(config.cluster().groups(), map);
     this.map = map;
+    this.otherSites = new OtherSites(self, map, zones);
     this.replicas = replicas;
     this.budget = new Budget(memory.relayedBytes());
     this.waitingRoom = new WaitingRoom(Integer.MAX_VALUE, memory.relayedBytes());
@@ -98,7 +101,9 @@ public final class Router {
     this.sequencersSeen = new AtomicIntegerArray(ClusterConfig.MAX_GROUPS + 1);
     loop.every(SWEEP_MILLIS, this::sweep);
     loop.every(SWEEP_MILLIS, pauses::tick);
-    links.acceptWith(() -> new Guest(loop, replicas, zones, backlog, pauses, clock));
+    WaitTrees trees = new WaitTrees(self, map, replicas.holderWaits(), links, clock);
+    loop.every(WaitTree.PERIOD_MILLIS, trees::report);
+    links.acceptWith(() -> new Guest(loop, replicas, zones, backlog, pauses, clock, trees));
   }
 
   /** See {@link io.viewq.server.api.Backend#submit}. */
@@ -159,6 +164,7 @@ public final class Router {
       errand.setSecondChance(refused -> loop.execute(() -> offerToNewcomer(refused)));
     }
     passedOn.increment();
+    otherSites.passedOn(errand.group(), errand.request(clock.monotonicMillis()).request());
     offerToReplicas(errand);
   }
 
@@ -258,10 +264,15 @@ public final class Router {
     awaitingMap.entrySet().removeIf(entry -> resumeIfDue(entry.getKey(), entry.getValue()));
   }
 
-  /** The sequencer of a group that has no replica here may get no heartbeats from this node. */
+  /**
+   * Tells groups without a replica here what no {@link WaitTree} does: of waits that are too long
+   * for it, and of those for another site.
+   */
   private void tellOfWaits() {
     Waits waits = replicas.holderWaits().ofClients();
-    for (int group : waits.groupMillis().keySet()) {
+    Set<Integer> groups = new TreeSet<>(waits.groupMillis().keySet());
+    groups.addAll(otherSites.groupsWithHolders());
+    for (int group : groups) {
       if (!replicas.holds(group) && group < map.get().groups().size()) {
         for (NodeId node : candidatesFor(group)) {
           if (!replicas.suspects(node) && routeTo(node).open()) {
@@ -270,7 +281,7 @@ public final class Router {
         }
       }
     }
-    routes.values().forEach(route -> route.tell(waits, routes.size() <= FEW_ROUTES));
+    routes.values().forEach(route -> route.tell(waits, otherSites.has(route.peer())));
   }
 
   /** The replica here keeps its own deadline, but knows nothing of the time spent elsewhere. */

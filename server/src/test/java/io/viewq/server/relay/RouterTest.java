@@ -30,8 +30,10 @@ import io.viewq.server.SystemClock;
 import io.viewq.server.TestClusters;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.FirstSites;
 import io.viewq.server.config.MemoryPlan;
 import io.viewq.server.config.NodeConfig;
+import io.viewq.server.config.Origin;
 import io.viewq.server.config.Protection;
 import io.viewq.server.loop.IoLoop;
 import io.viewq.server.peer.Identity;
@@ -51,6 +53,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -205,19 +208,48 @@ class RouterTest {
   }
 
   @Test
-  void aReplicaNoticesThatAnOutsiderWhichUsesItHasGone() throws Exception {
-    RecordingCaller caller = node(4).ask(claim(0));
-    arrivalAt(1).caller.reply(RESULT);
-    caller.await();
-    for (int polls = 0; node(1).holders.own().anyMillis() == 0; polls++) {
-      assertThat(polls).as("polls until the first report").isLessThan(4_000);
-      Thread.sleep(5);
-    }
+  void aReplicaNoticesThatAnOutsiderHasGoneThoughItPassedNothingOn() throws Exception {
+    node(4).holders.refused("other");
+    TestClusters.await("its report", () -> node(2).holders.requeueLagMillis(0) > 10_000);
 
     node(4).close();
     Thread.sleep(1_200);
 
-    assertThat(node(1).holders.own().anyMillis()).isGreaterThan(1_000);
+    assertThat(node(2).holders.requeueLagMillis(1)).isGreaterThan(1_300);
+  }
+
+  @Test
+  void aSitesGroupWatchesANodeOfAnotherSiteThroughWhichAHolderWorks() throws Exception {
+    nodes.forEach(FakeNode::close);
+    nodes.clear();
+    ClusterConfig plain = TestClusters.cluster(6, 1, 3);
+    FirstSites sites = new FirstSites(List.of("wh", "wh", "wh", "far", "far", "far"));
+    ClusterConfig twoSites =
+        new ClusterConfig(
+            plain.id(),
+            plain.nodes(),
+            /* groups= */ 1,
+            /* siteGroups= */ 1,
+            plain.replicas(),
+            plain.retryWindow(),
+            plain.keepFinished(),
+            plain.keepEvents(),
+            plain.protection(),
+            new Origin.Founding(List.of(), sites, false, 0, false));
+    for (int number = 1; number <= 4; number++) {
+      nodes.add(new FakeNode(number, twoSites, new MemoryPlan(2L << 30)));
+    }
+    RecordingCaller caller = node(4).ask(claim(0));
+    TestClusters.next(arrivals).caller.reply(RESULT);
+    caller.await();
+    IntSupplier relayedMillis =
+        () -> nodes.stream().mapToInt(it -> it.holders.own().anyMillis()).max().orElseThrow();
+    TestClusters.await("the first report", () -> relayedMillis.getAsInt() > 0);
+
+    node(4).close();
+    Thread.sleep(1_200);
+
+    assertThat(relayedMillis.getAsInt()).isGreaterThan(1_000);
   }
 
   @Test
