@@ -4,11 +4,13 @@ import static io.viewq.cli.CommandException.usage;
 
 import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.ExitCode;
+import io.viewq.cli.Relaunch;
 import io.viewq.client.ViewqClient;
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.cluster.Launcher;
 import io.viewq.fleet.cluster.LocalCluster;
 import io.viewq.fleet.cluster.Meter;
+import io.viewq.fleet.cluster.PrivateNetwork;
 import io.viewq.fleet.driver.Part;
 import io.viewq.fleet.link.Access;
 import io.viewq.fleet.link.Credentials;
@@ -156,6 +158,8 @@ public final class BenchCommand implements Callable<Integer> {
   @ArgGroup(exclusive = false, heading = "%nOr a running cluster, if one of these is given:%n")
   private @Nullable ClusterOptions running;
 
+  private @Nullable PrivateNetwork network;
+
   /** What to do once there is a cluster. */
   private interface Job {
     ExitCode on(Venue venue) throws IOException, InterruptedException;
@@ -184,6 +188,14 @@ public final class BenchCommand implements Callable<Integer> {
     if (!part.equals(Part.WHOLE)
         && !(scenario == null ? isOnRunningCluster() : scenario == Scenario.EXTERNAL)) {
       throw usage("--part needs a running cluster");
+    }
+    if (scenario != null && scenario.needsPrivateNetwork()) {
+      network = PrivateNetwork.adopt().orElse(null);
+      if (network == null && PrivateNetwork.canBeMade()) {
+        return Relaunch.inPrivateNetwork(spec);
+      } else if (network == null) {
+        throw usage(scenario + " needs unshare, ip, nft and tc, and user namespaces");
+      }
     }
     return (scenario == null ? measure() : play(scenario)).number();
   }
@@ -291,7 +303,7 @@ public final class BenchCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     TemporaryOptions options = temporary == null ? new TemporaryOptions() : temporary;
     LocalCluster.Shape shape = checked(() -> shaping.apply(options));
-    try (LocalCluster cluster = options.open(shape, workload)) {
+    try (LocalCluster cluster = options.open(shape, workload, network)) {
       progress()
           .printf(
               "Starting %d nodes with %d groups%n",
@@ -300,7 +312,7 @@ public final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private static ExitCode around(Path node, Job job) throws IOException, InterruptedException {
+  private ExitCode around(Path node, Job job) throws IOException, InterruptedException {
     try (LocalCluster cluster = LocalCluster.around(Launcher.current(), node)) {
       return on(cluster, job);
     } catch (ConfigException e) {
@@ -308,10 +320,9 @@ public final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private static ExitCode on(LocalCluster cluster, Job job)
-      throws IOException, InterruptedException {
+  private ExitCode on(LocalCluster cluster, Job job) throws IOException, InterruptedException {
     cluster.start();
-    ExitCode exitCode = job.on(Venue.of(cluster));
+    ExitCode exitCode = job.on(Venue.of(cluster, network));
     cluster.requireRunning();
     return exitCode;
   }

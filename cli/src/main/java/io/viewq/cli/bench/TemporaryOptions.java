@@ -4,6 +4,8 @@ import static io.viewq.cli.CommandException.usage;
 
 import io.viewq.fleet.cluster.Launcher;
 import io.viewq.fleet.cluster.LocalCluster;
+import io.viewq.fleet.cluster.Ports;
+import io.viewq.fleet.cluster.PrivateNetwork;
 import io.viewq.fleet.load.Profile;
 import io.viewq.fleet.load.Workload;
 import io.viewq.fleet.scenario.Scenario;
@@ -65,7 +67,8 @@ final class TemporaryOptions {
   }
 
   /** Creates or opens the cluster, and starts no node. */
-  LocalCluster open(LocalCluster.Shape shape, Workload workload) throws IOException {
+  LocalCluster open(LocalCluster.Shape shape, Workload workload, @Nullable PrivateNetwork network)
+      throws IOException {
     if (kept != null && parent.isPresent()) {
       throw usage("give --data or --keep, not both");
     }
@@ -76,7 +79,11 @@ final class TemporaryOptions {
         throw usage(directory + " is not a directory; name one with --data");
       }
       requireRoom(directory, shape, workload);
-      return LocalCluster.temporary(nodeLauncher, directory, shape);
+      return LocalCluster.temporary(
+          nodeLauncher,
+          directory,
+          shape,
+          network == null ? Ports.free(nodes) : network.addresses(nodes));
     }
     if (Files.exists(kept) && !Files.isDirectory(kept)) {
       throw usage(kept + " is not a directory; name one with --keep");
@@ -107,9 +114,13 @@ final class TemporaryOptions {
   }
 
   LocalCluster.Shape shape(Scenario scenario, Setup setup) {
-    if (kept != null && (scenario == Scenario.GROW || scenario == Scenario.DEDUP_GROWTH)) {
+    if (kept != null
+        && (scenario == Scenario.GROW
+            || scenario == Scenario.DEDUP_GROWTH
+            || scenario.needsPrivateNetwork())) {
       throw new IllegalArgumentException(
-          scenario + " changes its cluster's nodes or settings, so it cannot take --keep");
+          scenario
+              + " changes its cluster's nodes, addresses or settings, so it cannot take --keep");
     }
     if (nodes < scenario.fewestNodes()) {
       throw new IllegalArgumentException(

@@ -4,16 +4,16 @@ import static io.viewq.cli.CommandException.usage;
 
 import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.ExitCode;
+import io.viewq.cli.Relaunch;
 import io.viewq.cli.text.Terminal;
 import io.viewq.client.ViewqClient;
 import io.viewq.fleet.audit.Audit;
 import io.viewq.fleet.audit.Findings;
 import io.viewq.fleet.audit.Findings.Evidence;
 import io.viewq.fleet.cluster.Directories;
-import io.viewq.fleet.cluster.Launcher;
 import io.viewq.fleet.cluster.LocalCluster;
+import io.viewq.fleet.cluster.PrivateNetwork;
 import io.viewq.fleet.faults.FaultRun;
-import io.viewq.fleet.faults.PrivateNetwork;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.fleet.traffic.Traffic;
 import io.viewq.protocol.wire.ClusterMap;
@@ -23,8 +23,6 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
@@ -151,7 +149,7 @@ public final class FaultsCommand implements Callable<Integer> {
     Temporary options = temporary == null ? new Temporary() : temporary;
     PrivateNetwork network = options.noPartitions ? null : PrivateNetwork.adopt().orElse(null);
     if (network == null && !options.noPartitions && PrivateNetwork.canBeMade()) {
-      return startAgainInPrivateNetwork();
+      return Relaunch.inPrivateNetwork(spec);
     }
     if (network == null) {
       out()
@@ -193,15 +191,6 @@ public final class FaultsCommand implements Callable<Integer> {
       out().printf("  viewq faults --check %s%n", record);
     }
     return verdict.number();
-  }
-
-  private int startAgainInPrivateNetwork() throws IOException, InterruptedException {
-    List<String> command = new ArrayList<>(PrivateNetwork.UNSHARE);
-    command.addAll(Launcher.current().command());
-    command.addAll(spec.root().commandLine().getParseResult().originalArgs());
-    Process process = new ProcessBuilder(command).inheritIO().start();
-    Runtime.getRuntime().addShutdownHook(new Thread(process::destroy));
-    return process.waitFor();
   }
 
   private ExitCode report(Path record) throws IOException {

@@ -1,12 +1,16 @@
 package io.viewq.fleet.cluster;
 
 import io.viewq.fleet.FleetException;
+import io.viewq.fleet.Libc;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.time.Duration;
 
 /** A process that never outlives this one, even if this one is killed. */
 public final class Child {
+  private static final int SIGCONT = 18;
+  private static final int SIGSTOP = 19;
+
   // A shutdown hook does not run after SIGKILL, but the kernel still closes the watchdog's input.
   private static final String WATCHDOG = "trap '' HUP INT TERM; read -r _ || kill -KILL \"$0\"";
 
@@ -45,14 +49,6 @@ public final class Child {
     process.destroyForcibly();
   }
 
-  /** One shell does it all, since starting a second would lengthen the pause. */
-  void pauseFor(Duration length) throws IOException, InterruptedException {
-    String script = "kill -STOP \"$0\" && sleep " + length.toMillis() / 1e3 + "; kill -CONT \"$0\"";
-    if (!isAlive() || shell(script).waitFor() != 0) {
-      throw new FleetException("could not pause process " + pid());
-    }
-  }
-
   /** Sends SIGTERM and returns at once. */
   void terminate() {
     process.destroy();
@@ -62,14 +58,18 @@ public final class Child {
     return process.waitFor(limit);
   }
 
-  void signal(String name) throws IOException, InterruptedException {
-    if (!isAlive() || shell("kill -" + name + " \"$0\"").waitFor() != 0) {
-      throw new FleetException("could not send SIG" + name + " to process " + pid());
-    }
+  void pause() throws IOException {
+    signal(SIGSTOP);
   }
 
-  public Usage usage() throws IOException {
-    return Usage.of(process.toHandle());
+  void resume() throws IOException {
+    signal(SIGCONT);
+  }
+
+  private void signal(int number) throws IOException {
+    if (!isAlive() || Libc.KILL.call((int) pid(), number) != 0) {
+      throw new FleetException("could not send signal " + number + " to process " + pid());
+    }
   }
 
   private Process shell(String script) throws IOException {
@@ -77,5 +77,9 @@ public final class Child {
         .redirectOutput(Redirect.DISCARD)
         .redirectError(Redirect.DISCARD)
         .start();
+  }
+
+  public Usage usage() throws IOException {
+    return Usage.of(process.toHandle());
   }
 }

@@ -108,7 +108,12 @@ public final class LocalCluster implements AutoCloseable {
   /** Creates a cluster on free ports, in a new directory under {@code parent} that it deletes. */
   public static LocalCluster temporary(Launcher launcher, Path parent, Shape shape)
       throws IOException {
-    ClusterConfig config = newConfig(Ports.free(shape.nodes()), shape);
+    return temporary(launcher, parent, shape, Ports.free(shape.nodes()));
+  }
+
+  public static LocalCluster temporary(
+      Launcher launcher, Path parent, Shape shape, List<Address> addresses) throws IOException {
+    ClusterConfig config = newConfig(addresses, shape);
     Path directory = Files.createTempDirectory(parent, "viewq-");
     createFor(launcher, directory, config);
     return new LocalCluster(launcher, directory, Tenure.TEMPORARY);

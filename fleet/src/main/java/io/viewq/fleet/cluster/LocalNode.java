@@ -101,15 +101,20 @@ public final class LocalNode {
 
   /** Freezes the process with its connections open, as if its machine had gone silent. */
   public void pause() throws IOException, InterruptedException {
-    started().signal("STOP");
+    started().pause();
   }
 
   public void pauseFor(Duration length) throws IOException, InterruptedException {
-    started().pauseFor(length);
+    pause();
+    try {
+      Thread.sleep(length);
+    } finally {
+      resume();
+    }
   }
 
   public void resume() throws IOException, InterruptedException {
-    started().signal("CONT");
+    started().resume();
   }
 
   public boolean hasDisk() {

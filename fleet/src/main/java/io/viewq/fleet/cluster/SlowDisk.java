@@ -9,17 +9,19 @@ import java.nio.file.Path;
 public final class SlowDisk implements AutoCloseable {
   private static final String HIERARCHY = "/sys/fs/cgroup/blkio";
   private static final String CONTROLLER = ":blkio:";
+  private static final int WRITES_PER_SECOND = 20;
 
   private final LocalNode node;
   private final Path cgroup;
 
-  public SlowDisk(LocalNode node, int writesPerSecond) throws IOException {
+  public SlowDisk(LocalNode node) throws IOException {
     this.node = node;
     cgroup = cgroupOf(node).resolve("viewq-" + node.pid());
     Files.createDirectory(cgroup);
     try {
       Files.writeString(
-          cgroup.resolve("blkio.throttle.write_iops_device"), diskOf(node) + " " + writesPerSecond);
+          cgroup.resolve("blkio.throttle.write_iops_device"),
+          diskOf(node) + " " + WRITES_PER_SECOND);
       moveTo(cgroup);
     } catch (IOException e) {
       Files.delete(cgroup);

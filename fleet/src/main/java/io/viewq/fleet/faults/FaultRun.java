@@ -8,6 +8,7 @@ import io.viewq.fleet.cluster.Launcher;
 import io.viewq.fleet.cluster.LocalCluster;
 import io.viewq.fleet.cluster.LocalNode;
 import io.viewq.fleet.cluster.Ports;
+import io.viewq.fleet.cluster.PrivateNetwork;
 import io.viewq.fleet.history.Entry.Fault;
 import io.viewq.fleet.history.Entry.Settled;
 import io.viewq.fleet.history.Entry.Setup;

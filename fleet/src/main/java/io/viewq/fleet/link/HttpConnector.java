@@ -9,6 +9,7 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.viewq.fleet.Libc;
 import io.viewq.server.config.Address;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Deals devices over HTTP connections, and those over the nodes, as a load balancer would. */
 public final class HttpConnector implements Connector {
+  /** Java's own priorities have no effect in Linux. */
+  private static final int NICENESS = 10;
+
   private final EventLoopGroup loops;
   private final List<HttpConnection> connections = new ArrayList<>();
   private final Credentials credentials;
@@ -64,7 +68,7 @@ public final class HttpConnector implements Connector {
 
   /** Lets these devices use only the cores that nothing else on this machine wants. */
   public void runAtLowPriority() {
-    loops.forEach(loop -> loop.execute(Niceness::lowerThisThread));
+    loops.forEach(loop -> loop.execute(() -> Libc.NICE.call(NICENESS)));
   }
 
   /** Has each connection give up the first node of its route, and retry what it has under way. */

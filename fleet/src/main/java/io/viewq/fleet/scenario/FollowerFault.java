@@ -16,8 +16,6 @@ enum FollowerFault implements Script {
   KILLED,
   SLOW_DISK;
 
-  private static final int SLOW_WRITES_PER_SECOND = 20;
-
   @Override
   public void play(Stage stage) throws IOException, InterruptedException {
     Gauge slowdown = stage.gauge("the group's p99, times normal").atMost(1.5);
@@ -44,7 +42,7 @@ enum FollowerFault implements Script {
         Thread.sleep(length);
       }
       case SLOW_DISK -> {
-        try (SlowDisk _ = new SlowDisk(follower, SLOW_WRITES_PER_SECOND)) {
+        try (SlowDisk _ = new SlowDisk(follower)) {
           Thread.sleep(length);
         }
       }

@@ -25,6 +25,11 @@ public enum Scenario {
   FOLLOWER_SLOW_DISK(FollowerFault.SLOW_DISK, 5, "10s"),
   TWO_SILENT(DoubleFault.BOTH_SILENT, 10, "10s"),
   SUCCESSOR_KILLED(DoubleFault.SUCCESSOR_KILLED, 10, "10s"),
+  SLOW_CPU(SlowSequencer.CPU, 10, "20s"),
+  SLOW_DISK(SlowSequencer.DISK, 10, "20s"),
+  DISTANT(SlowSequencer.DISTANCE, 10, "20s"),
+  LOSSY(SlowSequencer.LOSS, 10, "20s"),
+  SLOW_LINK(SlowSequencer.LINK, 10, "20s"),
   STAMPEDE_SPREAD(Stampede.SPREAD, 3, "2s"),
   STAMPEDE_ONE_NODE(Stampede.ONE_NODE, 10, "2s"),
   STAMPEDE_ONE_GROUP(Stampede.ONE_GROUP, 3, "2s"),
@@ -37,7 +42,8 @@ public enum Scenario {
   WAVE(new Wave(), 3, "1s"),
   COMING_DUE(new ComingDue(), 3, "30s"),
   HTTP(new HttpPeak(), 3, "20s"),
-  STEADY(new Steady(), 1, "20m"),
+  STEADY(Steady.IN_ONE_ROOM, 1, "20m"),
+  STEADY_APART(Steady.FAR_APART, 1, "20m"),
   PAUSES(new Pauses(), 1, "20m"),
   EXTERNAL(new External(), 1, "1m");
 
@@ -84,11 +90,19 @@ public enum Scenario {
     };
   }
 
+  /** Whether it meddles with packets. */
+  public boolean needsPrivateNetwork() {
+    return this == STEADY_APART
+        || (script instanceof SlowSequencer slow && slow.needsPrivateNetwork());
+  }
+
   /** Whether the other nodes may run on other machines. */
   public boolean harmsOneNode() {
     return script instanceof SequencerFault
         || script instanceof FollowerFault
         || script instanceof Stampede
+        || this == SLOW_CPU
+        || this == SLOW_DISK
         || this == SIGTERM
         || this == FLUSH_BACKLOG;
   }

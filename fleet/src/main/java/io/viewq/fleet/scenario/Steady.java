@@ -5,12 +5,21 @@ import io.viewq.fleet.stage.Script;
 import io.viewq.fleet.stage.Stage;
 import io.viewq.fleet.stage.ViewHistory;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Set;
 
 /** Peak load with no fault, in which only a stall of the machine may move a role. */
-final class Steady implements Script {
+enum Steady implements Script {
+  IN_ONE_ROOM,
+  FAR_APART;
+
+  private static final Duration ROUND_TRIP = Duration.ofMillis(40);
+
   @Override
   public void play(Stage stage) throws IOException, InterruptedException {
+    if (this == FAR_APART) {
+      stage.network().moveNodesApart(ROUND_TRIP);
+    }
     stage.startFleet();
     stage.trials(
         trial -> {

@@ -7,6 +7,7 @@ import io.viewq.fleet.FleetException;
 import io.viewq.fleet.cluster.Inspector;
 import io.viewq.fleet.cluster.LocalCluster;
 import io.viewq.fleet.cluster.Meter;
+import io.viewq.fleet.cluster.PrivateNetwork;
 import io.viewq.fleet.driver.Drivers;
 import io.viewq.fleet.link.Access;
 import io.viewq.fleet.link.Credentials;
@@ -97,6 +98,10 @@ public final class Stage {
 
   public LocalCluster cluster() {
     return requireNonNull(venue.local());
+  }
+
+  public PrivateNetwork network() {
+    return requireNonNull(venue.network());
   }
 
   public Groups groups() {

@@ -2,6 +2,7 @@ package io.viewq.fleet.stage;
 
 import io.viewq.fleet.cluster.LocalCluster;
 import io.viewq.fleet.cluster.Meter;
+import io.viewq.fleet.cluster.PrivateNetwork;
 import io.viewq.fleet.driver.Order;
 import io.viewq.fleet.driver.Part;
 import io.viewq.fleet.link.Access;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param part of the fleet, which this bench runs
  * @param local its processes, if they are this one's children
+ * @param network theirs, if it is private
  */
 public record Venue(
     List<Address> nodes,
@@ -27,15 +29,17 @@ public record Venue(
     int groups,
     Duration keepFinished,
     Part part,
-    @Nullable LocalCluster local) {
-  public static Venue of(LocalCluster cluster) {
+    @Nullable LocalCluster local,
+    @Nullable PrivateNetwork network) {
+  public static Venue of(LocalCluster cluster, @Nullable PrivateNetwork network) {
     return new Venue(
         cluster.config().nodes(),
         cluster.credentials(),
         cluster.config().groups(),
         cluster.config().keepFinished(),
         Part.WHOLE,
-        cluster);
+        cluster,
+        network);
   }
 
   public static Venue of(ClusterMap map, Credentials credentials, Part part) {
@@ -49,6 +53,7 @@ public record Venue(
         map.getGroupsCount(),
         Duration.ofMillis(map.getKeepFinishedMs()),
         part,
+        null,
         null);
   }
 

@@ -17,7 +17,7 @@ class ChildTest {
 
     public static void main(String[] args) throws Exception {
       Child child = new Child(new ProcessBuilder("sleep", "100"));
-      child.signal("STOP");
+      child.pause();
       System.out.println(child.pid());
       Thread.sleep(100_000);
     }
