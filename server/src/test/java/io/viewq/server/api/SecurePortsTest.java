@@ -279,6 +279,23 @@ class SecurePortsTest {
   }
 
   @Test
+  void aRevokedTokensWaitingReadIsRefusedOutright() throws Exception {
+    open(MANY, LONG);
+    Grant stolen = Grant.of(Role.ADMIN, "w");
+    HttpSocket reader =
+        https()
+            .send(
+                HttpSocket.head(
+                    "GET /v1/zones/z/events?wait_ms=60000",
+                    "Authorization: Bearer " + issuer.issue(stolen)));
+    node.backend.nextCall();
+
+    security.tokens().revoke(List.of(stolen.id()));
+
+    assertThat(reader.receive().error()).isEqualTo("401 unauthenticated");
+  }
+
+  @Test
   void aRevocationEndsTheWaitsOfThatTokenAlone() throws Exception {
     open(MANY, LONG);
     Grant stolen = Grant.of(Role.DEVICE, "w");

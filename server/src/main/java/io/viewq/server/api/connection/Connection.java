@@ -8,6 +8,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.viewq.dispatch.access.RevokedTokens;
 import io.viewq.group.Invariant;
 import io.viewq.protocol.Payloads;
 import io.viewq.protocol.Replies;
@@ -45,6 +46,10 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   private static final int SWEEPS_OF_LINGERING = 3;
 
   /** The claim may have taken a task just before, so this must not say that it was not applied. */
+  private static final Reply REVOKED =
+      Replies.failure(ErrorCode.UNAUTHENTICATED, RevokedTokens.MESSAGE);
+
+  /** For a claim, which may have taken a task. */
   private static final Reply REVOKED_MEANWHILE =
       Replies.failure(
           ErrorCode.OUTCOME_UNKNOWN,
@@ -267,7 +272,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     for (Exchange claim : revoked) {
       claim.abandon();
       claim.isCutShort = true;
-      write(claim, REVOKED_MEANWHILE);
+      write(claim, claim.request().hasWrite() ? REVOKED_MEANWHILE : REVOKED);
     }
     if (!revoked.isEmpty()) {
       proceed();
