@@ -34,7 +34,9 @@ final class Sessions {
 
   /** Adds a request to open a session, which was sent after those before it. */
   void add(Exchange opening) {
-    openings.computeIfAbsent(opening.request(), _ -> new ArrayList<>()).add(opening);
+    Request.Builder keyed = opening.request().toBuilder();
+    keyed.setOpenSession(keyed.getOpenSession().toBuilder().clearReplaces());
+    openings.computeIfAbsent(keyed.build(), _ -> new ArrayList<>()).add(opening);
   }
 
   /** Checks that each key opened one session, and returns a step for each answer's position. */
@@ -54,6 +56,9 @@ final class Sessions {
     }
     Map<Long, Step> steps = new TreeMap<>();
     for (Exchange copy : copies.stream().filter(Exchange::isAnswered).toList()) {
+      if (copy.reply().getFailure().hasGeneration()) {
+        continue; // It changed nothing, and the device sent it again.
+      }
       String session = copy.reply().getSessionOpened().getSession();
       String earlier = latestSession.putIfAbsent(worker, session);
       if (earlier != null && !earlier.equals(session)) {

@@ -92,16 +92,20 @@ final class Device {
   }
 
   private void boot() throws InterruptedException {
-    Request opening =
-        site.request()
-            .setOpenSession(OpenSession.newBuilder().setWorker(worker).setKey("boot-" + ++boots))
-            .build();
-    Reply reply = ask(opening).reply();
+    OpenSession.Builder open = OpenSession.newBuilder().setWorker(worker).setKey("boot-" + ++boots);
+    if (client == null) {
+      open.setReplaces(0); // The Java client finds the generation by itself.
+    }
+    Reply reply;
+    do {
+      reply = ask(site.request().setOpenSession(open).build()).reply();
+      open.setReplaces(reply.getFailure().getGeneration());
+    } while (reply.getFailure().hasGeneration());
     session = reply.getSessionOpened().getSession();
     lastSeq = 0;
     whims.learn(reply);
     if (dice.nextInt(4) == 0) {
-      wire.send(anyNode(), opening, Wire.PATIENCE);
+      wire.send(anyNode(), site.request().setOpenSession(open).build(), Wire.PATIENCE);
     }
   }
 

@@ -97,6 +97,7 @@ public final class HttpReplies {
             .setMessage(string(error, "message"));
     error.optional("state").ifPresent(_ -> failure.setState(state(error)));
     error.optional("holder").ifPresent(holder -> failure.setHolder(holder.stringValue()));
+    error.optional("generation").ifPresent(it -> failure.setGeneration(it.longValue()));
     return failure.build();
   }
 

@@ -40,7 +40,11 @@ public final class HttpRequests {
       }
       case OPEN_SESSION -> {
         OpenSession open = request.getOpenSession();
-        yield post(zone + "sessions", open.getKey(), new Body().put("worker", open.getWorker()));
+        HttpRequest.Builder bare =
+            post(zone + "sessions", open.getKey(), new Body().put("worker", open.getWorker()));
+        yield open.hasReplaces()
+            ? bare.header("Viewq-Replaces", Long.toString(open.getReplaces()))
+            : bare;
       }
       case RESOLVE -> {
         Resolve resolve = request.getResolve();
