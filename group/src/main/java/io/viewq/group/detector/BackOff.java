@@ -20,6 +20,10 @@ final class BackOff {
     return now - prolongedAt > millis + MEMORY_MILLIS ? firstMillis : millis;
   }
 
+  void reset() {
+    millis = firstMillis;
+  }
+
   void prolong(long now) {
     millis = Math.min(GROWTH * millis(now), longestMillis);
     prolongedAt = now;

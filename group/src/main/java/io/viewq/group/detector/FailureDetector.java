@@ -52,7 +52,7 @@ public final class FailureDetector {
 
     void healthChanged(NodeId peer, Health health);
 
-    /** Names a peer, or this node once most of its peers find it slow. All start out good. */
+    /** Names a peer, or this node once it is known to be slow. All start out good. */
     void paceChanged(NodeId node, Pace pace);
 
     /** Returns when the peer's data link last brought anything, by the monotonic clock. */
@@ -83,6 +83,8 @@ public final class FailureDetector {
   private Health told = Health.GOOD;
   private long stuckAt;
   private WaitReports waitReports = WaitReports.NONE;
+  private LinkMeter meter = LinkMeter.NONE;
+  private OwnLinks ownLinks = new OwnLinks(1);
   private Waits waits = Waits.NONE;
   private long waitsMillis;
   private Pace ownPace = Pace.GOOD;
@@ -114,6 +116,12 @@ public final class FailureDetector {
   /** Has heartbeats carry the waits of requests from now on. */
   public void setWaitReports(WaitReports waitReports) {
     this.waitReports = waitReports;
+  }
+
+  /** Judges the speed of the data links from now on, for groups of that many replicas. */
+  public void setLinkMeter(LinkMeter meter, int replicas) {
+    this.meter = meter;
+    ownLinks = new OwnLinks(replicas);
   }
 
   /** Watches these peers from now on. No verdict is given on a former one. */
@@ -148,13 +156,21 @@ public final class FailureDetector {
     for (Peer peer : peers.values()) {
       if (peer.measured.isTrusted()) {
         paces.sample(peer.measured, output.lastDataMillis(peer.node), peer.last.echoMillis());
+        peer.measured.sampleData(
+            paces.now(),
+            meter.receivedBytes(peer.node),
+            meter.stampMillis(peer.node),
+            peer.last.sentMillis());
         trusted.add(peer.measured);
         critics += peer.last.findsYouSlow() ? 1 : 0;
       }
     }
     paces.judge(trusted);
     peers.values().forEach(Peer::reportPace);
-    Pace pace = 2 * critics > trusted.size() ? Pace.SLOW : Pace.GOOD;
+    ownLinks.judge(trusted, health.stuck(), paces.now(), paces.stepMillis());
+    peers.values().forEach(Peer::sendPadding);
+    Pace byPeers = 2 * critics > trusted.size() ? Pace.SLOW : Pace.GOOD;
+    Pace pace = ownLinks.areSlow() ? Pace.SLOW_LINKS : byPeers;
     if (pace != ownPace) {
       ownPace = pace;
       output.paceChanged(self, pace);
@@ -196,7 +212,16 @@ public final class FailureDetector {
     private PeerHealth measured = new PeerHealth();
     private Pace pace = Pace.GOOD;
     private Heartbeat last =
-        new Heartbeat(Milestone.NONE, 0, 0, false, false, Health.GOOD, Milestone.NONE, Waits.NONE);
+        new Heartbeat(
+            Milestone.NONE,
+            0,
+            0,
+            false,
+            false,
+            Health.GOOD,
+            Milestone.NONE,
+            LinkReport.NONE,
+            Waits.NONE);
     private Milestone witnessed = Milestone.NONE;
     private long lastArrivedMillis;
     private long heardAt = Integer.MIN_VALUE;
@@ -221,7 +246,22 @@ public final class FailureDetector {
               pace == Pace.SLOW,
               told,
               witnessed,
+              new LinkReport(
+                  meter.receivedBytes(node),
+                  measured.askedPaddingBytes(),
+                  measured.isTrusted() && measured.inbound().isLate(),
+                  paces.nearestMillis(),
+                  ownLinks.rateToTry(measured, paces.now()),
+                  ownLinks.testedRate(),
+                  ownLinks.areSlow()),
               waits.after(now - waitsMillis)));
+    }
+
+    void sendPadding() {
+      int bytes = measured.takeOwedPadding();
+      if (bytes > 0) {
+        meter.sendPadding(node, bytes);
+      }
     }
 
     void reportPace() {
@@ -258,6 +298,7 @@ public final class FailureDetector {
       lastArrivedMillis = clock.monotonicMillis();
       heardAt = awake.now();
       measured.heard(paces.now());
+      measured.setReport(heartbeat.links());
       // It has been on its way for no longer than the round trip.
       long roundTripMillis = lastArrivedMillis - heartbeat.echoMillis();
       long wayMillis = Math.clamp(roundTripMillis, 0, LONGEST_WAY_MILLIS);

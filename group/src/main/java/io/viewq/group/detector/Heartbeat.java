@@ -22,9 +22,11 @@ public record Heartbeat(
     boolean findsYouSlow,
     Health health,
     Milestone yours,
+    LinkReport links,
     Waits waits) {
   /** The size of an encoded heartbeat, but for its waits. */
-  public static final int FIXED_BYTES = 2 * Milestone.BYTES + 2 * Long.BYTES + Short.BYTES;
+  public static final int FIXED_BYTES =
+      2 * Milestone.BYTES + 2 * Long.BYTES + Short.BYTES + LinkReport.BYTES;
 
   public byte[] encode() {
     int flags =
@@ -37,7 +39,7 @@ public record Heartbeat(
             | (findsYouSlow ? 512 : 0);
     ByteBuffer bytes = own.writeTo(ByteBuffer.allocate(FIXED_BYTES + waits.bytes()));
     bytes.putLong(sentMillis).putLong(echoMillis).putShort((short) flags);
-    return waits.writeTo(yours.writeTo(bytes)).array();
+    return waits.writeTo(links.writeTo(yours.writeTo(bytes))).array();
   }
 
   /** Reads to the buffer's end, and throws {@link java.nio.BufferUnderflowException} if cut. */
@@ -61,6 +63,7 @@ public record Heartbeat(
         (flags & 512) != 0,
         health,
         Milestone.readFrom(bytes),
+        LinkReport.readFrom(bytes),
         Waits.readFrom(bytes));
   }
 }

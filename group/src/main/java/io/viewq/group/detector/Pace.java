@@ -9,5 +9,12 @@ public enum Pace {
   /** It has been silent for some tens of milliseconds, in which others have spoken. */
   LATE,
   /** For seconds, it has taken much longer to answer than any of the others. */
-  SLOW
+  SLOW,
+
+  /** Its messages wait in its links, which carry far less than the others' can. */
+  SLOW_LINKS;
+
+  public boolean isSlow() {
+    return this == SLOW || this == SLOW_LINKS;
+  }
 }

@@ -2,6 +2,7 @@ package io.viewq.group.detector;
 
 import io.viewq.group.Clock;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Judges each peer's {@link Pace} by comparing it with the other peers, so a cluster that is slow
@@ -36,6 +37,8 @@ final class Paces {
   /** For how long a delay must be excessive. If slowness follows the role, moves become rare. */
   private final BackOff patience = new BackOff(2_000, 512_000);
 
+  private @Nullable PeerHealth lastSlow;
+  private double nearestMillis;
   private long tickMillis;
   private long listenedMillis;
   private long stepMillis;
@@ -49,6 +52,15 @@ final class Paces {
 
   long now() {
     return listenedMillis + Math.min(clock.monotonicMillis() - tickMillis, LONGEST_STEP_MILLIS);
+  }
+
+  long stepMillis() {
+    return stepMillis;
+  }
+
+  /** See {@link LinkReport#nearestMillis}. */
+  short nearestMillis() {
+    return (short) nearestMillis;
   }
 
   /** Begins a tick, in which each trusted peer is sampled, and then all are judged. */
@@ -75,6 +87,10 @@ final class Paces {
 
   void judge(List<PeerHealth> trusted) {
     long limitMillis = limitMillis(trusted);
+    nearestMillis = trusted.isEmpty() ? 0 : Double.MAX_VALUE;
+    for (PeerHealth peer : trusted) {
+      nearestMillis = Math.min(nearestMillis, peer.delayMillis());
+    }
     for (PeerHealth peer : trusted) {
       if (peer.isSettled(listenedMillis)
           && peer.silenceMillis() > limitMillis
@@ -83,7 +99,10 @@ final class Paces {
       }
       long patienceMillis = patience.millis(listenedMillis);
       if (peer.noteExcess(isExcessive(peer, trusted), listenedMillis, stepMillis, patienceMillis)) {
-        patience.prolong(listenedMillis);
+        if (lastSlow != null && !peer.equals(lastSlow)) {
+          patience.prolong(listenedMillis);
+        }
+        lastSlow = peer;
       }
     }
   }
@@ -95,7 +114,7 @@ final class Paces {
   private long limitMillis(List<PeerHealth> trusted) {
     long longestMillis = ownPauses.get(listenedMillis);
     for (PeerHealth peer : trusted) {
-      if (peer.isSettled(listenedMillis) && peer.pace() != Pace.SLOW) {
+      if (peer.isSettled(listenedMillis) && !peer.pace().isSlow()) {
         longestMillis = Math.max(longestMillis, peer.longestSilenceMillis(listenedMillis));
       }
     }
@@ -116,12 +135,23 @@ final class Paces {
     return witnesses >= Math.clamp(trusted.size() - 1L, 1, WITNESSES);
   }
 
-  private static boolean isExcessive(PeerHealth peer, List<PeerHealth> trusted) {
+  /**
+   * Another peer that is as slow excuses this one, as in a distant room. It does not if neither has
+   * any node near it, and half of the peers are quick.
+   */
+  private boolean isExcessive(PeerHealth peer, List<PeerHealth> trusted) {
+    int quicker = 0;
     for (PeerHealth other : trusted) {
-      if (!other.equals(peer) && peer.delayMillis() <= 2 * other.delayMillis() + EXCESS_MILLIS) {
+      if (peer.delayMillis() > 2 * other.delayMillis() + EXCESS_MILLIS) {
+        quicker++;
+      } else if (!other.equals(peer) && !(isFarFromAll(peer) && isFarFromAll(other))) {
         return false;
       }
     }
-    return trusted.size() > 1;
+    return 2 * quicker >= trusted.size();
+  }
+
+  private boolean isFarFromAll(PeerHealth peer) {
+    return peer.report().nearestMillis() > 2 * nearestMillis + EXCESS_MILLIS;
   }
 }

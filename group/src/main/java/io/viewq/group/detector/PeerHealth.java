@@ -14,10 +14,26 @@ final class PeerHealth {
   /** A node that has just started or woken stutters for this long, and leads no group yet. */
   private static final long SETTLING_MILLIS = 5_000;
 
-  /** A slow peer must keep up for this long to be good again, and longer after each relapse. */
+  /** A slow peer must keep up for this long to be good again, or longer if leading slows it. */
   private static final long FIRST_RECOVERY_MILLIS = 10_000;
 
   private static final long LONGEST_RECOVERY_MILLIS = 640_000;
+
+  /** A slowness that outlasts its verdict by this much did not come from leading groups. */
+  private static final long OWN_FAULT_MILLIS = 5_000;
+
+  /** Data is late if it takes this much longer than heartbeats. A node may pause for 200 ms. */
+  private static final long LATE_DATA_MILLIS = 250;
+
+  private final Direction inbound = new Direction();
+  private final Direction outbound = new Direction();
+  private LinkReport report = LinkReport.NONE;
+
+  /** Whether the data link has caught up since it was opened, or was left unread. */
+  private boolean hasDataCaughtUp;
+
+  private long askedPaddingBytes;
+  private long owedPaddingBytes;
 
   private double roundTripMillis;
   private double deviationMillis;
@@ -34,7 +50,9 @@ final class PeerHealth {
   /** Time in which the delay was excessive, less the time since in which it was not. */
   private long excessMillis;
 
+  private long patienceMillis;
   private long excessiveAt;
+  private long slowAt;
   private boolean isSlow;
   private final BackOff recovery = new BackOff(FIRST_RECOVERY_MILLIS, LONGEST_RECOVERY_MILLIS);
   private long recoveryMillis;
@@ -99,6 +117,57 @@ final class PeerHealth {
     return wasLate ? lastMillis : 0;
   }
 
+  /** Takes what the peer's newest heartbeat says. */
+  void setReport(LinkReport newer) {
+    if (isTrusted) {
+      owedPaddingBytes += Math.max(0, newer.paddingBytes() - report.paddingBytes());
+    }
+    report = newer;
+  }
+
+  LinkReport report() {
+    return report;
+  }
+
+  /**
+   * Measures the other links, at each tick in which the peer is trusted.
+   *
+   * @param stampMillis see {@link LinkMeter#stampMillis}
+   * @param heartbeatMillis when the peer sent its newest heartbeat, by the same clock
+   */
+  void sampleData(long now, long receivedBytes, long stampMillis, long heartbeatMillis) {
+    boolean hasStamp = stampMillis != LinkMeter.NO_STAMP;
+    boolean isLate = hasStamp && heartbeatMillis - stampMillis > LATE_DATA_MILLIS;
+    hasDataCaughtUp = hasStamp && (hasDataCaughtUp || !isLate);
+    inbound.sample(receivedBytes, isLate && hasDataCaughtUp, now);
+    outbound.sample(report.receivedBytes(), report.isYourDataLate(), now);
+  }
+
+  Direction inbound() {
+    return inbound;
+  }
+
+  Direction outbound() {
+    return outbound;
+  }
+
+  /** Has this node and the peer send each other that much. */
+  void exchangePadding(int bytes) {
+    askedPaddingBytes += bytes;
+    owedPaddingBytes += bytes;
+  }
+
+  long askedPaddingBytes() {
+    return askedPaddingBytes;
+  }
+
+  /** Returns how much padding is to be sent now. */
+  int takeOwedPadding() {
+    int bytes = Math.clamp(owedPaddingBytes, 0, SpeedTrial.MOST_BYTES);
+    owedPaddingBytes = 0;
+    return bytes;
+  }
+
   long silenceMillis() {
     return silenceMillis;
   }
@@ -118,16 +187,21 @@ final class PeerHealth {
   }
 
   /** Takes whether the delay is excessive at this tick, and returns whether that made it slow. */
-  boolean noteExcess(boolean isExcessive, long now, long stepMillis, long patienceMillis) {
+  boolean noteExcess(boolean isExcessive, long now, long stepMillis, long nextPatienceMillis) {
+    // Fixed as an excess begins, so that the first of two slow nodes does not shelter the second.
+    patienceMillis = excessMillis == 0 ? nextPatienceMillis : patienceMillis;
     excessMillis =
         Math.clamp(excessMillis + (isExcessive ? stepMillis : -stepMillis), 0, patienceMillis);
     excessiveAt = isExcessive ? now : excessiveAt;
     if (isSlow && now - excessiveAt >= recoveryMillis) {
       isSlow = false;
       excessMillis = 0;
-      recovery.prolong(now);
+      if (excessiveAt - slowAt < OWN_FAULT_MILLIS) {
+        recovery.prolong(now);
+      }
     } else if (!isSlow && excessMillis == patienceMillis) {
       isSlow = true;
+      slowAt = now;
       recoveryMillis = recovery.millis(now);
       return true;
     }
@@ -135,6 +209,9 @@ final class PeerHealth {
   }
 
   Pace pace() {
+    if (report.areSlow()) {
+      return Pace.SLOW_LINKS;
+    }
     return isSlow ? Pace.SLOW : isLate ? Pace.LATE : Pace.GOOD;
   }
 }

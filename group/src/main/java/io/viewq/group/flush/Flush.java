@@ -133,12 +133,12 @@ public final class Flush {
   /** It is behind if an answer that the flush needs may be waiting behind other messages. */
   private Flow awaitedFlow() {
     if (cut != null) {
-      return local.links().flowTo(cut.holder());
+      return local.flowTo(cut.holder());
     }
     boolean isAnyBehind =
         local.whereabouts().peers().stream()
             .filter(peer -> !answers.containsKey(peer) && local.suspicions().trusts(peer))
-            .anyMatch(peer -> local.links().flowTo(peer) == Flow.BEHIND);
+            .anyMatch(peer -> local.flowTo(peer) == Flow.BEHIND);
     return isAnyBehind ? Flow.BEHIND : Flow.CLEAR;
   }
 

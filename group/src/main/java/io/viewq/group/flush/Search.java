@@ -49,7 +49,7 @@ public final class Search {
    */
   private static final long LAG_MILLIS = 1_000;
 
-  /** One that lost the lead on slow links waits longer: its probes must first reach the others. */
+  /** One with slow links waits longer: its probes must first reach the others. */
   private static final long SLOW_LINKS_MILLIS = 5_000;
 
   /**
@@ -292,7 +292,7 @@ public final class Search {
 
   /** Waited once in each outage, or a candidate that keeps failing would keep this one out. */
   private long slowLinksMillis() {
-    return local.links().wasSlow(local.self())
+    return local.suspicions().paceOf(local.self()) == Pace.SLOW_LINKS
         ? Math.max(0, SLOW_LINKS_MILLIS - (feasibleSince - firstFeasibleAt))
         : 0;
   }

@@ -6,8 +6,8 @@ import io.viewq.group.Clock;
 import io.viewq.group.GroupConfig;
 import io.viewq.group.NodeId;
 import io.viewq.group.Tuning;
-import io.viewq.group.detector.Pace;
 import io.viewq.group.log.GroupLog;
+import io.viewq.group.message.Flow;
 import io.viewq.group.message.Message;
 import io.viewq.group.message.Report;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +25,6 @@ public record Local(
     GroupClock groupClock,
     AwakeClock awake,
     Suspicions suspicions,
-    LinkWatch links,
     Outranked outranked) {
 
   public static Local recover(GroupConfig config, Environment environment, Checkpoint saved) {
@@ -51,7 +50,6 @@ public record Local(
         new GroupClock(clock, state),
         awake,
         suspicions,
-        new LinkWatch(config.self(), environment.transport(), awake, suspicions),
         new Outranked(environment, log, state, awake));
   }
 
@@ -60,9 +58,13 @@ public record Local(
     return suspicions.trustedAmong(whereabouts.latest().replicas());
   }
 
-  /** Whether the node is slower than the others, or had slow links when it last led. */
+  /** Whether the node is slower than the others. */
   public boolean isPoorSequencer(NodeId node) {
-    return suspicions.paceOf(node) == Pace.SLOW || links.wasSlow(node);
+    return suspicions.paceOf(node).isSlow();
+  }
+
+  public Flow flowTo(NodeId node) {
+    return node.equals(self) ? Flow.CLEAR : environment.transport().flowTo(node);
   }
 
   public void send(NodeId to, Message message) {

@@ -24,7 +24,7 @@ public final class Silence {
   private long stuckMillis;
 
   public Silence(Local local, NodeId peer) {
-    this(local.awake(), () -> local.links().flowTo(peer));
+    this(local.awake(), () -> local.flowTo(peer));
   }
 
   /** For a wait whose peer changes. */

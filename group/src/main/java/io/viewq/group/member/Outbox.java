@@ -43,7 +43,7 @@ public final class Outbox {
   public Outbox(Local local) {
     this.local = local;
     sequencer = local.self();
-    sinceProgress = new Silence(local.awake(), () -> local.links().flowTo(sequencer));
+    sinceProgress = new Silence(local.awake(), () -> local.flowTo(sequencer));
     sender = local.environment().random().nextLong();
   }
 

@@ -19,34 +19,4 @@ public interface Transport {
   default Flow flowTo(NodeId peer) {
     return Flow.CLEAR;
   }
-
-  /** Whether the link's length explains why it is not clear: its quickest round trip is as long. */
-  default boolean isOnlyFar(NodeId peer) {
-    return false;
-  }
-
-  /** Whether what the peer sends is among what waits in the link, if that is not clear. */
-  default boolean isLateFrom(NodeId peer) {
-    return false;
-  }
-
-  /** Whether more bytes have lately come from the peer, for any group, than a bad link carries. */
-  default boolean getsMuchFrom(NodeId peer) {
-    return false;
-  }
-
-  /** Whether as many have lately reached the peer. */
-  default boolean getsMuchTo(NodeId peer) {
-    return false;
-  }
-
-  /** Whether more has lately reached all of a node's peers together than a bad uplink carries. */
-  default boolean sendsMuch(NodeId node) {
-    return false;
-  }
-
-  /** Whether as much has lately reached the node, which may be this one, from all of them. */
-  default boolean receivesMuch(NodeId node) {
-    return false;
-  }
 }

@@ -39,6 +39,7 @@ final class Allegiance {
   private Phase phase = new Unattached("the replicas restarted");
   private boolean retiring;
   private boolean isSeeking;
+  private boolean hasSlowLinks;
   private boolean isTryingDisk;
   private boolean postponesCopy;
 
@@ -187,13 +188,12 @@ final class Allegiance {
   }
 
   void tick() {
-    watchLeader();
-    local.links().tick(local.whereabouts().latest());
+    boolean hadSlowLinks = hasSlowLinks;
+    hasSlowLinks = local.suspicions().paceOf(local.self()) == Pace.SLOW_LINKS;
     if (phase instanceof Sequencing(Sequencer sequencer)) {
       sequencer.tick(retiring);
-      String complaint = local.links().complaint();
-      if (complaint != null) {
-        giveUp(complaint);
+      if (hasSlowLinks && !hadSlowLinks && isNeededToReplaceItself()) {
+        giveUp(local.self() + " has slow links");
       } else if (sequencer.mustResign()) {
         giveUp(local.self() + " resigned");
       } else if (sequencer.needsColdStart() && isWilling()) {
@@ -202,10 +202,8 @@ final class Allegiance {
     }
   }
 
-  private void watchLeader() {
-    Leader leader = phase.leader();
-    NodeId node = phase instanceof Sequencing ? local.self() : null;
-    local.links().watch(leader == null ? node : leader.node(), local.state().promised());
+  private boolean isNeededToReplaceItself() {
+    return local.reach() > 1 && local.reach() == local.whereabouts().latest().majority();
   }
 
   /**
@@ -213,13 +211,8 @@ final class Allegiance {
    * only late or slow, since the bad link may be its own.
    */
   private @Nullable String grievance() {
-    watchLeader();
     String loss = phase.loss();
-    if (loss != null) {
-      return loss;
-    }
-    String doubt = doubt();
-    return doubt != null ? doubt : local.links().complaint();
+    return loss != null ? loss : doubt();
   }
 
   /** Only a sequencer is doubted. A candidate's flush is quicker finished than begun again. */
@@ -229,8 +222,13 @@ final class Allegiance {
     }
     NodeId sequencer = follower.leader().node();
     Pace pace = local.suspicions().paceOf(sequencer);
-    if (pace == Pace.GOOD
-        || local.groupClock().now() - local.log().lastTimeMillis() > IDLE_MILLIS) {
+    if (pace == Pace.GOOD || (pace.isSlow() && local.isPoorSequencer(local.self()))) {
+      return null;
+    }
+    if (pace == Pace.SLOW_LINKS) {
+      return sequencer + " has slow links"; // The group may only seem idle from here.
+    }
+    if (local.groupClock().now() - local.log().lastTimeMillis() > IDLE_MILLIS) {
       return null;
     }
     return sequencer + (pace == Pace.LATE ? " went silent" : " is slower than the others");

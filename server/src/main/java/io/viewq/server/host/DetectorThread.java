@@ -44,6 +44,7 @@ final class DetectorThread {
     this.detector =
         new FailureDetector(
             node.self(), atStart, node.log()::syncs, List.of(), node.clock(), new Output());
+    detector.setLinkMeter(node.peers().meter(), node.cluster().replicas());
     detector.setWaitReports(applying.holders());
     loop.every(FailureDetector.TICK_MILLIS, this::tick);
   }

@@ -12,24 +12,19 @@ import java.util.Set;
 
 /** The data links. A frame is a two-byte group number and one {@link Message}. */
 final class DataMesh implements Peers.Data {
-  private final Traffic traffic;
   private final Peers.DataListener listener;
   private final Mesh mesh;
 
   /** Grows to fit the largest message, which {@link Message#MAX_BYTES} bounds. */
   private final Encoder encoder = new Encoder(0);
 
-  private Set<NodeId> peers = Set.of();
-
-  DataMesh(Identity identity, IoLoop loop, Traffic traffic, Peers.DataListener listener) {
-    this.traffic = traffic;
+  DataMesh(Identity identity, IoLoop loop, Peers.DataListener listener) {
     this.listener = listener;
     this.mesh = new Mesh(identity, Purpose.DATA, loop, new Input());
   }
 
   @Override
   public void setPeers(Set<NodeId> wanted) {
-    peers = wanted;
     mesh.setPeers(wanted);
   }
 
@@ -61,45 +56,14 @@ final class DataMesh implements Peers.Data {
         Link link = mesh.linkTo(peer);
         return link == null ? Flow.STUCK : link.flow();
       }
-
-      @Override
-      public boolean isOnlyFar(NodeId peer) {
-        Link link = mesh.linkTo(peer);
-        return link != null && link.isOnlyFar();
-      }
-
-      @Override
-      public boolean isLateFrom(NodeId peer) {
-        Link link = mesh.linkTo(peer);
-        return link != null && link.bringsLate();
-      }
-
-      @Override
-      public boolean getsMuchFrom(NodeId peer) {
-        Link link = mesh.linkTo(peer);
-        return link != null && link.bringsMuch();
-      }
-
-      @Override
-      public boolean getsMuchTo(NodeId peer) {
-        Link link = mesh.linkTo(peer);
-        return link != null && link.deliversMuch();
-      }
-
-      @Override
-      public boolean sendsMuch(NodeId node) {
-        return traffic.sendsMuch(node);
-      }
-
-      @Override
-      public boolean receivesMuch(NodeId node) {
-        return traffic.receivesMuch(node);
-      }
     };
   }
 
-  Set<NodeId> peers() {
-    return peers;
+  void sendPadding(NodeId to, int bytes) {
+    Link link = mesh.linkTo(to);
+    if (link != null && link.hasRoom()) {
+      link.sendPadding(bytes);
+    }
   }
 
   PeerPort.Acceptor acceptor() {

@@ -6,22 +6,15 @@ import io.viewq.server.loop.IoLoop;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Set;
-import java.util.function.BiConsumer;
 
-/** The heartbeat links and the lifelines. A frame's length tells a heartbeat from a note. */
+/** The heartbeat links and the lifelines. */
 final class HeartbeatMesh implements Peers.Heartbeats {
   private final Peers.HeartbeatListener listener;
-  private final BiConsumer<NodeId, Traffic.Note> notes;
   private final Mesh mesh;
   private final Lifelines lifelines;
 
-  HeartbeatMesh(
-      Identity identity,
-      IoLoop loop,
-      Peers.HeartbeatListener listener,
-      BiConsumer<NodeId, Traffic.Note> notes) {
+  HeartbeatMesh(Identity identity, IoLoop loop, Peers.HeartbeatListener listener) {
     this.listener = listener;
-    this.notes = notes;
     this.mesh = new Mesh(identity, Purpose.HEARTBEAT, loop, new Input());
     this.lifelines = new Lifelines(identity, loop, listener::refused);
   }
@@ -34,11 +27,11 @@ final class HeartbeatMesh implements Peers.Heartbeats {
 
   @Override
   public void send(NodeId to, Heartbeat heartbeat) {
-    sendFrame(to, heartbeat.encode());
-  }
-
-  void send(NodeId to, Traffic.Note note) {
-    sendFrame(to, note.encode());
+    Link link = mesh.linkTo(to);
+    if (link != null) {
+      byte[] frame = heartbeat.encode();
+      link.send(frame.length).writeBytes(frame);
+    }
   }
 
   PeerPort.Acceptor acceptor() {
@@ -49,23 +42,12 @@ final class HeartbeatMesh implements Peers.Heartbeats {
     return lifelines;
   }
 
-  private void sendFrame(NodeId to, byte[] frame) {
-    Link link = mesh.linkTo(to);
-    if (link != null) {
-      link.send(frame.length).writeBytes(frame);
-    }
-  }
-
   private final class Input implements Mesh.Listener {
     @Override
     public void received(NodeId from, ByteBuffer frame) {
       int bytes = frame.remaining();
       try {
-        if (bytes == Traffic.Note.BYTES) {
-          notes.accept(from, Traffic.Note.decode(frame));
-        } else {
-          listener.received(from, Heartbeat.decode(frame));
-        }
+        listener.received(from, Heartbeat.decode(frame));
       } catch (BufferUnderflowException e) {
         throw new BadFrameException("it sent a heartbeat of " + bytes + " bytes", e);
       }

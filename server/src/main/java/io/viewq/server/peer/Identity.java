@@ -12,6 +12,8 @@ import io.viewq.server.topology.Member;
 import io.viewq.server.topology.Topology;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,14 +32,18 @@ public record Identity(
     Supplier<Topology> map,
     Locator locator,
     Incumbents incumbents,
-    Arrivals arrivals) {
+    ConcurrentMap<NodeId, Inflow> inflows) {
   public Identity(
       NodeConfig config, long process, @Nullable Tls tls, Supplier<Topology> map, Locator locator) {
-    this(config, process, tls, map, locator, new Incumbents(), new Arrivals());
+    this(config, process, tls, map, locator, new Incumbents(), new ConcurrentHashMap<>());
   }
 
   public Identity(NodeConfig config, long process, @Nullable Tls tls, Supplier<Topology> map) {
     this(config, process, tls, map, Locator.SHARED);
+  }
+
+  Inflow inflowFrom(NodeId peer) {
+    return inflows.computeIfAbsent(peer, _ -> new Inflow());
   }
 
   public NodeId self() {

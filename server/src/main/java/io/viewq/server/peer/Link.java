@@ -12,6 +12,7 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.viewq.group.NodeId;
+import io.viewq.group.detector.LinkMeter;
 import io.viewq.group.message.Flow;
 import io.viewq.server.loop.Agenda;
 import io.viewq.server.loop.IoLoop;
@@ -45,6 +46,21 @@ public final class Link {
   /** A link that has rested for so long is closed, since its peer may have vanished unnoticed. */
   private static final int MAX_REST_MILLIS = 60_000;
 
+  // On a data link, these signals may stand in the place of a frame's length.
+
+  /** It is echoed in line with the frames, so its round trip covers every buffer on the way. */
+  private static final int CALL = -1;
+
+  private static final int ECHO = -2;
+
+  /** {@link #PADDING_BYTES} follow, which mean nothing. */
+  private static final int PADDING = -3;
+
+  /** The sender's monotonic clock follows, in eight bytes of milliseconds. */
+  static final int STAMP = -4;
+
+  private static final int PADDING_BYTES = 4 << 10;
+
   /** What a link reports, on its loop, and never from inside a call to the link. */
   public interface Listener {
     /**
@@ -73,12 +89,9 @@ public final class Link {
   private final Channel channel;
   private final Hello theirs;
   private final Incumbents incumbents;
-  private final Arrivals arrivals;
+  private final Inflow inflow;
   private final Listener listener;
   private final Agenda.Item flush;
-  private final Echoes echoes = new Echoes();
-  private final Throughput throughput = new Throughput();
-  private final Transit transit = new Transit();
   private Future<?> checks;
   private boolean isResting;
   private boolean isAmidFrame;
@@ -86,6 +99,8 @@ public final class Link {
   private @Nullable ResendLimit resendLimit;
   private @Nullable ByteBuf chunk;
   private boolean sentSinceCheck;
+  // Counts the check that sent the call, and is 0 once that has been echoed.
+  private int checksAwaitingEcho;
   // Counted in checks and not read from a clock, so that this node's own pause closes nothing.
   private int silentMillis;
 
@@ -94,7 +109,7 @@ public final class Link {
     this.channel = connection.channel;
     this.theirs = connection.theirs;
     this.incumbents = connection.identity.incumbents();
-    this.arrivals = connection.identity.arrivals();
+    this.inflow = connection.identity.inflowFrom(theirs.from());
     this.listener = listener;
     flush = loop.output().item(this::flush);
     checks = loop.repeat(CHECK_MILLIS, this::check);
@@ -119,34 +134,10 @@ public final class Link {
 
   /** Says how frames are getting through. Only a data link finds that out. */
   public Flow flow() {
-    if (!echoes.isLate()) {
+    if (checksAwaitingEcho <= 1) {
       return Flow.CLEAR;
     }
     return silentMillis > STUCK_MILLIS ? Flow.STUCK : Flow.BEHIND;
-  }
-
-  /** Whether the link's length explains why it is not clear. Only a data link knows. */
-  public boolean isOnlyFar() {
-    return echoes.isOnlyFar();
-  }
-
-  /** Whether the peer's frames are late, though this end reads them. Only a data link knows. */
-  public boolean bringsLate() {
-    return channel.config().isAutoRead() && transit.isLate(nowMillis());
-  }
-
-  private static long nowMillis() {
-    return NANOSECONDS.toMillis(System.nanoTime());
-  }
-
-  /** Whether much has lately come from the peer. Only a data link finds that out. */
-  public boolean bringsMuch() {
-    return throughput.bringsMuch();
-  }
-
-  /** Whether much has lately reached the peer, likewise. */
-  public boolean deliversMuch() {
-    return throughput.deliversMuch();
   }
 
   /** Whether a frame from the peer has begun to arrive, and is not yet whole. */
@@ -164,6 +155,13 @@ public final class Link {
       resendLimit.sending(bytes);
     }
     return reserve(Integer.BYTES + bytes).writeInt(bytes);
+  }
+
+  /** Sends about that much on a data link, which the peer only counts. */
+  void sendPadding(int bytes) {
+    for (int sent = 0; sent < bytes; sent += PADDING_BYTES) {
+      reserve(Integer.BYTES + PADDING_BYTES).writeInt(PADDING).writeZero(PADDING_BYTES);
+    }
   }
 
   private void signal(int signal) {
@@ -215,6 +213,13 @@ public final class Link {
    */
   void setReading(boolean reading) {
     channel.config().setAutoRead(reading);
+    forgetStamp();
+  }
+
+  private void forgetStamp() {
+    if (isData()) {
+      inflow.stampMillis = LinkMeter.NO_STAMP;
+    }
   }
 
   long peerProcess() {
@@ -253,16 +258,14 @@ public final class Link {
       return;
     }
     if (isData()) {
-      reserve(Integer.BYTES + Long.BYTES).writeInt(Transit.STAMP).writeLong(nowMillis());
-      if (throughput.check()) {
-        signal(Throughput.MUCH);
-      }
+      long nowMillis = NANOSECONDS.toMillis(System.nanoTime());
+      reserve(Integer.BYTES + Long.BYTES).writeInt(STAMP).writeLong(nowMillis);
     }
     silentMillis += channel.config().isAutoRead() ? CHECK_MILLIS : 0;
     if (silentMillis > theirs.purpose().silenceMillis) {
       abort();
-    } else if (isData() && echoes.check()) {
-      signal(Echoes.CALL);
+    } else if (isData() && checksAwaitingEcho++ == 0) {
+      signal(CALL);
     } else if (!sentSinceCheck) {
       send(0);
     }
@@ -298,6 +301,7 @@ public final class Link {
   private void ended() {
     isResting = false; // Or a late frame would start the checks again.
     checks.cancel(false);
+    forgetStamp();
     listener.closed(this);
   }
 
@@ -305,8 +309,7 @@ public final class Link {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
       if (message instanceof ByteBuf bytes) {
-        throughput.received(bytes.readableBytes());
-        arrivals.add(peer(), bytes.readableBytes());
+        inflow.bytes.addAndGet(bytes.readableBytes());
       }
       super.channelRead(context, message);
     }
@@ -316,16 +319,12 @@ public final class Link {
       silentMillis = 0;
       while (channel.isActive() && in.readableBytes() >= Integer.BYTES) {
         int bytes = in.getInt(in.readerIndex());
-        if (isData()
-            && (bytes == Echoes.CALL || bytes == Echoes.ECHO || bytes == Throughput.MUCH)) {
-          onSignal(in.readInt());
-          continue;
-        }
-        if (isData() && bytes == Transit.STAMP) {
-          if (in.readableBytes() < Integer.BYTES + Long.BYTES) {
+        if (isData() && bytes >= STAMP && bytes <= CALL) {
+          int bodyBytes = bytes == STAMP ? Long.BYTES : bytes == PADDING ? PADDING_BYTES : 0;
+          if (in.readableBytes() < Integer.BYTES + bodyBytes) {
             return;
           }
-          transit.heard(in.skipBytes(Integer.BYTES).readLong(), nowMillis());
+          onSignal(in.readInt(), in);
           continue;
         }
         if (bytes < 0 || bytes > maxFrameBytes()) {
@@ -345,11 +344,15 @@ public final class Link {
       }
     }
 
-    private void onSignal(int signal) {
+    private void onSignal(int signal, ByteBuf in) {
       switch (signal) {
-        case Echoes.CALL -> signal(Echoes.ECHO);
-        case Echoes.ECHO -> echoes.heard();
-        default -> throughput.heardOfMuch();
+        case CALL -> signal(ECHO);
+        case ECHO -> checksAwaitingEcho = 0;
+        case PADDING -> in.skipBytes(PADDING_BYTES);
+        default -> {
+          long stampMillis = in.readLong();
+          inflow.stampMillis = channel.config().isAutoRead() ? stampMillis : LinkMeter.NO_STAMP;
+        }
       }
     }
 

@@ -2,6 +2,7 @@ package io.viewq.server.peer;
 
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.Heartbeat;
+import io.viewq.group.detector.LinkMeter;
 import io.viewq.group.message.Message;
 import io.viewq.group.message.Transport;
 import java.util.Set;
@@ -55,4 +56,7 @@ public interface Peers {
   Data openData(DataListener listener);
 
   Heartbeats openHeartbeats(HeartbeatListener listener);
+
+  /** Returns a meter for the failure detector's thread. */
+  LinkMeter meter();
 }

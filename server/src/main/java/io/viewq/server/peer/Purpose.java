@@ -4,7 +4,7 @@ package io.viewq.server.peer;
 public enum Purpose {
   /** The messages of all the groups that the two share. */
   DATA(1, 2_000, 16 << 20),
-  /** Heartbeats and notes of {@link Traffic}, which must never queue behind data. */
+  /** Heartbeats, which must never queue behind data. */
   HEARTBEAT(2, 1_000, 1 << 10),
   /** Clients' requests that the dialling node passes on, and their replies. */
   RELAY(3, 1_000, 32 << 20),

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.Health;
 import io.viewq.group.detector.Heartbeat;
+import io.viewq.group.detector.LinkReport;
 import io.viewq.group.detector.Milestone;
 import io.viewq.group.detector.StallWatch;
 import io.viewq.group.detector.Waits;
@@ -130,6 +131,7 @@ class HealthTest {
             true,
             new Health(false, true, false, 15, true),
             new Milestone(6, 7, 8),
+            new LinkReport(11, 12, true, (short) 13, 14, 15, true),
             new Waits(9, Map.of(3, 10, 700, Waits.UNBOUNDED_MILLIS)));
 
     assertThat(Heartbeat.decode(ByteBuffer.wrap(sent.encode()))).isEqualTo(sent);

@@ -11,6 +11,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.viewq.group.NodeId;
+import io.viewq.group.detector.LinkMeter;
 import io.viewq.group.message.Flow;
 import io.viewq.server.TestClusters;
 import io.viewq.server.config.Address;
@@ -148,16 +149,19 @@ class MeshTest {
   }
 
   @Test
-  void aLinkBringsLateIfThePeersStampsFallBehind() throws Exception {
-    Peer two = new Peer(2);
+  void aPeersStampCountsOnlyWhileItsLinkIsOpen() throws Exception {
+    Identity identity = identity(cluster, 2);
+    Inflow inflow = identity.inflowFrom(new NodeId(1));
+    Peer two = new Peer(identity, Purpose.DATA);
     try (Socket socket = connect(2, hello(identity(cluster, 1), 2))) {
       assertThat(next(two.events)).isEqualTo("connected n1");
       DataOutputStream out = new DataOutputStream(socket.getOutputStream());
-      out.writeInt(Transit.STAMP);
-      out.writeLong(0);
+      out.writeInt(Link.STAMP);
+      out.writeLong(7);
 
-      two.awaitLink(1, "it brings late", Link::bringsLate);
+      TestClusters.await("the stamp", () -> inflow.stampMillis == 7);
     }
+    TestClusters.await("its end", () -> inflow.stampMillis == LinkMeter.NO_STAMP);
   }
 
   @Test
@@ -171,8 +175,7 @@ class MeshTest {
     one.send(2, "x".repeat(50_000));
     assertThat(next(two.events)).startsWith("n1: x");
 
-    assertThat(identity.arrivals().take(List.of()))
-        .hasEntrySatisfying(new NodeId(1), bytes -> assertThat(bytes).isBetween(50_000, 60_000));
+    assertThat(identity.inflowFrom(new NodeId(1)).bytes.get()).isBetween(50_000L, 60_000L);
   }
 
   @Test

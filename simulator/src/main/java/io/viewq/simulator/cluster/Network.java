@@ -14,9 +14,11 @@ import io.viewq.simulator.observe.Observation.Acknowledged;
 import io.viewq.simulator.observe.Observation.Promised;
 import io.viewq.simulator.observe.ReplicaId;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +34,6 @@ public final class Network {
 
   private static final int BEHIND_MICROS = 100_000;
 
-  /** Scaled down from a real link's, as the simulator's messages are. */
-  public static final int MUCH_BYTES_PER_SECOND = 32 << 10;
-
   /** A real link is replaced after this much silence. */
   private static final int STUCK_MICROS = 2_000_000;
 
@@ -46,6 +45,8 @@ public final class Network {
 
   /** What a node has sent so far, whether or not it arrived, and to how many others. */
   public record Sent(long peers, long messages, long heartbeats) {}
+
+  private record Waiting(long sentMicros, long leftMicros) {}
 
   /** One direction between two nodes. */
   private static final class Link {
@@ -68,6 +69,10 @@ public final class Network {
     /** When all that it has been given will have left, if the bandwidth is limited. */
     long idleMicros;
 
+    /** What has yet to leave, if the bandwidth is limited or the link is stuck. Oldest first. */
+    final Queue<Waiting> waiting = new ArrayDeque<>(0);
+
+    long givenBytes;
     long messages;
     long heartbeats;
   }
@@ -226,28 +231,8 @@ public final class Network {
         return isLateEitherWay(peer) || awaitsFarEcho() ? Flow.BEHIND : Flow.CLEAR;
       }
 
-      @Override
-      public boolean isOnlyFar(NodeId peer) {
-        return awaitsFarEcho() && !isLateEitherWay(peer);
-      }
-
       private boolean isLateEitherWay(NodeId peer) {
         return isLate(link(peer, sender.node())) || isLate(link(sender.node(), peer));
-      }
-
-      @Override
-      public boolean isLateFrom(NodeId peer) {
-        return isLate(link(peer, sender.node()));
-      }
-
-      @Override
-      public boolean getsMuchFrom(NodeId peer) {
-        return carriesMuch(link(peer, sender.node()));
-      }
-
-      @Override
-      public boolean getsMuchTo(NodeId peer) {
-        return carriesMuch(link(sender.node(), peer));
       }
     };
   }
@@ -261,8 +246,45 @@ public final class Network {
     return distanceMicros > 0 && scheduler.nowMicros() % (2 * distanceMicros) > BEHIND_MICROS;
   }
 
-  private boolean carriesMuch(Link link) {
-    return link.bytesPerSecond >= MUCH_BYTES_PER_SECOND && link.idleMicros > scheduler.nowMicros();
+  long carriedBytes(NodeId from, NodeId to) {
+    Link link = link(from, to);
+    long busyMicros = Math.max(0, link.idleMicros - scheduler.nowMicros());
+    return link.givenBytes - busyMicros * link.bytesPerSecond / 1_000_000;
+  }
+
+  /** See {@link io.viewq.group.detector.LinkMeter#stampMillis}. */
+  long stampMillis(NodeId from, NodeId to) {
+    Queue<Waiting> waiting = link(from, to).waiting;
+    while (!waiting.isEmpty() && waiting.element().leftMicros <= scheduler.nowMicros()) {
+      waiting.remove();
+    }
+    long micros = waiting.isEmpty() ? 0 : scheduler.nowMicros() - waiting.element().sentMicros;
+    return cluster.node(from).clock.monotonicMillis() - micros / Scheduler.MICROS_PER_MILLI;
+  }
+
+  void sendPadding(NodeId from, NodeId to, int bytes) {
+    trace.reach("links tried with padding");
+    if (fits(from, to, bytes) && !isCut(from, to)) {
+      occupy(link(from, to), bytes);
+    }
+  }
+
+  /** Whether a message of that size can go, and otherwise sticks in the link. */
+  private boolean fits(NodeId from, NodeId to, int bytes) {
+    Link link = link(from, to);
+    if (bytes > link.mostBytes && !link.isStuck) {
+      stick(from, to);
+    }
+    return !link.isStuck;
+  }
+
+  private void occupy(Link link, int bytes) {
+    long wireMicros = link.bytesPerSecond == 0 ? 0 : 1_000_000L * bytes / link.bytesPerSecond;
+    link.idleMicros = Math.max(link.idleMicros, scheduler.nowMicros()) + wireMicros;
+    link.givenBytes += bytes;
+    if (link.idleMicros > scheduler.nowMicros()) {
+      link.waiting.add(new Waiting(scheduler.nowMicros(), link.idleMicros));
+    }
   }
 
   /** A replica is bound by what it says, whether or not that arrives. */
@@ -293,14 +315,9 @@ public final class Network {
     trace.mix(Arrays.hashCode(bytes));
     Link link = link(packet.from(), packet.to());
     link.messages++;
-    if (bytes.length > link.mostBytes && !link.isStuck) {
-      stick(packet.from(), packet.to());
-    }
+    boolean fits = fits(packet.from(), packet.to(), bytes.length);
     Runnable arrive = arrivalOf(sender, packet, bytes);
-    if (isIntercepted(packet)
-        || arrive == null
-        || link.isStuck
-        || !passes(packet.from(), packet.to())) {
+    if (isIntercepted(packet) || arrive == null || !fits || !passes(packet.from(), packet.to())) {
       printer.print(packet, " (lost)");
       return;
     }
@@ -318,6 +335,8 @@ public final class Network {
 
   private void stick(NodeId from, NodeId to) {
     link(from, to).isStuck = true;
+    long nowMicros = scheduler.nowMicros();
+    link(from, to).waiting.add(new Waiting(nowMicros, nowMicros + STUCK_MICROS));
     scheduler.afterMicros(
         STUCK_MICROS,
         () -> {
@@ -349,8 +368,7 @@ public final class Network {
     printer.print(packet, "");
     int generation = link.generation;
     link.bytesInFlight += bytes;
-    long wireMicros = link.bytesPerSecond == 0 ? 0 : 1_000_000L * bytes / link.bytesPerSecond;
-    link.idleMicros = Math.max(link.idleMicros, scheduler.nowMicros()) + wireMicros;
+    occupy(link, bytes);
     link.lastArrivalMicros =
         Math.max(link.lastArrivalMicros, link.idleMicros + latencyMicros() + link.detourMicros);
     scheduler.afterMicros(

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.Heartbeat;
+import io.viewq.group.detector.LinkMeter;
 import io.viewq.group.message.Message;
 import io.viewq.group.message.Transport;
 import io.viewq.server.peer.Peers;
@@ -72,6 +73,26 @@ final class SimulatedPeers implements Peers {
   public Heartbeats openHeartbeats(HeartbeatListener listener) {
     heartbeats = listener;
     return new HeartbeatLinks();
+  }
+
+  @Override
+  public LinkMeter meter() {
+    return new LinkMeter() {
+      @Override
+      public long receivedBytes(NodeId peer) {
+        return network.carriedBytes(peer, self);
+      }
+
+      @Override
+      public long stampMillis(NodeId peer) {
+        return isReading && open.containsKey(peer) ? network.stampMillis(peer, self) : NO_STAMP;
+      }
+
+      @Override
+      public void sendPadding(NodeId peer, int bytes) {
+        network.sendPadding(self, peer, bytes);
+      }
+    };
   }
 
   boolean wants(NodeId peer) {

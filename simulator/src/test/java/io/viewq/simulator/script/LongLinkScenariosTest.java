@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.NodeId;
 import io.viewq.group.View;
+import io.viewq.group.detector.Pace;
 import io.viewq.group.message.Message;
 import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.cluster.Setup;
@@ -61,11 +62,10 @@ final class LongLinkScenariosTest extends DeviceStory {
     story.limitBandwidth(A, C, BYTES_PER_SECOND / 8);
     story.limitBandwidth(B, C, BYTES_PER_SECOND / 8);
     load(B, 3);
-    // One message then takes a little longer than B is allowed.
-    story.limitBandwidth(A, B, BYTES_PER_SECOND / 11);
-    load(A, 1);
+    misjudgeLinksOf(B);
+    story.partition(B);
     story.runUntil("B stands back", () -> story.sequencer().isEmpty());
-    story.limitBandwidth(A, B, 0);
+    story.mend();
 
     story.runFor(Duration.ofSeconds(12));
 
@@ -92,11 +92,13 @@ final class LongLinkScenariosTest extends DeviceStory {
   }
 
   private void haveAStandBack() {
-    story.limitBandwidth(A, BYTES_PER_SECOND);
-    load(A, 7);
-    story.limitBandwidth(0);
+    misjudgeLinksOf(A);
     story.runFor(Duration.ofSeconds(30));
     assertThat(story.sequencer()).contains(B);
+  }
+
+  private void misjudgeLinksOf(NodeId slow) {
+    List.of(A, B, C).forEach(node -> story.node(node).misjudge(slow, Pace.SLOW_LINKS));
   }
 
   /** Enqueues twice as much as a slow link carries. */

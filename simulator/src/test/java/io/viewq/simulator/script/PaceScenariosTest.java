@@ -168,6 +168,37 @@ final class PaceScenariosTest extends DeviceStory {
   }
 
   @Test
+  void twoSlowNodesDoNotHideEachOther() {
+    for (int millis = 20; millis <= 80; millis += 20) {
+      moveAAway(ofMillis(millis));
+      for (NodeId other : List.of(C, D, E)) {
+        story.lengthen(B, other, ofMillis(millis));
+      }
+      work(ofMillis(200));
+    }
+    work(ofSeconds(4));
+    assertThat(story.sequencer()).get().isIn(C, D, E);
+
+    work(ofSeconds(40));
+    assertThat(story.sequencer()).contains(C);
+    assertThat(causes()).hasSizeBetween(1, 2);
+  }
+
+  @Test
+  void aNodeThatIsMendedAndFailsAgainIsLeftAndPreferredAsSoonEachTime() {
+    for (int round = 0; round < 4; round++) {
+      moveAAway(ofMillis(36));
+      work(ofSeconds(5));
+      assertThat(story.sequencer()).contains(B);
+      work(ofSeconds(8));
+
+      moveAAway(Duration.ZERO);
+      work(ofSeconds(32));
+      assertThat(story.sequencer()).contains(A);
+    }
+  }
+
+  @Test
   void aClusterThatIsDistantEverywhereChangesNothing() {
     story.lengthen(ofMillis(80));
     work(ofSeconds(30));

@@ -18,7 +18,6 @@ import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
 import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.cluster.Interception;
-import io.viewq.simulator.cluster.Network;
 import io.viewq.simulator.cluster.Packet;
 import io.viewq.simulator.observe.Operation;
 import java.time.Duration;
@@ -34,6 +33,9 @@ final class SlowLinkScenariosTest extends DeviceStory {
 
   /** The large entry then takes three seconds. */
   private static final int BYTES_PER_SECOND = LARGE_BYTES / 3;
+
+  /** The rate of a link that is busy rather than broken, scaled down as the messages are. */
+  private static final int MUCH_BYTES_PER_SECOND = 32 << 10;
 
   @Test
   void aLargeEntryChangesNoViewAndIsSubmittedOnce() {
@@ -98,18 +100,21 @@ final class SlowLinkScenariosTest extends DeviceStory {
   }
 
   @Test
-  void aSequencerWithASlowUplinkIsReplacedUntilThatIsLongPast() {
+  void aSequencerWithASlowUplinkIsReplacedUntilItIsMended() {
     story.limitBandwidth(A, BYTES_PER_SECOND);
 
     story.send(robot.prepare(enqueueOf(12)), B);
     story.runFor(Duration.ofSeconds(6));
 
     assertThat(story.views()).extracting(View::reason).contains("n1 has slow links");
-    succeed(manager, C, enqueueOf(12));
-    story.limitBandwidth(0);
-    story.runFor(Duration.ofMinutes(4));
+    Write.Builder second = enqueueOf(12);
+    second.getEnqueueBuilder().getTasksBuilderList().forEach(it -> it.setId(it.getId() + "b"));
+    succeed(manager, C, second);
+    story.runFor(Duration.ofMinutes(6));
+    assertThat(causes()).containsOnlyOnce(View.Cause.FAILOVER).doesNotContain(View.Cause.HANDOVER);
     assertThat(story.sequencer()).contains(B);
-    story.runFor(Duration.ofMinutes(2));
+    story.limitBandwidth(0);
+    story.runFor(Duration.ofSeconds(40));
     assertThat(story.sequencer()).contains(A);
     story.finish();
   }
@@ -130,7 +135,7 @@ final class SlowLinkScenariosTest extends DeviceStory {
   @Test
   void aSequencerWhoseLinksAreBehindOnlyBecauseTheyCarryMuchKeepsItsRole() {
     int viewsBefore = story.views().size();
-    story.limitBandwidth(Network.MUCH_BYTES_PER_SECOND);
+    story.limitBandwidth(MUCH_BYTES_PER_SECOND);
 
     for (int i = 0; i < 16; i++) {
       story.send(manager.prepare(Verbs.enqueue(Queues.PICK, largeTask("t" + i))), A);
@@ -146,7 +151,7 @@ final class SlowLinkScenariosTest extends DeviceStory {
       withExceptions = AssertionError.class)
   @Test
   void aLoadThatIsFasterThanTheLinksLeavesRoomForAClaim() {
-    story.limitBandwidth(Network.MUCH_BYTES_PER_SECOND);
+    story.limitBandwidth(MUCH_BYTES_PER_SECOND);
     for (int i = 0; i < 8; i++) {
       Enqueue.Builder batch = Enqueue.newBuilder().setQueue(Queues.PUT);
       for (int task = 0; task < 3; task++) {
@@ -162,11 +167,8 @@ final class SlowLinkScenariosTest extends DeviceStory {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the others' links carry too little to show that they are faster",
-      withExceptions = AssertionError.class)
   void aSequencerWhoseUplinkCarriesMuchButLessThanTheOthersCouldIsReplaced() {
-    story.limitBandwidth(A, Network.MUCH_BYTES_PER_SECOND);
+    story.limitBandwidth(A, MUCH_BYTES_PER_SECOND);
 
     for (int i = 0; i < 30; i++) {
       story.send(manager.prepare(Verbs.enqueue(Queues.PICK, largeTask("t" + i))), B);
@@ -179,7 +181,7 @@ final class SlowLinkScenariosTest extends DeviceStory {
   @Test
   void whatASequencerSendsDoesNotExcuseItsSlowIntake() {
     List<NodeId> followers = List.of(B, C, D, E);
-    story.limitBandwidth(A, Network.MUCH_BYTES_PER_SECOND);
+    story.limitBandwidth(A, MUCH_BYTES_PER_SECOND);
     followers.forEach(follower -> story.limitBandwidth(follower, A, BYTES_PER_SECOND));
 
     for (int i = 0; i < 12; i++) {
@@ -289,8 +291,8 @@ final class SlowLinkScenariosTest extends DeviceStory {
   }
 
   @ParameterizedTest
-  @CsvSource({"12, 1", "30, 2"})
-  void theChangesEndOnANetworkThatIsSlowForAll(int secondsOnTheWire, int mostChanges) {
+  @CsvSource({"12", "30"})
+  void aNetworkThatIsSlowForAllChangesNoSequencer(int secondsOnTheWire) {
     story.limitBandwidth(BYTES_PER_SECOND);
 
     Operation enqueue = manager.prepare(enqueueOf(secondsOnTheWire));
@@ -300,7 +302,7 @@ final class SlowLinkScenariosTest extends DeviceStory {
     }
 
     assertThat(story.stateOf("large", C)).isEqualTo(TaskState.READY);
-    assertThat(causes()).filteredOn(View.Cause.FAILOVER::equals).hasSizeBetween(1, mostChanges);
+    assertThat(causes()).doesNotContain(View.Cause.FAILOVER);
     story.finish();
   }
 
