@@ -66,10 +66,7 @@ group's sequencer still had the progress of a replica that had just left, and en
 
 ## Not done
 
-- `LinkWatch` and the measurements of data links remain. They see what heartbeats cannot: links that pass small packets and hold up large ones.
-  Their rules depend on each group's lineup, so they do not fold into a verdict on a node as they are.
-- A narrow link counts as slow only if heartbeats wait in its queue too. That was not measured, and there a single busy group may try a few sequencers before it rests.
-- Two slow nodes hide each other.
+- Narrow links, and two slow nodes that hide each other, were left for [a later change](comparing-links.md).
 - A slow node still answers `/ready`, so devices that a balancer sends there stay slow.
 
 ## At full load, the first failover got worse

@@ -29,7 +29,7 @@ On a local network, a follower that gets no large packets and pauses of 150 ms a
 **Tests.** `SlowLinkScenariosTest.whatASequencerSendsDoesNotExcuseItsSlowIntake` and `aSequencerWhoseSlowIntakeStarvesOneFollowerIsReplacedAndNotPreferredAgain`,
 `TransitTest`, and `MeshTest.aLinkBringsLateIfThePeersStampsFallBehind`.
 
-## Still open: a slower link that carries much
+## Left open: a slower link that carries much
 
 With an uplink of 12 Mbit/s and more load than that, the sequencer can stay, and over half of the requests then fail, as in 6ff92d9.
 Every measurement is then the same as on a network of 12 Mbit/s for all, since the followers send too little to show what they could.
@@ -40,4 +40,4 @@ Every measurement is then the same as on a network of 12 Mbit/s for all, since t
 | Try another sequencer after a longer wait | Every long import on a full link would change views |
 | Measure the followers' links with test data | It would work, but adds load just when the network is full. Not tried |
 
-`SlowLinkScenariosTest.aSequencerWhoseUplinkCarriesMuchButLessThanTheOthersCouldIsReplaced` is expected to fail.
+`SlowLinkScenariosTest.aSequencerWhoseUplinkCarriesMuchButLessThanTheOthersCouldIsReplaced` was expected to fail, until [test data was tried](comparing-links.md).

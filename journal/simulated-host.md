@@ -82,7 +82,8 @@ from a closed socket, and never with `TCP_USER_TIMEOUT` at 1 s.
 | `TCP_USER_TIMEOUT` on the dialling end, as long as the link's silence | Chosen. The kernel then does what the node would have done. A loss that holds a link up for that long already ended it, at the other end. |
 
 One limit for everything was the first form, and wrong. The kernel also counts the time in which the receiver's window is closed, so a large request through a slow tunnel would have been dropped again and again.
-Each large frame therefore adds 10 ms for each KB, until the link next rests (`ResendLimit`).
+So at first each large frame added 10 ms for each KB, until the link next rested. That let a large frame, and all behind it, arrive up to a minute late.
+Now a call goes ahead of a link's first large frame, after which neither end rests, and only its echo lifts the limit. At any time, either the sender's kernel or the receiver ends a link that is cut for a second.
 
 The simulator models the option, so it cannot test that the node sets it. `SocketRelayLinksTest` does that, on real sockets.
 

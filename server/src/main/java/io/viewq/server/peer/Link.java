@@ -38,6 +38,7 @@ public final class Link {
   private static final long MAX_UNSENT_BYTES = 96 << 20;
 
   private static final int CHUNK_BYTES = 32 << 10;
+  private static final int BULKY_BYTES = 16 << 10;
   private static final int CHECK_MILLIS = 100;
 
   /** A peer sends something in every second check at least, whatever it is waiting for. */
@@ -46,7 +47,7 @@ public final class Link {
   /** A link that has rested for so long is closed, since its peer may have vanished unnoticed. */
   private static final int MAX_REST_MILLIS = 60_000;
 
-  // On a data link, these signals may stand in the place of a frame's length.
+  // These signals may stand in the place of a frame's length.
 
   /** It is echoed in line with the frames, so its round trip covers every buffer on the way. */
   private static final int CALL = -1;
@@ -96,7 +97,8 @@ public final class Link {
   private boolean isResting;
   private boolean isAmidFrame;
 
-  private @Nullable ResendLimit resendLimit;
+  private boolean limitsResending;
+  private boolean neverRests;
   private @Nullable ByteBuf chunk;
   private boolean sentSinceCheck;
   // Counts the check that sent the call, and is 0 once that has been echoed.
@@ -151,8 +153,9 @@ public final class Link {
    * @return where the caller must write exactly that many bytes, at once
    */
   public ByteBuf send(int bytes) {
-    if (resendLimit != null) {
-      resendLimit.sending(bytes);
+    if (limitsResending && bytes > BULKY_BYTES && !neverRests) {
+      neverRests = true;
+      signal(CALL);
     }
     return reserve(Integer.BYTES + bytes).writeInt(bytes);
   }
@@ -192,12 +195,18 @@ public final class Link {
     close();
   }
 
-  /** Gives the link a {@link ResendLimit}, as long as it may be silent. */
+  /**
+   * Has the kernel drop the link once it has failed to deliver for as long as the link may be
+   * silent. A process that is paused or dead cannot do that, and a peer whose end rests would take
+   * what comes after a long cut for new.
+   *
+   * <p>The kernel also counts the time in which the receiver's window is closed, which bulk in a
+   * slow tunnel causes for seconds. So a call goes ahead of the first bulk. Its echo says that the
+   * peer will never rest, and so will notice a cut itself, and lifts the limit.
+   */
   void limitResending() {
-    resendLimit =
-        new ResendLimit(
-            theirs.purpose().silenceMillis,
-            millis -> setOption(EpollChannelOption.TCP_USER_TIMEOUT, millis));
+    limitsResending = true;
+    setOption(EpollChannelOption.TCP_USER_TIMEOUT, theirs.purpose().silenceMillis);
   }
 
   private void setOption(ChannelOption<Integer> option, int value) {
@@ -247,11 +256,8 @@ public final class Link {
       close(); // It was opened while its node had no heartbeat link, or that was another's.
       return;
     }
-    if (listener.mayRest() && !isAmidFrame) {
+    if (listener.mayRest() && !isAmidFrame && !neverRests) {
       isResting = true;
-      if (resendLimit != null) {
-        resendLimit.resting();
-      }
       checks.cancel(false);
       silentMillis = MAX_REST_MILLIS;
       checks = loop.repeat(MAX_REST_MILLIS, this::checkRest);
@@ -319,7 +325,7 @@ public final class Link {
       silentMillis = 0;
       while (channel.isActive() && in.readableBytes() >= Integer.BYTES) {
         int bytes = in.getInt(in.readerIndex());
-        if (isData() && bytes >= STAMP && bytes <= CALL) {
+        if (isSignal(bytes)) {
           int bodyBytes = bytes == STAMP ? Long.BYTES : bytes == PADDING ? PADDING_BYTES : 0;
           if (in.readableBytes() < Integer.BYTES + bodyBytes) {
             return;
@@ -344,10 +350,24 @@ public final class Link {
       }
     }
 
+    private boolean isSignal(int length) {
+      return length <= CALL
+          && (isData() ? length >= STAMP : theirs.purpose() == Purpose.RELAY && length >= ECHO);
+    }
+
     private void onSignal(int signal, ByteBuf in) {
       switch (signal) {
-        case CALL -> signal(ECHO);
-        case ECHO -> checksAwaitingEcho = 0;
+        case CALL -> {
+          neverRests = true;
+          signal(ECHO);
+        }
+        case ECHO -> {
+          checksAwaitingEcho = 0;
+          if (limitsResending) {
+            limitsResending = false;
+            setOption(EpollChannelOption.TCP_USER_TIMEOUT, 0);
+          }
+        }
         case PADDING -> in.skipBytes(PADDING_BYTES);
         default -> {
           long stampMillis = in.readLong();

@@ -25,16 +25,32 @@ final class SocketRelayLinksTest {
   /** They are more than a socket that is not read takes in, and less than the kernel holds. */
   @Test
   void whatCouldNotBeDeliveredInTimeNeverArrivesThoughItsSenderIsPaused() throws Exception {
-    assertThat(arrivalsAfterAStall(50, SMALL_BYTES)).isLessThan(50);
+    assertThat(arrivalsAfterAStall(Stall.FROM_THE_START, 50, SMALL_BYTES)).isLessThan(50);
   }
 
   @Test
   void bulkIsGivenTheTimeThatASlowTunnelTakes() throws Exception {
-    assertThat(arrivalsAfterAStall(1, 8 << 20)).isOne();
+    assertThat(arrivalsAfterAStall(Stall.AFTER_SOME_BULK, 2, 8 << 20)).isEqualTo(2);
+  }
+
+  @Test
+  void bulkNeverArrivesLateAtAnEndThatWasResting() throws Exception {
+    assertThat(arrivalsAfterAStall(Stall.FROM_THE_START, 1, 8 << 20)).isZero();
+  }
+
+  @Test
+  void anEndThatHasSeenBulkNoticesASilenceItself() throws Exception {
+    assertThat(arrivalsAfterAStall(Stall.OF_THE_SENDER_AFTER_SOME_BULK, 2, 1 << 20)).isOne();
+  }
+
+  private enum Stall {
+    FROM_THE_START,
+    AFTER_SOME_BULK,
+    OF_THE_SENDER_AFTER_SOME_BULK
   }
 
   /** The receiver's closed window stands in for a cut, and a blocked thread for a pause. */
-  private int arrivalsAfterAStall(int frames, int frameBytes) throws Exception {
+  private int arrivalsAfterAStall(Stall stall, int frames, int frameBytes) throws Exception {
     CompletableFuture<Void> guestResumes = new CompletableFuture<>();
     CompletableFuture<Void> askerResumes = new CompletableFuture<>();
     End guest = new End(frames);
@@ -49,15 +65,27 @@ final class SocketRelayLinksTest {
         askerLoop.start();
         askerLoop.execute(() -> dialling.dial(new NodeId(1), asker));
         RelayLinks.End link = asker.opened.join();
-        pause(guestLoop, guestResumes);
-        askerLoop.execute(
+        Runnable send = () -> link.send(ByteBuffer.allocate(0), new byte[frameBytes]);
+        int early = stall == Stall.FROM_THE_START ? 0 : 1;
+        if (early > 0) {
+          askerLoop.execute(send);
+          asker.answered.join();
+        }
+        Runnable sendTheRest =
             () -> {
-              for (int i = 0; i < frames; i++) {
-                link.send(ByteBuffer.allocate(0), new byte[frameBytes]);
+              for (int i = early; i < frames; i++) {
+                send.run();
               }
               askerLoop.output().run();
-            });
-        pause(askerLoop, askerResumes);
+            };
+        if (stall == Stall.OF_THE_SENDER_AFTER_SOME_BULK) {
+          pause(askerLoop, askerResumes);
+          askerLoop.execute(sendTheRest);
+        } else {
+          pause(guestLoop, guestResumes);
+          askerLoop.execute(sendTheRest);
+          pause(askerLoop, askerResumes);
+        }
 
         Thread.sleep(4_000);
         guestResumes.complete(null);
@@ -90,6 +118,7 @@ final class SocketRelayLinksTest {
 
   private static final class End implements RelayLinks.Dialler {
     final CompletableFuture<RelayLinks.End> opened = new CompletableFuture<>();
+    final CompletableFuture<Void> answered = new CompletableFuture<>();
 
     /** Complete once all that is expected has come, or the link has closed. */
     final CompletableFuture<Integer> arrivals = new CompletableFuture<>();
@@ -113,6 +142,10 @@ final class SocketRelayLinksTest {
 
     @Override
     public void received(RelayLinks.End end, ByteBuffer frame) {
+      answered.complete(null);
+      if (expected > 0) {
+        end.send(ByteBuffer.allocate(0), new byte[1]);
+      }
       if (++frames == expected) {
         arrivals.complete(frames);
       }

@@ -107,9 +107,9 @@ final class SlowLinkScenariosTest extends DeviceStory {
     story.runFor(Duration.ofSeconds(6));
 
     assertThat(story.views()).extracting(View::reason).contains("n1 has slow links");
-    Write.Builder second = enqueueOf(12);
-    second.getEnqueueBuilder().getTasksBuilderList().forEach(it -> it.setId(it.getId() + "b"));
-    succeed(manager, C, second);
+    Enqueue.Builder second = Enqueue.newBuilder().setQueue(Queues.PICK);
+    List.of("a", "b", "c", "d").forEach(id -> second.addTasks(largeTask(id)));
+    succeed(manager, C, Write.newBuilder().setEnqueue(second));
     story.runFor(Duration.ofMinutes(6));
     assertThat(causes()).containsOnlyOnce(View.Cause.FAILOVER).doesNotContain(View.Cause.HANDOVER);
     assertThat(story.sequencer()).contains(B);
