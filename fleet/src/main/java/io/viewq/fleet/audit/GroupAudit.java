@@ -9,6 +9,7 @@ import io.viewq.fleet.audit.model.Step;
 import io.viewq.fleet.audit.model.ZoneModel;
 import io.viewq.fleet.history.Entry.Blackout;
 import io.viewq.fleet.history.Entry.Exchange;
+import io.viewq.fleet.history.Entry.FeedsRead;
 import io.viewq.fleet.history.Entry.Settled;
 import io.viewq.fleet.history.History;
 import io.viewq.fleet.history.Text;
@@ -27,6 +28,7 @@ final class GroupAudit {
   private final History history;
   private final Findings findings;
   private final long windowNanos;
+  private final Feeds feeds;
   private final List<Step> steps = new ArrayList<>();
   private final Map<String, ZoneModel> models = new HashMap<>();
 
@@ -36,6 +38,7 @@ final class GroupAudit {
   GroupAudit(History history, Findings findings) {
     this.history = history;
     this.findings = findings;
+    feeds = new Feeds(findings);
     windowNanos = MILLISECONDS.toNanos(history.setup().retryWindowMillis());
   }
 
@@ -52,6 +55,16 @@ final class GroupAudit {
     exchanges.stream().filter(GroupAudit::tellsAResultAgain).forEach(this::checkRevoked);
     history.notes(Blackout.class).forEach(this::checkNoneServed);
     history.notes(Settled.class).forEach(this::checkDelaysEnded);
+    history.notes(FeedsRead.class).forEach(this::checkFeeds);
+  }
+
+  private void checkFeeds(FeedsRead read) {
+    models.forEach(
+        (zone, model) -> {
+          if (!unknownFromNanos.containsKey(zone)) {
+            feeds.check(zone, model, read.readers());
+          }
+        });
   }
 
   private void collectSteps(List<Exchange> exchanges) {
@@ -64,6 +77,8 @@ final class GroupAudit {
         operations.computeIfAbsent(idOf(request), _ -> new Operation()).add(exchange);
       } else if (request.hasOpenSession()) {
         sessions.add(exchange);
+      } else if (request.hasReadEvents()) {
+        feeds.add(exchange);
       } else if (exchange.isAnswered()) {
         findings.saw(Evidence.READS_ANSWERED);
         steps.add(

@@ -10,6 +10,7 @@ import io.viewq.fleet.cluster.LocalNode;
 import io.viewq.fleet.cluster.Ports;
 import io.viewq.fleet.cluster.PrivateNetwork;
 import io.viewq.fleet.history.Entry.Fault;
+import io.viewq.fleet.history.Entry.FeedsRead;
 import io.viewq.fleet.history.Entry.Settled;
 import io.viewq.fleet.history.Entry.Setup;
 import io.viewq.fleet.history.Entry.Trouble;
@@ -177,6 +178,8 @@ public final class FaultRun {
       Thread.sleep(Traffic.DELAYS_END);
       recorder.add(new Settled(recorder.nowNanos()));
       require(traffic.readEverything(RECOVERY_LIMIT), "some node did not answer the final reads");
+      require(traffic.readFeeds(RECOVERY_LIMIT), "some reader of events never caught up");
+      recorder.add(new FeedsRead(Traffic.READERS_PER_ZONE));
       stop(watching);
       watcher.awaitAgreement(setup, AGREEMENT_LIMIT);
     } catch (FleetException e) {

@@ -47,6 +47,9 @@ public sealed interface Entry {
   /** The load has ended, all nodes are ready and every delay has had its time. */
   record Settled(long atNanos) implements Entry {}
 
+  /** So many readers of each zone have read its events to the end, after all other requests. */
+  record FeedsRead(int readers) implements Entry {}
+
   /** What a node said of its replica of a group, with the views that it had not listed before. */
   record Replica(long atNanos, int node, int group, long delivered, String digest, List<View> views)
       implements Entry {}

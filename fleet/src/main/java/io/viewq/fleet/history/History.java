@@ -4,6 +4,7 @@ import io.viewq.fleet.FleetException;
 import io.viewq.fleet.history.Entry.Blackout;
 import io.viewq.fleet.history.Entry.Exchange;
 import io.viewq.fleet.history.Entry.Fault;
+import io.viewq.fleet.history.Entry.FeedsRead;
 import io.viewq.fleet.history.Entry.Replica;
 import io.viewq.fleet.history.Entry.Settled;
 import io.viewq.fleet.history.Entry.Setup;
@@ -42,7 +43,13 @@ public final class History {
   static final JsonMapper JSON = new JsonMapper();
   static final List<Class<? extends Entry>> NOTES =
       List.of(
-          Setup.class, Fault.class, Blackout.class, Trouble.class, Settled.class, Replica.class);
+          Setup.class,
+          Fault.class,
+          Blackout.class,
+          Trouble.class,
+          Settled.class,
+          Replica.class,
+          FeedsRead.class);
   private static final int MAX_FRAME_BYTES = 16 << 20;
 
   private final Path file;

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * learns what became of each of its operations.
  */
 final class Device {
-  private static final Duration FOR_EVER = Duration.ofDays(1);
   private static final int MAX_PIPELINE = 8;
 
   /** What all devices share. */
@@ -84,7 +82,7 @@ final class Device {
       boot();
     }
     for (Pending pending : batch) {
-      Exchange decision = decide(pending.operation(), await(pending.answer()));
+      Exchange decision = decide(pending.operation(), Wire.await(pending.answer()));
       whims.learn(decision.reply());
       retrier.consider(pending.operation(), decision, dice);
     }
@@ -119,7 +117,7 @@ final class Device {
     boolean hasty = dice.nextInt(100) == 0;
     Duration haste = Duration.ofMillis(dice.nextInt(1, 4));
     if (client != null) {
-      return wire.call(client, operation, hasty ? haste : FOR_EVER);
+      return wire.call(client, operation, hasty ? haste : Wire.FOR_EVER);
     }
     Duration patience = hasty ? haste : Wire.PATIENCE.plusMillis(operation.getWrite().getWaitMs());
     CompletableFuture<Exchange> first = new CompletableFuture<>();
@@ -139,20 +137,10 @@ final class Device {
   }
 
   private Exchange ask(Request request) throws InterruptedException {
-    return client == null
-        ? wire.insist(anyNode(), request)
-        : await(wire.call(client, request, FOR_EVER));
+    return wire.ask(client, anyNode(), request);
   }
 
   private int anyNode() {
     return 1 + dice.nextInt(wire.nodes());
-  }
-
-  private static Exchange await(CompletableFuture<Exchange> answer) throws InterruptedException {
-    try {
-      return answer.get();
-    } catch (ExecutionException e) {
-      throw new IllegalStateException(e.getCause());
-    }
   }
 }

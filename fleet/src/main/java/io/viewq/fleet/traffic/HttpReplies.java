@@ -11,6 +11,8 @@ import io.viewq.protocol.wire.Configured;
 import io.viewq.protocol.wire.Enqueued;
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Event;
+import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.LockInfo;
 import io.viewq.protocol.wire.OnOverdue;
@@ -62,6 +64,7 @@ public final class HttpReplies {
         body.optional("task").ifPresent(task -> lock.setTask(task(task)));
         reply.setLock(lock);
       }
+      case READ_EVENTS -> reply.setEvents(events(body));
       case GET_QUEUE -> reply.setQueue(queue(body));
       case LIST_QUEUES ->
           reply.setQueues(
@@ -99,6 +102,35 @@ public final class HttpReplies {
     error.optional("holder").ifPresent(holder -> failure.setHolder(holder.stringValue()));
     error.optional("generation").ifPresent(it -> failure.setGeneration(it.longValue()));
     return failure.build();
+  }
+
+  private static EventPage events(JsonNode body) {
+    EventPage.Builder page =
+        EventPage.newBuilder()
+            .addAllEvents(list(body, "events", HttpReplies::event))
+            .setNext(string(body, "next"))
+            .setMore(body.required("more").booleanValue());
+    body.path("unavailable_groups").forEach(group -> page.addUnavailableGroups(group.intValue()));
+    return page.build();
+  }
+
+  private static Event event(JsonNode json) {
+    Event.Builder event =
+        Event.newBuilder()
+            .setZone(string(json, "zone"))
+            .setTask(string(json, "task"))
+            .setQueue(string(json, "queue"))
+            .setKind(constant(Event.Kind.class, json, "event"))
+            .setAtMs(Instant.parse(string(json, "at")).toEpochMilli())
+            .setPosition(json.required("position").longValue())
+            .setAttempt(json.required("attempt").intValue());
+    json.optional("worker").ifPresent(it -> event.setWorker(it.stringValue()));
+    json.optional("by").ifPresent(it -> event.setBy(it.stringValue()));
+    json.optional("lock").ifPresent(it -> event.setLock(it.stringValue()));
+    json.optional("reason").ifPresent(it -> event.setReason(it.stringValue()));
+    json.optional("result")
+        .ifPresent(it -> event.setResult(ByteString.copyFrom(JSON.writeValueAsBytes(it))));
+    return event.build();
   }
 
   private static Resolved resolved(JsonNode body) {

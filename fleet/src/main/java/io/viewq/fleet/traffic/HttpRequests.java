@@ -12,6 +12,7 @@ import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.OpenSession;
+import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Requeue;
 import io.viewq.protocol.wire.Resolve;
@@ -54,10 +55,26 @@ public final class HttpRequests {
       case GET_QUEUE -> at(zone + "queues/" + escape(request.getGetQueue().getQueue()));
       case LIST_QUEUES -> at(zone + "queues");
       case LIST_TASKS -> at(zone + listing(request.getListTasks()));
+      case READ_EVENTS -> {
+        ReadEvents read = request.getReadEvents();
+        String feed =
+            request.getZone().isEmpty()
+                ? "%s://%s/v1/events?zone_prefix=%s&"
+                    .formatted(scheme, node, escape(read.getZonePrefix()))
+                : zone + "events?";
+        yield at(feed + paging(read));
+      }
       case GET_WORKER -> at(zone + "workers/" + escape(request.getGetWorker().getWorker()));
       case GET_LOCK -> at(zone + "locks/" + escape(request.getGetLock().getLock()));
       default -> throw new IllegalArgumentException(request.getKindCase() + " has no zone's path");
     };
+  }
+
+  private static String paging(ReadEvents read) {
+    return "wait_ms="
+        + read.getWaitMs()
+        + (read.hasLimit() ? "&limit=" + read.getLimit() : "")
+        + (read.hasAfter() ? "&after=" + escape(read.getAfter()) : "");
   }
 
   private static String listing(ListTasks list) {

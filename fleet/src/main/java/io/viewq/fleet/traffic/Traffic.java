@@ -7,6 +7,7 @@ import io.viewq.fleet.link.Credentials;
 import io.viewq.protocol.wire.GetWorker;
 import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.ListTasks;
+import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskPage;
@@ -23,6 +24,9 @@ import java.util.stream.Stream;
 public final class Traffic implements AutoCloseable {
   /** After this time on a healthy cluster, no task is delayed. */
   public static final Duration DELAYS_END = Duration.ofMillis(Whims.MAX_DELAY_MILLIS + 1_500);
+
+  /** One of that zone alone, and one of all zones for each of Java and HTTP. */
+  public static final int READERS_PER_ZONE = 3;
 
   private static final int JAVA_CLIENTS = 8;
   private static final int PAGE = 50;
@@ -45,6 +49,7 @@ public final class Traffic implements AutoCloseable {
   private final Crew crew;
   private final Retrier retrier;
   private final List<Site> sites = new ArrayList<>();
+  private final List<FeedReader> readers = new ArrayList<>();
 
   public Traffic(
       List<Address> nodes, Credentials credentials, Duration retryWindow, Recorder recorder) {
@@ -55,14 +60,18 @@ public final class Traffic implements AutoCloseable {
 
   /** Starts the devices, in zones that the cluster has never seen. */
   public void start(Load load, SplittableRandom dice) {
-    String run = Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
+    String prefix =
+        "faults-" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX) + "-";
     List<ViewqClient> clients = Stream.generate(wire::newClient).limit(JAVA_CLIENTS).toList();
     Device.Tools tools = new Device.Tools(wire, crew, retrier);
     Duration perRequest = Duration.ofSeconds(load.devices()).dividedBy(load.rate());
     double harmonic = IntStream.rangeClosed(1, load.zones()).mapToDouble(rank -> 1.0 / rank).sum();
     for (int rank = 1; rank <= load.zones(); rank++) {
-      Site site = new Site("faults-" + run + "-" + rank);
+      Site site = new Site(prefix + rank);
       sites.add(site);
+      Request ofZone = site.request().setReadEvents(ReadEvents.getDefaultInstance()).build();
+      readers.add(
+          new FeedReader(wire, rank % 2 == 0 ? clients.getFirst() : null, ofZone, dice.split()));
       List<Device> devices = new ArrayList<>();
       for (int i = 0; i < Math.max(1, Math.round(load.devices() / harmonic / rank)); i++) {
         ViewqClient client = i % 2 == 0 ? clients.get(dice.nextInt(JAVA_CLIENTS)) : null;
@@ -74,6 +83,11 @@ public final class Traffic implements AutoCloseable {
             devices.forEach(device -> crew.start(() -> device.run(perRequest)));
           });
     }
+    Request ofAll =
+        Request.newBuilder().setReadEvents(ReadEvents.newBuilder().setZonePrefix(prefix)).build();
+    readers.add(new FeedReader(wire, wire.newClient(), ofAll, dice.split()));
+    readers.add(new FeedReader(wire, null, ofAll, dice.split()));
+    readers.forEach(reader -> crew.start(() -> reader.follow(crew)));
   }
 
   /** Ends the load, and returns whether every operation was decided within the limit. */
@@ -86,6 +100,12 @@ public final class Traffic implements AutoCloseable {
     for (Site site : sites) {
       IntStream.rangeClosed(1, wire.nodes()).forEach(node -> crew.start(() -> read(site, node)));
     }
+    return crew.finish(limit);
+  }
+
+  /** Has each reader of events catch up, and returns whether they did within the limit. */
+  public boolean readFeeds(Duration limit) throws InterruptedException {
+    readers.forEach(reader -> crew.start(reader::catchUp));
     return crew.finish(limit);
   }
 

@@ -10,6 +10,7 @@ import io.viewq.fleet.history.Entry.Exchange;
 import io.viewq.fleet.history.Recorder;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.protocol.Replies;
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolve;
@@ -23,11 +24,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 
 /** The only way to the cluster's zones, so that nothing goes unrecorded. */
 final class Wire implements AutoCloseable {
   /** Longer than a node takes to refuse for lack of a quorum, so that refusals are heard. */
   static final Duration PATIENCE = Duration.ofSeconds(3);
+
+  static final Duration FOR_EVER = Duration.ofDays(1);
 
   private static final Duration PAUSE = Duration.ofMillis(60);
   private static final Reply NO_ANSWER = Replies.failure(OUTCOME_UNKNOWN, "no answer");
@@ -96,13 +101,27 @@ final class Wire implements AutoCloseable {
 
   /** Sends copies over HTTP, to the given node and then to others, until one is answered. */
   Exchange insist(int firstNode, Request request) throws InterruptedException {
-    Duration patience = PATIENCE.plusMillis(request.getWrite().getWaitMs());
+    Duration patience = PATIENCE.plusMillis(Requests.waitMillis(request));
     for (int node = firstNode; ; node = node % nodes.size() + 1) {
       Exchange exchange = send(node, request, patience);
       if (exchange.isAnswered()) {
         return exchange;
       }
       Thread.sleep(PAUSE);
+    }
+  }
+
+  /** Returns the answer from that client, or if there is none over HTTP. */
+  Exchange ask(@Nullable ViewqClient client, int firstNode, Request request)
+      throws InterruptedException {
+    return client == null ? insist(firstNode, request) : await(call(client, request, FOR_EVER));
+  }
+
+  static Exchange await(CompletableFuture<Exchange> answer) throws InterruptedException {
+    try {
+      return answer.get();
+    } catch (ExecutionException e) {
+      throw new IllegalStateException(e.getCause());
     }
   }
 

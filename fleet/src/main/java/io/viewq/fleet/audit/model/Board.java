@@ -9,6 +9,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.ByteString;
 import io.viewq.fleet.audit.model.Task.Timer;
 import io.viewq.fleet.history.Text;
+import io.viewq.protocol.wire.Event.Kind;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.TaskState;
 import java.util.Collection;
@@ -39,6 +40,8 @@ final class Board {
       return new Span(Math.min(fromNanos, other.fromNanos), Math.min(toNanos, other.toNanos));
     }
   }
+
+  final ExpectedEvents events = new ExpectedEvents();
 
   private final Map<String, Task> tasks = new HashMap<>();
   private final Map<String, Queue> queues = new TreeMap<>();
@@ -97,6 +100,7 @@ final class Board {
   void add(String id, String queue, NewTask given) {
     Task task = new Task(id, queue(queue), given);
     tasks.put(id, task);
+    events.add(Kind.ENQUEUED, task);
     move(task, given.getDelayMs() > 0 ? DELAYED : READY, given.getDelayMs());
   }
 
@@ -113,6 +117,7 @@ final class Board {
       lockHolders.put(task.lock, task);
     }
     move(task, CLAIMED, leaseMillis);
+    events.add(Kind.CLAIMED, task);
   }
 
   /** Changes where a task waits, but not when it became ready. */
@@ -121,6 +126,7 @@ final class Board {
     task.queue = queue;
     task.priority = priority;
     queue.in(task.state).add(task);
+    events.add(Kind.UPDATED, task);
   }
 
   /** Puts a task in a state, with a timer if {@code timerMillis} is not 0. */
@@ -136,9 +142,13 @@ final class Board {
     task.readyByTick = tick;
     task.queue.in(state).add(task);
     task.timer = timerMillis == 0 ? null : startTimer(task, timerMillis);
+    if (state == CLAIMED) {
+      events.leaseBegan(task);
+    }
     if (task.replyTo != null && (state == DEAD || Task.isFinished(state))) {
       Task reply = new Task("an outcome", queue(task.replyTo), NewTask.getDefaultInstance());
       outcomes.add(reply, task);
+      events.add(Kind.ENQUEUED, reply);
       move(reply, READY, 0);
     }
   }
@@ -154,6 +164,9 @@ final class Board {
           Rule.TIMER,
           "the timer of %s had ended by %s, but runs until %s at least"
               .formatted(task, Text.time(now.toNanos()), Text.time(timer.earliestNanos)));
+    }
+    if (task.state == CLAIMED) {
+      events.leaseEnded(task);
     }
     boolean lapses = task.canLapse();
     move(task, task.stateAfterTimer(), 0);

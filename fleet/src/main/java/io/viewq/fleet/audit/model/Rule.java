@@ -8,6 +8,7 @@ public enum Rule {
   LOCK,
   TIMER,
   LOST_TASK,
+  EVENTS,
   REAL_TIME,
   RETRY,
   WINDOW,

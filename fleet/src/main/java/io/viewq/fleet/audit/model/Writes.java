@@ -19,6 +19,7 @@ import io.viewq.protocol.wire.Configured;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Enqueued;
 import io.viewq.protocol.wire.EnqueuedTask;
+import io.viewq.protocol.wire.Event.Kind;
 import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.NewTask;
@@ -28,6 +29,7 @@ import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Write;
 import java.util.Objects;
+import java.util.Optional;
 
 /** Checks each verb's result, and then does what the verb does. */
 final class Writes {
@@ -186,6 +188,8 @@ final class Writes {
 
   private void change(Write write, Task task, String worker, Reply reply) {
     TaskState state = reply.getChanged().getState();
+    task.attempt = write.hasRelease() && task.state == DEAD ? 0 : task.attempt;
+    eventOf(write, task, state).ifPresent(kind -> board.events.add(kind, task));
     switch (write.getCommandCase()) {
       case COMPLETE -> complete(write.getComplete(), task, worker, reply.getCompleted());
       case REQUEUE -> {
@@ -201,10 +205,7 @@ final class Writes {
           board.move(task, CANCELLED, 0);
         }
       }
-      case RELEASE -> {
-        task.attempt = task.state == DEAD ? 0 : task.attempt;
-        board.move(task, state, 0);
-      }
+      case RELEASE -> board.move(task, state, 0);
       default -> {
         Update update = write.getUpdate();
         board.refile(
@@ -213,6 +214,21 @@ final class Writes {
             update.hasPriority() ? update.getPriority() : task.priority);
       }
     }
+  }
+
+  /** That of an update is left to {@link Board#refile}. */
+  private static Optional<Kind> eventOf(Write write, Task task, TaskState next) {
+    if (next == CANCELLED || next == DEAD) {
+      return Optional.of(next == DEAD ? Kind.DEAD : Kind.CANCELLED);
+    }
+    return Optional.ofNullable(
+        switch (write.getCommandCase()) {
+          case COMPLETE -> Kind.COMPLETED;
+          case REQUEUE -> Kind.REQUEUED;
+          case RELEASE -> Kind.RELEASED;
+          case CANCEL -> task.cancelRequested ? null : Kind.CANCEL_REQUESTED;
+          default -> null;
+        });
   }
 
   private void complete(Complete complete, Task task, String worker, Completed result) {

@@ -3,10 +3,12 @@ package io.viewq.fleet.audit.model;
 import io.viewq.fleet.audit.model.Board.Span;
 import io.viewq.fleet.history.Entry.Exchange;
 import io.viewq.protocol.wire.Claims;
+import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -35,7 +37,9 @@ public final class ZoneModel {
     board.advance(span);
     Request request = step.request();
     if (request.hasWrite()) {
-      writes.apply(request.getWrite(), workerOf(request.getWrite().getSession()), step.reply());
+      String writer = workerOf(request.getWrite().getSession());
+      board.events.beginWrite(step.position(), writer);
+      writes.apply(request.getWrite(), writer, step.reply());
       return;
     }
     reads.check(request, step.reply());
@@ -51,6 +55,11 @@ public final class ZoneModel {
         throw new Objection(Rule.SESSION, "the session has been issued before");
       }
     }
+  }
+
+  /** Checks all that one reader got of the zone's events, once all steps have been taken. */
+  public void checkFeed(List<Event> feed) {
+    board.events.check(feed);
   }
 
   /** Checks the {@code revoked} of a result that was told again, once all steps have been taken. */
