@@ -67,10 +67,17 @@ A list that only grows merges by union, and needs no keys in the map, in request
 **The price.** The limit is for a cluster's life: two and a half times the largest fleet that we plan for, or 50 tokens a day for five years. A full list costs each replica 800 KB, and each version of the map about as much.
 `RevokedTokensTest` fills it on two real nodes, across a change of keys.
 
-## What a recovery can still lose
+## Groups give revocations back
 
-Revocations flow from the directory to the groups. Nodes give back what their maps have and the directory lacks, but a group's log gives nothing back. A recovered group therefore takes a token that only other groups' logs still refuse.
-Closing that needs a recovered directory to read every group before it answers, so one group that is down would keep all recovered groups from serving. It was not built, and has a test that is expected to fail.
+At first they flowed only from the directory to the groups. Nodes gave back what their maps had, but a recovered group took a token that only other groups' logs still refused.
+
+- Each replica now tells its node what its log has, even without a quorum. The node refuses those tokens, and its sequencers copy them into their groups.
+- If the map still lacks one after the directory has answered, the node revokes it again. Without that question, every ordinary revocation would be listed twice, since a log often outruns the map.
+- A log has only digests, and an id cannot be got from one. So the map's list takes `sha256:` and the digest as well.
+- Telling alone leaves a moment in which a recovered group has the directory's answer, and the other group's word is still on its way. So the node of a *recovered* group first reads the list of every group.
+  It sends the sum of the digests that it knows, and a group with the same sum sends nothing, since a full list is 800 KB.
+
+It waits 2 s for a group that is down, and no longer. Otherwise one group that the operator has chosen to wait for would keep all recovered ones from serving. What only that group knows comes back with it, like all else that only absent nodes have.
 
 ## Tests that changed
 

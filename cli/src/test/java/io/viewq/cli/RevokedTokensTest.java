@@ -30,7 +30,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Once {@code viewq revoke} has succeeded, no group takes the token. */
 @Timeout(120)
@@ -122,15 +121,23 @@ class RevokedTokensTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a group copies revocations from the directory, and never gives them back",
-      withExceptions = AssertionError.class)
   void aRevocationThatOnlyAnotherGroupsLogStillHasOutlastsARecovery() throws Exception {
     foundTwoHalves();
     Path stolen = token("stolen");
     Path good = token("good");
     String lost = zoneOn(keeper) + "/queues";
     String kept = zoneOn(other) + "/queues";
+    revokeAndLoseAllButTheOtherGroup();
+
+    cluster.start(keeper, other);
+    await(() -> cluster.viewq("recover --yes --start-empty").exitCode() == 0);
+    await(() -> status(good, keeper, lost) == 200 && status(stolen, other, kept) == 401);
+
+    assertThat(status(stolen, keeper, lost)).isEqualTo(401);
+    await(() -> cluster.mapAt(keeper).revoked().size() == 1);
+  }
+
+  private void revokeAndLoseAllButTheOtherGroup() throws Exception {
     Path old = cluster.archive("old");
     Path map = cluster.data(other).resolve("map");
     await(() -> Files.exists(map));
@@ -140,12 +147,6 @@ class RevokedTokensTest {
     cluster.install(keeper, old);
     Files.write(map, oldMap);
     Files.deleteIfExists(cluster.home(other).resolve(MapSeed.NAME));
-
-    cluster.start(keeper, other);
-    await(() -> cluster.viewq("recover --yes --start-empty").exitCode() == 0);
-    await(() -> status(good, keeper, lost) == 200 && status(stolen, other, kept) == 401);
-
-    assertThat(status(stolen, keeper, lost)).isEqualTo(401);
   }
 
   /** Commands of release 0.2.0 refuse a map with any other field. */

@@ -4,7 +4,10 @@ import io.viewq.dispatch.access.RevocationSource;
 import io.viewq.dispatch.access.RevokedTokens;
 import org.jspecify.annotations.Nullable;
 
-/** Logs the revocations that the group lacks, while this replica is the sequencer. */
+/**
+ * Copies revocations both ways. The sequencer logs those that its node knows and the group lacks,
+ * and every replica tells its node of the group's.
+ */
 final class RevocationCopier {
   private final StateMachine state;
   private final Flights flights;
@@ -13,6 +16,7 @@ final class RevocationCopier {
   /** What the node knew when the group was last found to have it all, in this era. */
   private @Nullable RevokedTokens copied;
 
+  private RevokedTokens given = RevokedTokens.NONE;
   private long askedEra = RevocationTable.NO_ERA;
   private long ticket;
 
@@ -20,6 +24,14 @@ final class RevocationCopier {
     this.state = state;
     this.flights = flights;
     this.source = source;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The table keeps one object until it changes.
+  void giveToNode() {
+    if (given != state.revocations().all()) {
+      given = state.revocations().all();
+      source.add(given);
+    }
   }
 
   @SuppressWarnings("ReferenceEquality") // The source keeps one object until it changes.
@@ -45,7 +57,7 @@ final class RevocationCopier {
   private boolean isAnsweredInThisEra() {
     if (askedEra != state.era()) {
       askedEra = state.era();
-      ticket = source.ask();
+      ticket = source.ask(/* isRecovered= */ askedEra > 0);
       copied = null;
     }
     return source.isAnswered(ticket);

@@ -8,8 +8,10 @@ import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.store.Table;
 import io.viewq.protocol.wire.Bearer;
+import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Search;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,23 @@ final class RevocationTable {
       completeEra = in.signed();
       revoked = RevokedTokens.read(in);
     }
+  }
+
+  RevokedTokens all() {
+    return revoked;
+  }
+
+  /** Whether it is a node's own request for {@link #listFor}. A client's has a token. */
+  static boolean asksForList(Request read) {
+    return read.getSearch().hasKnownRevocations() && !read.hasBearer();
+  }
+
+  Reply listFor(Search search) {
+    Found.Builder found = Found.newBuilder();
+    if (revoked.digests().sum() != search.getKnownRevocations()) {
+      revoked.digests().forEach(found::addRevokedTokens);
+    }
+    return Reply.newBuilder().setFound(found).build();
   }
 
   boolean isCompleteIn(long era) {

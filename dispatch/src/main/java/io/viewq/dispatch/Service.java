@@ -298,6 +298,9 @@ final class Service {
       waiters.endWaitsIf(Call::isAbandoned);
     }
     timekeeper.sendIfDueBy(standing.groupMillis());
+    if (copier != null) {
+      copier.giveToNode();
+    }
     if (copier != null && standing.isServing()) {
       awaitsRevocations = !state.takesTokens();
       if (standing.isSequencer()) {

@@ -208,6 +208,8 @@ final class StateMachine {
       return denial;
     } else if (request.hasGetOperation()) {
       return lookUp(request, elapsedAt(nowMillis));
+    } else if (RevocationTable.asksForList(request)) {
+      return revocations.listFor(request.getSearch());
     }
     Reply.Builder reply =
         board.read(request, request.hasGetWorker() ? checkpoint.timeMillis() : nowMillis);

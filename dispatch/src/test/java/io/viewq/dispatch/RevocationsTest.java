@@ -22,6 +22,7 @@ class RevocationsTest extends GroupScenario {
 
   private static final class Directory implements RevocationSource {
     RevokedTokens known = RevokedTokens.NONE;
+    RevokedTokens given = RevokedTokens.NONE;
     boolean isUp = true;
     long asked;
     long answered;
@@ -32,7 +33,12 @@ class RevocationsTest extends GroupScenario {
     }
 
     @Override
-    public long ask() {
+    public void add(RevokedTokens ofGroup) {
+      given = ofGroup;
+    }
+
+    @Override
+    public long ask(boolean isRecovered) {
       return ++asked;
     }
 
@@ -164,6 +170,36 @@ class RevocationsTest extends GroupScenario {
     assertThat(group.logSize()).isEqualTo(entries);
     assertThat(probe(STOLEN).answer().hasFound()).isTrue();
     assertThat(probe(GOOD).error()).isEqualTo(ErrorCode.NO_QUORUM);
+  }
+
+  @Test
+  void everyReplicaTellsItsNodeWhatTheLogHas() {
+    Directory other = new Directory();
+    b.dispatcher.setRevocationSource(other);
+
+    revoke(STOLEN);
+    tick();
+
+    assertThat(other.given.digests()).containsExactly(STOLEN.getToken());
+  }
+
+  @Test
+  void listsItsRevocationsForANodeThatKnowsOthers() {
+    revoke(STOLEN);
+
+    assertThat(listed(gathering(0))).containsExactly(STOLEN.getToken());
+    assertThat(listed(gathering(STOLEN.getToken()))).isEmpty();
+    assertThat(listed(with(GOOD, gathering(0)))).isEmpty();
+  }
+
+  private List<Long> listed(Request request) {
+    return b.send(request).answer().getFound().getRevokedTokensList();
+  }
+
+  private static Request gathering(long sum) {
+    return Request.newBuilder()
+        .setSearch(Search.newBuilder().setSought(Sought.ALL_QUEUES).setKnownRevocations(sum))
+        .build();
   }
 
   private Client probe(Bearer bearer) {

@@ -201,7 +201,8 @@ public final class Node implements AutoCloseable {
     directory.every(SetAsideWatch.PERIOD_MILLIS, setAside::check);
     if (revocations != null) {
       Scout scout = newScout();
-      directory.every(RevocationCheck.PERIOD_MILLIS, () -> revocations.check(scout));
+      directory.every(
+          RevocationCheck.PERIOD_MILLIS, () -> revocations.check(scout, router::submit));
     }
     if (security != null) {
       keepCurrent(security, metrics);

@@ -1,18 +1,25 @@
 package io.viewq.server;
 
+import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.access.RevocationSource;
 import io.viewq.dispatch.access.RevokedTokens;
+import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.server.directory.Directory;
 import io.viewq.server.security.TokenVerifier;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Verdict;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Asks the directory which tokens are revoked: when the node starts, and for its groups that have
- * no complete copy. It runs on the directory's thread.
+ * no complete copy. It also gives the directory those that only groups still have. It runs on the
+ * directory's thread.
  *
  * <p>Each group refuses revoked tokens by itself. The node's own check only keeps them from its
  * pages and connections. So if the directory does not answer a starting node, which must serve even
@@ -29,15 +36,24 @@ final class RevocationCheck implements RevocationSource {
   /** That of the node's own question, at its start. */
   private static final long FIRST_TICKET = 1;
 
+  private static final Logger LOG = LoggerFactory.getLogger(RevocationCheck.class);
+
   private record Answer(long ticket, long version) {}
 
   private final Directory directory;
   private final TokenVerifier tokens;
   private final AtomicLong lastTicket = new AtomicLong(FIRST_TICKET);
+  private final AtomicLong lastRecoveryTicket = new AtomicLong();
   private volatile Answer answer = new Answer(0, 0);
   private volatile long answeredTicket;
 
   private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
+  private CompletableFuture<?> givingBack = CompletableFuture.completedFuture(null);
+
+  /** Drawn when a group showed what the map lacks, or else 0. */
+  private long unlistedTicket;
+
+  private volatile boolean isListFull;
   private long checks;
   private long checksWithGroup;
 
@@ -52,7 +68,15 @@ final class RevocationCheck implements RevocationSource {
   }
 
   @Override
-  public long ask() {
+  public void add(RevokedTokens ofGroup) {
+    tokens.revoke(ofGroup);
+  }
+
+  @Override
+  public synchronized long ask(boolean isRecovered) {
+    if (isRecovered) {
+      lastRecoveryTicket.set(lastTicket.get() + 1); // Before the ticket can be seen.
+    }
     return lastTicket.incrementAndGet();
   }
 
@@ -61,7 +85,7 @@ final class RevocationCheck implements RevocationSource {
     return answeredTicket >= ticket;
   }
 
-  void check(Scout scout) {
+  void check(Scout scout, BiConsumer<ValidRequest, Caller> router) {
     if (!directory.map().isPublished()) {
       return;
     }
@@ -71,10 +95,39 @@ final class RevocationCheck implements RevocationSource {
     }
     long ticket = lastTicket.get();
     if (latest.ticket() < ticket && asking.isDone()) {
-      asking = directory.propose(Proposal.of(new Change.Ask())).thenAccept(it -> take(ticket, it));
+      asking =
+          directory
+              .propose(Proposal.of(new Change.Ask()))
+              .thenCompose(it -> take(ticket, it, router));
     }
     if (!tokens.isCurrent() && (isAnswered(FIRST_TICKET) || mayDoWithout(scout))) {
       tokens.markCurrent();
+    }
+    if (givingBack.isDone() && !isListFull) {
+      giveBack();
+    }
+  }
+
+  /** A group's log is often ahead of this node's map, so the directory is first asked if it is. */
+  private void giveBack() {
+    RevokedTokens unlisted = tokens.unlisted();
+    if (unlisted.isEmpty()) {
+      unlistedTicket = 0;
+    } else if (unlistedTicket == 0) {
+      unlistedTicket = ask(/* isRecovered= */ false);
+    } else if (isAnswered(unlistedTicket)) {
+      unlistedTicket = 0;
+      List<String> entries = unlisted.digests().mapToObj(RevokedTokens::entryFor).toList();
+      givingBack =
+          directory
+              .propose(Proposal.of(new Change.Revoke(entries)))
+              .thenAccept(
+                  verdict -> {
+                    if (verdict instanceof Verdict.Refused(String reason)) {
+                      LOG.error("cannot revoke {} tokens again: {}", entries.size(), reason);
+                      isListFull = true;
+                    }
+                  });
     }
   }
 
@@ -88,9 +141,16 @@ final class RevocationCheck implements RevocationSource {
     return false;
   }
 
-  private void take(long ticket, Verdict verdict) {
-    if (verdict instanceof Verdict.Noted(long version)) {
-      answer = new Answer(ticket, version);
+  private CompletableFuture<?> take(
+      long ticket, Verdict verdict, BiConsumer<ValidRequest, Caller> router) {
+    CompletableFuture<?> gathered = CompletableFuture.completedFuture(null);
+    if (!(verdict instanceof Verdict.Noted(long version))) {
+      return gathered;
     }
+    if (lastRecoveryTicket.get() > answer.ticket()) {
+      gathered =
+          RevocationProbe.gather(tokens, directory.map().dataGroups().boxed().toList(), router);
+    }
+    return gathered.thenRun(() -> answer = new Answer(ticket, version));
   }
 }

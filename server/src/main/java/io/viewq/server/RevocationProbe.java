@@ -3,6 +3,7 @@ package io.viewq.server;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.access.RevokedTokens;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -15,9 +16,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads from each data group, until it shows that some revocations are in its log. */
+/** Asks each data group about the revocations in its log, until it answers. */
 final class RevocationProbe {
   /** With the directory's answer, this fits into one request. */
   private static final int PATIENCE_MILLIS = 2_000;
@@ -26,30 +28,47 @@ final class RevocationProbe {
 
   private final Search search;
   private final BiConsumer<ValidRequest, Caller> router;
+  private final Consumer<Reply> answers;
   private final Set<Integer> lacking = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<@Nullable Void> over = new CompletableFuture<>();
 
-  private RevocationProbe(List<String> ids, BiConsumer<ValidRequest, Caller> router) {
+  private RevocationProbe(
+      Search.Builder search, BiConsumer<ValidRequest, Caller> router, Consumer<Reply> answers) {
     this.router = router;
-    this.search =
-        Search.newBuilder()
-            .setSought(Sought.ALL_QUEUES)
-            .setLimit(1)
-            .addAllRevokedTokens(ids.stream().map(TokenVerifier::digestOf).toList())
-            .build();
+    this.search = search.setSought(Sought.ALL_QUEUES).setLimit(1).build();
+    this.answers = answers;
   }
 
-  /** Returns, within a few seconds, those of the groups that have not shown it. */
+  /**
+   * Returns, within a few seconds, those of the groups that have not shown that they have the ids.
+   */
   static CompletableFuture<List<Integer>> groupsLacking(
       List<String> ids, List<Integer> groups, BiConsumer<ValidRequest, Caller> router) {
-    RevocationProbe probe = new RevocationProbe(ids, router);
-    probe.lacking.addAll(groups);
+    Search.Builder search =
+        Search.newBuilder()
+            .addAllRevokedTokens(ids.stream().map(TokenVerifier::digestOfEntry).toList());
+    return new RevocationProbe(search, router, _ -> {}).ask(groups);
+  }
+
+  /** Has the node refuse all that the groups do. Returns those that did not answer in time. */
+  static CompletableFuture<List<Integer>> gather(
+      TokenVerifier tokens, List<Integer> groups, BiConsumer<ValidRequest, Caller> router) {
+    Search.Builder search =
+        Search.newBuilder().setKnownRevocations(tokens.revoked().digests().sum());
+    Consumer<Reply> answers =
+        reply ->
+            tokens.revoke(
+                RevokedTokens.of(
+                    reply.getFound().getRevokedTokensList().stream().mapToLong(it -> it)));
+    return new RevocationProbe(search, router, answers).ask(groups);
+  }
+
+  private CompletableFuture<List<Integer>> ask(List<Integer> groups) {
+    lacking.addAll(groups);
     // Not on the caller's thread, since there may be thousands.
-    SOON.execute(() -> groups.forEach(group -> probe.new Read(group).send()));
-    return probe
-        .over
-        .completeOnTimeout(null, PATIENCE_MILLIS, MILLISECONDS)
-        .thenApply(_ -> probe.lacking.stream().sorted().toList());
+    SOON.execute(() -> groups.forEach(group -> new Read(group).send()));
+    return over.completeOnTimeout(null, PATIENCE_MILLIS, MILLISECONDS)
+        .thenApply(_ -> lacking.stream().sorted().toList());
   }
 
   private final class Read implements Caller {
@@ -71,7 +90,10 @@ final class RevocationProbe {
     public void reply(Reply reply) {
       if (reply.hasFailure()) {
         SOON.execute(this::send);
-      } else if (lacking.remove(group) && lacking.isEmpty()) {
+        return;
+      }
+      answers.accept(reply);
+      if (lacking.remove(group) && lacking.isEmpty()) {
         over.complete(null);
       }
     }

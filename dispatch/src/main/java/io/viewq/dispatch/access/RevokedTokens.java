@@ -4,6 +4,7 @@ import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.protocol.wire.Bearer;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.stream.LongStream;
 
 /** An unchanging set of revoked tokens, by the digests that a {@link Bearer} has. */
@@ -13,6 +14,9 @@ public final class RevokedTokens {
   /** What a bearer of one is told. */
   public static final String MESSAGE =
       "The token has been revoked. Issue another with 'viewq token'.";
+
+  /** A group knows no ids, so the cluster's map lists what it gives back by this and the digest. */
+  public static final String DIGEST_PREFIX = "sha256:";
 
   private final long[] tokens;
 
@@ -42,6 +46,15 @@ public final class RevokedTokens {
 
   public boolean hasToken(long token) {
     return Arrays.binarySearch(tokens, token) >= 0;
+  }
+
+  public LongStream digests() {
+    return Arrays.stream(tokens);
+  }
+
+  /** Returns what stands for a token in the cluster's map, if its id has been lost. */
+  public static String entryFor(long digest) {
+    return DIGEST_PREFIX + HexFormat.of().toHexDigits(digest);
   }
 
   public boolean isEmpty() {

@@ -7,6 +7,7 @@ import java.security.PublicKey;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +33,9 @@ public final class TokenVerifier {
 
   private final CompletableFuture<@Nullable Void> current = new CompletableFuture<>();
 
-  private List<String> revokedIds = List.of();
+  private volatile List<String> revokedIds = List.of();
+  private RevokedTokens listed = RevokedTokens.NONE;
+  private volatile RevokedTokens unlisted = RevokedTokens.NONE;
   private volatile RevokedTokens revoked = RevokedTokens.NONE;
   private volatile Runnable onRevocation = () -> {};
 
@@ -70,13 +73,40 @@ public final class TokenVerifier {
     return verified;
   }
 
-  /** Refuses the tokens with these ids, on open connections too. */
-  public synchronized void revoke(List<String> ids) {
-    if (!ids.equals(revokedIds)) {
-      revokedIds = ids;
-      revoked = RevokedTokens.of(ids.stream().mapToLong(TokenVerifier::digestOf));
+  /** Like {@link #digestOf}, for an entry of the map's list, which may be a digest already. */
+  public static long digestOfEntry(String entry) {
+    return entry.startsWith(RevokedTokens.DIGEST_PREFIX)
+        ? HexFormat.fromHexDigitsToLong(entry, RevokedTokens.DIGEST_PREFIX.length(), entry.length())
+        : digestOf(entry);
+  }
+
+  /** Refuses the tokens that the map lists, on open connections too. */
+  public void revoke(List<String> entries) {
+    if (!entries.equals(revokedIds)) {
+      revokedIds = entries;
+      setListed(RevokedTokens.of(entries.stream().mapToLong(TokenVerifier::digestOfEntry)));
+    }
+  }
+
+  /** The same for those in a group's log. */
+  public synchronized void revoke(RevokedTokens tokens) {
+    RevokedTokens added = revoked.changeTo(tokens);
+    if (!added.isEmpty()) {
+      revoked = revoked.apply(added);
+      unlisted = listed.changeTo(revoked);
       onRevocation.run();
     }
+  }
+
+  private synchronized void setListed(RevokedTokens tokens) {
+    listed = tokens;
+    revoke(tokens);
+    unlisted = listed.changeTo(revoked);
+  }
+
+  /** Returns the revocations that a group has shown, and the map lacks. */
+  public RevokedTokens unlisted() {
+    return unlisted;
   }
 
   /** Sets what runs after each change of the revocations. It must not block. */

@@ -5,6 +5,8 @@ import static com.fasterxml.jackson.annotation.Nulls.AS_EMPTY;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
+import io.viewq.dispatch.access.RevokedTokens;
+import io.viewq.server.security.TokenVerifier;
 
 /**
  * A change, and how to go about it.
@@ -32,6 +34,8 @@ public record Proposal(
 
   /** Whether its token is revoked in that map, of which the node that took it may not know. */
   public boolean isDeniedBy(Topology map) {
-    return !token.isEmpty() && map.revoked().contains(token);
+    return !token.isEmpty()
+        && (map.revoked().contains(token)
+            || map.revoked().contains(RevokedTokens.entryFor(TokenVerifier.digestOf(token))));
   }
 }

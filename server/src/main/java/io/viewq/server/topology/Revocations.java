@@ -1,5 +1,6 @@
 package io.viewq.server.topology;
 
+import io.viewq.dispatch.access.RevokedTokens;
 import io.viewq.server.config.ConfigException;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -13,7 +14,8 @@ final class Revocations {
   /** Each version of the map carries the list, in about 1 MB when full, and each group a copy. */
   static final int MAX_IDS = 100_000;
 
-  private static final Pattern TOKEN_ID = Pattern.compile("[0-9a-f]{16}");
+  private static final Pattern TOKEN_ID =
+      Pattern.compile("(" + RevokedTokens.DIGEST_PREFIX + ")?[0-9a-f]{16}");
 
   private Revocations() {}
 
