@@ -58,6 +58,8 @@ class Discovery:
             return  # That node lags.
         addresses = _addresses_of(page.body["nodes"])
         self._nodes.learn(addresses, page.map.cluster_id, _addresses_of(_nearby(page.body)))
+        listed = zip(addresses, page.body["nodes"], strict=True)
+        self._nodes.names = {address: node["node"] for address, node in listed if "node" in node}
         if is_of_zone:
             self._nodes.favour(addresses)
         # The map may have changed between the page's body and its header.

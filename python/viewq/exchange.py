@@ -12,6 +12,7 @@ from viewq import grants
 from viewq.addresses import Place
 from viewq.answer import NO_MAP, Answer, MapVersion
 from viewq.attempt import Attempt, Message
+from viewq.doubts import Doubts, verdict_of
 from viewq.errors import AccessError, NoAnswerError, ViewqError
 from viewq.fate import Fate
 from viewq.nodes import MAX_HEDGE_S, PROBE_INTERVAL_S, Nodes
@@ -20,7 +21,7 @@ from viewq.request import Credentials, Request
 from viewq.rota import MAX_BACKOFF_S, Rota
 
 _MAX_OPEN_COPIES = 3  # As many again may be connecting. One more closes the second oldest.
-_PING_INTERVAL_S = 0.5
+_PING_INTERVAL_S = 0.4  # With a hedge, a claim that waits finds a new address in half a second.
 _RENEWAL_INTERVAL_S = 5.0
 _UPLOAD_BYTES_PER_S = 250_000  # Assumed, since a tunnel or a proxy may take a whole body at once.
 _OTHER_COPIES_S = 2.0  # How long a refusal waits for the answers to hedged copies.
@@ -40,11 +41,13 @@ class Exchange:
     def __init__(
         self,
         nodes: Nodes,
+        doubts: Doubts,
         request: Request,
         credentials: Credentials,
         note_map: Callable[[MapVersion], None],
     ) -> None:
         self._nodes = nodes
+        self._doubts = doubts
         self._request = request
         self._late: dict[str, Any] | None = None
         self._check: Request | None = None
@@ -54,6 +57,7 @@ class Exchange:
         self._ended: queue.SimpleQueue[Attempt | None] = queue.SimpleQueue()
         self._copies: list[Attempt] = []
         self._ping: Attempt | None = None
+        self._doubt_poll: Attempt | None = None
         self._is_ping_due = False
         self._is_receipt_due = False
         self._due = time.monotonic()
@@ -82,6 +86,7 @@ class Exchange:
             error = self._fate.report(failure)
         finally:
             self._abandon_all()
+            self._doubts.forget(self._ended.put)
         raise error
 
     def cut_short(self) -> None:
@@ -101,7 +106,7 @@ class Exchange:
             except queue.Empty:
                 continue
             if attempt is None:
-                raise NoAnswerError("no_answer", "The client was closed.")
+                raise NoAnswerError("no_answer", "The call was cancelled, or its client closed.")
             if (result := self._consider(attempt)) is not None:
                 return result
             if (refusal := self._refusal) and not (
@@ -118,6 +123,7 @@ class Exchange:
         return min(self._due, max(probe, self._resting_until))
 
     def _act(self, now: float) -> None:
+        has_lost_ping = self._ping is not None and self._ping.answer is None
         self._abandon_ping()
         if moving := [copy for copy in self._copies if copy.progress.patience_s() > 0]:
             self._await_transfer(moving, now)
@@ -127,10 +133,23 @@ class Exchange:
             self._is_receipt_due = False
             self._hedge_s = self._nodes.hedge_delay_s()
             self._await_answer(now)
+            self._await_doubt(now)
         elif self._is_ping_due and now < self._answer_due:
             self._watch(self._copies[-1], now)
         else:
+            self._hedge(now, may_reuse=not has_lost_ping)
+
+    def _await_doubt(self, now: float) -> None:
+        if self._copies and now < self._wait_ends:
+            self._doubt_poll = self._doubts.watch(self._copies[-1].place, self._ended.put)
+
+    def _heed_doubt(self, is_doubted: bool | None, now: float) -> None:
+        """The copy stays where it is too, so wrong word costs only a second one."""
+        if is_doubted and self._refusal is None and now >= self._resting_until:
+            self._abandon_ping()
             self._hedge(now)
+        else:
+            self._await_doubt(now)
 
     def _await_transfer(self, moving: list[Attempt], now: float) -> None:
         """Large copies share the client's link, so any but the furthest only hold that one up."""
@@ -155,7 +174,7 @@ class Exchange:
         self._is_ping_due = False
         self._due = now + (self._hedge_s if is_claim else MAX_HEDGE_S)  # It shares a busy link.
 
-    def _hedge(self, now: float) -> None:
+    def _hedge(self, now: float, *, may_reuse: bool = True) -> None:
         place = self._rota.next()
         if self._copies:
             longest_s = MAX_HEDGE_S if self._copies[-1].is_connected else 2 * PROBE_INTERVAL_S
@@ -168,9 +187,10 @@ class Exchange:
         for alike in connected, connecting:
             while len(alike) >= _MAX_OPEN_COPIES:
                 self._drop(alike.pop(1))
-        self._send(place, now)
+        self._send(place, now, may_reuse=may_reuse)
 
-    def _send(self, place: Place, now: float) -> None:
+    def _send(self, place: Place, now: float, *, may_reuse: bool = True) -> None:
+        self._doubt_poll = None
         wait_s = max(0, self._wait_ends - now)
         # A claim that may wait is never late, but its receipt is. A proxy may send none.
         self._is_receipt_due = wait_s > 0 and not self._nodes.is_behind_proxy
@@ -178,7 +198,7 @@ class Exchange:
             self._credentials, wait_s, wants_receipt=self._is_receipt_due
         )
         # After two silences the idle connections may all be dead, as under a new address.
-        may_reuse = len(self._copies) < 2
+        may_reuse &= len(self._copies) < 2
         # It is listed first, so that a Ctrl-C cannot leave it on its way unknown.
         self._copies.append(copy := Attempt(self._nodes, place, message, may_reuse=may_reuse))
         if self._is_cut_short:
@@ -203,6 +223,9 @@ class Exchange:
             self._nodes.is_behind_proxy |= answer.is_proxied and answer.map != NO_MAP
         if attempt is self._ping and answer is not None:
             self._await_answer(time.monotonic())
+            self._await_doubt(time.monotonic())
+        elif attempt is self._doubt_poll:
+            self._heed_doubt(verdict_of(attempt), time.monotonic())
         if attempt not in self._copies:
             return None
         self._copies.remove(attempt)

@@ -51,6 +51,7 @@ class Nodes:
         self._mean_s = 0.0
         self._deviation_s = 0.0
         self.is_behind_proxy = False
+        self.names: dict[str, str] = {}  # Of the members, by their addresses.
 
     def places(self) -> list[Place]:
         """Returns where a request can go, beginning with the last place that answered."""

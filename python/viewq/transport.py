@@ -1,16 +1,23 @@
 """Runs a client's requests."""
 
+import contextlib
+import functools
 import math
+import queue
 import time
 from typing import Any
 
+from viewq import background, cancelling
 from viewq.answer import Answer, MapVersion
 from viewq.discovery import PATIENCE_S, Discovery
+from viewq.doubts import Doubts
 from viewq.errors import ViewqError
 from viewq.exchange import Exchange
 from viewq.nodes import Nodes
 from viewq.process import PerProcess
 from viewq.request import Credentials, Request
+
+_CLOSING_S = 2.0
 
 
 class Transport:
@@ -23,13 +30,22 @@ class Transport:
         self._discovery = Discovery(nodes, self._get) if discover else None
         # A child of `fork` must not hang up on its parent's calls.
         self._running: PerProcess[set[Exchange]] = PerProcess(set)
+        self._doubts = PerProcess(lambda: Doubts(nodes, credentials))
+        self._resolutions: PerProcess[dict[str, Request]] = PerProcess(dict)
         self._is_closed = False
 
     def close(self) -> None:
         self._is_closed = True
         for exchange in list(self._running.get()):
             exchange.cut_short()
+        self._doubts.get().close()
         self._nodes.close()
+        self._resolve_waiting_claims()
+
+    @property
+    def resolutions(self) -> dict[str, Request]:
+        """What `close` must send, by the IDs of the claims that may still wait at some node."""
+        return self._resolutions.get()
 
     def use_zone(self, path: str) -> None:
         if self._discovery:
@@ -51,17 +67,38 @@ class Transport:
         assert body is not None
         return body
 
+    def _resolve_waiting_claims(self) -> None:
+        """A hang-up is lost in a NAT that has forgotten the connection. These use new ones."""
+        deadline = time.monotonic() + _CLOSING_S
+        ended: queue.SimpleQueue[None] = queue.SimpleQueue()
+
+        def resolve(request: Request) -> None:
+            with contextlib.suppress(Exception):  # Its caller is told that the outcome is unknown.
+                self._exchange(request).run(deadline)
+            ended.put(None)
+
+        requests = list(self.resolutions.values())
+        for request in requests:
+            background.start(functools.partial(resolve, request))
+        for _ in requests:
+            ended.get()
+        self.resolutions.clear()
+
+    def _exchange(self, request: Request) -> Exchange:
+        return Exchange(self._nodes, self._doubts.get(), request, self._credentials, self._note)
+
     def _get(self, path: str) -> Answer:
         return self._run(Request(path), time.monotonic() + PATIENCE_S)
 
     def _run(self, request: Request, deadline: float) -> Answer:
-        exchange = Exchange(self._nodes, request, self._credentials, self._note)
+        exchange = self._exchange(request)
         running = self._running.get()
         try:
             running.add(exchange)  # First, so that a `close` either sees it or is seen.
             if self._is_closed:
                 raise ViewqError("closed", "The client has been closed. Make a new one.")
-            return exchange.run(deadline)
+            with cancelling.current().sending(exchange.cut_short):
+                return exchange.run(deadline)
         finally:
             running.discard(exchange)
 

@@ -7,8 +7,9 @@ import time
 from collections.abc import Callable, Mapping
 from typing import Any, NoReturn
 
-from viewq import process
-from viewq.errors import NoAnswerError, OutcomeUnknownError, ViewqError
+from viewq import cancelling, process
+from viewq.errors import NoAnswerError, OutcomeUnknownError, ViewqError, error_of
+from viewq.fate import outcome_unknown
 from viewq.request import Request
 from viewq.transport import Transport
 
@@ -82,27 +83,52 @@ class Writer:
 
     def _send(self, operation_id: str, request: Request, deadline: float) -> dict[str, Any]:
         try:
-            result = self._transport.call(request, deadline)
+            if request.wait_ms:
+                self._transport.resolutions[operation_id] = self._resolution(operation_id)
+            result = self._call(request, deadline)
         except BaseException as error:  # KeyboardInterrupt too leaves a copy on its way.
             if isinstance(error, OutcomeUnknownError) or not isinstance(error, ViewqError):
                 self._undecided.add(operation_id)
             else:
-                self._undecided.discard(operation_id)
+                self._note_decided(operation_id)
             raise
-        self._undecided.discard(operation_id)
+        self._note_decided(operation_id)
         return result
+
+    def _call(self, request: Request, deadline: float) -> dict[str, Any]:
+        """A cancelled operation is resolved, so that its caller learns what it has claimed."""
+        try:
+            return self._transport.call(request, deadline)
+        except OutcomeUnknownError:
+            if not cancelling.current().is_cancelled:
+                raise
+        resolution = self._resolution(request.operation_id)
+        try:
+            resolved = cancelling.Scope().run(lambda: self._transport.call(resolution, math.inf))
+        except Exception as failure:
+            raise outcome_unknown(request.operation_id, failure) from failure
+        if resolved["outcome"] != "done":
+            raise ViewqError("operation_aborted", "The call was cancelled before it was applied.")
+        if resolved["status"] != 200:
+            raise error_of(resolved["result"]["error"])
+        return {**resolved["result"], "revoked": resolved.get("revoked", [])}
+
+    def _resolution(self, operation_id: str) -> Request:
+        return Request(f"{self._zone_path}/resolve", {}, operation_id)
+
+    def _note_decided(self, operation_id: str) -> None:
+        self._undecided.discard(operation_id)
+        self._transport.resolutions.pop(operation_id, None)
 
     def _settle(self, deadline: float) -> None:
         """Resolves operations that were given up, or a late copy could overtake the next one."""
         for operation_id in list(self._undecided):
             try:
-                self._transport.call(
-                    Request(f"{self._zone_path}/resolve", {}, operation_id), deadline
-                )
+                self._transport.call(self._resolution(operation_id), deadline)
             except ViewqError as error:
                 if error.code not in ("operation_expired", "session_expired", "session_superseded"):
                     raise
-            self._undecided.discard(operation_id)
+            self._note_decided(operation_id)
 
 
 def _gives_tasks(verb: str, result: Mapping[str, Any]) -> bool:

@@ -54,6 +54,7 @@ public final class HttpApi {
   private final NodePages pages;
   private final BackupPages backups;
   private final DirectoryPages directory;
+  private final DoubtPolls doubts;
 
   // Apart, so that no flood of reads keeps an operator from acting.
   private final PagesUnderWay reads = new PagesUnderWay();
@@ -71,6 +72,7 @@ public final class HttpApi {
     this.backups = new BackupPages(backend, backupPatience, new SystemClock());
     this.pages = new NodePages(backend, registry, surveyor);
     this.directory = new DirectoryPages(backend);
+    this.doubts = DoubtPolls.start(backend);
   }
 
   Route route(Received received, Gate gate, BulkyRequests bulky) throws InvalidRequestException {
@@ -214,6 +216,7 @@ public final class HttpApi {
       case "v1/events" -> ZoneRoutes.allEvents();
       case "v1/cluster" -> page(pages::cluster);
       case "v1/whoami" -> page(() -> NodePages.bearer(grant));
+      case "v1/node/doubt" -> new Endpoint(HttpMethod.GET, (_, target) -> doubts.poll(target));
       case "v1/overview" -> monitoring(grant, name, () -> pages.overview(token));
       case "v1/node/report" -> monitoring(grant, name, pages::report);
       case "v1/node" -> monitoring(grant, name, pages::node);

@@ -35,7 +35,7 @@ public final class HttpConnection extends Connection {
   private static final ByteBuf HEAD = Unpooled.wrappedBuffer("HEAD ".getBytes(US_ASCII));
 
   /** By default nginx gives up on a request after 60 s, and then takes its node for dead. */
-  private static final int LONGEST_WAIT_MILLIS = 55_000;
+  static final int LONGEST_WAIT_MILLIS = 55_000;
 
   private static final Response NO_MEMORY =
       Errors.of(
@@ -59,6 +59,9 @@ public final class HttpConnection extends Connection {
 
   /** That request, if it is a claim that may wait. */
   private @Nullable Exchange waiting;
+
+  /** Its response, if it is a long poll that this node answers by itself. */
+  private @Nullable CompletableFuture<Response> longPoll;
 
   /** Where the first request's token is checked; null from then on, and if there are no tokens. */
   private @Nullable Executor tokenChecks;
@@ -151,7 +154,7 @@ public final class HttpConnection extends Connection {
 
   @Override
   protected boolean owesReplies() {
-    return current != null && waiting == null;
+    return current != null && waiting == null && longPoll == null;
   }
 
   @Override
@@ -165,6 +168,9 @@ public final class HttpConnection extends Connection {
 
   @Override
   protected void forgetUnfinished() {
+    if (longPoll != null) {
+      longPoll.cancel(/* mayInterruptIfRunning= */ false);
+    }
     if (reader != null) {
       reader.forget();
     }
@@ -228,13 +234,19 @@ public final class HttpConnection extends Connection {
       switch (api.route(received, gate(), loop().bulky())) {
         case Route.Call(Request request) -> submit(request);
         case Route.Done(Response response) -> respond(response);
-        case Route.Pending(CompletableFuture<Response> future) -> {
-          var _ = future.thenAccept(response -> later(() -> respond(response)));
+        case Route.Pending(CompletableFuture<Response> future) -> respondOnceDone(future);
+        case Route.LongPoll(CompletableFuture<Response> future) -> {
+          longPoll = future;
+          respondOnceDone(future);
         }
       }
     } catch (InvalidRequestException e) {
       refuse(e);
     }
+  }
+
+  private void respondOnceDone(CompletableFuture<Response> future) {
+    var _ = future.thenAccept(response -> later(() -> respond(response)));
   }
 
   private void submit(Request request) throws InvalidRequestException {
@@ -265,6 +277,7 @@ public final class HttpConnection extends Connection {
     HttpRequest request = current;
     current = null;
     waiting = null;
+    longPoll = null;
     if (request != null && !HttpUtil.isKeepAlive(request)) {
       finish();
     }

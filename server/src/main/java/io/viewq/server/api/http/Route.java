@@ -13,4 +13,7 @@ sealed interface Route {
 
   /** From this node's other threads. The future always completes, and never with an exception. */
   record Pending(CompletableFuture<Response> response) implements Route {}
+
+  /** The same, but not soon. It is cancelled if its connection ends first. */
+  record LongPoll(CompletableFuture<Response> response) implements Route {}
 }
