@@ -2,11 +2,12 @@
 
 import os
 import ssl
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
+from viewq.feed import pages_after
 from viewq.nodes import Nodes
-from viewq.records import EventPage
+from viewq.records import Event, EventPage
 from viewq.request import Request
 from viewq.transport import Transport
 from viewq.zone import Zone
@@ -67,10 +68,24 @@ class Client:
             self._transport.turn()  # It may be the node that is cut off, and not those groups.
         return page
 
+    def follow(self, after: str | None = None, *, zone_prefix: str = "") -> Iterator[Event]:
+        """Like `Zone.follow`, for all zones with that prefix."""
+        pages = self.follow_pages(after, zone_prefix=zone_prefix)
+        return (event for page in pages for event in page.events)
+
+    def follow_pages(
+        self, after: str | None = None, *, zone_prefix: str = ""
+    ) -> Iterator[EventPage]:
+        """Like `Zone.follow_pages`, for all zones with that prefix."""
+        return pages_after(
+            after,
+            lambda cursor, wait_ms: self.events(cursor, zone_prefix=zone_prefix, wait_ms=wait_ms),
+        )
+
     def close(self) -> None:
         """Ends the calls under way as a timeout would, and refuses later ones.
 
-        Sessions need no closing.
+        It takes up to 2 s to resolve the claims that were waiting. Sessions need no closing.
         """
         self._transport.close()
 

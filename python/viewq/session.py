@@ -45,11 +45,16 @@ class Session:
         return _still_held(self._write("claim", _given(task=task_id, lease_ms=lease_ms)))
 
     def complete(
-        self, task: Claim, result: Any = None, *, next_from: str | Sequence[str] = ()
+        self,
+        task: Claim,
+        result: Any = None,
+        *,
+        next_from: str | Sequence[str] = (),
+        next_lease_ms: int | None = None,
     ) -> list[Claim]:
         """Completes a task and, if queues are named, claims the next from them in the same step."""
         queues = [next_from] if isinstance(next_from, str) else list(next_from)
-        claim = {"queues": queues} if queues else None
+        claim = _given(queues=queues, lease_ms=next_lease_ms) if queues else None
         body = _given(task=task.id, token=task.token, result=result, next=claim)
         return _still_held(self._write("complete", body))
 

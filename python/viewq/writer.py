@@ -13,6 +13,9 @@ from viewq.fate import outcome_unknown
 from viewq.request import Request
 from viewq.transport import Transport
 
+BEYOND_RESOLVING = ("operation_expired", "session_expired", "session_superseded")
+"""The refusals of a `resolve` after which no copy of its operation can be applied either."""
+
 _OPEN_ANOTHER = "Its operations would repeat IDs. Open a session in each process that needs one."
 
 
@@ -126,7 +129,7 @@ class Writer:
             try:
                 self._transport.call(self._resolution(operation_id), deadline)
             except ViewqError as error:
-                if error.code not in ("operation_expired", "session_expired", "session_superseded"):
+                if error.code not in BEYOND_RESOLVING:
                     raise
             self._note_decided(operation_id)
 

@@ -7,6 +7,7 @@ from typing import Any, Literal
 from urllib.parse import quote, urlencode
 
 from viewq.fate import outcome_unknown
+from viewq.feed import pages_after
 from viewq.records import Claim, Event, EventPage, Outcome, Queue, Task, Unfinished
 from viewq.request import Request
 from viewq.session import Session
@@ -67,6 +68,14 @@ class Zone:
         query = urlencode({"limit": limit} | ({} if after is None else {"after": after}))
         request = Request(f"{self._path}/events?{query}", wait_ms=wait_ms)
         return EventPage.of(self._transport.call(request, self._transport.deadline(wait_ms)))
+
+    def follow(self, after: str | None = None) -> Iterator[Event]:
+        """Yields each event after a cursor once, in order, and waits for more."""
+        return (event for page in self.follow_pages(after) for event in page.events)
+
+    def follow_pages(self, after: str | None = None) -> Iterator[EventPage]:
+        """Like `follow`, for a reader that saves each page's `next`. A page may be empty."""
+        return pages_after(after, lambda cursor, wait_ms: self.events(cursor, wait_ms=wait_ms))
 
     def tasks(
         self, queue: str, state: Unfinished = "ready", *, order: Literal["due"] | None = None
