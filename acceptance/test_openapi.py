@@ -168,6 +168,7 @@ class OpenApiTest(unittest.TestCase):
             self.assertEqual(self.call("readZoneEvents", after=refusal["next"])["events"], [])
 
     def tour_inspection(self) -> None:
+        self.assertFalse(self.call("awaitDoubt", node="n99", wait_ms=10)["doubted"])
         for name, operation in self.contract.operations.items():
             if operation.method == "GET" and not operation.parameters:
                 self.call(name)

@@ -8,7 +8,7 @@ import threading
 from concurrent.futures import Future, ThreadPoolExecutor
 
 import viewq
-from scripted import CLAIM, OPENED, ScriptedTest, Step, eventually, refusal
+from scripted import CLAIM, LOST, OPENED, ScriptedTest, Step, eventually, refusal
 
 PARKED = Step(body={"tasks": [CLAIM]}, until_copies=99)
 
@@ -45,6 +45,29 @@ class ClosingTest(ScriptedTest):
         with self.assertRaisesRegex(viewq.OutcomeUnknownError, "closed") as caught:
             claim.result()
         self.assertEqual(caught.exception.operation_id, "s:1")
+
+    def test_it_is_resolved_on_a_new_connection_since_a_hang_up_can_be_lost(self) -> None:
+        self.play(Step(body={"queues": []}, until_copies=2))
+        for read in [self.submit(self.client.zone("z").queues) for _ in range(2)]:
+            read.result()
+        forgotten = {sent.client_port for sent in self.script.seen}
+        self.start_claim()
+        seen = self.play(Step())
+
+        self.client.close()
+
+        self.assertEqual([(sent.verb, sent.key) for sent in seen], [("resolve", "s:1")])
+        self.assertNotIn(seen[0].client_port, forgotten)
+
+    def test_so_is_one_that_was_given_up_before_but_none_that_was_answered(self) -> None:
+        self.play(Step(body={"tasks": []}), LOST, refusal(403, "forbidden"))
+        self.session.claim("q", wait_ms=10_000)
+        self.assertRaises(viewq.OutcomeUnknownError, self.session.claim, "q", wait_ms=10_000)
+        seen = self.play(Step())
+
+        self.client.close()
+
+        self.assertEqual([(sent.verb, sent.key) for sent in seen], [("resolve", "s:2")])
 
     def test_a_call_that_keeps_being_turned_away_ends_too(self) -> None:
         seen = self.play(refusal(507, "disk_full"))

@@ -746,6 +746,32 @@ paths:
           description: This file.
           content: { application/yaml: { schema: { type: string } } }
 
+  /v1/node/doubt:
+    get:
+      tags: [Inspection]
+      operationId: awaitDoubt
+      summary: Wait until another node seems silent or slow from this one
+      parameters:
+        - name: node
+          in: query
+          required: true
+          description: The node at which a claim of yours waits.
+          schema: { type: string }
+        - name: wait_ms
+          in: query
+          schema: { type: integer, minimum: 0, maximum: 55000, default: 0 }
+      responses:
+        "200":
+          description: A node doubts only those with which it shares a group.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [doubted]
+                properties:
+                  doubted: { type: boolean }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/whoami:
     get:
       tags: [Inspection]

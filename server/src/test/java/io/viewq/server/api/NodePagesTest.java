@@ -40,6 +40,23 @@ class NodePagesTest {
   }
 
   @Test
+  void aPollEndsAtADoubtOfItsNodeOrAtTheEndOfItsWait() throws Exception {
+    HttpSocket second = node.http().send(head("GET /v1/node/doubt?node=n2&wait_ms=55000"));
+    HttpSocket third = node.http().send(head("GET /v1/node/doubt?node=n3&wait_ms=600"));
+    HttpSocket client = node.http();
+    assertThat(client.get("/v1/node/doubt?node=n2&wait_ms=200").body()).contains("false");
+
+    node.backend.doubt(2);
+
+    assertThat(second.receive().body()).isEqualToIgnoringWhitespace("{\"doubted\":true}");
+    assertThat(third.receive().body()).isEqualToIgnoringWhitespace("{\"doubted\":false}");
+    assertThat(client.get("/v1/node/doubt?node=n2&wait_ms=55000").body()).contains("true");
+    for (String query : List.of("", "node=2", "node=n2&wait_ms=55001", "node=n2&wait=1")) {
+      assertThat(client.get("/v1/node/doubt?" + query).error()).isEqualTo("400 invalid_request");
+    }
+  }
+
+  @Test
   void placementComesFromTheClusterMap() throws Exception {
     HttpSocket client = node.http();
 

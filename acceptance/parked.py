@@ -1,0 +1,66 @@
+"""Measures how soon Python's waiting claims and reads of events leave a silent sequencer.
+
+One of each waits at every node. The sequencer is frozen, and their tasks are then enqueued at
+another node. The waits count from the freeze.
+"""
+
+import argparse
+import random
+import statistics
+import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+import viewq
+from cluster import Cluster
+
+ZONE = "parked"
+PARKING_S = 1.5
+SETTLING_S = 4
+
+
+def park(node: str, queue: str, kind: str) -> float:
+    """Returns when a task of the queue, or its event, has come."""
+    with viewq.Client(node) as client:
+        zone = client.zone(ZONE)
+        if kind == "claim":
+            assert zone.open_session().claim(queue, wait_ms=30_000)
+        else:
+            next(event for event in zone.follow("now") if event.queue == queue)
+        return time.monotonic()
+
+
+def trial(cluster: Cluster) -> dict[str, float]:
+    victim, queue = cluster.sequencer_of(ZONE), str(uuid.uuid4())
+    nodes = list(cluster.addresses.values())
+    healthy = next(node for node in nodes if node != cluster.addresses[victim])
+    with viewq.Client(healthy) as client, ThreadPoolExecutor(2 * len(nodes)) as pool:
+        office = client.zone(ZONE).open_session()
+        parked = {
+            kind: [pool.submit(park, node, queue, kind) for node in nodes]
+            for kind in ("claim", "events")
+        }
+        time.sleep(PARKING_S + random.random() / 2)  # At any moment between two pings.
+        cluster.silence(victim)
+        frozen = time.monotonic()
+        office.enqueue(queue, *[viewq.NewTask(0)] * len(nodes))
+        ends = {"enqueue": time.monotonic()}
+    ends |= {kind: max(run.result() for run in runs) for kind, runs in parked.items()}
+    cluster.mend()
+    time.sleep(SETTLING_S)
+    return {kind: end - frozen for kind, end in ends.items()}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--trials", type=int, default=10)
+    count = parser.parse_args().trials
+    with Cluster(5) as cluster:
+        trials = [trial(cluster) for _ in range(count)]
+    for kind in trials[0]:
+        ms = [round(waits[kind] * 1000) for waits in trials]
+        print(f"{kind}: median {statistics.median(ms)} ms of {ms}")
+
+
+if __name__ == "__main__":
+    main()
