@@ -46,10 +46,11 @@ final class DoubtPolls {
     watchedNodes.put(poll, node); // First, so that a doubt is either seen below or told.
     var _ = poll.whenComplete((_, _) -> watchedNodes.remove(poll));
     if (backend.isDoubted(node)) {
-      poll.complete(answer(true));
+      poll.complete(answer(/* isDoubted= */ true));
     }
     return new Route.LongPoll(
-        poll.completeOnTimeout(answer(false), Integer.parseInt(wait), MILLISECONDS));
+        poll.completeOnTimeout(
+            answer(/* isDoubted= */ false), Integer.parseInt(wait), MILLISECONDS));
   }
 
   /** The caller has a takeover to carry out, so another thread goes through the polls. */
@@ -64,7 +65,7 @@ final class DoubtPolls {
     watchedNodes.forEach(
         (poll, node) -> {
           if (node == doubted) {
-            poll.complete(answer(true));
+            poll.complete(answer(/* isDoubted= */ true));
           }
         });
   }
