@@ -7,6 +7,13 @@
     <format>tar.gz</format>
   </formats>
 
+  <files>
+    <file>
+      <source>target/viewq-${project.version}-py3-none-any.whl</source>
+      <outputDirectory>clients/python</outputDirectory>
+    </file>
+  </files>
+
   <fileSets>
     <fileSet>
       <directory>bin</directory>
@@ -53,6 +60,15 @@
   </fileSets>
 
   <dependencySets>
+    <dependencySet>
+      <outputDirectory>clients/java</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+      <includes>
+        <include>io.viewq:viewq-client</include>
+        <include>io.viewq:viewq-protocol</include>
+        <include>com.google.protobuf:protobuf-java</include>
+      </includes>
+    </dependencySet>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
