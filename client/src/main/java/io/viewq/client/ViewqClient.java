@@ -87,6 +87,11 @@ public final class ViewqClient implements AutoCloseable {
     return call(Request.newBuilder().setReadEvents(page).build()).returning(Reply::getEvents);
   }
 
+  /** Like {@link Zone#follow}, for all zones, or those with the {@code zone_prefix}. */
+  public EventFeed follow(ReadEvents from) {
+    return new EventFeed(from, this::events);
+  }
+
   /** Asks for the nodes and the placement of groups. A node answers this without a quorum. */
   public Call<ClusterMap> describeCluster() {
     return call(Request.newBuilder()

@@ -31,6 +31,8 @@ public class ViewqException extends RuntimeException {
       case UNAUTHENTICATED:
       case FORBIDDEN:
         return new AccessException(reply);
+      case EVENTS_EXPIRED:
+        return new EventsExpiredException(reply);
       default:
         return new ViewqException(reply);
     }

@@ -109,14 +109,19 @@ public final class Zone {
 
   /**
    * Reads a page of the zone's events. Passing each page's {@code next} as {@code after} gives
-   * every event once, in order. If events after the cursor are gone, it fails as {@code
-   * EVENTS_EXPIRED}, and that failure has a {@code next} which skips only those.
+   * every event once, in order. If events after the cursor are gone, it fails with {@link
+   * EventsExpiredException}.
    */
   public Call<EventPage> events(ReadEvents page) {
     if (name.isEmpty()) {
       throw new IllegalArgumentException("the zone has no name; read all zones with the client");
     }
     return call(request().setReadEvents(page), Reply::getEvents);
+  }
+
+  /** Follows the zone's events from that {@code after} on, page by page, and waits for more. */
+  public EventFeed follow(ReadEvents from) {
+    return new EventFeed(from, this::events);
   }
 
   /** Reads the first page of a queue's tasks in one unfinished state. */

@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.server.api.Backend;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -16,8 +16,10 @@ import java.util.concurrent.ConcurrentHashMap;
  * each open connection. Any thread may call it.
  */
 final class DoubtPolls {
+  private record Watch(int node, CompletableFuture<Response> poll) {}
+
   private final Backend backend;
-  private final Map<CompletableFuture<Response>, Integer> watchedNodes = new ConcurrentHashMap<>();
+  private final Set<Watch> watches = ConcurrentHashMap.newKeySet();
 
   private DoubtPolls(Backend backend) {
     this.backend = backend;
@@ -43,8 +45,9 @@ final class DoubtPolls {
     }
     int node = Integer.parseInt(name.substring(1));
     CompletableFuture<Response> poll = new CompletableFuture<>();
-    watchedNodes.put(poll, node); // First, so that a doubt is either seen below or told.
-    var _ = poll.whenComplete((_, _) -> watchedNodes.remove(poll));
+    Watch watch = new Watch(node, poll);
+    watches.add(watch); // First, so that a doubt is either seen below or told.
+    var _ = poll.whenComplete((_, _) -> watches.remove(watch));
     if (backend.isDoubted(node)) {
       poll.complete(answer(/* isDoubted= */ true));
     }
@@ -55,19 +58,18 @@ final class DoubtPolls {
 
   /** The caller has a takeover to carry out, so another thread goes through the polls. */
   private void tell(int doubted) {
-    if (watchedNodes.isEmpty()) {
+    if (watches.isEmpty()) {
       return;
     }
     var _ = CompletableFuture.runAsync(() -> answerWatchersOf(doubted));
   }
 
   private void answerWatchersOf(int doubted) {
-    watchedNodes.forEach(
-        (poll, node) -> {
-          if (node == doubted) {
-            poll.complete(answer(/* isDoubted= */ true));
-          }
-        });
+    for (Watch watch : watches) {
+      if (watch.node() == doubted) {
+        watch.poll().complete(answer(/* isDoubted= */ true));
+      }
+    }
   }
 
   private static Response answer(boolean isDoubted) {

@@ -1,0 +1,56 @@
+package io.viewq.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Event;
+import io.viewq.protocol.wire.EventPage;
+import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.ReadEvents;
+import io.viewq.protocol.wire.Reply;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Test;
+
+class EventFeedTest extends ScriptedTest {
+  @Test
+  void followsTheCursorsOverAnEmptyPageUntilOneHasExpired() {
+    var expired = Failure.newBuilder().setCode(ErrorCode.EVENTS_EXPIRED).setNext("9");
+    Map<String, Reply> pages =
+        Map.of(
+            "now", page("1", "a", "b"),
+            "1", page("2"),
+            "2", page("3", "c"),
+            "3", Reply.newBuilder().setFailure(expired).build());
+    Map<String, Boolean> waits = new ConcurrentHashMap<>();
+    cluster.script =
+        copy -> {
+          ReadEvents read = copy.request().getReadEvents();
+          waits.put(read.getAfter(), read.getWaitMs() > 0);
+          copy.answer(pages.getOrDefault(read.getAfter(), page("?", "?")).toBuilder());
+        };
+    try (ViewqClient client = ViewqClient.connect(cluster.node(1).address())) {
+      Iterator<Event> feed =
+          client.zone("dock").follow(ReadEvents.newBuilder().setAfter("now").build()).iterator();
+
+      assertThat(List.of(feed.next(), feed.next(), feed.next()))
+          .extracting(Event::getTask)
+          .containsExactly("a", "b", "c");
+      assertThatThrownBy(feed::next)
+          .isInstanceOfSatisfying(
+              EventsExpiredException.class, e -> assertThat(e.next()).isEqualTo("9"));
+      assertThat(waits).containsEntry("now", false).containsEntry("1", true);
+    }
+  }
+
+  private static Reply page(String next, String... tasks) {
+    EventPage.Builder page = EventPage.newBuilder().setNext(next);
+    for (String task : tasks) {
+      page.addEvents(Event.newBuilder().setTask(task));
+    }
+    return Reply.newBuilder().setEvents(page).build();
+  }
+}
