@@ -39,6 +39,11 @@ public record HostedReplicas(Host host) implements Replicas {
   }
 
   @Override
+  public boolean doubts(NodeId node) {
+    return host.suspicions().isDoubted(node);
+  }
+
+  @Override
   public HolderWaits holderWaits() {
     return host.holderWaits();
   }

@@ -125,8 +125,12 @@ final class Errand implements Caller {
    * @return whether it is safe to send another
    */
   boolean copyLost() {
+    mayBeApplied |= Requests.mayChangeState(request.request());
+    return isRepeatable();
+  }
+
+  boolean isRepeatable() {
     Request sent = request.request();
-    mayBeApplied |= Requests.mayChangeState(sent);
     return !sent.hasOpenSession() || sent.getOpenSession().hasKey();
   }
 

@@ -18,6 +18,9 @@ public interface Replicas {
   /** Whether the node is a neighbour that is known not to be working. */
   boolean suspects(NodeId node);
 
+  /** Whether it is suspected, or else late or slow, which is known much sooner. */
+  boolean doubts(NodeId node);
+
   HolderWaits holderWaits();
 
   /** Gives a request to the replica of a group that this node holds, serving or not. */

@@ -9,9 +9,11 @@ import io.viewq.server.peer.BadFrameException;
 import io.viewq.server.peer.RelayLinks;
 import io.viewq.server.peer.RelayLinks.End;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The errands that are with one other node, and the link to it, which is opened on demand. */
@@ -87,6 +89,26 @@ final class Route implements RelayLinks.Dialler {
       errand.reply(Refusals.OVERLOADED);
     }
     return true;
+  }
+
+  /** Takes back those errands, whose copies may yet be applied, and keeps the link. */
+  List<Errand> recall(Predicate<Errand> which) {
+    List<Errand> recalled = new ArrayList<>();
+    errands
+        .entrySet()
+        .removeIf(
+            entry -> {
+              Errand errand = entry.getValue();
+              if (!which.test(errand)) {
+                return false;
+              }
+              if (link != null) {
+                errand.copyLost();
+                new RelayFrame.Cancel(entry.getKey()).sendOn(link);
+              }
+              return recalled.add(errand);
+            });
+    return recalled;
   }
 
   /** Opens the link for the sake of {@link #tell}, unless the peer is known to be out of reach. */

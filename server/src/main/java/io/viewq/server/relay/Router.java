@@ -231,7 +231,8 @@ public final class Router {
 
   private void advance(Errand errand) {
     for (NodeId node = errand.nextCandidate(); node != null; node = errand.nextCandidate()) {
-      if (!replicas.suspects(node) && routeTo(node).take(errand)) {
+      boolean isPassedOver = errand.insists() ? replicas.suspects(node) : replicas.doubts(node);
+      if (!isPassedOver && routeTo(node).take(errand)) {
         return;
       }
     }
@@ -259,6 +260,11 @@ public final class Router {
 
   private void sweep() {
     tellOfWaits();
+    for (Route route : List.copyOf(routes.values())) {
+      if (replicas.doubts(route.peer())) {
+        route.recall(this::mayMoveOn).forEach(this::advance);
+      }
+    }
     routes.values().removeIf(route -> route.sweep(replicas.suspects(route.peer())));
     returnedHere.removeIf(this::endIfOver);
     awaitingMap.entrySet().removeIf(entry -> resumeIfDue(entry.getKey(), entry.getValue()));
@@ -282,6 +288,14 @@ public final class Router {
       }
     }
     routes.values().forEach(route -> route.tell(waits, otherSites.has(route.peer())));
+  }
+
+  /** In its second round it stays, so that it comes to rest even if all replicas are doubted. */
+  private boolean mayMoveOn(Errand errand) {
+    return !errand.insists()
+        && errand.isRepeatable()
+        && !errand.isBulky()
+        && map.get().replicasOf(errand.group()).size() > 1;
   }
 
   /** The replica here keeps its own deadline, but knows nothing of the time spent elsewhere. */

@@ -85,6 +85,7 @@ class RouterTest {
     final Router router;
     final PeerPort port;
     final Set<NodeId> suspected = ConcurrentHashMap.newKeySet();
+    final Set<NodeId> late = ConcurrentHashMap.newKeySet();
     final HolderWaits holders = new HolderWaits(new SystemClock(), () -> ZoneTable.of(1));
     volatile boolean isServing = true;
     volatile boolean isArriving;
@@ -143,6 +144,11 @@ class RouterTest {
     @Override
     public HolderWaits holderWaits() {
       return holders;
+    }
+
+    @Override
+    public boolean doubts(NodeId node) {
+      return suspects(node) || late.contains(node);
     }
 
     @Override
@@ -423,6 +429,19 @@ class RouterTest {
     assertThat(second.request.request().getWrite().getWaitMs()).isLessThan(59_960);
     await("the first copy to stop waiting", first.caller::isGone);
     second.caller.reply(RESULT);
+    assertThat(caller.await()).isEqualTo(RESULT);
+  }
+
+  @Test
+  void aRequestLeavesANodeThatIsOnlyLateAndComesToRestIfAllAre() throws Exception {
+    RecordingCaller caller = node(4).ask(claim(60_000));
+    for (int number = 1; number <= 3; number++) {
+      Arrival copy = arrivalAt(number);
+      node(4).late.add(new NodeId(number));
+      await("the copy to stop waiting", copy.caller::isGone);
+    }
+
+    arrivalAt(1).caller.reply(RESULT);
     assertThat(caller.await()).isEqualTo(RESULT);
   }
 

@@ -44,6 +44,11 @@ record ObservedAnswers(Node node, Replicas replicas) implements Replicas {
   }
 
   @Override
+  public boolean doubts(NodeId peer) {
+    return replicas.doubts(peer);
+  }
+
+  @Override
   public HolderWaits holderWaits() {
     return replicas.holderWaits();
   }
