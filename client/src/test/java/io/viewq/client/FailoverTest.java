@@ -12,6 +12,7 @@ import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Resolved;
 import io.viewq.protocol.wire.SessionOpened;
 import io.viewq.protocol.wire.TaskState;
 import java.time.Duration;
@@ -125,6 +126,49 @@ class FailoverTest extends ScriptedTest {
     Received next = cluster.next();
     assertThat(next.write().getSeq()).isGreaterThan(owed.write().getSeq());
     assertThat(next.node().number).isIn(2, 3);
+  }
+
+  @Test
+  void aNodeThatHasLostItsRoleIsLeftForTheStandby() throws Exception {
+    Session session = open(cluster.client());
+    while (cluster.node(2).connections() + cluster.node(3).connections() == 0) {
+      Thread.sleep(5);
+    }
+    // As with TLS, where the connection to the new sequencer is put off for seconds.
+    FakeNode successor = cluster.node(cluster.node(2).connections() == 0 ? 2 : 3);
+    successor.silent = true;
+    cluster.script =
+        copy ->
+            copy.answer(cancelled().setSequencer(successor.number).setPosition(copy.node().number));
+
+    assertThat(
+            Stream.generate(() -> session.cancel("t").wholeReply().run().getPosition())
+                .limit(2_000)
+                .anyMatch(node -> node != 1))
+        .isTrue();
+  }
+
+  @Test
+  void longPollsThatWereGivenUpDoNotSlowTheNextHedge() throws Exception {
+    Session session = open(cluster.client().minHedgeDelay(HEDGE));
+    int polls = 40;
+    for (int i = 0; i < polls; i++) {
+      var _ = session.claim(Duration.ofMinutes(1), "q").deadline(Duration.ofSeconds(2)).start();
+    }
+    for (Set<Long> resolved = new HashSet<>(); resolved.size() < polls; ) {
+      Received resolve = cluster.next(copy -> copy.request().hasResolve());
+      resolved.add(resolve.request().getResolve().getSeq());
+      resolve.answer(Reply.newBuilder().setResolved(Resolved.getDefaultInstance()));
+    }
+
+    var _ = session.cancel("t").deadline(Duration.ofMillis(1_900)).start();
+    cluster.next(copy -> copy.write().hasCancel());
+
+    // With a hedge delay as long as those polls, the deadline would come before a second copy.
+    Received next =
+        cluster.next(
+            copy -> copy.write().hasCancel() || copy.request().getResolve().getSeq() > polls);
+    assertThat(next.write().hasCancel()).isTrue();
   }
 
   @Test

@@ -246,7 +246,8 @@ final class Courier implements Link.Listener {
   }
 
   private void onAnswer(Exchange exchange, Copy latest, Link from, Reply received) {
-    if (!exchange.waits() && exchange.refusals == 0) {
+    // One that was given up has turned into a resolve, and is as old as its caller was patient.
+    if (!exchange.waits() && !exchange.isReported() && exchange.refusals == 0) {
       hedgeDelay.onAnswer(exchange.startedAt(), loop.polledAt());
     }
     long askedAt = latest.id == received.getId() ? latest.sentAt : exchange.startedAt();

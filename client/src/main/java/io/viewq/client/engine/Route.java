@@ -32,6 +32,8 @@ final class Route {
   private final Map<Link, Long> avoidedUntil = new HashMap<>();
   private List<Link> replicas = Collections.emptyList();
   private @Nullable Link sequencer;
+  // It lost the role for a reason, and may go on answering, but slowly.
+  private @Nullable Link formerSequencer;
   private @Nullable Link lastServer;
   private int sequencerNumber;
   private int underWay;
@@ -58,6 +60,9 @@ final class Route {
   }
 
   void setSequencer(int number, @Nullable Link link) {
+    if (sequencer != null && !sequencer.equals(link)) {
+      formerSequencer = sequencer;
+    }
     sequencerNumber = number;
     sequencer = link;
   }
@@ -101,11 +106,16 @@ final class Route {
   }
 
   private @Nullable Link readyStandIn() {
+    Link other = standIn(link -> isReady(link) && !link.equals(formerSequencer));
+    return other != null ? other : standIn(this::isReady);
+  }
+
+  private @Nullable Link standIn(Predicate<Link> fits) {
     // A node that speaks again after a silence has yet to catch up, so what works is kept.
-    if (lastServer != null && hasReplica(lastServer) && isReady(lastServer)) {
+    if (lastServer != null && hasReplica(lastServer) && fits.test(lastServer)) {
       return lastServer;
     }
-    return shunsSeeds() ? first(replicas, this::isReady) : first(this::isReady);
+    return shunsSeeds() ? first(replicas, fits) : first(fits);
   }
 
   /**
