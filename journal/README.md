@@ -92,6 +92,7 @@ When you add an entry, list it here.
 
 ### Testing
 
+- [Five tests that had become weaker than in 0.2.0](tests-made-strict-again.md)
 - [The simulator runs the host and the relay](simulated-host.md)
 - [Planted bugs, and what the checkers may see](planted-bugs.md)
 - [What the fault tests found](fault-findings.md)

@@ -62,7 +62,7 @@ verdicts that are simply made up, on any nodes and for any time.
 The bench's `pauses` demanded no view change under pauses of 100 ms. It now demands that no member is removed, and `steady` allows one takeover in a group.
 
 `StaleRosterScenariosTest.aReplicaThatIsWantedBackDoesNotReviveItsOldRoster` failed with the new timing, and for three of six other seeds without it. The real
-group's sequencer still had the progress of a replica that had just left, and enlisted it, which the test took for a view of the old roster. It now waits that second out.
+group's sequencer still had the progress of a replica that had just left, and enlisted it, which the test took for a view of the old roster. It now waits that out before the partition.
 
 ## Not done
 

@@ -803,15 +803,21 @@ class ChangingClusterTest {
     await(() -> hasReadyReplica(2));
 
     Outcome status = run("status", "--cluster=" + site());
+    Outcome recovery = run("recover", "--yes", "--cluster=" + site());
 
     assertThat(statusOfWhoami(robot, 2)).isEqualTo(503);
+    assertThat(status.out()).contains("2 of 2 groups are not serving", "not ready");
+    assertThat(status.out()).contains("every request", "'viewq cluster recover'");
+    assertThat(recovery.err()).contains("any data of group 0", "nothing was changed");
     assertThat(status.exitCode()).isEqualTo(ExitCode.UNAVAILABLE.number());
-    assertThat(status.out())
-        .contains("2 of 2 groups are not serving", "every request", "'viewq cluster recover'");
+    assertThat(recovery.exitCode()).isEqualTo(ExitCode.USAGE.number());
 
     await(() -> cluster("recover").exitCode() == 0);
     await(() -> nodes.get(2).backend().isServing());
     assertThat(statusOfWhoami(robot, 2)).isEqualTo(200);
+    succeed(run("recover", "--start-empty", "--yes", "--cluster=" + site()));
+    await(() -> nodes.get(1).backend().isServing());
+    succeed(run("status", "--cluster=" + site()));
   }
 
   private boolean hasReadyReplica(int node) {

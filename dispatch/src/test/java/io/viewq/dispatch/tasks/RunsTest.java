@@ -64,6 +64,7 @@ class RunsTest {
     board.writeBack();
 
     assertThat(store.bytesPut - board.eventBytesPut()).as("a run has over 6,000").isLessThan(2_000);
+    assertThat(store.bytesPut).as("with the unfinished block of events").isLessThan(6_000);
   }
 
   @Test

@@ -134,6 +134,8 @@ class TimersTest {
     assertThat(takeFor(Limits.EXACT_INTEGER).getLeaseMs()).isEqualTo(Limits.EXACT_INTEGER);
     board.restart();
     assertThat(board.board.firstRunningTimerMillis()).isEqualTo(2 * Limits.EXACT_INTEGER + 1);
+    board.pass(Limits.EXACT_INTEGER / 2); // Until then, the events' expiry is the next timer.
+    assertThat(board.board.nextTimerMillis()).isEqualTo(2 * Limits.EXACT_INTEGER + 1);
   }
 
   @Test

@@ -41,6 +41,8 @@ class BurstsTest {
     HttpSocket holder = node.http();
     HttpSocket neighbour = node.http();
     HttpSocket elsewhere = node.http();
+    HttpSocket robot = node.http();
+    robot.get("/live");
     holder.get("/live");
     neighbour.get("/live");
     small.get("/live");
@@ -52,7 +54,10 @@ class BurstsTest {
       client.send(batch);
     }
     small.send(write("claim", "{\"queues\":[\"q\"]}"));
-    holder.send(write("complete", "{\"task\":\"t\",\"token\":1,\"result\":" + PAYLOAD + "}"));
+    String completion =
+        write("complete", "{\"task\":\"t\",\"token\":1,\"result\":" + PAYLOAD + "}");
+    holder.send(completion);
+    robot.send(completion.replace("Idempotency-Key: ", "Idempotency-Key: robot"));
     neighbour.send(batch.replace("Idempotency-Key: ", "Idempotency-Key: other"));
     elsewhere.send(batch.replace("/zones/z/", "/zones/y/"));
     sent.complete(null);
@@ -71,6 +76,7 @@ class BurstsTest {
     }
     NativeSocket small = node.greeted();
     NativeSocket holder = node.greeted();
+    NativeSocket robot = node.greeted();
     NativeSocket neighbour = node.greeted();
     NativeSocket elsewhere = node.greeted();
     Complete.Builder complete =
@@ -83,6 +89,7 @@ class BurstsTest {
     }
     small.send(NativeSocket.waitingClaim(1));
     holder.send(batch("z").setWrite(write.toBuilder().setSeq(2).setAfter(1).setComplete(complete)));
+    robot.send(batch("z").setWrite(write.toBuilder().setSession("robot").setComplete(complete)));
     neighbour.send(batch("z").setWrite(write.toBuilder().setSession("other")));
     elsewhere.send(batch("y"));
     sent.complete(null);
@@ -118,6 +125,7 @@ class BurstsTest {
     node.backend.calls.drainTo(calls);
     calls.forEach(call -> call.reply(Reply.newBuilder().setEnqueued(Enqueued.newBuilder())));
     assertThat(calls).anyMatch(call -> call.request().getWrite().hasClaim());
+    assertThat(calls).anyMatch(call -> call.request().getWrite().hasComplete());
     assertThat(node.backend.holders.own().millisOf(ZoneTable.of(FakeBackend.GROUPS).groupOf("z")))
         .as("the holder, which was refused with the rest of its session, stops requeues")
         .isEqualTo(Waits.UNBOUNDED_MILLIS);

@@ -75,7 +75,6 @@ final class StaleRosterScenariosTest extends MoveStory {
     story.node(B).rollBack(oldB);
     story.reboot(B);
     story.start(B, C);
-    story.runFor(ofSeconds(1)); // Until it suspects A, the group itself may yet enlist it.
     story.wish(A, B, C);
     awaitDelivered(Cause.WISHED);
     story.runUntil("A has a replica", () -> story.node(A).holds(0));
