@@ -31,7 +31,19 @@ A parked claim learned of that only by its ping, every 500 ms.
 The word only makes the node count as silent until it is heard, so a wrong one costs a second copy. Ten Java claims waited at the sequencer of three nodes, which was frozen just before their tasks were enqueued.
 In five runs each, on a machine with a load of 80, the last had its task after 227 to 318 ms, against 513 to 540 without the word. The enqueue itself took 208 to 254 ms of that.
 
-The Python client still relies on its ping. It has no standby, and word would cost each waiting device a third connection.
+Python has no standby, so it asks another node with a long poll, `GET /v1/node/doubt`. That costs a waiting client a third connection and a request every 55 s. One poll serves all of a client's calls and outlasts them,
+since HTTP can end a poll only by closing its connection, and each claim would pay a handshake. The poll's answer frees its connection just when the claim needs one to that node.
+
+`acceptance/parked.py` freezes the sequencer of an idle group and then enqueues. Median and worst of ten, in ms, on a machine with a load of 10 to 80:
+
+| | the enqueue | the last of five parked claims | the last of five parked readers |
+|---|---|---|---|
+| Pings alone | 221; 243 | 307; 494 | 306; 485 |
+| With word | 221; 327 | 245; 411 | 229; 346 |
+
+The gap between the enqueue and the last claim fell from a median of 208 ms to 23. What remains is the time that the nodes take to doubt an idle sequencer.
+
+A ping now comes every 400 ms, and the copy after a lost one takes a new connection. A claim that waited through a change of address in a gap of 50 ms was answered after 380 ms, the worst of twelve gaps of up to 8 s.
 
 ## Without a standby
 
