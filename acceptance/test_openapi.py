@@ -70,6 +70,7 @@ class OpenApiTest(unittest.TestCase):
         self.tour_writes()
         self.tour_retries()
         self.tour_a_lost_task()
+        self.tour_a_crash_loop()
         self.tour_reads()
         self.tour_events()
         self.tour_inspection()
@@ -81,18 +82,18 @@ class OpenApiTest(unittest.TestCase):
 
     def tour_writes(self) -> None:
         settings = {"paused": False, "lease_ms": 9_000, "max_attempts": 9, "on_overdue": "hold"}
-        self.call("configure", {"queue": "q", **settings})
+        self.call("configure", {"queue": "q", **settings, "backoff_ms": 0, "max_backoff_ms": 9})
         full = {"payload": 1, "priority": -1, "delay_ms": 0, "lock": "pallet", "reply_to": "r"}
         tasks = [{"id": "a", **full}, *({"id": name, "payload": None} for name in "bcde")]
         self.call("enqueue", {"queue": "q", "tasks": tasks})
         repeated = [{"id": "a", "payload": 2}]
         self.call("enqueue", {"queue": "q", "tasks": repeated, "reopen_cancelled": True})
-        claim = {"queues": ["q"], "max": 1, "lease_ms": 60_000}
+        claim = {"queues": ["q"], "max": 1, "lease_ms": 60_000, "order": "priority"}
         self.call("claim", {**claim, "wait_ms": 10})
         (b,) = self.call("claim", {"task": "b", "lease_ms": 60_000})["tasks"]
         held = {"task": "b", "token": b["token"]}
         (c,) = self.call("complete", {**held, "result": 2, "next": claim})["tasks"]
-        held = {"task": "c", "token": c["token"]}
+        held = {"task": "c", "token": c["token"], "dead": False, "count_attempt": True}
         self.call("requeue", {**held, "delay_ms": 0, "priority": 1, "reason": "blocked"})
         self.call("update", {"task": "c", "priority": 2, "queue": "q"})
         self.call("claim", {"task": "d"})
@@ -134,6 +135,18 @@ class OpenApiTest(unittest.TestCase):
         self.assertEqual(self.call("extend", held, extend)["revoked"], ["lost"])
         self.assertEqual(self.call("resolve", {}, claim)["revoked"], ["lost"])
         self.assertEqual(self.call("getOperation", operation=claim)["revoked"], ["lost"])
+
+    def tour_a_crash_loop(self) -> None:
+        self.call("configure", {"queue": "risky", "max_attempts": 1})
+        self.call("enqueue", {"queue": "risky", "tasks": [{"id": "poison", "payload": 1}]})
+        session = self.call("openSession", {"worker": "crasher"})["session"]
+        self.call("claim", {"task": "poison"}, f"{session}:1")
+        for boot in (1, 2):
+            (held,) = self.call("openSession", {"worker": "crasher"})["held"]
+            self.assertEqual(held["resumed"], boot)
+        self.assertEqual(self.call("getQueue", queue="risky")["crash_looping"], 1)
+        (task,) = self.call("searchTasks", state="crash_looping", zone_prefix=self.zone)["tasks"]
+        self.assertEqual((task["id"], task["state"]), ("poison", "claimed"))
 
     def tour_reads(self) -> None:
         for task in "abcz":

@@ -169,6 +169,7 @@ paths:
                     max: { $ref: "#/components/schemas/Max" }
                     lease_ms: { $ref: "#/components/schemas/Lease" }
                     wait_ms: { $ref: "#/components/schemas/Wait" }
+                    order: { $ref: "#/components/schemas/ClaimOrder" }
                 - title: ScannedClaim
                   type: object
                   additionalProperties: false
@@ -216,6 +217,7 @@ paths:
                     queues: { $ref: "#/components/schemas/QueueNames" }
                     max: { $ref: "#/components/schemas/Max" }
                     lease_ms: { $ref: "#/components/schemas/Lease" }
+                    order: { $ref: "#/components/schemas/ClaimOrder" }
             example: { task: order-1, token: 7, result: { picked: 2 }, next: { queues: [pick] } }
       responses:
         "200":
@@ -246,7 +248,12 @@ paths:
               properties:
                 task: { $ref: "#/components/schemas/TaskId" }
                 token: { $ref: "#/components/schemas/Token" }
-                delay_ms: { $ref: "#/components/schemas/Delay" }
+                delay_ms: { $ref: "#/components/schemas/Delay", description: "If absent, the queue's backoff." }
+                dead: { type: boolean, default: false, description: Gives the task up at once. }
+                count_attempt:
+                  description: If false, this attempt counts towards neither `max_attempts` nor the backoff.
+                  type: boolean
+                  default: true
                 priority: { $ref: "#/components/schemas/Priority" }
                 reason: { $ref: "#/components/schemas/Reason" }
             example: { task: order-1, token: 7, reason: aisle blocked }
@@ -373,6 +380,10 @@ paths:
                 queue: { $ref: "#/components/schemas/Name" }
                 paused: { type: boolean, description: A paused queue gives out nothing. }
                 lease_ms: { $ref: "#/components/schemas/Lease" }
+                backoff_ms:
+                  $ref: "#/components/schemas/Delay"
+                  description: A requeue's delay after the first counted attempt. Each further one doubles it.
+                max_backoff_ms: { $ref: "#/components/schemas/Delay" }
                 max_attempts:
                   description: A task that is requeued after so many claims is dead.
                   type: integer
@@ -657,7 +668,7 @@ paths:
       summary: List tasks across zones, without their payloads
       description: Give either `state` or `name`.
       parameters:
-        - { name: state, in: query, schema: { enum: [overdue, dead] } }
+        - { name: state, in: query, schema: { enum: [overdue, dead, crash_looping] } }
         - name: name
           in: query
           description: >-
@@ -787,7 +798,11 @@ paths:
                 required: [name, role, zone_prefix, may]
                 properties:
                   name: { type: string }
-                  role: { enum: [device, producer, supervisor, admin, read-only] }
+                  role: { type: string, description: "device, producer, supervisor, admin or read-only. Several have commas between them." }
+                  queues:
+                    description: Those from which it may claim, as names and `PREFIX*`. `{worker}` stands for `name`.
+                    type: array
+                    items: { type: string }
                   zone_prefix: { type: string }
                   may:
                     description: Permissions, such as `monitor`, `search` and `supervise`.
@@ -1270,6 +1285,10 @@ components:
     Payload: { description: "Any JSON, up to 256 KiB and 64 levels deep." }
     Reason: { type: string, maxLength: 4096, description: Up to 4 KiB. }
     Token: { type: integer, format: int64, description: Comes with the claim. }
+    ClaimOrder:
+      description: "`priority` takes the most urgent task of all the queues, and among equals that of the earlier queue."
+      enum: [queues, priority]
+      default: queues
     Max: { type: integer, minimum: 1, maximum: 1000, default: 1 }
     Wait:
       description: How long to wait for the first task. A wait ends after 55 s at most, or with its token.
@@ -1347,6 +1366,7 @@ components:
         attempt: { type: integer, minimum: 1 }
         token: { $ref: "#/components/schemas/Token" }
         lease_ms: { $ref: "#/components/schemas/Count", description: "In `held`, what remains." }
+        resumed: { $ref: "#/components/schemas/Count", description: "In `held`, how many sessions its worker has opened while holding it." }
         lock: { type: string }
         enqueued_at: { $ref: "#/components/schemas/Time" }
     Generation:
@@ -1375,6 +1395,8 @@ components:
         holder: { type: string }
         result: { $ref: "#/components/schemas/Payload" }
         reason: { type: string, description: That of the last `requeue` or `release`. }
+        resumed: { type: integer, minimum: 1, description: How many sessions its holder has opened while holding it. }
+        crash_looping: { const: true, description: "`resumed` has passed its queue's `max_attempts`." }
         episode: { type: integer, minimum: 1, description: "For a held or dead task, in a search or with the header `Viewq-Episodes: true`. Each claim, and each death, has another." }
         enqueued_at: { $ref: "#/components/schemas/Time" }
         claimed_at: { $ref: "#/components/schemas/Time", description: Of its last claim. }
@@ -1424,6 +1446,7 @@ components:
         dead: { $ref: "#/components/schemas/Count" }
         completed: { $ref: "#/components/schemas/Count", description: Since its creation. }
         cancelled: { $ref: "#/components/schemas/Count", description: Since its creation. }
+        crash_looping: { type: integer, minimum: 1, description: How many of its held tasks have that flag. }
         oldest_ready_ms: { $ref: "#/components/schemas/Count", description: "For how long its oldest ready task has been ready, if it has any. With over 100 priorities, a lower bound." }
     InZone:
       type: object

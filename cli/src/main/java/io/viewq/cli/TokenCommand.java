@@ -12,10 +12,13 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -37,8 +40,9 @@ final class TokenCommand implements Callable<Integer> {
       names = "--role",
       required = true,
       paramLabel = "ROLE",
-      description = "device, producer, supervisor, admin or read-only.")
-  private Role role;
+      description =
+          "device, producer, supervisor, admin or read-only. Repeat it for the rights of several.")
+  private Set<Role> roles;
 
   @Option(
       names = "--name",
@@ -55,6 +59,13 @@ final class TokenCommand implements Callable<Integer> {
       paramLabel = "PREFIX",
       description = "Only for the zones whose names begin with PREFIX (default: all).")
   private String zonePrefix = "";
+
+  @Option(
+      names = "--queues",
+      paramLabel = "NAME,PREFIX*",
+      description =
+          "It may claim only from these queues (default: all). {worker} stands for its own name.")
+  private List<String> queueLists = new ArrayList<>();
 
   @Option(
       names = "--expires",
@@ -89,13 +100,19 @@ final class TokenCommand implements Callable<Integer> {
           .getErr()
           .println(
               Terminal.escape(
-                  "Issued token %s to %s %s.".formatted(grant.id(), role, grant.name())));
+                  "Issued token %s to %s %s.".formatted(grant.id(), grant.role(), grant.name())));
     }
     return ExitCode.OK.number();
   }
 
   private Grant grantFor(String name) {
-    Grant grant = Grant.of(role, name).inZones(zonePrefix);
+    // Empty entries are kept, to be refused: a list of none but those must not pass for all queues.
+    List<String> queues =
+        queueLists.stream()
+            .flatMap(list -> Stream.of(list.split(",", -1)))
+            .map(String::strip)
+            .toList();
+    Grant grant = Grant.of(roles, name).inZones(zonePrefix).claimingFrom(queues);
     return lifetime.map(Instant.now()::plus).map(grant::until).orElse(grant);
   }
 

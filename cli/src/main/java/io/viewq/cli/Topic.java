@@ -87,6 +87,7 @@ enum Topic {
       SearchCommand.ZonesCommand.class,
       SearchCommand.OverdueCommand.class,
       SearchCommand.DeadCommand.class,
+      SearchCommand.CrashLoopingCommand.class,
       EventsCommand.class),
   SHELL("For your shell", CompletionCommand.class, WarmUpCommand.class, HelpCommand.class);
 

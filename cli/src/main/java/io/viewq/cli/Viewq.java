@@ -11,6 +11,7 @@ import io.viewq.cli.text.Terminal;
 import io.viewq.client.OperationId;
 import io.viewq.fleet.driver.Part;
 import io.viewq.fleet.scenario.Scenario;
+import io.viewq.protocol.wire.ClaimOrder;
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.server.config.Durations;
@@ -108,6 +109,7 @@ public final class Viewq {
         .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(Path.class, text -> Path.of(new NotEmpty().convert(text)))
         .registerConverter(TaskState.class, oneOf(READY, DELAYED, CLAIMED, OVERDUE, DEAD))
+        .registerConverter(ClaimOrder.class, oneOf(ClaimOrder.QUEUES, ClaimOrder.PRIORITY))
         .registerConverter(OnOverdue.class, oneOf(OnOverdue.HOLD, OnOverdue.REQUEUE))
         .registerConverter(Scenario.class, converter(Scenario::named))
         .registerConverter(Part.class, converter(Part::parse))

@@ -51,6 +51,9 @@ final class SampleClient implements AutoCloseable {
         rest.remove("generation"); // They gave none with a worker.
       }
       if (List.of("0.1.0", "6ff92d9", "0.2.0").contains(release)) {
+        for (String later : List.of("backoff_ms", "max_backoff_ms", "resumed", "blocked")) {
+          rest.findParents(later).forEach(parent -> ((ObjectNode) parent).remove(later));
+        }
         // They gave no times.
         for (String time :
             List.of("enqueued_at", "claimed_at", "finished_at", "due_at", "oldest_ready_ms")) {

@@ -145,6 +145,11 @@ public final class Session {
     return operation(Write.newBuilder().setComplete(complete), Session::stillHeld);
   }
 
+  /** Gives a task back, to be ready again after the queue's backoff. */
+  public Operation<Changed> requeue(ClaimedTask task) {
+    return requeue(Requeue.newBuilder().setTask(task.getId()).setToken(task.getToken()).build());
+  }
+
   /** Gives a task back, to be ready again after the delay. */
   public Operation<Changed> requeue(ClaimedTask task, Duration delay) {
     return requeue(

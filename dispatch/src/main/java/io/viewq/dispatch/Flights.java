@@ -6,6 +6,7 @@ import io.viewq.dispatch.tasks.LogVersion;
 import io.viewq.group.Clock;
 import io.viewq.group.Group;
 import io.viewq.protocol.wire.Bearer;
+import io.viewq.protocol.wire.QueueSet;
 import io.viewq.protocol.wire.Write;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ final class Flights {
       LogMessage.Kind kind,
       String zone,
       String actingAs,
+      QueueSet onlyFrom,
       Bearer bearer,
       String session,
       long seq,
@@ -207,6 +209,7 @@ final class Flights {
         kind,
         call.zone(),
         call.request().getActingAs(),
+        write.getOnlyFrom(),
         call.request().getBearer(),
         write.getSession(),
         write.getSeq(),

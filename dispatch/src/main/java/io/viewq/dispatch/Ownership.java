@@ -1,11 +1,14 @@
 package io.viewq.dispatch;
 
 import io.viewq.dispatch.sessions.SessionTable;
+import io.viewq.dispatch.tasks.Instruction;
 import io.viewq.dispatch.tasks.Instruction.Hold;
 import io.viewq.dispatch.tasks.TaskBoard;
+import io.viewq.protocol.wire.QueueSet;
+import io.viewq.protocol.wire.Write;
 import org.jspecify.annotations.Nullable;
 
-/** Which workers a request may act as. */
+/** Which workers a request may act as, and from which queues it may take tasks. */
 public final class Ownership {
   /** Joins an owner's name to the rest of a worker's. No owner's name contains it. */
   public static final char SEPARATOR = '/';
@@ -16,6 +19,11 @@ public final class Ownership {
   public static boolean owns(String owner, String worker) {
     return worker.startsWith(owner)
         && (worker.length() == owner.length() || worker.charAt(owner.length()) == SEPARATOR);
+  }
+
+  public static boolean covers(QueueSet queues, String queue) {
+    return queues.getNamesList().contains(queue)
+        || queues.getPrefixesList().stream().anyMatch(queue::startsWith);
   }
 
   /** Session names can be guessed, so this is asked before a result is looked up or an ID used. */
@@ -30,6 +38,16 @@ public final class Ownership {
     return hold != null
         && !actingAs.isEmpty()
         && isForeign(actingAs, board.holderWith(zone, hold.task(), hold.token()));
+  }
+
+  /** Is asked as the write is applied, since the task may move to another queue until then. */
+  static boolean usesForeignQueue(String zone, Instruction instruction, TaskBoard board) {
+    if (!(instruction instanceof Instruction.Other(Write write) && write.hasOnlyFrom())) {
+      return false;
+    }
+    String task = write.hasUpdate() ? write.getUpdate().getTask() : write.getClaimTask().getTask();
+    String queue = board.queueOf(zone, task);
+    return queue != null && !covers(write.getOnlyFrom(), queue);
   }
 
   private static boolean isForeign(String actingAs, @Nullable String worker) {

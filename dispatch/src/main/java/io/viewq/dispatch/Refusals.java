@@ -28,6 +28,10 @@ final class Refusals {
       Replies.failure(
           ErrorCode.FORBIDDEN,
           "Another worker holds the task. Only a supervisor can take it away, with release.");
+  static final Reply FOREIGN_QUEUE =
+      Replies.failure(
+          ErrorCode.FORBIDDEN,
+          "The task is in a queue from which this token may not take tasks. Use a token that may.");
   static final Reply OUT_OF_ORDER =
       Replies.failure(
           ErrorCode.OUT_OF_ORDER,

@@ -463,6 +463,8 @@ final class StateMachine {
     Hold hold = operation.instruction().hold();
     if (Ownership.usesForeignClaim(operation.actingAs(), operation.zone(), hold, board)) {
       return () -> Refusals.FOREIGN_CLAIM;
+    } else if (Ownership.usesForeignQueue(operation.zone(), operation.instruction(), board)) {
+      return () -> Refusals.FOREIGN_QUEUE;
     }
     boolean isInOrder = isInOrder(session, operation.after(), operation.afterApplied());
     if (!isInOrder || !isInOrder(session, operation.terms().follows())) {
@@ -573,6 +575,9 @@ final class StateMachine {
             opening.version(),
             numbersPassedOverAt(checkpoint) + position,
             checkpoint.elapsedMillis());
+    if (!opened.replayed()) {
+      board.noteOpening(zone, opened.worker(), opening.version());
+    }
     if (opened.superseded() != null) {
       listener.superseded(opened.superseded());
     }

@@ -28,13 +28,13 @@ class LogMessageTest {
             + "01"
             + "0273"
             + "01000000"
-            + "0201057069636b0100";
+            + "0201057069636b010000";
 
     assertThat(
             HexFormat.of()
                 .formatHex(new LogMessage(LogMessage.Kind.PROBE, 3, terms, -2, claim).encode()))
         .isEqualTo(hex);
-    Instruction take = new Instruction.Take(List.of("pick"), 1, Instruction.QUEUES_LEASE);
+    Instruction take = new Instruction.Take(List.of("pick"), 1, Instruction.QUEUES_LEASE, false);
     assertThat(LogMessage.decode(ByteBuffer.wrap(HexFormat.of().parseHex("ff" + hex)).position(1)))
         .isEqualTo(
             new Ordered.Operation(

@@ -66,7 +66,7 @@ class ResultDigestTest extends GroupScenario {
                 .tasks())
         .hasSize(3);
 
-    assertThat(a.dispatcher.resultDigest().hash()).isEqualTo(-3792399383980780757L);
+    assertThat(a.dispatcher.resultDigest().hash()).isEqualTo(-7814451312736134758L);
   }
 
   @Test

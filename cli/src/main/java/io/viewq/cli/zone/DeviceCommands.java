@@ -5,6 +5,7 @@ import static io.viewq.cli.CommandException.usage;
 import com.google.protobuf.ByteString;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ClaimOrder;
 import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Extend;
@@ -33,9 +34,17 @@ public final class DeviceCommands {
     @Option(names = "--lease", paramLabel = "DURATION", description = LEASE)
     private Optional<Duration> lease;
 
+    @Option(
+        names = "--order",
+        paramLabel = "queues|priority",
+        description =
+            "Take from the first queue that has tasks (default), or the most urgent of all.")
+    private Optional<ClaimOrder> order;
+
     Claim.Builder from(List<String> queues) {
       Claim.Builder claim = Claim.newBuilder().addAllQueues(queues);
       max.ifPresent(claim::setMax);
+      order.ifPresent(claim::setOrder);
       lease.map(Duration::toMillis).ifPresent(claim::setLeaseMs);
       return claim;
     }
@@ -65,8 +74,8 @@ public final class DeviceCommands {
 
     private Write.Builder byName(String name) {
       require(
-          queues.isEmpty() && options.max.isEmpty() && wait.isZero(),
-          "--task goes with no QUEUE, --max or --wait");
+          queues.isEmpty() && options.max.isEmpty() && options.order.isEmpty() && wait.isZero(),
+          "--task goes with no QUEUE, --max, --order or --wait");
       ClaimTask.Builder claim = ClaimTask.newBuilder().setTask(name);
       options.lease.map(Duration::toMillis).ifPresent(claim::setLeaseMs);
       return Write.newBuilder().setClaimTask(claim);
@@ -113,8 +122,10 @@ public final class DeviceCommands {
       result.map(ByteString::copyFromUtf8).ifPresent(complete::setResult);
       if (!next.isEmpty()) {
         complete.setNext(nextClaim.from(next));
-      } else if (nextClaim.max.isPresent() || nextClaim.lease.isPresent()) {
-        throw usage("--max and --lease go with --next");
+      } else if (nextClaim.max.isPresent()
+          || nextClaim.lease.isPresent()
+          || nextClaim.order.isPresent()) {
+        throw usage("--max, --lease and --order go with --next");
       }
       return Write.newBuilder().setComplete(complete);
     }
@@ -123,8 +134,22 @@ public final class DeviceCommands {
   /** {@code viewq requeue}. */
   @Command(name = "requeue", description = "Gives a claimed task back.")
   public static final class RequeueCommand extends HolderCommand {
-    @Option(names = "--delay", paramLabel = "DURATION", description = "Be ready only after this.")
-    private Duration delay = Duration.ZERO;
+    @Option(
+        names = "--delay",
+        paramLabel = "DURATION",
+        description = "Be ready only after this (default: the queue's backoff).")
+    private Optional<Duration> delay;
+
+    @Option(names = "--dead", description = "Give the task up, for a supervisor to look at.")
+    private boolean dead;
+
+    @Option(
+        names = "--count-attempt",
+        arity = "1",
+        paramLabel = "true|false",
+        description =
+            "Whether this attempt counts towards the queue's limit and backoff (default: true).")
+    private Optional<Boolean> countAttempt;
 
     @Option(names = "--priority", paramLabel = "N", description = "A new priority.")
     private Optional<Long> priority;
@@ -134,8 +159,9 @@ public final class DeviceCommands {
 
     @Override
     Write.Builder write() {
-      Requeue.Builder requeue =
-          Requeue.newBuilder().setTask(task).setToken(token).setDelayMs(delay.toMillis());
+      Requeue.Builder requeue = Requeue.newBuilder().setTask(task).setToken(token).setDead(dead);
+      delay.map(Duration::toMillis).ifPresent(requeue::setDelayMs);
+      countAttempt.ifPresent(requeue::setCountAttempt);
       priority.ifPresent(requeue::setPriority);
       reason.ifPresent(requeue::setReason);
       return Write.newBuilder().setRequeue(requeue);

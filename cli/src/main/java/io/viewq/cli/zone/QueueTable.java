@@ -37,16 +37,24 @@ final class QueueTable {
           new Column("MAX-ATTEMPTS", queue -> queue.getSettings().getMaxAttempts()),
           new Column("ON-OVERDUE", queue -> queue.getSettings().getOnOverdue()));
 
+  private static final List<Column> BACKOFF = List.of(new Column("BACKOFF", QueueTable::backoff));
+
   static final QueueTable IN_A_ZONE =
-      new QueueTable(Stream.of(NAME, DEPTHS, TOTALS, PAUSED, RULES, OLDEST));
+      new QueueTable(Stream.of(NAME, DEPTHS, TOTALS, PAUSED, RULES, BACKOFF, OLDEST));
   static final QueueTable ACROSS_ZONES =
       new QueueTable(Stream.of(ZONE, NAME, DEPTHS, PAUSED, OLDEST));
-  static final QueueTable SETTINGS = new QueueTable(Stream.of(NAME, PAUSED, RULES));
+  static final QueueTable SETTINGS = new QueueTable(Stream.of(NAME, PAUSED, RULES, BACKOFF));
 
   private final List<Column> columns;
 
   private QueueTable(Stream<List<Column>> parts) {
     columns = parts.flatMap(List::stream).toList();
+  }
+
+  private static String backoff(QueueInfo queue) {
+    long millis = queue.getSettings().getBackoffMs();
+    return ReplyText.duration(millis)
+        + (millis == 0 ? "" : ".." + ReplyText.duration(queue.getSettings().getMaxBackoffMs()));
   }
 
   void print(PrintWriter out, List<QueueInfo> queues) {

@@ -159,6 +159,7 @@ final class ReplyText {
         .row("priority", task.getPriority())
         .row("attempt", task.getAttempt())
         .row("holder", task.getHolder())
+        .row("resumed", resumed(task))
         .row("lock", task.getLock())
         .row("cancel requested", task.getCancelRequested())
         .row("reason", task.getReason())
@@ -187,6 +188,12 @@ final class ReplyText {
     if (page.hasNext()) {
       line("For more, add --after=" + page.getNext());
     }
+  }
+
+  private static String resumed(TaskInfo task) {
+    return task.getResumed() == 0
+        ? ""
+        : task.getResumed() + (task.getCrashLooping() ? ", in a crash loop" : "");
   }
 
   private void line(String text) {

@@ -85,6 +85,16 @@ public abstract class SearchCommand extends ReplyCommand {
     }
   }
 
+  /** {@code viewq crash-looping}. */
+  @Command(
+      name = "crash-looping",
+      description = "Lists the tasks of all zones whose holders keep restarting.")
+  public static final class CrashLoopingCommand extends SearchCommand {
+    CrashLoopingCommand() {
+      super(Sought.CRASH_LOOPING_TASKS);
+    }
+  }
+
   /** {@code viewq zones}. */
   @Command(name = "zones", description = "Lists all zones, with the counts of their queues.")
   public static final class ZonesCommand extends SearchCommand {

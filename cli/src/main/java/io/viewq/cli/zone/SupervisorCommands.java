@@ -77,6 +77,18 @@ public final class SupervisorCommands {
         description = "Whether a task whose lease ran out stays with its holder.")
     private Optional<OnOverdue> onOverdue;
 
+    @Option(
+        names = "--backoff",
+        paramLabel = "DURATION",
+        description = "A requeue's delay after the first attempt. Each further attempt doubles it.")
+    private Optional<Duration> backoff;
+
+    @Option(
+        names = "--max-backoff",
+        paramLabel = "DURATION",
+        description = "The most that it grows to.")
+    private Optional<Duration> maxBackoff;
+
     @Override
     Write.Builder write() {
       Configure.Builder configure = Configure.newBuilder().setQueue(queue);
@@ -84,6 +96,8 @@ public final class SupervisorCommands {
       lease.map(Duration::toMillis).ifPresent(configure::setLeaseMs);
       maxAttempts.ifPresent(configure::setMaxAttempts);
       onOverdue.ifPresent(configure::setOnOverdue);
+      backoff.map(Duration::toMillis).ifPresent(configure::setBackoffMs);
+      maxBackoff.map(Duration::toMillis).ifPresent(configure::setMaxBackoffMs);
       return Write.newBuilder().setConfigure(configure);
     }
   }

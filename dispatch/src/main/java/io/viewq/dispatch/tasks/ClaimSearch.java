@@ -3,6 +3,8 @@ package io.viewq.dispatch.tasks;
 import io.viewq.dispatch.store.Key;
 import io.viewq.group.Invariant;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -23,6 +25,30 @@ final class ClaimSearch {
   /** An offer, and the task that a claim must look at first: its own, or that of a notice. */
   private record Head(TaskQueue queue, Task task, Locks.@Nullable Lock lock, boolean isStale) {}
 
+  /** How far the search has got in one queue. */
+  private static final class Walk {
+    final Key queueKey;
+
+    /** Those in which the search may yet meet the same locks. */
+    final List<String> otherQueues;
+
+    Rank from = Rank.LOWEST;
+
+    /** The offer that it has reached and not yet passed, and that task's lock. */
+    @Nullable IndexEntry offer;
+
+    @Nullable String lock;
+
+    Walk(TaskQueue queue, List<String> otherQueues) {
+      this.queueKey = queue.key;
+      this.otherQueues = otherQueues;
+    }
+
+    long priority() {
+      return Invariant.present(offer).rank().value();
+    }
+  }
+
   private final Tables tables;
 
   private final String zone;
@@ -32,6 +58,10 @@ final class ClaimSearch {
   /** The tickets of the other offers of those locks, which can then be passed without a read. */
   private final Set<Long> ticketsBehindLocks = new HashSet<>();
 
+  // See afterCompletion.
+  private boolean mustEnd;
+  private @Nullable String freedLock;
+
   ClaimSearch(Tables tables, String zone) {
     this.tables = tables;
 
@@ -40,19 +70,23 @@ final class ClaimSearch {
 
   /**
    * Returns the offers of the claim's tasks in order, or null if the entry's budget has run out.
-   * After a search that has got to its end, a second one needs no budget, even if a completion
-   * comes between: freeing a lock or adding a reply can only shorten the way.
    */
   @Nullable List<IndexEntry> find(Instruction.Take claim) {
-    List<String> names = claim.queues();
-    for (int i = 0; i < names.size() && found.size() < claim.max(); i++) {
-      boolean isRepeated = names.indexOf(names.get(i)) < i;
-      TaskQueue queue = isRepeated ? null : tables.queues().find(zone, names.get(i));
-      if (queue != null && !walk(queue, names.subList(i + 1, names.size()), claim.max())) {
-        return null;
-      }
-    }
-    return found;
+    boolean hasEnded = claim.isByPriority() ? findMostUrgent(claim) : findQueueByQueue(claim);
+    return hasEnded ? found : null;
+  }
+
+  /**
+   * Makes this the second search of a completion's {@code next}, which is too late to defer. The
+   * first got to its end, and freeing a lock or adding a reply can only shorten the way. So the
+   * only stale lanes left in it are those of the few tasks that the completion has unblocked.
+   *
+   * @param lock the one that the completion has freed
+   */
+  ClaimSearch afterCompletion(@Nullable String lock) {
+    mustEnd = true;
+    freedLock = tables.budget().version().isAtLeast(LogVersion.V6) ? lock : null;
+    return this;
   }
 
   /**
@@ -76,35 +110,86 @@ final class ClaimSearch {
     return null;
   }
 
-  /** Returns false if the budget has run out. */
-  private boolean walk(TaskQueue entered, List<String> laterQueues, int max) {
-    tables.locks().reopenLanesOf(entered);
-    Key queueKey = entered.key;
-    for (Rank from = Rank.LOWEST; found.size() < max; ) {
-      tables.room().make();
-      TaskQueue queue = tables.queues().get(queueKey);
-      IndexEntry offer = tables.offers().first(queue, from);
-      if (offer == null) {
+  /** Like the next two, returns false if the budget has run out. */
+  private boolean findQueueByQueue(Instruction.Take claim) {
+    List<String> names = claim.queues();
+    for (int i = 0; i < names.size() && found.size() < claim.max(); i++) {
+      boolean isRepeated = names.indexOf(names.get(i)) < i;
+      Walk walk = isRepeated ? null : enter(names.get(i), names.subList(i + 1, names.size()));
+      while (walk != null && found.size() < claim.max()) {
+        if (!reachOffer(walk)) {
+          return false;
+        } else if (walk.offer == null) {
+          break;
+        }
+        consider(walk, claim.max());
+      }
+    }
+    return true;
+  }
+
+  private boolean findMostUrgent(Instruction.Take claim) {
+    List<String> names = claim.queues().stream().distinct().toList();
+    List<Walk> walks = new ArrayList<>(names.size());
+    for (String name : names) {
+      Walk walk = enter(name, names);
+      if (walk != null) {
+        walks.add(walk);
+      }
+    }
+    while (found.size() < claim.max()) {
+      for (Walk walk : walks) {
+        if (walk.offer == null && !reachOffer(walk)) {
+          return false;
+        }
+      }
+      walks.removeIf(walk -> walk.offer == null);
+      if (walks.isEmpty()) {
         break;
+      }
+      consider(Collections.min(walks, Comparator.comparingLong(Walk::priority)), claim.max());
+    }
+    return true;
+  }
+
+  /** Moves on to the queue's next offer that is not stale, or to its end. */
+  private boolean reachOffer(Walk walk) {
+    while (true) {
+      tables.room().make();
+      TaskQueue queue = tables.queues().get(walk.queueKey);
+      IndexEntry offer = tables.offers().first(queue, walk.from);
+      if (offer == null) {
+        return true;
       }
       IndexEntry notice = tables.offers().noticeBefore(queue, offer);
       if (notice == null && ticketsBehindLocks.contains(offer.rank().ticket())) {
-        from = offer.rank().next();
+        walk.from = offer.rank().next();
         continue;
       }
       queue.readAhead.reach(offer, queue, tables);
       Head head = head(queue, offer, notice);
       if (!head.isStale()) {
-        choose(offer, head, found.size() + 1 < max ? laterQueues : List.of());
-        from = offer.rank().next();
-      } else if (tables.budget().hasLaneIn(queue)) {
-        tidy(head);
-        parkIn(laterQueues, Invariant.present(head.lock()));
-      } else {
-        return false;
+        walk.offer = offer;
+        walk.lock = head.task().lock;
+        return true;
+      } else if (!tables.budget().hasLaneIn(queue)) {
+        if (!mustEnd) {
+          return false;
+        }
+        tables.budget().earnLane();
       }
+      tidy(head);
+      parkIn(walk.otherQueues, Invariant.present(head.lock()));
     }
-    return true;
+  }
+
+  private @Nullable Walk enter(String name, List<String> otherQueues) {
+    TaskQueue queue = tables.queues().find(zone, name);
+    if (queue == null) {
+      return null;
+    }
+    tables.locks().reopenLanesOf(queue);
+    return new Walk(queue, otherQueues);
   }
 
   private Head head(TaskQueue queue, IndexEntry offer, @Nullable IndexEntry notice) {
@@ -113,15 +198,30 @@ final class ClaimSearch {
     return new Head(queue, task, lock, lock != null && (notice != null || lock.holder() != null));
   }
 
-  private void choose(IndexEntry offer, Head head, List<String> laterQueues) {
+  /** Chooses the walk's offer unless its lock is needed elsewhere, and moves past it. */
+  private void consider(Walk walk, int max) {
+    IndexEntry offer = Invariant.present(walk.offer);
+    String lock = walk.lock;
     tables.budget().spendOnTask();
-    Locks.Lock lock = head.lock();
-    if (lock != null && !locksFound.add(head.task().lock)) {
-      return;
+    if (lock == null || (!mustYield(lock, walk) && locksFound.add(lock))) {
+      found.add(offer);
+      if (lock != null && found.size() < max) {
+        noteOffersOf(tables.locks().named(zone, lock), walk.otherQueues);
+      }
     }
-    found.add(offer);
-    for (int i = 0; lock != null && i < laterQueues.size(); i++) {
-      TaskQueue queue = tables.queues().find(zone, laterQueues.get(i));
+    walk.from = offer.rank().next();
+    walk.offer = null;
+  }
+
+  /** No other claim comes between a completion and its {@code next}, so one could starve them. */
+  private boolean mustYield(String lock, Walk walk) {
+    return lock.equals(freedLock)
+        && tables.locks().named(zone, lock).isNeededMoreUrgently(walk.priority());
+  }
+
+  private void noteOffersOf(Locks.Lock lock, List<String> queues) {
+    for (String name : queues) {
+      TaskQueue queue = tables.queues().find(zone, name);
       IndexEntry other = queue == null ? null : lock.offerIn(queue);
       if (other != null) {
         tables.budget().spendOnTask();

@@ -1,6 +1,7 @@
 package io.viewq.dispatch.tasks;
 
 import io.viewq.dispatch.store.Key;
+import io.viewq.dispatch.tasks.Lifecycle.Attempt;
 import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Changed;
@@ -37,7 +38,8 @@ record Command(
   @Nullable Result apply(Instruction instruction) throws Refusal {
     return switch (instruction) {
       case Instruction.Add add -> enqueue(add);
-      case Instruction.Take take -> tables.locks().reopenAllButFew(zone) ? claim(take) : null;
+      case Instruction.Take take ->
+          tables.locks().reopenAllButFew(zone) ? claim(take, search()) : null;
       case Instruction.Finish finish -> complete(finish);
       case Instruction.Other(Write write) -> apply(write);
     };
@@ -119,18 +121,18 @@ record Command(
     lifecycle.create(task, arrival, nowMillis);
   }
 
-  private Result.@Nullable Claimed claim(Instruction.Take claim) {
+  private Result.@Nullable Claimed claim(Instruction.Take claim, ClaimSearch search) {
     List<Grant> granted = new ArrayList<>(1);
     ReplyRoom room = new ReplyRoom(claim.max());
     if (tables.budget().isUnbounded()) {
       for (String queue : claim.queues()) {
-        for (Task task; !room.isFull() && (task = search().firstUnbounded(queue)) != null; ) {
+        for (Task task; !room.isFull() && (task = search.firstUnbounded(queue)) != null; ) {
           granted.add(take(task, claim, room));
         }
       }
       return new Result.Claimed(granted);
     }
-    List<IndexEntry> offers = search().find(claim);
+    List<IndexEntry> offers = search.find(claim);
     if (offers == null) {
       return null;
     }
@@ -182,8 +184,10 @@ record Command(
         return null;
       }
     }
-    lifecycle.complete(heldWith(complete.task(), complete.token()), complete.result(), nowMillis);
-    return new Result.Finished(next == null ? null : Invariant.present(claim(next)));
+    Task task = heldWith(complete.task(), complete.token());
+    lifecycle.complete(task, complete.result(), nowMillis);
+    return new Result.Finished(
+        next == null ? null : Invariant.present(claim(next, search().afterCompletion(task.lock))));
   }
 
   private Changed.Builder requeue(Requeue requeue) throws Refusal {
@@ -191,8 +195,13 @@ record Command(
     Lifecycle.Comeback comeback =
         new Lifecycle.Comeback(
             requeue.hasPriority() ? requeue.getPriority() : task.priority,
-            requeue.getDelayMs(),
-            requeue.hasReason() ? requeue.getReason() : null);
+            requeue.hasDelayMs() ? requeue.getDelayMs() : Lifecycle.Comeback.BACKOFF,
+            requeue.hasReason() ? requeue.getReason() : null,
+            requeue.getDead()
+                ? Attempt.LAST
+                : requeue.hasCountAttempt() && !requeue.getCountAttempt()
+                    ? Attempt.UNCOUNTED
+                    : Attempt.COUNTED);
     lifecycle.requeue(task, comeback, nowMillis);
     return stateOf(task);
   }
@@ -263,7 +272,11 @@ record Command(
     tables.queues().changed(queue);
     tables.forgetting().noteIfIdle(queue, nowMillis);
     tables.offers().announce(queue);
-    return Configured.newBuilder().setQueue(queue.name).setSettings(queue.settings);
+    QueueSettings.Builder shown = queue.settings.toBuilder();
+    return Configured.newBuilder()
+        .setQueue(queue.name)
+        .setSettings(
+            version.isAtLeast(LogVersion.V6) ? shown : shown.clearBackoffMs().clearMaxBackoffMs());
   }
 
   private static Result changed(Changed.Builder changed) {

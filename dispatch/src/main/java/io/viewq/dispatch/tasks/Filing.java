@@ -118,6 +118,8 @@ final class Filing {
     }
     task.holder = null;
     task.hasOverdueEvent = false;
+    task.resumed = 0;
+    task.isCrashLooping = false;
     if (task.lock != null) {
       tables.locks().named(task.zone, task.lock).free(task.ticket);
       tables.live().reinstate(task);

@@ -35,10 +35,16 @@ final class HeldTasks {
   }
 
   void add(Task task, long nowMillis) {
+    if (task.isCrashLooping) {
+      addCrashLoop(queues.of(task), task);
+    }
     fresh.add(task, nowMillis);
   }
 
   void remove(TaskQueue queue, Task task) {
+    if (task.isCrashLooping) {
+      removeCrashLoop(queue, task);
+    }
     if (!fresh.remove(task)) {
       removeLease(queue, task);
       indexes.remove(heldBy(task), Rank.ofTicket(task.ticket));
@@ -57,6 +63,32 @@ final class HeldTasks {
       task.dueMillis = dueMillis;
       addLease(queue, task);
     }
+  }
+
+  /** Notes that the task's holder has opened a session. The caller must save the task. */
+  void resume(Task task) {
+    TaskQueue queue = queues.of(task);
+    task.resumed += task.resumed < Integer.MAX_VALUE ? 1 : 0;
+    if (!task.isCrashLooping && task.resumed > queue.settings.getMaxAttempts()) {
+      task.isCrashLooping = true;
+      addCrashLoop(queue, task);
+    }
+  }
+
+  private void addCrashLoop(TaskQueue queue, Task task) {
+    indexes.add(Keys.crashLooping(queue.number), Rank.ofTicket(task.ticket), task.key);
+    if (queue.crashLooping++ == 0) {
+      indexes.add(Keys.queuesWithCrashLoops(), ZoneOrder.rank(queue.zone, queue.number), queue.key);
+    }
+    queues.changed(queue);
+  }
+
+  private void removeCrashLoop(TaskQueue queue, Task task) {
+    indexes.remove(Keys.crashLooping(queue.number), Rank.ofTicket(task.ticket));
+    if (--queue.crashLooping == 0) {
+      indexes.remove(Keys.queuesWithCrashLoops(), ZoneOrder.rank(queue.zone, queue.number));
+    }
+    queues.changed(queue);
   }
 
   private void index(Task task) {

@@ -53,7 +53,8 @@ public sealed interface Instruction {
   }
 
   /** A {@code claim} on queues. */
-  record Take(List<String> queues, int max, long leaseMillis) implements Instruction {}
+  record Take(List<String> queues, int max, long leaseMillis, boolean isByPriority)
+      implements Instruction {}
 
   /** A {@code complete}. */
   record Finish(String task, long token, @Nullable ByteString result, @Nullable Take next)

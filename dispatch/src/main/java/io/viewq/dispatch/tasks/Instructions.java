@@ -3,6 +3,7 @@ package io.viewq.dispatch.tasks;
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ClaimOrder;
 import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.NewTask;
@@ -34,10 +35,13 @@ public final class Instructions {
   public static Instruction read(LogVersion version, RowReader in) {
     return switch (in.unsignedInt()) {
       case ADD -> readAdd(version, in);
-      case TAKE -> readTake(in);
+      case TAKE -> readTake(version, in);
       case FINISH ->
           new Instruction.Finish(
-              in.text(), in.unsigned(), in.optionalBytes(), in.flag() ? readTake(in) : null);
+              in.text(),
+              in.unsigned(),
+              in.optionalBytes(),
+              in.flag() ? readTake(version, in) : null);
       case OTHER -> readOther(in);
       default -> throw RowReader.malformed("an instruction is of an unknown kind");
     };
@@ -64,7 +68,8 @@ public final class Instructions {
       out.text(claim.getQueues(i));
     }
     out.unsigned(claim.hasMax() ? claim.getMax() : 1)
-        .unsigned(claim.hasLeaseMs() ? claim.getLeaseMs() : Instruction.QUEUES_LEASE);
+        .unsigned(claim.hasLeaseMs() ? claim.getLeaseMs() : Instruction.QUEUES_LEASE)
+        .flag(claim.getOrder() == ClaimOrder.PRIORITY);
   }
 
   private static void write(Complete complete, RowWriter out) {
@@ -97,8 +102,12 @@ public final class Instructions {
         in.optionalText());
   }
 
-  private static Instruction.Take readTake(RowReader in) {
-    return new Instruction.Take(in.list(RowReader::text), in.unsignedInt(), in.unsigned());
+  private static Instruction.Take readTake(LogVersion version, RowReader in) {
+    return new Instruction.Take(
+        in.list(RowReader::text),
+        in.unsignedInt(),
+        in.unsigned(),
+        version.isAtLeast(LogVersion.V6) && in.flag());
   }
 
   private static Instruction.Other readOther(RowReader in) {

@@ -10,9 +10,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It must do the same on every replica. So its cursor is a {@link Rank}, never a run or a page.
  */
-sealed interface Job permits IdleQueueSearch {
+sealed interface Job permits Resumption, IdleQueueSearch {
   // A job's stored form begins with one of these.
   int IDLE_QUEUE_SEARCH = 1;
+  int RESUMPTION = 10;
 
   /**
    * Goes on for as long as {@link EntryBudget#takeStep} allows, which it does at least once. It may
@@ -27,6 +28,7 @@ sealed interface Job permits IdleQueueSearch {
   static Job read(RowReader in) {
     return switch (in.unsignedInt()) {
       case IDLE_QUEUE_SEARCH -> new IdleQueueSearch(Rank.read(in));
+      case RESUMPTION -> Resumption.read(in);
       default -> throw RowReader.malformed("a job is of an unknown kind");
     };
   }

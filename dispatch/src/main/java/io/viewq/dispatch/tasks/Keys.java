@@ -156,6 +156,21 @@ final class Keys {
     return Key.tagged(0x31).text(zone).build();
   }
 
+  /** The index of a queue's crash-looping tasks, by token. */
+  static Key crashLooping(long queue) {
+    return Key.tagged(0x70).number(queue).build();
+  }
+
+  /** Like {@link #queuesWith}, for the queues that have any. */
+  static Key queuesWithCrashLoops() {
+    return Key.tagged(0x71).build();
+  }
+
+  /** The index of the spans of tickets that a worker's {@link Resumption}s have yet to count. */
+  static Key resumptions(String zone, String worker) {
+    return Key.of(0x72, zone, worker);
+  }
+
   static Key lockHolder(String zone, String lock) {
     return Key.of(0x40, zone, lock);
   }

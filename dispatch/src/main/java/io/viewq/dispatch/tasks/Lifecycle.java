@@ -92,17 +92,31 @@ final class Lifecycle {
     }
   }
 
+  /** What the attempt that is ending counts as. */
+  enum Attempt {
+    COUNTED,
+    UNCOUNTED,
+    LAST
+  }
+
   /** What a holder asks for when it gives its task back. */
-  record Comeback(long priority, long delayMillis, @Nullable String reason) {}
+  record Comeback(long priority, long delayMillis, @Nullable String reason, Attempt attempt) {
+    /** The delay of one that names none. */
+    static final long BACKOFF = -1;
+  }
 
   /** Takes a held task back, to be claimed again unless it is cancelled or out of attempts. */
   void requeue(Task task, Comeback comeback, long nowMillis) {
-    takeBack(task, comeback, comeback.reason(), "It was requeued on its last attempt.", nowMillis);
+    String cause =
+        comeback.attempt() == Attempt.LAST
+            ? "Its holder gave it up."
+            : "It was requeued on its last attempt.";
+    takeBack(task, comeback, comeback.reason(), cause, nowMillis);
   }
 
   /** Does the same to a task whose lease has run out. Nobody has spoken, so its reason stays. */
   void lapse(Task task, long nowMillis) {
-    Comeback comeback = new Comeback(task.priority, 0, null);
+    Comeback comeback = new Comeback(task.priority, Comeback.BACKOFF, null, Attempt.COUNTED);
     String kept = explainsDeaths() ? task.reason : null;
     takeBack(task, comeback, kept, "Its lease ran out on its last attempt.", nowMillis);
   }
@@ -115,16 +129,22 @@ final class Lifecycle {
     // A held task's place in the indexes does not depend on its priority.
     task.priority = comeback.priority();
     task.reason = kept;
+    TaskQueue queue = tables.queues().of(task);
+    boolean isCounted = comeback.attempt() != Attempt.UNCOUNTED;
+    task.uncountedAttempts += isCounted ? 0 : 1;
     if (task.cancelRequested) {
       finishAsCancelled(task, comeback.reason(), nowMillis);
-    } else if (task.attempt >= tables.queues().of(task).settings.getMaxAttempts()) {
+    } else if (comeback.attempt() == Attempt.LAST
+        || (isCounted && task.countedAttempts() >= queue.settings.getMaxAttempts())) {
       if (isBlank(comeback.reason()) && explainsDeaths()) {
         task.reason = isBlank(earlier) ? causeOfDeath : causeOfDeath + " Before that: " + earlier;
       }
       bury(task, nowMillis);
     } else {
       events.record(task, Kind.REQUEUED, comeback.reason(), null, nowMillis);
-      waitAgain(task, comeback.delayMillis(), nowMillis);
+      long backoffMillis = isCounted ? queue.backoffMillis(task.countedAttempts()) : 0;
+      boolean hasDelay = comeback.delayMillis() != Comeback.BACKOFF;
+      waitAgain(task, hasDelay ? comeback.delayMillis() : backoffMillis, nowMillis);
     }
   }
 
@@ -146,6 +166,7 @@ final class Lifecycle {
     }
     if (task.state == TaskState.DEAD) {
       task.attempt = 0;
+      task.uncountedAttempts = 0;
     }
     events.record(task, Kind.RELEASED, reason, null, nowMillis);
     waitAgain(task, 0, nowMillis);

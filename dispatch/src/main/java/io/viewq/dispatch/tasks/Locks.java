@@ -32,6 +32,9 @@ final class Locks {
    */
   private record Holder(String worker, String task, boolean mayHaveParked) {}
 
+  /** A {@code next} compares the priorities of at most so many of a lock's lanes. */
+  static final int MOST_LANES_COMPARED = 256;
+
   private final Rows<Holder> holders;
 
   /** A lane with a notice shows the front that it had at this time, until it is next looked at. */
@@ -198,6 +201,25 @@ final class Locks {
     @Nullable IndexEntry offerIn(TaskQueue queue) {
       Lane.Front shown = shown(queue);
       return shown == null || isParked(queue) ? null : shown.task();
+    }
+
+    /** Whether a ready task of an unpaused queue needs it, and has a lower priority than that. */
+    boolean isNeededMoreUrgently(long priority) {
+      Rank from = Rank.LOWEST;
+      for (int seen = 0; seen < MOST_LANES_COMPARED; seen++) {
+        IndexEntry front = indexes.ceiling(lanes, from, ledger.delaysEndedMillis);
+        if (front == null) {
+          break;
+        }
+        room.make();
+        budget.spendOnTask();
+        if (front.rank().value() < priority
+            && !queues.numbered(zone, front.rank().queue()).settings.getPaused()) {
+          return true;
+        }
+        from = Rank.startOfQueue(front.rank().queue() + 1);
+      }
+      return false;
     }
 
     /** Parks a lane of a held lock, or else renews the offer of one whose notice has come due. */

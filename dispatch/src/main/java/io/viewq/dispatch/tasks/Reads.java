@@ -15,6 +15,7 @@ import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskPage;
 import io.viewq.protocol.wire.WorkerInfo;
 import java.util.Comparator;
+import java.util.function.ToIntFunction;
 
 /** Answers reads. They run on one replica only, so they must change no row. */
 final class Reads {
@@ -58,6 +59,7 @@ final class Reads {
     WorkerInfo.Builder info = WorkerInfo.newBuilder().setWorker(worker);
     int bytes = 0;
     Key index = Keys.heldBy(zone, worker);
+    ToIntFunction<Task> resumed = Resumption.countsOf(tables, zone, worker);
     for (IndexEntry entry = tables.indexes().first(index);
         entry != null;
         entry = tables.indexes().ceiling(index, entry.rank().next())) {
@@ -65,7 +67,11 @@ final class Reads {
       if (info.getHeldCount() == MAX_HELD_TASKS || bytes >= MAX_HELD_BYTES) {
         return info.setHeldTruncated(true).build();
       }
-      ClaimedTask task = tables.live().asGrant(tables.live().peek(entry), nowMillis).message();
+      Task held = tables.live().peek(entry);
+      ClaimedTask task =
+          tables.live().asGrant(held, nowMillis).message().toBuilder()
+              .setResumed(resumed.applyAsInt(held))
+              .build();
       info.addHeld(task);
       bytes += task.getSerializedSize();
     }

@@ -7,6 +7,7 @@ import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.Sought;
 import io.viewq.protocol.wire.TaskState;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,12 @@ final class Searches {
   }
 
   Found.Builder page() throws Refusal {
-    Key index = isForQueues() || byName != null ? Keys.allQueues() : Keys.queuesWith(soughtState());
+    Key index =
+        switch (search.getSought()) {
+          case ALL_QUEUES, NAMED_TASKS -> Keys.allQueues();
+          case CRASH_LOOPING_TASKS -> Keys.queuesWithCrashLoops();
+          default -> Keys.queuesWith(soughtState());
+        };
     Rank last = ZoneOrder.lastWith(search.getZonePrefix());
     PageCursor start = start();
     IndexEntry queue = tables.indexes().ceiling(index, start.frame());
@@ -73,7 +79,7 @@ final class Searches {
       page.addQueues(tables.states().describe(queue, nowMillis).setZone(zone));
       return null;
     }
-    for (IndexEntry task : tables.states().list(queue, soughtState(), from, room + 1)) {
+    for (IndexEntry task : soughtIn(queue, from, room + 1)) {
       if (room == 0) {
         return task.rank();
       }
@@ -81,6 +87,12 @@ final class Searches {
       page.addTasks(tables.states().describeAsFound(tables.live().peek(task)));
     }
     return null;
+  }
+
+  private List<IndexEntry> soughtIn(TaskQueue queue, Rank from, int limit) {
+    return search.getSought() == Sought.CRASH_LOOPING_TASKS
+        ? tables.indexes().list(Keys.crashLooping(queue.number), from, limit)
+        : tables.states().list(queue, soughtState(), from, limit);
   }
 
   /** Before release 0.3.0, the ranks in a cursor of "named_tasks" had another meaning. */

@@ -77,6 +77,7 @@ record States(Tables tables) {
         .setClaimed(queue.count(CLAIMED) - queue.count(OVERDUE))
         .setOverdue(queue.count(OVERDUE))
         .setDead(queue.count(DEAD))
+        .setCrashLooping(queue.crashLooping)
         .setCompleted(queue.count(COMPLETED))
         .setCancelled(queue.count(CANCELLED));
   }

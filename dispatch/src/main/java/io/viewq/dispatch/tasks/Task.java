@@ -148,6 +148,10 @@ final class Task {
     prerequisites = null;
   }
 
+  int countedAttempts() {
+    return attempt - uncountedAttempts;
+  }
+
   boolean isHeld() {
     return holder != null;
   }
@@ -166,6 +170,8 @@ final class Task {
             .setState(state)
             .setPriority(priority)
             .setAttempt(attempt)
+            .setResumed(resumed)
+            .setCrashLooping(isCrashLooping)
             .setCancelRequested(cancelRequested);
     if (lock != null) {
       info.setLock(lock);

@@ -101,6 +101,14 @@ public final class TaskBoard {
     }
   }
 
+  /** Must hear of each new session, but not of a repeated opening. */
+  public void noteOpening(String zone, String worker, LogVersion version) {
+    if (version.isAtLeast(LogVersion.V6)) {
+      beginOperation(zone, version, worker);
+      Resumption.begin(tables, zone, worker);
+    }
+  }
+
   /** Keeps the lease of a holder whose command must wait its turn, as if it had been deferred. */
   public void putOff(String zone, @Nullable Hold hold, LogVersion version, long nowMillis) {
     if (version.isAtLeast(LogVersion.V5)) {
@@ -153,6 +161,13 @@ public final class TaskBoard {
     cache.trim();
     Task found = tables.live().findHeld(Keys.task(zone, task), token);
     return found == null ? null : found.holder;
+  }
+
+  /** Returns the queue of a task, or null unless it is unfinished. */
+  public @Nullable String queueOf(String zone, String task) {
+    cache.trim();
+    Task found = tables.peek(Keys.task(zone, task));
+    return found == null ? null : found.queue;
   }
 
   /** Returns about how many tasks claims on the queue could take now; 0 only if there is none. */

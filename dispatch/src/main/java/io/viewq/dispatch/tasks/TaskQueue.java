@@ -20,6 +20,8 @@ final class TaskQueue {
           .setLeaseMs(300_000)
           .setMaxAttempts(25)
           .setOnOverdue(OnOverdue.HOLD)
+          .setBackoffMs(0)
+          .setMaxBackoffMs(3_600_000)
           .build();
 
   final Key key;
@@ -43,6 +45,9 @@ final class TaskQueue {
 
   /** How many tasks are {@link Keys#offered}, or in {@link Runs}. */
   long offered;
+
+  /** How many of its held tasks have {@link Task#isCrashLooping}. */
+  long crashLooping;
 
   /** Not stored: the first of its runs, if {@link RunRows} knows it. */
   @Nullable IndexEntry firstRun;
@@ -89,7 +94,21 @@ final class TaskQueue {
     if (command.hasOnOverdue()) {
       changed.setOnOverdue(command.getOnOverdue());
     }
+    if (command.hasBackoffMs()) {
+      changed.setBackoffMs(command.getBackoffMs());
+    }
+    if (command.hasMaxBackoffMs()) {
+      changed.setMaxBackoffMs(command.getMaxBackoffMs());
+    }
     settings = changed.build();
+  }
+
+  /** Returns the delay after that many attempts, which are at least one. */
+  long backoffMillis(int countedAttempts) {
+    long first = settings.getBackoffMs();
+    // Further doublings would overflow, and these already pass any maximum.
+    int doublings = Math.min(countedAttempts, Long.numberOfLeadingZeros(first)) - 1;
+    return Math.min(first << doublings, settings.getMaxBackoffMs());
   }
 
   void pauseForRestore() {
@@ -155,6 +174,8 @@ final class TaskQueue {
         out.unsigned(count);
       }
       queue.idleness.write(out);
+      out.unsigned(queue.settings.getBackoffMs()).unsigned(queue.settings.getMaxBackoffMs());
+      out.unsigned(queue.crashLooping);
     }
 
     @Override
@@ -162,7 +183,7 @@ final class TaskQueue {
       Key.Reader names = key.fields();
       TaskQueue queue = new TaskQueue(names.text(), names.text(), in.unsigned());
       queue.settings =
-          QueueSettings.newBuilder()
+          DEFAULT_SETTINGS.toBuilder()
               .setPaused(in.flag())
               .setLeaseMs(in.unsigned())
               .setMaxAttempts(in.unsignedInt())
@@ -177,13 +198,19 @@ final class TaskQueue {
       }
       if (in.hasMore()) { // Since release 0.3.0.
         queue.idleness.read(in);
+        queue.settings =
+            queue.settings.toBuilder()
+                .setBackoffMs(in.unsigned())
+                .setMaxBackoffMs(in.unsigned())
+                .build();
+        queue.crashLooping = in.unsigned();
       }
       return queue;
     }
 
     @Override
     public int heapBytes(TaskQueue queue) {
-      return 536 + 2 * queue.zone.length() + queue.name.length();
+      return 560 + 2 * queue.zone.length() + queue.name.length();
     }
   }
 }

@@ -97,6 +97,11 @@ final class CommandCheck {
     int max = claim.hasMax() ? claim.getMax() : 1;
     fingerprint.add(Fields.range("max", max, 1, Limits.TASKS_PER_REQUEST));
     optionalLease(claim.hasLeaseMs(), claim.getLeaseMs());
+    switch (claim.getOrder()) {
+      case QUEUES -> {}
+      case PRIORITY -> fingerprint.add(Claim.ORDER_FIELD_NUMBER);
+      case UNRECOGNIZED -> throw invalid("`order` must be \"queues\" or \"priority\".");
+    }
   }
 
   private void claimTask(ClaimTask claim) throws InvalidRequestException {
@@ -130,6 +135,16 @@ final class CommandCheck {
       priority(requeue.getPriority());
     }
     optionalReason(requeue.hasReason(), requeue.getReason());
+    boolean isUncounted = requeue.hasCountAttempt() && !requeue.getCountAttempt();
+    if (requeue.getDead() && (isUncounted || requeue.getDelayMs() > 0)) {
+      throw invalid(
+          "A task that is given up as `dead` is not tried again. Leave out `delay_ms` and"
+              + " `count_attempt`, or `dead`.");
+    } else if (requeue.getDead()) {
+      fingerprint.add(Requeue.DEAD_FIELD_NUMBER);
+    } else if (isUncounted) {
+      fingerprint.add(Requeue.COUNT_ATTEMPT_FIELD_NUMBER);
+    }
   }
 
   private void extend(Extend extend) throws InvalidRequestException {
@@ -206,6 +221,16 @@ final class CommandCheck {
       }
       fingerprint.add(configure.getOnOverdueValue());
     }
+    if (configure.hasBackoffMs()) {
+      backoff("backoff_ms", Configure.BACKOFF_MS_FIELD_NUMBER, configure.getBackoffMs());
+    }
+    if (configure.hasMaxBackoffMs()) {
+      backoff("max_backoff_ms", Configure.MAX_BACKOFF_MS_FIELD_NUMBER, configure.getMaxBackoffMs());
+    }
+  }
+
+  private void backoff(String field, int number, long millis) throws InvalidRequestException {
+    fingerprint.add(number).add(Fields.range(field, millis, 0, Limits.EXACT_INTEGER));
   }
 
   private void name(String field, String name) throws InvalidRequestException {

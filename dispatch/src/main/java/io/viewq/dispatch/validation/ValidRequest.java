@@ -11,11 +11,13 @@ import io.viewq.protocol.wire.ListOrder;
 import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.OpenSession;
+import io.viewq.protocol.wire.QueueSet;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
+import java.util.List;
 
 /**
  * A request that is within every limit of the API, so that delivering it cannot fail.
@@ -110,6 +112,24 @@ public record ValidRequest(Request request, long fingerprint) {
     if (write.getWaitMs() != 0 && !write.hasClaim()) {
       throw invalid("Only a claim on `queues` can wait. Leave out `wait_ms`.");
     }
+    if (write.hasOnlyFrom()) {
+      checkOnlyFrom(write);
+    }
+  }
+
+  private static void checkOnlyFrom(Write write) throws InvalidRequestException {
+    QueueSet queues = write.getOnlyFrom();
+    Fields.allKnown(queues);
+    if (!write.hasClaimTask() && !write.hasUpdate()) {
+      throw invalid("Only `claim_task` and `update` take `only_from`. Leave it out.");
+    }
+    int count = queues.getNamesCount() + queues.getPrefixesCount();
+    Fields.count("only_from", count, Limits.QUEUES_PER_TOKEN);
+    for (List<String> texts : List.of(queues.getNamesList(), queues.getPrefixesList())) {
+      for (String text : texts) {
+        Fields.text("only_from", text);
+      }
+    }
   }
 
   /** The session's form is not checked: one that the group never issued counts as expired. */
@@ -135,7 +155,7 @@ public record ValidRequest(Request request, long fingerprint) {
   private static void checkSearch(Search search) throws InvalidRequestException {
     Fields.allKnown(search);
     switch (search.getSought()) {
-      case ALL_QUEUES, OVERDUE_TASKS, DEAD_TASKS -> {
+      case ALL_QUEUES, OVERDUE_TASKS, DEAD_TASKS, CRASH_LOOPING_TASKS -> {
         if (search.hasName()) {
           throw invalid("A search by `name` looks in every state. Leave out one or the other.");
         }
@@ -146,7 +166,8 @@ public record ValidRequest(Request request, long fingerprint) {
         }
       }
       case SOUGHT_UNSPECIFIED, UNRECOGNIZED ->
-          throw invalid("Across zones, `state` must be overdue or dead. List others by queue.");
+          throw invalid(
+              "Across zones, `state` must be overdue, dead or crash_looping. List others by queue.");
     }
     if (!search.getZonePrefix().isEmpty()) {
       Fields.name("zone_prefix", search.getZonePrefix());

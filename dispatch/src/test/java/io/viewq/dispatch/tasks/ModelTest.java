@@ -108,6 +108,8 @@ class ModelTest {
     harried.announced.clear();
     if (commands.chance(20)) {
       passTime(random.nextInt(commands.oneOf(3, 50)));
+    } else if (commands.chance(4)) {
+      open(commands.worker());
     } else if (!inFlight.isEmpty() && commands.chance(5)) {
       InFlight enqueue = inFlight.remove();
       apply(enqueue.command(), enqueue.sent());
@@ -163,6 +165,26 @@ class ModelTest {
       assertThat(claimable(claim.getQueues(0))).isZero();
     }
     return true;
+  }
+
+  private void open(String worker) {
+    reference.open(worker);
+    for (TestBoard replica : List.of(calm, harried)) {
+      replica.board.noteOpening(replica.zone, worker, replica.version);
+    }
+    checkWorker(worker);
+    if (reference.held(worker).size() > 1) {
+      finishJobs();
+    }
+  }
+
+  /** The reference does at once what takes the replicas some timer messages. */
+  private void finishJobs() {
+    while (calm.board.nextTimerMillis() == 0) {
+      reference.runTimers();
+      calm.runTimers();
+      harried.runTimers();
+    }
   }
 
   private void beginEntry() {

@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.viewq.dispatch.tasks.ReferenceZone.Item;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ClaimOrder;
 import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Configure;
@@ -85,8 +86,7 @@ final class RandomCommands {
               it -> it.setNext(claim()));
       case 9, 10 ->
           maybe(
-              Requeue.newBuilder().setTask(heldId).setToken(token),
-              it -> it.setDelayMs(millis()),
+              requeue().setTask(heldId).setToken(token),
               it -> it.setPriority(priority()),
               it -> it.setReason("aisle blocked"));
       case 11 ->
@@ -138,10 +138,20 @@ final class RandomCommands {
     return enqueue;
   }
 
+  private Requeue.Builder requeue() {
+    return chance(10)
+        ? Requeue.newBuilder().setDead(true)
+        : maybe(
+            Requeue.newBuilder(),
+            it -> it.setDelayMs(chance(10) ? 0 : millis()),
+            it -> it.setCountAttempt(chance(50)));
+  }
+
   private Claim.Builder claim() {
     return maybe(
         TestBoard.claimOf(queue(), queue(), queue()),
         it -> it.setMax(1 + random.nextInt(4)),
+        it -> it.setOrder(ClaimOrder.PRIORITY),
         it -> it.setLeaseMs(millis()));
   }
 
@@ -151,6 +161,8 @@ final class RandomCommands {
         it -> it.setPaused(chance(20)),
         it -> it.setLeaseMs(millis()),
         it -> it.setMaxAttempts(1 + random.nextInt(3)),
+        it -> it.setBackoffMs(chance(50) ? 0 : millis()),
+        it -> it.setMaxBackoffMs(millis()),
         it -> it.setOnOverdue(chance(50) ? OnOverdue.HOLD : OnOverdue.REQUEUE));
   }
 

@@ -14,6 +14,7 @@ import com.google.protobuf.MessageLite;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Changed;
 import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ClaimOrder;
 import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Claims;
@@ -69,6 +70,7 @@ final class ReferenceZone {
     long dueMillis;
     long turn;
     long readyMillis;
+    int uncounted;
     final List<Event> history = new ArrayList<>();
 
     boolean is(TaskState state) {
@@ -121,7 +123,7 @@ final class ReferenceZone {
     }
     for (Item item : nowMillis < leasesHeldUntilMillis ? List.<Item>of() : due(CLAIMED)) {
       if (settings(item).getOnOverdue() == OnOverdue.REQUEUE) {
-        giveBack(item, 0, null, LAPSE);
+        giveBack(item, Requeue.getDefaultInstance(), LAPSE);
       } else {
         item.info.setState(OVERDUE);
         record(item, Kind.OVERDUE);
@@ -160,7 +162,7 @@ final class ReferenceZone {
     try {
       switch (command) {
         case Enqueue it -> reply.setEnqueued(enqueue(it));
-        case Claim it -> reply.setClaims(claim(worker, it));
+        case Claim it -> reply.setClaims(claim(worker, it, ""));
         case ClaimTask it -> reply.setClaims(claimTask(worker, it));
         case Complete it -> reply.setCompleted(complete(worker, it));
         case Requeue it -> reply.setChanged(requeue(it));
@@ -175,6 +177,16 @@ final class ReferenceZone {
       reply.setFailure(refused.failure);
     }
     return reply.build();
+  }
+
+  void open(String worker) {
+    for (Item item : all().filter(it -> it.info.getHolder().equals(worker)).toList()) {
+      item.info.setResumed(item.info.getResumed() + 1);
+      setIf(
+          item.info.getResumed() > settings(item).getMaxAttempts(),
+          item.info::setCrashLooping,
+          true);
+    }
   }
 
   /** Takes a command that was deferred. */
@@ -246,14 +258,15 @@ final class ReferenceZone {
     record(item, Kind.COMPLETED);
     end(item, COMPLETED);
     Completed.Builder completed = Completed.newBuilder();
-    return complete.hasNext() ? completed.setNext(claim(worker, complete.getNext())) : completed;
+    return complete.hasNext()
+        ? completed.setNext(claim(worker, complete.getNext(), item.info.getLock()))
+        : completed;
   }
 
   private Changed.Builder requeue(Requeue requeue) {
     Item item = heldWith(requeue.getTask(), requeue.getToken());
     setIf(requeue.hasPriority(), item.info::setPriority, requeue.getPriority());
-    String reason = requeue.hasReason() ? requeue.getReason() : null;
-    giveBack(item, requeue.getDelayMs(), reason, "It was requeued");
+    giveBack(item, requeue, "It was requeued");
     return changed(item);
   }
 
@@ -296,6 +309,7 @@ final class ReferenceZone {
       end(item, CANCELLED);
     } else {
       setIf(item.is(DEAD), item.info::setAttempt, 0);
+      item.uncounted = item.is(DEAD) ? 0 : item.uncounted;
       recordWithReason(item, Kind.RELEASED);
       becomeReady(item, 0);
     }
@@ -365,14 +379,35 @@ final class ReferenceZone {
     return item;
   }
 
-  private Claims.Builder claim(String worker, Claim claim) {
+  private Claims.Builder claim(String worker, Claim claim, String freedLock) {
     Claims.Builder claims = Claims.newBuilder();
-    for (String queue : claim.getQueuesList()) {
-      while (claims.getTasksCount() < Math.max(1, claim.getMax()) && next(queue).isPresent()) {
-        claims.addTasks(take(worker, next(queue).orElseThrow(), claim.getLeaseMs()));
+    while (claims.getTasksCount() < Math.max(1, claim.getMax())) {
+      Set<String> heldLocks = heldLocks();
+      Optional<Item> first =
+          claim.getQueuesList().stream()
+              .flatMap(queue -> in(queue, READY))
+              .sorted(
+                  Comparator.comparingLong(
+                      it -> claim.getOrder() == ClaimOrder.PRIORITY ? it.info.getPriority() : 0))
+              .filter(it -> isClaimable(it, heldLocks))
+              .filter(it -> !(it.info.getLock().equals(freedLock) && isOutranked(it, heldLocks)))
+              .findFirst();
+      if (first.isEmpty()) {
+        break;
       }
+      claims.addTasks(take(worker, first.get(), claim.getLeaseMs()));
     }
     return claims;
+  }
+
+  private boolean isOutranked(Item item, Set<String> heldLocks) {
+    return all()
+        .anyMatch(
+            other ->
+                sharesLock(other, item)
+                    && isClaimable(other, heldLocks)
+                    && !other.info.getQueue().equals(item.info.getQueue())
+                    && other.info.getPriority() < item.info.getPriority());
   }
 
   Optional<Item> next(String queue) {
@@ -410,7 +445,11 @@ final class ReferenceZone {
     item.info.setDueAtMs(WALL_MILLIS + item.dueMillis - 1);
   }
 
-  private void giveBack(Item item, long delayMillis, String reason, String cause) {
+  private void giveBack(Item item, Requeue requeue, String cause) {
+    String reason = requeue.hasReason() ? requeue.getReason() : null;
+    boolean counts = requeue.getCountAttempt() || !requeue.hasCountAttempt();
+    item.uncounted += counts ? 0 : 1;
+    int counted = item.info.getAttempt() - item.uncounted;
     String earlier = item.info.getReason();
     if (!cause.equals(LAPSE)) {
       setIf(reason != null, item.info.clearReason()::setReason, reason);
@@ -418,23 +457,28 @@ final class ReferenceZone {
     if (item.info.getCancelRequested()) {
       record(item, Kind.CANCELLED, reason);
       end(item, CANCELLED);
-    } else if (item.info.getAttempt() >= settings(item).getMaxAttempts()) {
+    } else if (requeue.getDead() || (counts && counted >= settings(item).getMaxAttempts())) {
       if (reason == null || reason.isEmpty()) {
         item.info.setReason(
-            cause
-                + " on its last attempt."
+            (requeue.getDead() ? "Its holder gave it up." : cause + " on its last attempt.")
                 + (earlier.isEmpty() ? "" : " Before that: " + earlier));
       }
       recordWithReason(item, Kind.DEAD);
       end(item, DEAD);
     } else {
       record(item, Kind.REQUEUED, reason);
-      becomeReady(item, delayMillis);
+      double doubled = counts ? Math.scalb((double) settings(item).getBackoffMs(), counted - 1) : 0;
+      long backoff = Math.min((long) doubled, settings(item).getMaxBackoffMs());
+      becomeReady(item, requeue.hasDelayMs() ? requeue.getDelayMs() : backoff);
     }
   }
 
   private void becomeReady(Item item, long delayMillis) {
-    item.info.clearHolder().setState(delayMillis == 0 ? READY : DELAYED);
+    item.info
+        .clearHolder()
+        .clearResumed()
+        .clearCrashLooping()
+        .setState(delayMillis == 0 ? READY : DELAYED);
     item.ticket = ++ticket;
     item.turn = ++turn;
     item.dueMillis = nowMillis + delayMillis + 1;
@@ -448,7 +492,7 @@ final class ReferenceZone {
       String id = "reply\u0001" + Long.toString(++ticket, 36);
       record(add(id, item.replyTo, outcome(item.info), 0), Kind.ENQUEUED);
     }
-    item.info.clearHolder();
+    item.info.clearHolder().clearResumed().clearCrashLooping();
     if (state == DEAD) {
       item.ticket = ++ticket;
       return;
@@ -502,6 +546,8 @@ final class ReferenceZone {
     setIf(given.hasPaused(), settings::setPaused, given.getPaused());
     setIf(given.hasLeaseMs(), settings::setLeaseMs, given.getLeaseMs());
     setIf(given.hasMaxAttempts(), settings::setMaxAttempts, given.getMaxAttempts());
+    setIf(given.hasBackoffMs(), settings::setBackoffMs, given.getBackoffMs());
+    setIf(given.hasMaxBackoffMs(), settings::setMaxBackoffMs, given.getMaxBackoffMs());
     setIf(given.hasOnOverdue(), settings::setOnOverdue, given.getOnOverdue());
     queue(given.getQueue()).setSettings(settings);
     usedMillis.put(given.getQueue(), nowMillis);
@@ -517,6 +563,13 @@ final class ReferenceZone {
                     .setDelayed(in(queue.getQueue(), DELAYED).count())
                     .setClaimed(in(queue.getQueue(), CLAIMED).count())
                     .setOverdue(in(queue.getQueue(), OVERDUE).count())
+                    .setCrashLooping(
+                        all()
+                            .filter(
+                                it ->
+                                    it.info.getCrashLooping()
+                                        && it.info.getQueue().equals(queue.getQueue()))
+                            .count())
                     .setDead(in(queue.getQueue(), DEAD).count())
                     .build())
         .toList();
@@ -551,7 +604,7 @@ final class ReferenceZone {
     return all()
         .filter(item -> item.info.getHolder().equals(worker))
         .sorted(Comparator.comparingLong(item -> item.ticket))
-        .map(this::asClaim)
+        .map(item -> asClaim(item).toBuilder().setResumed(item.info.getResumed()).build())
         .toList();
   }
 
@@ -583,7 +636,12 @@ final class ReferenceZone {
         _ ->
             QueueInfo.newBuilder()
                 .setQueue(name)
-                .setSettings(QueueSettings.newBuilder().setLeaseMs(300_000).setMaxAttempts(25)));
+                .setSettings(
+                    QueueSettings.newBuilder()
+                        .setLeaseMs(300_000)
+                        .setMaxAttempts(25)
+                        .setBackoffMs(0)
+                        .setMaxBackoffMs(3_600_000)));
   }
 
   private static boolean sharesLock(Item one, Item other) {

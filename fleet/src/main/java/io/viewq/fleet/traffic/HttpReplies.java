@@ -190,6 +190,7 @@ public final class HttpReplies {
             .setToken(number(task, "token"))
             .setLeaseMs(number(task, "lease_ms"));
     task.optional("lock").ifPresent(lock -> claim.setLock(lock.stringValue()));
+    task.optional("resumed").ifPresent(count -> claim.setResumed(count.intValue()));
     task.optional("enqueued_at")
         .ifPresent(time -> claim.setEnqueuedAtMs(Instant.parse(time.stringValue()).toEpochMilli()));
     return claim.build();
@@ -201,6 +202,8 @@ public final class HttpReplies {
             .setId(string(task, "id"))
             .setQueue(string(task, "queue"))
             .setState(state(task))
+            .setResumed(task.path("resumed").asInt(0))
+            .setCrashLooping(task.path("crash_looping").asBoolean(false))
             .setPriority(number(task, "priority"))
             .setAttempt(task.required("attempt").intValue())
             .setCancelRequested(task.required("cancel_requested").booleanValue());
@@ -230,6 +233,8 @@ public final class HttpReplies {
         .setPaused(queue.required("paused").booleanValue())
         .setLeaseMs(number(queue, "lease_ms"))
         .setMaxAttempts(queue.required("max_attempts").intValue())
+        .setBackoffMs(number(queue, "backoff_ms"))
+        .setMaxBackoffMs(number(queue, "max_backoff_ms"))
         .setOnOverdue(constant(OnOverdue.class, queue, "on_overdue"))
         .build();
   }

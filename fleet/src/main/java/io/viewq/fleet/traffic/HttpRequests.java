@@ -111,7 +111,9 @@ public final class HttpRequests {
         Requeue requeue = write.getRequeue();
         yield about(requeue.getTask())
             .put("token", requeue.getToken())
-            .put("delay_ms", requeue.getDelayMs())
+            .putIf(requeue.hasDelayMs(), "delay_ms", requeue.getDelayMs())
+            .putIf(requeue.getDead(), "dead", true)
+            .putIf(requeue.hasCountAttempt(), "count_attempt", requeue.getCountAttempt())
             .putIf(requeue.hasPriority(), "priority", requeue.getPriority());
       }
       case EXTEND -> {
@@ -158,6 +160,7 @@ public final class HttpRequests {
   private static Body body(Claim claim) {
     return new Body()
         .put("queues", claim.getQueuesList())
+        .putIf(claim.getOrderValue() != 0, "order", word(claim.getOrder()))
         .putIf(claim.hasMax(), "max", claim.getMax())
         .putIf(claim.hasLeaseMs(), "lease_ms", claim.getLeaseMs());
   }
@@ -168,6 +171,8 @@ public final class HttpRequests {
         .putIf(configure.hasPaused(), "paused", configure.getPaused())
         .putIf(configure.hasLeaseMs(), "lease_ms", configure.getLeaseMs())
         .putIf(configure.hasMaxAttempts(), "max_attempts", configure.getMaxAttempts())
+        .putIf(configure.hasBackoffMs(), "backoff_ms", configure.getBackoffMs())
+        .putIf(configure.hasMaxBackoffMs(), "max_backoff_ms", configure.getMaxBackoffMs())
         .putIf(configure.hasOnOverdue(), "on_overdue", word(configure.getOnOverdue()));
   }
 

@@ -34,6 +34,7 @@ final class Site {
   static final List<TaskState> UNFINISHED = List.of(READY, DELAYED, CLAIMED, OVERDUE, DEAD);
   static final List<Configure> SETTINGS =
       List.of(
+          Configure.newBuilder().setQueue(PICK).setBackoffMs(100).setMaxBackoffMs(300).build(),
           Configure.newBuilder().setQueue(LIFT).setMaxAttempts(2).build(),
           Configure.newBuilder()
               .setQueue(FLASH)

@@ -3,6 +3,7 @@ package io.viewq.fleet.traffic;
 import com.google.protobuf.ByteString;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ClaimOrder;
 import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Complete;
@@ -121,10 +122,13 @@ final class Whims {
     }
     if (roll < 30) {
       Requeue.Builder requeue =
-          Requeue.newBuilder()
-              .setTask(task.getId())
-              .setToken(task.getToken())
-              .setDelayMs(delayMillis());
+          Requeue.newBuilder().setTask(task.getId()).setToken(task.getToken());
+      switch (dice.nextInt(12)) {
+        case 0 -> requeue.setDead(true);
+        case 1, 2 -> requeue.setCountAttempt(false);
+        case 3, 4, 5 -> requeue.setCountAttempt(true);
+        default -> requeue.setDelayMs(delayMillis());
+      }
       return Write.newBuilder().setRequeue(oneIn(3) ? requeue.setPriority(priority()) : requeue);
     }
     Complete.Builder complete =
@@ -197,6 +201,9 @@ final class Whims {
     Claim.Builder claim = Claim.newBuilder().addAllQueues(queues.subList(0, 1 + dice.nextInt(3)));
     if (oneIn(3)) {
       claim.setMax(1 + dice.nextInt(4));
+    }
+    if (oneIn(4)) {
+      claim.setOrder(ClaimOrder.PRIORITY);
     }
     return (oneIn(2) ? claim.setLeaseMs(leaseMillis()) : claim).build();
   }

@@ -350,7 +350,7 @@ class AuditTest {
           s.enqueue(task("t"));
           s.claim("a", grant("t", 1));
           Exchange extension = s.extend("a", "t", 1);
-          s.open("a", "spare's key", "spare", grant("t", 1));
+          s.open("a", "spare's key", "spare", grant("t", 1).setResumed(1));
           s.replay(extension, lie ? new String[0] : new String[] {"t"});
         });
   }

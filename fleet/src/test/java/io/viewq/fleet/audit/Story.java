@@ -208,6 +208,10 @@ final class Story {
   }
 
   private static QueueSettings.Builder settings() {
-    return QueueSettings.newBuilder().setLeaseMs(300_000).setMaxAttempts(25);
+    return QueueSettings.newBuilder()
+        .setLeaseMs(300_000)
+        .setMaxAttempts(25)
+        .setBackoffMs(0)
+        .setMaxBackoffMs(3_600_000);
   }
 }

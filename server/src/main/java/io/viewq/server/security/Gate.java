@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Who is at the other end of one client connection. */
 public final class Gate {
-  private static final int MAX_TOKEN_CHARS = 4 << 10;
 
   private final @Nullable TokenVerifier verifier;
   private TokenVerifier.@Nullable Verified presented;
@@ -27,7 +26,7 @@ public final class Gate {
 
   /** Checks a token's signature ahead of {@link #present}, and admits nobody. For any thread. */
   public void expect(String token) {
-    if (verifier != null && token.length() <= MAX_TOKEN_CHARS) {
+    if (verifier != null && token.length() <= TokenFormat.MAX_CHARS) {
       var _ = verifier.verify(token, null);
     }
   }
@@ -38,7 +37,7 @@ public final class Gate {
     if (verifier != null) {
       wasGranted = false;
       TokenVerifier.Verified last = presented;
-      presented = token.length() > MAX_TOKEN_CHARS ? null : verifier.verify(token, presented);
+      presented = token.length() > TokenFormat.MAX_CHARS ? null : verifier.verify(token, presented);
       clearedBy = presented == last ? clearedBy : null;
       if (presented == null && !token.isEmpty()) {
         throw unauthenticated(

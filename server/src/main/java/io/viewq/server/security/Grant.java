@@ -16,19 +16,29 @@ import io.viewq.server.config.ConfigException;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * What a token says, and so what its bearer may do. It holds no secret.
  *
  * @param id tells the token from all others
+ * @param roles the bearer may do what any of them may
  * @param name the bearer may act as the worker of this name, and as those named {@code NAME/...}
  * @param zonePrefix the bearer may use the zones whose names begin with it
  */
 public record Grant(
-    String id, Role role, String name, String zonePrefix, Optional<Instant> expiry) {
+    String id,
+    Set<Role> roles,
+    String name,
+    String zonePrefix,
+    QueueRights queues,
+    Optional<Instant> expiry) {
   /** For every client of a cluster that has no tokens. */
-  static final Grant UNLIMITED = new Grant("none", Role.ADMIN, "anyone", "", Optional.empty());
+  static final Grant UNLIMITED =
+      new Grant("none", Set.of(Role.ADMIN), "anyone", "", QueueRights.ALL, Optional.empty());
 
   /** Leaves room in a worker's name for a separator and a made-up part. */
   private static final int MAX_NAME_BYTES = Limits.NAME_BYTES - 20;
@@ -36,6 +46,11 @@ public record Grant(
   private static final SecureRandom RANDOM = new SecureRandom();
 
   public Grant {
+    roles = Set.copyOf(roles);
+    if (queues.isLimited() && roles.contains(Role.ADMIN)) {
+      throw new ConfigException(
+          "an admin may act as any worker, so its queues cannot be limited; choose another role");
+    }
     try {
       Fields.name("name", name);
       if (!zonePrefix.isEmpty()) {
@@ -53,15 +68,29 @@ public record Grant(
 
   /** Returns a grant with a new id, for all zones and all time. */
   public static Grant of(Role role, String name) {
-    return new Grant(randomWord(), role, name, "", Optional.empty());
+    return of(Set.of(role), name);
+  }
+
+  public static Grant of(Set<Role> roles, String name) {
+    return new Grant(randomWord(), roles, name, "", QueueRights.ALL, Optional.empty());
+  }
+
+  /** Returns the roles in a fixed order, with commas between them. */
+  public String role() {
+    return roles.stream().sorted().map(Role::toString).collect(Collectors.joining(","));
+  }
+
+  /** See {@link QueueRights}. */
+  public Grant claimingFrom(List<String> patterns) {
+    return new Grant(id, roles, name, zonePrefix, new QueueRights(patterns), expiry);
   }
 
   public Grant inZones(String prefix) {
-    return new Grant(id, role, name, prefix, expiry);
+    return new Grant(id, roles, name, prefix, queues, expiry);
   }
 
   public Grant until(Instant end) {
-    return new Grant(id, role, name, zonePrefix, Optional.of(end));
+    return new Grant(id, roles, name, zonePrefix, queues, Optional.of(end));
   }
 
   /**
@@ -85,16 +114,19 @@ public record Grant(
     if (request.hasGetWorker() && !Ownership.owns(name, request.getGetWorker().getWorker())) {
       require(Permission.READ_ANY_WORKER);
     }
-    if (role.has(
+    if (hasRoleWith(
         request.hasGetOperation() ? Permission.READ_ANY_WORKER : Permission.ACT_AS_ANY_WORKER)) {
       return valid;
     }
     Request.Builder confined = request.toBuilder().setActingAs(name);
-    if (!role.has(Permission.READ_ANY_WORKER)) {
+    if (!hasRoleWith(Permission.READ_ANY_WORKER)) {
       confined.clearWithEpisodes(); // A claim's episode is its token.
     }
     if (request.hasOpenSession()) {
       confined.setOpenSession(confine(request.getOpenSession()));
+    }
+    if (request.hasWrite() && queues.isLimited()) {
+      confined.setWrite(queues.confine(request.getWrite(), name));
     }
     return new ValidRequest(confined.build(), valid.fingerprint());
   }
@@ -110,10 +142,10 @@ public record Grant(
   }
 
   public void require(Permission permission) throws InvalidRequestException {
-    if (!role.has(permission)) {
+    if (!hasRoleWith(permission)) {
       throw forbidden(
           "A token with the role %s may not %s. Use one with another role."
-              .formatted(role, permission.phrase));
+              .formatted(role(), permission.phrase));
     }
     if ((permission == Permission.ADMINISTER || permission == Permission.BACK_UP)
         && !zonePrefix.isEmpty()) {
@@ -126,6 +158,15 @@ public record Grant(
       throw forbidden(
           "This token is only for zones whose names begin with '%s'.".formatted(zonePrefix));
     }
+  }
+
+  private boolean hasRoleWith(Permission permission) {
+    for (Role role : roles) {
+      if (role.has(permission)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private String confinePrefix(String asked) throws InvalidRequestException {
@@ -157,7 +198,7 @@ public record Grant(
     return HexFormat.of().toHexDigits(RANDOM.nextLong());
   }
 
-  private static InvalidRequestException forbidden(String message) {
+  static InvalidRequestException forbidden(String message) {
     return new InvalidRequestException(ErrorCode.FORBIDDEN, message);
   }
 }

@@ -3,13 +3,18 @@ package io.viewq.server.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.viewq.server.config.ConfigException;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -22,6 +27,7 @@ import tools.jackson.databind.json.JsonMapper;
 final class TokenFormat {
   static final String KEY_ALGORITHM = "RSA";
   static final int KEY_BITS = 2048;
+  static final int MAX_CHARS = 4 << 10;
 
   /** Never taken from the token, whose header is signed but not read. */
   private static final String SIGNATURE = "SHA256withRSA";
@@ -35,7 +41,14 @@ final class TokenFormat {
       JsonMapper.builder().enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).build();
 
   @JsonInclude(JsonInclude.Include.NON_NULL)
-  record Claims(int v, String jti, String role, String sub, String zones, @Nullable Long exp) {}
+  record Claims(
+      int v,
+      String jti,
+      String role,
+      String sub,
+      String zones,
+      @Nullable List<String> queues,
+      @Nullable Long exp) {}
 
   private TokenFormat() {}
 
@@ -43,7 +56,13 @@ final class TokenFormat {
     Long expiry = grant.expiry().map(Instant::getEpochSecond).orElse(null);
     Claims claims =
         new Claims(
-            VERSION, grant.id(), grant.role().toString(), grant.name(), grant.zonePrefix(), expiry);
+            VERSION,
+            grant.id(),
+            grant.role(),
+            grant.name(),
+            grant.zonePrefix(),
+            grant.queues().isLimited() ? grant.queues().patterns() : null,
+            expiry);
     String signed =
         BASE64.encodeToString(HEADER.getBytes(UTF_8))
             + "."
@@ -52,7 +71,13 @@ final class TokenFormat {
       Signature signature = Signature.getInstance(SIGNATURE);
       signature.initSign(key);
       signature.update(signed.getBytes(UTF_8));
-      return signed + "." + BASE64.encodeToString(signature.sign());
+      String token = signed + "." + BASE64.encodeToString(signature.sign());
+      if (token.length() > MAX_CHARS) {
+        throw new ConfigException(
+            "the token would have over %d characters; name fewer queues, or cover them with a PREFIX*"
+                .formatted(MAX_CHARS));
+      }
+      return token;
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("cannot sign a token", e);
     }
@@ -82,7 +107,11 @@ final class TokenFormat {
       return null;
     }
     Optional<Instant> expiry = Optional.ofNullable(claims.exp()).map(Instant::ofEpochSecond);
-    return new Grant(claims.jti(), Role.parse(claims.role()), claims.sub(), claims.zones(), expiry);
+    Set<Role> roles =
+        Stream.of(claims.role().split(",", -1)).map(Role::parse).collect(Collectors.toSet());
+    QueueRights queues =
+        claims.queues() == null ? QueueRights.ALL : new QueueRights(claims.queues());
+    return new Grant(claims.jti(), roles, claims.sub(), claims.zones(), queues, expiry);
   }
 
   private static byte[] decode(String part) {

@@ -3,6 +3,7 @@ package io.viewq.simulator.clients;
 import com.google.protobuf.ByteString;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ClaimOrder;
 import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Complete;
@@ -74,9 +75,7 @@ final class Commands {
     return switch (dice.between(0, 5)) {
       case 0, 1 -> write.setComplete(complete.setResult(payload()));
       case 2, 3 -> write.setComplete(complete.setNext(claim()));
-      case 4 ->
-          write.setRequeue(
-              Requeue.newBuilder().setTask(id).setToken(token).setDelayMs(delayMillis()));
+      case 4 -> write.setRequeue(requeue().setTask(id).setToken(token));
       default ->
           write.setExtend(
               Extend.newBuilder().setTask(id).setToken(token).setLeaseMs(leaseMillis()));
@@ -125,6 +124,15 @@ final class Commands {
     return enqueue;
   }
 
+  private Requeue.Builder requeue() {
+    Requeue.Builder requeue = Requeue.newBuilder();
+    return switch (dice.between(0, 7)) {
+      case 0 -> requeue.setDead(true);
+      case 1, 2 -> requeue.setCountAttempt(dice.chance(0.5));
+      default -> requeue.setDelayMs(delayMillis());
+    };
+  }
+
   private Release.Builder release() {
     Release.Builder release = Release.newBuilder().setTask(task());
     return dice.chance(0.5)
@@ -136,6 +144,7 @@ final class Commands {
     return Claim.newBuilder()
         .addAllQueues(dice.pick(dice.between(1, Queues.WORK.size()), Queues.WORK))
         .setMax(dice.spread(1, 4))
+        .setOrder(dice.chance(0.3) ? ClaimOrder.PRIORITY : ClaimOrder.QUEUES)
         .setLeaseMs(leaseMillis());
   }
 
@@ -145,6 +154,7 @@ final class Commands {
         .setQueue(queue)
         .setPaused(dice.chance(0.1))
         .setMaxAttempts(dice.between(1, 5))
+        .setBackoffMs(delayMillis())
         .setOnOverdue(queue.equals(Queues.LAPSING) ? OnOverdue.REQUEUE : OnOverdue.HOLD);
   }
 

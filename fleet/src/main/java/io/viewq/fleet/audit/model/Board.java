@@ -112,6 +112,7 @@ final class Board {
     task.token = token;
     task.holder = worker;
     task.attempt++;
+    task.resumed = 0;
     heldBy(worker).add(task);
     if (task.lock != null) {
       lockHolders.put(task.lock, task);

@@ -4,12 +4,17 @@ import static io.viewq.protocol.wire.ErrorCode.TASK_UNAVAILABLE;
 import static io.viewq.protocol.wire.TaskState.READY;
 
 import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ClaimOrder;
 import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.TaskState;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks that a claim got the tasks that it had to, and none that it must not. */
 final class Claiming {
@@ -19,7 +24,7 @@ final class Claiming {
     this.board = board;
   }
 
-  void fromQueues(Claim claim, String worker, List<ClaimedTask> given) {
+  void fromQueues(Claim claim, String worker, List<ClaimedTask> given, @Nullable String freedLock) {
     int max = claim.hasMax() ? claim.getMax() : 1;
     if (given.size() > max) {
       throw new Objection(Rule.RESULT, "the claim got more tasks than it asked for");
@@ -30,14 +35,20 @@ final class Claiming {
       if (place < 0) {
         throw new Objection(Rule.RESULT, "the claim did not name the queue of " + task);
       }
-      requireExhausted(claim.getQueuesList().subList(0, place));
-      firstAvailable(task.queue)
-          .filter(first -> first.isSurelyAheadOf(task))
-          .ifPresent(Claiming::passedOver);
+      for (String name : claim.getQueuesList()) {
+        firstAvailable(board.queue(name), freedLock)
+            .filter(first -> comesBefore(first, task, claim))
+            .ifPresent(Claiming::passedOver);
+      }
+      if (freedLock != null && freedLock.equals(task.lock)) {
+        moreUrgentForLockOf(task, READY).findAny().ifPresent(Claiming::passedOver);
+      }
       give(task, worker, claim.getLeaseMs(), shown);
     }
     if (given.size() < max) {
-      requireExhausted(claim.getQueuesList());
+      for (String name : claim.getQueuesList()) {
+        firstAvailable(board.queue(name), freedLock).ifPresent(Claiming::passedOver);
+      }
     }
   }
 
@@ -89,14 +100,36 @@ final class Claiming {
     Objection.requireSame(task.asClaim(shown, leaseMillis), shown);
   }
 
-  private void requireExhausted(List<String> queues) {
-    queues.forEach(name -> firstAvailable(board.queue(name)).ifPresent(Claiming::passedOver));
+  private static boolean comesBefore(Task one, Task other, Claim claim) {
+    List<String> queues = claim.getQueuesList();
+    if (one.queue.equals(other.queue)
+        || (claim.getOrder() == ClaimOrder.PRIORITY && one.priority != other.priority)) {
+      return one.isSurelyAheadOf(other);
+    }
+    return queues.indexOf(one.queue.name) < queues.indexOf(other.queue.name);
   }
 
-  private Optional<Task> firstAvailable(Queue queue) {
+  /** Returns the tasks to which a {@code next} leaves the task's lock once they are ready. */
+  private Stream<Task> moreUrgentForLockOf(Task task, TaskState state) {
+    return board.queues().stream()
+        .filter(queue -> !queue.equals(task.queue) && !queue.settings.getPaused())
+        .flatMap(queue -> queue.in(state).stream())
+        .filter(other -> Objects.equals(other.lock, task.lock) && other.priority < task.priority);
+  }
+
+  private boolean mayHaveYielded(Task task, @Nullable String freedLock) {
+    return freedLock != null
+        && freedLock.equals(task.lock)
+        && (moreUrgentForLockOf(task, READY).findAny().isPresent()
+            || moreUrgentForLockOf(task, TaskState.DELAYED).anyMatch(Task::isDue));
+  }
+
+  private Optional<Task> firstAvailable(Queue queue, @Nullable String freedLock) {
     return queue.settings.getPaused()
         ? Optional.empty()
-        : queue.in(READY).stream().filter(task -> board.lockHolder(task) == null).findFirst();
+        : queue.in(READY).stream()
+            .filter(task -> board.lockHolder(task) == null && !mayHaveYielded(task, freedLock))
+            .findFirst();
   }
 
   private static void passedOver(Task task) {

@@ -17,7 +17,12 @@ import java.util.TreeSet;
 final class Queue {
   final String name;
   QueueSettings settings =
-      QueueSettings.newBuilder().setLeaseMs(300_000).setMaxAttempts(25).build();
+      QueueSettings.newBuilder()
+          .setLeaseMs(300_000)
+          .setMaxAttempts(25)
+          .setBackoffMs(0)
+          .setMaxBackoffMs(3_600_000)
+          .build();
   private final Map<TaskState, Set<Task>> tasks = new EnumMap<>(TaskState.class);
 
   Queue(String name) {
@@ -64,6 +69,12 @@ final class Queue {
     }
     if (change.hasOnOverdue()) {
       changed.setOnOverdue(change.getOnOverdue());
+    }
+    if (change.hasBackoffMs()) {
+      changed.setBackoffMs(change.getBackoffMs());
+    }
+    if (change.hasMaxBackoffMs()) {
+      changed.setMaxBackoffMs(change.getMaxBackoffMs());
     }
     settings = changed.build();
   }

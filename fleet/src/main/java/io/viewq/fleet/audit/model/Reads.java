@@ -68,7 +68,9 @@ final class Reads {
       if (!unlisted.remove(task)) {
         throw new Objection(Rule.SINGLE_HOLDER, worker + " does not hold " + task);
       }
-      Objection.requireSame(task.asClaim(claim, claim.getLeaseMs()), claim);
+      Objection.requireSame(
+          task.asClaim(claim, claim.getLeaseMs()).toBuilder().setResumed(task.resumed).build(),
+          claim);
     }
     unlisted.forEach(task -> requireLeft(task, Task::isHeld));
   }

@@ -11,6 +11,7 @@ import static io.viewq.protocol.wire.TaskState.READY;
 import com.google.protobuf.ByteString;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.Requeue;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,8 @@ final class Task {
   long priority;
   TaskState state = TaskState.TASK_STATE_UNSPECIFIED;
   int attempt;
+  int uncountedAttempts;
+  int resumed;
   boolean cancelRequested;
 
   /** The current or last holder. */
@@ -83,21 +86,35 @@ final class Task {
         : readyByTick < other.readyFromTick;
   }
 
-  TaskState stateAfterRequeue(long delayMillis) {
+  TaskState stateAfterRequeue(Requeue requeue) {
     if (cancelRequested) {
       return CANCELLED;
     }
-    if (attempt >= queue.settings.getMaxAttempts()) {
+    if (requeue.getDead()
+        || (counts(requeue) && attempt - uncountedAttempts >= queue.settings.getMaxAttempts())) {
       return DEAD;
     }
-    return delayMillis > 0 ? DELAYED : READY;
+    return delayMillisAfter(requeue) > 0 ? DELAYED : READY;
+  }
+
+  static boolean counts(Requeue requeue) {
+    return requeue.getCountAttempt() || !requeue.hasCountAttempt();
+  }
+
+  long delayMillisAfter(Requeue requeue) {
+    if (requeue.hasDelayMs() || !counts(requeue)) {
+      return requeue.getDelayMs();
+    }
+    double doubled =
+        Math.scalb((double) queue.settings.getBackoffMs(), attempt - uncountedAttempts - 1);
+    return Math.min((long) doubled, queue.settings.getMaxBackoffMs());
   }
 
   TaskState stateAfterTimer() {
     if (state == DELAYED) {
       return READY;
     }
-    return canLapse() ? stateAfterRequeue(0) : OVERDUE;
+    return canLapse() ? stateAfterRequeue(Requeue.getDefaultInstance()) : OVERDUE;
   }
 
   /** Returns what a claim must show, which is {@code shown} for its time. */
@@ -105,6 +122,7 @@ final class Task {
     ClaimedTask.Builder claim =
         shown.toBuilder()
             .clearLock()
+            .clearResumed()
             .setId(id)
             .setQueue(queue.name)
             .setPayload(payload)
@@ -124,6 +142,8 @@ final class Task {
             .setState(state)
             .setPriority(priority)
             .setAttempt(attempt)
+            .setResumed(isHeld(state) ? resumed : 0)
+            .setCrashLooping(isHeld(state) && resumed > queue.settings.getMaxAttempts())
             .clearPayload()
             .clearResult();
     if (state != CANCELLED) {

@@ -49,7 +49,8 @@ final class Writes {
         if (!reply.hasClaims()) {
           throw new Objection(Rule.RESULT, "expected a list of tasks");
         }
-        claiming.fromQueues(write.getClaim(), worker, reply.getClaims().getTasksList());
+        claiming.fromQueues(
+            write.getClaim(), worker, reply.getClaims().getTasksList(), /* freedLock= */ null);
       }
       default -> onTask(write, worker, reply);
     }
@@ -161,7 +162,7 @@ final class Writes {
           held && write.getComplete().getToken() == task.token ? changed(COMPLETED) : stale;
       case REQUEUE ->
           held && write.getRequeue().getToken() == task.token
-              ? changed(task.stateAfterRequeue(write.getRequeue().getDelayMs()))
+              ? changed(task.stateAfterRequeue(write.getRequeue()))
               : stale;
       case EXTEND ->
           held && write.getExtend().getToken() == task.token
@@ -188,14 +189,18 @@ final class Writes {
 
   private void change(Write write, Task task, String worker, Reply reply) {
     TaskState state = reply.getChanged().getState();
-    task.attempt = write.hasRelease() && task.state == DEAD ? 0 : task.attempt;
+    if (write.hasRelease() && task.state == DEAD) {
+      task.attempt = 0;
+      task.uncountedAttempts = 0;
+    }
     eventOf(write, task, state).ifPresent(kind -> board.events.add(kind, task));
     switch (write.getCommandCase()) {
       case COMPLETE -> complete(write.getComplete(), task, worker, reply.getCompleted());
       case REQUEUE -> {
         Requeue requeue = write.getRequeue();
         task.priority = requeue.hasPriority() ? requeue.getPriority() : task.priority;
-        board.move(task, state, state == DELAYED ? requeue.getDelayMs() : 0);
+        board.move(task, state, state == DELAYED ? task.delayMillisAfter(requeue) : 0);
+        task.uncountedAttempts += Task.counts(requeue) ? 0 : 1;
       }
       case EXTEND ->
           board.move(task, CLAIMED, task.queue.leaseMillis(write.getExtend().getLeaseMs()));
@@ -235,7 +240,7 @@ final class Writes {
     task.result = complete.hasResult() ? complete.getResult() : null;
     board.move(task, COMPLETED, 0);
     if (complete.hasNext()) {
-      claiming.fromQueues(complete.getNext(), worker, result.getNext().getTasksList());
+      claiming.fromQueues(complete.getNext(), worker, result.getNext().getTasksList(), task.lock);
     }
   }
 

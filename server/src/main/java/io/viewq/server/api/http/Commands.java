@@ -7,6 +7,7 @@ import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ClaimOrder;
 import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Configure;
@@ -63,12 +64,14 @@ final class Commands {
   private static final Shape<Claim.Builder> NEXT =
       Shape.<Claim.Builder>empty()
           .required("queues", Commands::readQueues)
+          .optional("order", Commands::readOrder)
           .optional("max", (to, json) -> to.setMax(json.int32()))
           .optional("lease_ms", (to, json) -> to.setLeaseMs(json.int64()));
 
   private static final Shape<EitherClaim> CLAIM =
       Shape.<EitherClaim>empty()
           .optional("queues", (to, json) -> readQueues(to.claim, json))
+          .optional("order", (to, json) -> readOrder(to.claim, json))
           .optional("max", (to, json) -> to.claim.setMax(json.int32()))
           .optional("lease_ms", (to, json) -> to.claim.setLeaseMs(json.int64()))
           .optional("wait_ms", (to, json) -> to.waitMillis = json.int32())
@@ -87,7 +90,9 @@ final class Commands {
           .required("token", (to, json) -> to.setToken(json.int64()))
           .optional("delay_ms", (to, json) -> to.setDelayMs(json.int64()))
           .optional("priority", (to, json) -> to.setPriority(json.int64()))
-          .optional("reason", (to, json) -> to.setReason(json.string()));
+          .optional("reason", (to, json) -> to.setReason(json.string()))
+          .optional("dead", (to, json) -> to.setDead(json.bool()))
+          .optional("count_attempt", (to, json) -> to.setCountAttempt(json.bool()));
 
   private static final Shape<Extend.Builder> EXTEND =
       Shape.<Extend.Builder>empty()
@@ -125,6 +130,8 @@ final class Commands {
           .optional("paused", (to, json) -> to.setPaused(json.bool()))
           .optional("lease_ms", (to, json) -> to.setLeaseMs(json.int64()))
           .optional("max_attempts", (to, json) -> to.setMaxAttempts(json.int32()))
+          .optional("backoff_ms", (to, json) -> to.setBackoffMs(json.int64()))
+          .optional("max_backoff_ms", (to, json) -> to.setMaxBackoffMs(json.int64()))
           .optional("on_overdue", (to, json) -> to.setOnOverdueValue(onOverdue(json.string())));
 
   /** The body of {@code claim}, which is one of two commands. */
@@ -138,8 +145,9 @@ final class Commands {
       if (task == null) {
         return write.setClaim(claim);
       }
-      if (claim.getQueuesCount() > 0 || claim.hasMax()) {
-        throw invalid("A claim of one `task` takes neither `queues` nor `max`. Leave them out.");
+      if (claim.getQueuesCount() > 0 || claim.hasMax() || claim.getOrder() != ClaimOrder.QUEUES) {
+        throw invalid(
+            "A claim of one `task` takes neither `queues`, `max` nor `order`. Leave them out.");
       }
       ClaimTask.Builder scanned = ClaimTask.newBuilder().setTask(task);
       if (claim.hasLeaseMs()) {
@@ -182,6 +190,15 @@ final class Commands {
   private static void readQueues(Claim.Builder claim, JsonBody json)
       throws InvalidRequestException {
     json.array(Limits.QUEUES_PER_CLAIM, () -> claim.addQueues(json.string()));
+  }
+
+  private static void readOrder(Claim.Builder claim, JsonBody json) throws InvalidRequestException {
+    claim.setOrderValue(
+        switch (json.string()) {
+          case "queues" -> ClaimOrder.QUEUES_VALUE;
+          case "priority" -> ClaimOrder.PRIORITY_VALUE;
+          default -> -1; // Validation refuses it.
+        });
   }
 
   /** Any other word becomes an unknown value, for validation to refuse. */

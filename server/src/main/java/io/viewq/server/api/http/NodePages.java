@@ -167,8 +167,10 @@ final class NodePages {
     return Response.ok(
         json ->
             json.put("name", grant.name())
-                .put("role", grant.role().toString())
+                .put("role", grant.role())
                 .put("zone_prefix", grant.zonePrefix())
+                .strings(
+                    "queues", grant.queues().isLimited() ? grant.queues().patterns() : List.of("*"))
                 .strings("may", allowed));
   }
 

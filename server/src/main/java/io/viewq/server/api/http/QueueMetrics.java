@@ -18,6 +18,10 @@ final class QueueMetrics {
         gauge(
             "viewq_queue_oldest_ready_seconds",
             "For how long the oldest ready task has been ready, or 0 if there is none.");
+    GaugeSnapshot.Builder looping =
+        gauge(
+            "viewq_queue_crash_looping_tasks",
+            "Held tasks that were resumed more than max_attempts times. Absent if there is none.");
     for (QueueInfo queue : found.queues()) {
       Labels name = Labels.of("zone", queue.getZone(), "queue", queue.getQueue());
       tasks
@@ -27,13 +31,16 @@ final class QueueMetrics {
           .dataPoint(count(name, "overdue", queue.getOverdue()))
           .dataPoint(count(name, "dead", queue.getDead()));
       oldest.dataPoint(sample(name, queue.getOldestReadyMs() / 1e3));
+      if (queue.getCrashLooping() > 0) {
+        looping.dataPoint(sample(name, (double) queue.getCrashLooping()));
+      }
     }
     GaugeSnapshot.Builder incomplete =
         gauge(
                 "viewq_queue_metrics_incomplete",
                 "1 if this scrape lacks queues: they are too many, or a group did not answer.")
             .dataPoint(sample(Labels.EMPTY, found.isWhole() ? 0 : 1));
-    return MetricSnapshots.of(tasks.build(), oldest.build(), incomplete.build());
+    return MetricSnapshots.of(tasks.build(), oldest.build(), looping.build(), incomplete.build());
   }
 
   private static GaugeSnapshot.Builder gauge(String name, String help) {

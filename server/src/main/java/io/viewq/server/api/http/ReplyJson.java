@@ -147,6 +147,9 @@ public final class ReplyJson {
         .put("lease_ms", task.getLeaseMs())
         .putIf(task.hasLock(), "lock", task.getLock())
         .timeIf(task.hasEnqueuedAtMs(), "enqueued_at", task.getEnqueuedAtMs());
+    if (task.hasResumed()) {
+      json.put("resumed", task.getResumed());
+    }
   }
 
   private static void enqueued(JsonWriter json, EnqueuedTask task) {
@@ -216,7 +219,11 @@ public final class ReplyJson {
         .timeIf(task.hasEnqueuedAtMs(), "enqueued_at", task.getEnqueuedAtMs())
         .timeIf(task.hasClaimedAtMs(), "claimed_at", task.getClaimedAtMs())
         .timeIf(task.hasFinishedAtMs(), "finished_at", task.getFinishedAtMs())
-        .timeIf(task.hasDueAtMs(), "due_at", task.getDueAtMs());
+        .timeIf(task.hasDueAtMs(), "due_at", task.getDueAtMs())
+        .putIfSet("crash_looping", task.getCrashLooping());
+    if (task.getResumed() > 0) {
+      json.put("resumed", task.getResumed());
+    }
     if (task.hasEpisode()) {
       json.put("episode", task.getEpisode());
     }
@@ -265,6 +272,9 @@ public final class ReplyJson {
         .put("completed", queue.getCompleted())
         .put("cancelled", queue.getCancelled());
 
+    if (queue.getCrashLooping() > 0) {
+      json.put("crash_looping", queue.getCrashLooping());
+    }
     if (queue.hasOldestReadyMs()) {
       json.put("oldest_ready_ms", queue.getOldestReadyMs());
     }
@@ -276,5 +286,9 @@ public final class ReplyJson {
         .put("lease_ms", settings.getLeaseMs())
         .put("max_attempts", settings.getMaxAttempts())
         .put("on_overdue", settings.getOnOverdue());
+    if (settings.hasBackoffMs()) {
+      json.put("backoff_ms", settings.getBackoffMs())
+          .put("max_backoff_ms", settings.getMaxBackoffMs());
+    }
   }
 }

@@ -217,9 +217,10 @@ final class ZoneRoutes {
     if (query.containsKey("name") && !query.containsKey("state")) {
       return Sought.NAMED_TASKS;
     }
-    return switch (state(query.getOrDefault("state", ""))) {
-      case OVERDUE -> Sought.OVERDUE_TASKS;
-      case DEAD -> Sought.DEAD_TASKS;
+    return switch (query.getOrDefault("state", "")) {
+      case "overdue" -> Sought.OVERDUE_TASKS;
+      case "dead" -> Sought.DEAD_TASKS;
+      case "crash_looping" -> Sought.CRASH_LOOPING_TASKS;
       default -> Sought.SOUGHT_UNSPECIFIED;
     };
   }
