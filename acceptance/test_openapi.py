@@ -71,6 +71,7 @@ class OpenApiTest(unittest.TestCase):
         self.tour_retries()
         self.tour_a_lost_task()
         self.tour_a_crash_loop()
+        self.tour_waves()
         self.tour_reads()
         self.tour_events()
         self.tour_inspection()
@@ -147,6 +148,21 @@ class OpenApiTest(unittest.TestCase):
         self.assertEqual(self.call("getQueue", queue="risky")["crash_looping"], 1)
         (task,) = self.call("searchTasks", state="crash_looping", zone_prefix=self.zone)["tasks"]
         self.assertEqual((task["id"], task["state"]), ("poison", "claimed"))
+
+    def tour_waves(self) -> None:
+        where = {"tag": "wave", "queue": "waves"}
+        tasks = [{"id": f"wave-{n}", "payload": n, "tag": "wave"} for n in range(4)]
+        self.call("enqueue", {"queue": "waves", "tasks": tasks})
+        claims = self.call("claim", {"queues": ["waves"], "max": 3})["tasks"]
+        done = [{"task": it["id"], "token": it["token"], "result": 1} for it in claims[:2]]
+        self.assertEqual(self.call("complete", {"tasks": done})["completed"], 2)
+        self.assertEqual(self.call("complete", {"tasks": done})["error"]["task"], "wave-0")
+        self.assertEqual(self.call("update", {"where": where, "priority": 1})["updated"], 1)
+        self.assertEqual(self.call("release", {"where": where, "state": "dead"})["released"], 0)
+        recalled = self.call("cancel", {"where": where})
+        self.assertEqual((recalled["cancelled"], recalled["cancel_requested"]), (1, 1))
+        self.assertEqual(self.call("getTag", tag="wave")["claimed"], 1)
+        self.assertEqual(self.call("getTask", id="wave-3")["tag"], "wave")
 
     def tour_reads(self) -> None:
         for task in "abcz":
@@ -271,30 +287,33 @@ class OpenApiTest(unittest.TestCase):
 
     def test_the_server_takes_no_other_fields_or_parameters(self) -> None:
         """A server that refuses a stranger names all that it would take."""
-        for name, schema, path in self.objects_in_requests():
+        for name, example, schema, path in self.objects_in_requests():
             with self.subTest(name=name, path=path):
                 listed = {
                     f for part in self.contract.parts(schema) for f in part.get("properties", {})
                 }
-                self.assertEqual(
-                    _offered(self.call(name, self.example(name, path, "?", 0))), listed
-                )
+                self.assertEqual(_offered(self.call(name, _edited(example, path, "?", 0))), listed)
         for name, operation in self.contract.operations.items():
             if listed := {p["name"] for p in operation.parameters if p["in"] == "query"}:
                 self.assertEqual(_offered(self.call(name, stranger=0)), listed, name)
 
     def test_required_fields_and_bounds_are_the_servers(self) -> None:
         self.call("enqueue", {"queue": "pick", "tasks": [{"payload": 0}]})
-        for name, schema, path in self.objects_in_requests():
+        for name, example, schema, path in self.objects_in_requests():
             shape = next(part for part in self.contract.parts(schema) if "properties" in part)
+            forms = [form["required"] for form in shape.get("anyOf", [])]
+            required = shape.get("required") or [f for it in forms if it[0] in example for f in it]
             for field, rule in shape["properties"].items():
+                if forms and field not in example:
+                    self.assertTrue(any(field in other for other in self.examples(name)), field)
+                    continue
                 trials = [
-                    (..., field not in shape.get("required", [])),
+                    (..., field not in required),
                     *_edges(self.contract, rule),
                 ]
                 for value, is_valid in trials:
                     with self.subTest(name=name, field=field, value=str(value)[:30]):
-                        answer = self.call(name, self.example(name, path, field, value))
+                        answer = self.call(name, _edited(example, path, field, value))
                         code = answer.get("error", {}).get("code")
                         self.assertEqual(
                             code not in ("invalid_request", "too_large"), is_valid, code
@@ -302,33 +321,42 @@ class OpenApiTest(unittest.TestCase):
                         # So that no claim has to wait.
                         self.call("enqueue", {"queue": "pick", "tasks": [{"payload": 0}]})
 
-    def objects_in_requests(self) -> Iterator[tuple[str, Json, list[Any]]]:
-        """Yields each operation's name, and the schema and place of each object in its body."""
+    def objects_in_requests(self) -> Iterator[tuple[str, Json, Json, list[Any]]]:
+        """Yields each operation's name and examples, and the schema and place of their objects."""
         for name, operation in self.contract.operations.items():
-            if operation.body:
-                yield name, operation.body["schema"], []
-                for field, rule in operation.body["schema"].get("properties", {}).items():
-                    if "properties" in rule:
-                        yield name, rule, [field]
+            for example in self.examples(name):
+                schema = (operation.body or {})["schema"]
+                yield name, example, schema, []
+                for field, rule in schema.get("properties", {}).items():
+                    if "anyOf" in schema and field not in example:
+                        continue
+                    if "properties" in self.contract.resolve(rule):
+                        yield name, example, rule, [field]
                     elif "properties" in self.contract.resolve(rule.get("items", {})):
-                        yield name, rule["items"], [field, 0]
+                        yield name, example, rule["items"], [field, 0]
 
-    def example(self, name: str, path: list[Any], field: str, value: object) -> Json:
-        """Returns the file's example with one field set, or taken out if the value is `...`."""
-        body: Json = copy.deepcopy((self.contract.operations[name].body or {})["example"])
-        target = body
-        for step in path:
-            target = target[step]
-        target[field] = value
-        if value is ...:
-            del target[field]
-        return body
+    def examples(self, name: str) -> list[Json]:
+        """A body that has two forms has an example of each."""
+        body = self.contract.operations[name].body
+        return [body["example"], *body["schema"].get("examples", [])] if body else []
 
     def test_the_contract_can_fail(self) -> None:
         for wrong in (b'{"live": true, "extra": 1}', b'{"live": 1.5}', b"{}"):
             with self.subTest(wrong), self.assertRaisesRegex(Exception, "extra|True|required"):
                 self.contract.judge("live", None, 200, "application/json", wrong)
         self.assertIn("live", self.contract.uncovered())
+
+
+def _edited(example: Json, path: list[Any], field: str, value: object) -> Json:
+    """Returns the example with one field set, or taken out if the value is `...`."""
+    body = copy.deepcopy(example)
+    target = body
+    for step in path:
+        target = target[step]
+    target[field] = value
+    if value is ...:
+        del target[field]
+    return body
 
 
 def _blank(path: str) -> str:
@@ -343,7 +371,13 @@ def _offered(answer: Json) -> set[str]:
 def _edges(contract: Contract, rule: Json) -> Iterator[tuple[object, bool]]:
     """Yields values on and just beyond each bound, and whether the file allows them."""
     rule = contract.resolve(rule)
-    item = {"payload": 0} if "properties" in contract.resolve(rule.get("items", {})) else "q"
+    fields = contract.resolve(rule.get("items", {})).get("properties", {})
+
+    def item(place: int) -> object:
+        if "token" in fields:
+            return {"task": f"t{place}", "token": 1}
+        return {"payload": 0} if fields else "q"
+
     for bound, step in (("min", -1), ("max", 1)):
         for beyond in (0, step):
             if bound + "imum" in rule:
@@ -351,6 +385,6 @@ def _edges(contract: Contract, rule: Json) -> Iterator[tuple[object, bool]]:
             if bound + "Length" in rule:
                 yield "x" * (rule[bound + "Length"] + beyond), not beyond
             if bound + "Items" in rule:
-                yield [item] * (rule[bound + "Items"] + beyond), not beyond
+                yield list(map(item, range(rule[bound + "Items"] + beyond))), not beyond
     if "enum" in rule:
         yield from [*((word, True) for word in rule["enum"]), ("stranger", False)]

@@ -21,7 +21,9 @@ from viewq.records import (
     NewTask,
     Outcome,
     Queue,
+    Recalled,
     Settings,
+    Tag,
     Task,
 )
 from viewq.session import Session
@@ -43,9 +45,11 @@ __all__ = [
     "Outcome",
     "OutcomeUnknownError",
     "Queue",
+    "Recalled",
     "Session",
     "SessionEndedError",
     "Settings",
+    "Tag",
     "Task",
     "TaskError",
     "ViewqError",

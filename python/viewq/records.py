@@ -45,6 +45,7 @@ class NewTask:
     delay_ms: int | None = None
     lock: str | None = None
     reply_to: str | None = None
+    tag: str | None = None
 
 
 @dataclass(frozen=True)
@@ -70,6 +71,7 @@ class Claim(_Record):
     lease_ms: int
     lock: str | None = None
     enqueued_at: datetime | None = field(default=None, compare=False)
+    tag: str | None = None
 
 
 @dataclass(frozen=True)
@@ -99,6 +101,7 @@ class Task(_Record):
     claimed_at: datetime | None = field(default=None, compare=False)
     finished_at: datetime | None = field(default=None, compare=False)
     due_at: datetime | None = field(default=None, compare=False)
+    tag: str | None = None
 
 
 @dataclass(frozen=True)
@@ -117,6 +120,7 @@ class Event(_Record):
     lock: str | None = None
     reason: str | None = None
     result: Any = None
+    tag: str | None = None
 
 
 @dataclass(frozen=True)
@@ -153,6 +157,29 @@ class Queue(Settings):
     completed: int
     cancelled: int
     oldest_ready_ms: int | None = field(default=None, compare=False)
+
+
+@dataclass(frozen=True)
+class Tag(_Record):
+    """A tag's tasks, counted by state."""
+
+    tag: str
+    ready: int
+    delayed: int
+    blocked: int
+    claimed: int
+    overdue: int
+    dead: int
+    completed: int
+    cancelled: int
+
+
+@dataclass(frozen=True)
+class Recalled(_Record):
+    """How many tasks a recall cancelled, and how many it found held."""
+
+    cancelled: int
+    cancel_requested: int
 
 
 @dataclass(frozen=True)

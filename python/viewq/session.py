@@ -1,10 +1,10 @@
 """The verbs."""
 
 from collections.abc import Mapping, Sequence
-from typing import Any
+from typing import Any, Literal
 
 from viewq.errors import TaskError
-from viewq.records import Change, Claim, Enqueued, NewTask, OnOverdue, Settings, Task
+from viewq.records import Change, Claim, Enqueued, NewTask, OnOverdue, Recalled, Settings, Task
 from viewq.writer import Writer
 
 _MAX_WAIT_MS = 60_000
@@ -53,10 +53,23 @@ class Session:
         next_lease_ms: int | None = None,
     ) -> list[Claim]:
         """Completes a task and, if queues are named, claims the next from them in the same step."""
-        queues = [next_from] if isinstance(next_from, str) else list(next_from)
-        claim = _given(queues=queues, lease_ms=next_lease_ms) if queues else None
+        claim = _next(next_from, next_lease_ms)
         body = _given(task=task.id, token=task.token, result=result, next=claim)
         return _still_held(self._write("complete", body))
+
+    def complete_all(
+        self,
+        tasks: Sequence[Claim],
+        results: Mapping[str, Any] | None = None,
+        *,
+        next_from: str | Sequence[str] = (),
+    ) -> list[Claim]:
+        """Completes up to 1,000 tasks, all or none. `results` has theirs by id."""
+        results = results or {}
+        if strangers := results.keys() - {task.id for task in tasks}:
+            raise ValueError(f"results has ids that are not among the tasks: {sorted(strangers)}.")
+        listed = [_given(task=it.id, token=it.token, result=results.get(it.id)) for it in tasks]
+        return _still_held(self._write("complete", _given(tasks=listed, next=_next(next_from))))
 
     def requeue(
         self,
@@ -104,6 +117,34 @@ class Session:
         """Changes the priority or the queue of a ready or delayed task."""
         return self._change("update", task=task_id, priority=priority, queue=queue)
 
+    def cancel_all(self, *, tag: str | None = None, queue: str | None = None) -> Recalled:
+        """Recalls the tasks with a tag, in a queue, or both. That holds at once."""
+        return Recalled.of(self._write("cancel", {"where": _given(tag=tag, queue=queue)}))
+
+    def update_all(
+        self,
+        *,
+        tag: str | None = None,
+        queue: str | None = None,
+        priority: int | None = None,
+        to_queue: str | None = None,
+    ) -> int:
+        """Gives those that wait a priority or another queue, and counts them."""
+        body = _given(where=_given(tag=tag, queue=queue), priority=priority, queue=to_queue)
+        return int(self._write("update", body)["updated"])
+
+    def release_all(
+        self,
+        state: Literal["dead", "overdue"],
+        *,
+        tag: str | None = None,
+        queue: str | None = None,
+        reason: str | None = None,
+    ) -> int:
+        """Releases those in that state, and counts them. It spares any that change meanwhile."""
+        body = _given(where=_given(tag=tag, queue=queue), state=state, reason=reason)
+        return int(self._write("release", body)["released"])
+
     def configure(
         self,
         queue: str,
@@ -125,6 +166,11 @@ class Session:
 
 def _given(**fields: object) -> dict[str, object]:
     return {name: value for name, value in fields.items() if value is not None}
+
+
+def _next(next_from: str | Sequence[str], lease_ms: int | None = None) -> dict[str, object] | None:
+    queues = [next_from] if isinstance(next_from, str) else list(next_from)
+    return _given(queues=queues, lease_ms=lease_ms) if queues else None
 
 
 def _still_held(answer: Mapping[str, Any]) -> list[Claim]:

@@ -8,7 +8,7 @@ from urllib.parse import quote, urlencode
 
 from viewq.fate import outcome_unknown
 from viewq.feed import pages_after
-from viewq.records import Claim, Event, EventPage, Outcome, Queue, Task, Unfinished
+from viewq.records import Claim, Event, EventPage, Outcome, Queue, Tag, Task, Unfinished
 from viewq.request import Request
 from viewq.session import Session
 from viewq.transport import Transport
@@ -98,6 +98,10 @@ class Zone:
 
     def queues(self) -> list[Queue]:
         return [Queue.of(queue) for queue in self._get("queues")["queues"]]
+
+    def tag(self, name: str) -> Tag:
+        """Counts a tag's tasks by state."""
+        return Tag.of(self._get("tags", name))
 
     def held_by(self, worker: str) -> list[Claim]:
         """Returns what a worker holds, oldest claim first, up to 100,000 tasks or 16 MiB."""

@@ -204,8 +204,10 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [task, token]
+              description: One `task`, or many `tasks` of which all are completed or none.
+              anyOf: [required: [task, token], required: [tasks]]
               properties:
+                tasks: { type: array, minItems: 1, maxItems: 1000, items: { $ref: "#/components/schemas/Completion" } }
                 task: { $ref: "#/components/schemas/TaskId" }
                 token: { $ref: "#/components/schemas/Token" }
                 result: { $ref: "#/components/schemas/Payload" }
@@ -218,6 +220,7 @@ paths:
                     max: { $ref: "#/components/schemas/Max" }
                     lease_ms: { $ref: "#/components/schemas/Lease" }
                     order: { $ref: "#/components/schemas/ClaimOrder" }
+              examples: [{ tasks: [{ task: order-1, token: 7 }] }]
             example: { task: order-1, token: 7, result: { picked: 2 }, next: { queues: [pick] } }
       responses:
         "200":
@@ -227,8 +230,12 @@ paths:
             application/json:
               schema:
                 allOf:
-                  - $ref: "#/components/schemas/Changed"
+                  - $ref: "#/components/schemas/Written"
                   - $ref: "#/components/schemas/Claimed"
+                anyOf: [required: [state], required: [completed]]
+                properties:
+                  state: { $ref: "#/components/schemas/State" }
+                  completed: { $ref: "#/components/schemas/Count" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/zones/{zone}/requeue:
@@ -288,7 +295,7 @@ paths:
     post:
       tags: [Writes]
       operationId: cancel
-      summary: Cancel a task that nobody holds, or ask its holder to stop
+      summary: Cancel a task or recall a wave. Holders are only asked to stop
       parameters: *write
       requestBody:
         required: true
@@ -297,12 +304,25 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [task]
+              anyOf: [required: [task], required: [where]]
               properties:
                 task: { $ref: "#/components/schemas/TaskId" }
+                where: { $ref: "#/components/schemas/Where" }
+              examples: [{ where: { tag: wave-7, queue: pick } }]
             example: { task: order-1 }
       responses:
-        "200": { $ref: "#/components/responses/Marked" }
+        "200":
+          description: The task's state and whether its holder has been asked to stop or, with `where`, counts.
+          headers: { Idempotency-Key: { $ref: "#/components/headers/Echo" } }
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Written"]
+                anyOf: [required: [state, cancel_requested], required: [cancelled, cancel_requested]]
+                properties:
+                  state: { $ref: "#/components/schemas/State" }
+                  cancelled: { $ref: "#/components/schemas/Count" }
+                  cancel_requested: { type: [boolean, integer] }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/zones/{zone}/release:
@@ -318,9 +338,11 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [task]
+              anyOf: [required: [task], required: [where, state]]
               properties:
                 task: { $ref: "#/components/schemas/TaskId" }
+                where: { $ref: "#/components/schemas/Where" }
+                state: { enum: [dead, overdue], description: Only with `where`. }
                 reason: { $ref: "#/components/schemas/Reason" }
                 expect:
                   description: >-
@@ -334,9 +356,20 @@ paths:
                     attempt: { type: integer, minimum: 1, maximum: 2147483647 }
                     cancel_requested: { type: boolean }
                     episode: { type: integer, minimum: 1, maximum: 9007199254740991, description: As a read gave it. }
+              examples: [{ where: { tag: wave-7, queue: pick }, state: dead }]
             example: { task: order-1, reason: robot towed away, expect: { holder: robot-12 } }
       responses:
-        "200": { $ref: "#/components/responses/Changed" }
+        "200":
+          description: The task's new state or, with `where`, a count.
+          headers: { Idempotency-Key: { $ref: "#/components/headers/Echo" } }
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Written"]
+                anyOf: [required: [state], required: [released]]
+                properties:
+                  state: { $ref: "#/components/schemas/State" }
+                  released: { $ref: "#/components/schemas/Count" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/zones/{zone}/update:
@@ -352,14 +385,26 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [task]
+              anyOf: [required: [task], required: [where]]
               properties:
                 task: { $ref: "#/components/schemas/TaskId" }
+                where: { $ref: "#/components/schemas/Where" }
                 priority: { $ref: "#/components/schemas/Priority" }
                 queue: { $ref: "#/components/schemas/Name" }
+              examples: [{ where: { tag: wave-7, queue: pick }, priority: -1, queue: express }]
             example: { task: order-1, priority: -1 }
       responses:
-        "200": { $ref: "#/components/responses/Changed" }
+        "200":
+          description: The task's state or, with `where`, a count.
+          headers: { Idempotency-Key: { $ref: "#/components/headers/Echo" } }
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Written"]
+                anyOf: [required: [state], required: [updated]]
+                properties:
+                  state: { $ref: "#/components/schemas/State" }
+                  updated: { $ref: "#/components/schemas/Count" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/zones/{zone}/configure:
@@ -528,6 +573,34 @@ paths:
                 properties:
                   tasks: { type: array, items: { $ref: "#/components/schemas/Task" } }
                   next: { $ref: "#/components/schemas/Next" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/zones/{zone}/tags/{tag}:
+    get:
+      tags: [Reads]
+      operationId: getTag
+      summary: Count a tag's tasks by state
+      parameters:
+        - $ref: "#/components/parameters/Zone"
+        - { name: tag, in: path, required: true, schema: { $ref: "#/components/schemas/Name" } }
+      responses:
+        "200":
+          description: An unused or forgotten tag has zeros.
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Ordered"]
+                required: [tag, ready, delayed, blocked, claimed, overdue, dead, completed, cancelled]
+                properties:
+                  tag: { type: string }
+                  ready: { $ref: "#/components/schemas/Count" }
+                  delayed: { $ref: "#/components/schemas/Count" }
+                  blocked: { $ref: "#/components/schemas/Count" }
+                  claimed: { $ref: "#/components/schemas/Count" }
+                  overdue: { $ref: "#/components/schemas/Count" }
+                  dead: { $ref: "#/components/schemas/Count" }
+                  completed: { $ref: "#/components/schemas/Count" }
+                  cancelled: { $ref: "#/components/schemas/Count" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/zones/{zone}/workers/{worker}:
@@ -1314,6 +1387,24 @@ components:
         [failover, handover, cold_start, full_roster, recovered, founded, resumed, joined, removed,
          wished, enlisted, seated, released, restored]
 
+    Where:
+      description: >-
+        In place of `task`: all tasks that have this tag and are in this queue as the operation begins.
+        It is answered when it is done. Until then its copies may get 504, and it goes on regardless.
+      type: object
+      additionalProperties: false
+      minProperties: 1
+      properties:
+        tag: { $ref: "#/components/schemas/Name" }
+        queue: { $ref: "#/components/schemas/Name" }
+    Completion:
+      type: object
+      additionalProperties: false
+      required: [task, token]
+      properties:
+        task: { $ref: "#/components/schemas/TaskId" }
+        token: { $ref: "#/components/schemas/Token" }
+        result: { $ref: "#/components/schemas/Payload" }
     NewTask:
       type: object
       additionalProperties: false
@@ -1326,6 +1417,7 @@ components:
         lock:
           $ref: "#/components/schemas/Name"
           description: Of a zone's tasks with one lock, at most one is held at a time.
+        tag: { $ref: "#/components/schemas/Name", description: "Such as its wave's. See `where`." }
         reply_to:
           $ref: "#/components/schemas/Name"
           description: The queue that gets `{task, state, worker?, result?}` for its outcome.
@@ -1368,6 +1460,7 @@ components:
         lease_ms: { $ref: "#/components/schemas/Count", description: "In `held`, what remains." }
         resumed: { $ref: "#/components/schemas/Count", description: "In `held`, how many sessions its worker has opened while holding it." }
         lock: { type: string }
+        tag: { type: string }
         enqueued_at: { $ref: "#/components/schemas/Time" }
     Generation:
       type: integer
@@ -1392,6 +1485,7 @@ components:
         cancel_requested: { type: boolean }
         payload: { $ref: "#/components/schemas/Payload", description: Absent once it has finished. }
         lock: { type: string }
+        tag: { type: string }
         holder: { type: string }
         result: { $ref: "#/components/schemas/Payload" }
         reason: { type: string, description: That of the last `requeue` or `release`. }
@@ -1421,6 +1515,7 @@ components:
         worker: { type: string, description: "The task's holder, also if this change took it away." }
         by: { type: string, description: The worker whose session made the change. A timer has none. }
         lock: { type: string }
+        tag: { type: string }
         reason: { type: string }
         result: { $ref: "#/components/schemas/Payload" }
     EventLimit: { type: integer, minimum: 1, maximum: 10000, default: 1000 }
@@ -1477,6 +1572,7 @@ components:
             message: { type: string, description: The cause and what to do. }
             state: { $ref: "#/components/schemas/State" }
             holder: { type: string }
+            task: { type: string, description: "In a `complete` of many tasks, the first that was refused." }
             generation: { $ref: "#/components/schemas/Generation" }
             next: { type: string }
         position: { $ref: "#/components/schemas/Count" }

@@ -77,6 +77,7 @@ enum Topic {
       QueryCommands.HistoryCommand.class,
       QueryCommands.TasksCommand.class,
       QueryCommands.QueuesCommand.class,
+      QueryCommands.TagCommand.class,
       QueryCommands.WorkerCommand.class,
       QueryCommands.LockCommand.class,
       QueryCommands.OperationCommand.class),

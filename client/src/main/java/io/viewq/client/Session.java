@@ -11,17 +11,21 @@ import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Complete;
+import io.viewq.protocol.wire.Completion;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.QueueSettings;
+import io.viewq.protocol.wire.Recalled;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Requeue;
 import io.viewq.protocol.wire.SessionOpened;
+import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Update;
+import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.Write;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -150,6 +154,19 @@ public final class Session {
     return requeue(Requeue.newBuilder().setTask(task.getId()).setToken(task.getToken()).build());
   }
 
+  /**
+   * Completes up to 1,000 tasks, all or none, and then claims like {@link #complete(ClaimedTask,
+   * String...)}.
+   */
+  public Operation<List<ClaimedTask>> completeAll(List<ClaimedTask> tasks, String... nextFrom) {
+    Complete.Builder complete = Complete.newBuilder();
+    tasks.forEach(
+        task ->
+            complete.addTasks(
+                Completion.newBuilder().setTask(task.getId()).setToken(task.getToken())));
+    return complete((nextFrom.length > 0 ? complete.setNext(oneFrom(nextFrom)) : complete).build());
+  }
+
   /** Gives a task back, to be ready again after the delay. */
   public Operation<Changed> requeue(ClaimedTask task, Duration delay) {
     return requeue(
@@ -189,12 +206,53 @@ public final class Session {
 
   /** Also takes a task whose lease is running, if the release's {@code expect} describes it. */
   public Operation<Changed> release(Release release) {
+    if (release.hasWhere()) {
+      throw new IllegalArgumentException("give a release with a `where` to releaseAll()");
+    }
     return operation(Write.newBuilder().setRelease(release), Reply::getChanged);
   }
 
   /** Changes the priority or the queue of a ready or delayed task. */
   public Operation<Changed> update(Update update) {
+    if (update.hasWhere()) {
+      throw new IllegalArgumentException("give an update with a `where` to updateAll()");
+    }
     return operation(Write.newBuilder().setUpdate(update), Reply::getChanged);
+  }
+
+  /**
+   * Recalls the tasks with a tag, in a queue, or both: it cancels those that nobody holds, and asks
+   * the holders of the others to stop. That holds at once, however many they are.
+   */
+  public Operation<Recalled> cancelAll(Where where) {
+    return operation(
+        Write.newBuilder().setCancel(Cancel.newBuilder().setWhere(where)), Reply::getRecalled);
+  }
+
+  /** Gives those that wait a priority, and counts them. */
+  public Operation<Long> reprioritizeAll(Where where, long priority) {
+    return updateAll(Update.newBuilder().setWhere(where).setPriority(priority).build());
+  }
+
+  /** Takes an update that has a {@code where}, and counts the tasks that it changed. */
+  public Operation<Long> updateAll(Update update) {
+    if (!update.hasWhere()) {
+      throw new IllegalArgumentException("the update has no `where`; give one task to update()");
+    }
+    return operation(Write.newBuilder().setUpdate(update), Reply::getUpdated);
+  }
+
+  /** Releases those that are {@code DEAD}, or those that are {@code OVERDUE}, and counts them. */
+  public Operation<Long> releaseAll(Where where, TaskState state) {
+    return releaseAll(Release.newBuilder().setWhere(where).setState(state).build());
+  }
+
+  /** Takes a release that has a {@code where}. It spares a task that changes before its turn. */
+  public Operation<Long> releaseAll(Release release) {
+    if (!release.hasWhere()) {
+      throw new IllegalArgumentException("the release has no `where`; give one task to release()");
+    }
+    return operation(Write.newBuilder().setRelease(release), Reply::getReleased);
   }
 
   /** Changes the named settings of a queue; the result is all of them. */

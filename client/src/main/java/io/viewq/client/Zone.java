@@ -8,6 +8,7 @@ import io.viewq.protocol.wire.GetHistory;
 import io.viewq.protocol.wire.GetLock;
 import io.viewq.protocol.wire.GetOperation;
 import io.viewq.protocol.wire.GetQueue;
+import io.viewq.protocol.wire.GetTag;
 import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.GetWorker;
 import io.viewq.protocol.wire.ListQueues;
@@ -20,6 +21,7 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolve;
 import io.viewq.protocol.wire.Resolved;
+import io.viewq.protocol.wire.TagInfo;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskPage;
 import io.viewq.protocol.wire.TaskState;
@@ -137,6 +139,11 @@ public final class Zone {
   /** Reads a queue's counts and settings. */
   public Call<QueueInfo> queue(String queue) {
     return call(request().setGetQueue(GetQueue.newBuilder().setQueue(queue)), Reply::getQueue);
+  }
+
+  /** Counts a tag's tasks by state. */
+  public Call<TagInfo> tag(String tag) {
+    return call(request().setGetTag(GetTag.newBuilder().setTag(tag)), Reply::getTag);
   }
 
   /** Reads every queue's counts and settings. */

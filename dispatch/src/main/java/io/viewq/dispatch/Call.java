@@ -210,6 +210,7 @@ final class Call {
     Write write = request.getWrite();
     int tasks =
         write.getEnqueue().getTasksCount()
+            + write.getComplete().getTasksCount()
             + write.getClaim().getMax()
             + write.getComplete().getNext().getMax();
     return Math.max(1, tasks) + request.getSerializedSize() / BYTES_PER_WORK;

@@ -1,7 +1,10 @@
 package io.viewq.dispatch;
 
+import io.viewq.dispatch.tasks.EntryLimits;
 import io.viewq.protocol.Limits;
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
 
@@ -44,11 +47,16 @@ final class DiskGate {
   long reservationFor(Request request) {
     long mostBytes = mostBytesOf(request);
     Write write = request.getWrite();
-    long tasks = mostTasksOf(write) + (waitsForItsPages(write) ? 1 : 0);
+    long tasks = mostTasksOf(write) + (waitsForItsPages(write) ? mostChangedBy(write) : 0);
     long furtherBytes = PAGE_BYTES * tasks - mostBytes;
     return furtherBytes <= 0
         ? mostBytes
         : mostBytes + Math.clamp(room.unreservedBytes(), 0, furtherBytes);
+  }
+
+  /** The rest of an operation with a {@code where} is paced like the timers' requeues. */
+  private static long mostChangedBy(Write write) {
+    return Requests.whereOf(write).isPresent() ? EntryLimits.FIRST_STEPS : 1;
   }
 
   private static long mostTasksOf(Write write) {
@@ -70,7 +78,8 @@ final class DiskGate {
     Write write = request.getWrite();
     long tasks = mostTasksOf(write);
     return Math.min(tasks * Limits.PAYLOAD_BYTES, MOST_CLAIMED_BYTES)
-        + OVERHEAD_BYTES * (1 + tasks + write.getEnqueue().getTasksCount())
+        + OVERHEAD_BYTES
+            * (1 + tasks + write.getEnqueue().getTasksCount() + write.getComplete().getTasksCount())
         + (long) COPIES * request.getSerializedSize();
   }
 
@@ -133,7 +142,7 @@ final class DiskGate {
     if (request.hasOpenSession()) {
       return Growth.SESSION;
     }
-    if (write.hasEnqueue() || write.getComplete().getResult().size() > SLIGHT_RESULT_BYTES) {
+    if (write.hasEnqueue() || hasLargeResult(write.getComplete())) {
       return Growth.LASTING;
     }
     boolean mayFindTasks =
@@ -144,6 +153,14 @@ final class DiskGate {
       return Growth.PAYLOADS;
     }
     return waitsForItsPages(write) ? Growth.PAGES : Growth.SLIGHT;
+  }
+
+  private static boolean hasLargeResult(Complete complete) {
+    int largest = complete.getResult().size();
+    for (int i = 0; i < complete.getTasksCount(); i++) {
+      largest = Math.max(largest, complete.getTasks(i).getResult().size());
+    }
+    return largest > SLIGHT_RESULT_BYTES;
   }
 
   private static Claim claimIn(Write write) {

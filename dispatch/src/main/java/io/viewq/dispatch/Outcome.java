@@ -30,6 +30,18 @@ interface Outcome {
     }
   }
 
+  /**
+   * That of any copy of an operation that has begun and not ended, and of its {@code resolve}.
+   *
+   * @param isFirst whether this copy began it
+   */
+  record Running(String session, long seq, boolean isFirst) implements Outcome {
+    @Override
+    public @Nullable Reply reply() {
+      return null;
+    }
+  }
+
   /** That of a copy that was ordered after it had {@linkplain Terms expired}, and did nothing. */
   record Expired() implements Outcome {
     @Override

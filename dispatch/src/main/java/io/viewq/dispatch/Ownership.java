@@ -5,6 +5,7 @@ import io.viewq.dispatch.tasks.Instruction;
 import io.viewq.dispatch.tasks.Instruction.Hold;
 import io.viewq.dispatch.tasks.TaskBoard;
 import io.viewq.protocol.wire.QueueSet;
+import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.Write;
 import org.jspecify.annotations.Nullable;
 
@@ -33,10 +34,8 @@ public final class Ownership {
   }
 
   /** So can a claim's token. One that is merely stale is left to get its usual answer. */
-  static boolean usesForeignClaim(
-      String actingAs, String zone, @Nullable Hold hold, TaskBoard board) {
-    return hold != null
-        && !actingAs.isEmpty()
+  static boolean usesForeignClaim(String actingAs, String zone, Hold hold, TaskBoard board) {
+    return !actingAs.isEmpty()
         && isForeign(actingAs, board.holderWith(zone, hold.task(), hold.token()));
   }
 
@@ -44,6 +43,10 @@ public final class Ownership {
   static boolean usesForeignQueue(String zone, Instruction instruction, TaskBoard board) {
     if (!(instruction instanceof Instruction.Other(Write write) && write.hasOnlyFrom())) {
       return false;
+    }
+    if (write.getUpdate().hasWhere()) {
+      Where where = write.getUpdate().getWhere();
+      return !where.hasQueue() || !covers(write.getOnlyFrom(), where.getQueue());
     }
     String task = write.hasUpdate() ? write.getUpdate().getTask() : write.getClaimTask().getTask();
     String queue = board.queueOf(zone, task);

@@ -5,6 +5,7 @@ import io.viewq.group.Group;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
@@ -46,7 +47,7 @@ final class Reads {
   private final ArrayDeque<Read> waiting = new ArrayDeque<>();
 
   /** Those whose barrier has passed. The first line has the turn, and none is empty. */
-  private final SequencedMap<Line, Queue<Read>> lines = new LinkedHashMap<>();
+  private final SequencedMap<Line, Deque<Read>> lines = new LinkedHashMap<>();
 
   private long requested;
   private long bytesOfTurn;
@@ -81,9 +82,18 @@ final class Reads {
     joinLine(new Read(0, call, answer));
   }
 
+  /** The same, ahead of its line. So a line has one half-built answer at most. */
+  void addFirst(Call call, Supplier<@Nullable Reply> answer) {
+    lineOf(call).addFirst(new Read(0, call, answer));
+  }
+
   private void joinLine(Read read) {
-    Line line = new Line(read.call().zone(), read.call().request().getKindCase());
-    lines.computeIfAbsent(line, _ -> new ArrayDeque<>()).add(read);
+    lineOf(read.call()).add(read);
+  }
+
+  private Deque<Read> lineOf(Call call) {
+    Line line = new Line(call.zone(), call.request().getKindCase());
+    return lines.computeIfAbsent(line, _ -> new ArrayDeque<>());
   }
 
   /**
@@ -101,7 +111,7 @@ final class Reads {
     long endMillis = clock.monotonicMillis() + TURN_MILLIS;
     boolean hasTime;
     do {
-      Map.Entry<Line, Queue<Read>> line = lines.firstEntry();
+      Map.Entry<Line, Deque<Read>> line = lines.firstEntry();
       boolean goesOn = !isResting(line.getKey()) && answerFirst(line.getKey(), line.getValue());
       hasTime = clock.monotonicMillis() < endMillis;
       if (line.getValue().isEmpty()) {

@@ -8,6 +8,7 @@ import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
 import io.viewq.group.Group;
 import io.viewq.group.View;
+import io.viewq.protocol.wire.GetQueue;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
@@ -205,6 +206,12 @@ final class Service {
       calls.forEach(deferred::add);
       return;
     }
+    if (outcome instanceof Outcome.Running running) {
+      for (int i = 0; i < calls.size(); i++) {
+        waiters.results.add(calls.get(i), running, /* isRetry= */ i > 0 || !running.isFirst());
+      }
+      return;
+    }
     if (outcome instanceof Outcome.Expired) {
       calls.forEach(this::renew);
       return;
@@ -248,6 +255,7 @@ final class Service {
   /** The new state may hold anything, so each parked claim has to look at it afresh. */
   void snapshotInstalled() {
     flights.loseAll(this::awaitExpiry);
+    waiters.results.sendAllAgain();
     waiters.endWaitsIf(_ -> true);
   }
 
@@ -369,6 +377,8 @@ final class Service {
     Request request = call.request();
     if (request.hasReadEvents()) {
       feeds.begin(call);
+    } else if (request.hasListQueues()) {
+      reads.add(call, () -> listQueues(call));
     } else if (Call.isRead(request)) {
       answerLater(call, () -> state.read(request, groupMillis()));
     } else if ((queue.isEmpty() ? maySend() : mayPass(call))
@@ -377,6 +387,24 @@ final class Service {
     } else {
       queue.add(call, nowMillis);
     }
+  }
+
+  private @Nullable Reply listQueues(Call call) {
+    Reply counted = answerIfRoom(call, () -> state.read(call.request(), groupMillis()));
+    return counted.hasQueues()
+        ? new QueueWaits(
+                call, counted, reads, clock, queue -> oldestReadyMillis(call.zone(), queue))
+            .get()
+        : counted;
+  }
+
+  private long oldestReadyMillis(String zone, String queue) {
+    Request read =
+        Request.newBuilder()
+            .setZone(zone)
+            .setGetQueue(GetQueue.newBuilder().setQueue(queue))
+            .build();
+    return state.read(read, groupMillis()).getQueue().getOldestReadyMs();
   }
 
   /** Builds the answer behind a barrier, if by then there is room to send it. */
@@ -594,6 +622,7 @@ final class Service {
   private void giveUp(Predicate<Call> hopeless) {
     Call.giveUpIn(pending, call -> call, hopeless);
     reads.giveUp(hopeless);
+    waiters.results.giveUp(hopeless);
     flights.forEachCall(
         call -> {
           if (hopeless.test(call)) {

@@ -1,6 +1,7 @@
 package io.viewq.dispatch;
 
 import io.viewq.dispatch.sessions.Opened;
+import io.viewq.dispatch.sessions.RunningOperation;
 import io.viewq.dispatch.sessions.Session;
 import io.viewq.dispatch.sessions.SessionTable;
 import io.viewq.dispatch.sessions.Verdict;
@@ -44,6 +45,9 @@ final class StateMachine {
   /** Hears, during a change, of all that could end a claim's wait. */
   interface Listener extends TaskBoard.Listener {
     void decided(String session, long seq);
+
+    /** An operation that took several entries has its result. */
+    void ended(String session, long seq, Reply result);
 
     void superseded(String session);
   }
@@ -132,17 +136,19 @@ final class StateMachine {
         long nowMillis = checkpoint.timeMillis();
         board.holdLeasesUntil(timer.graceEndMillis());
         long dueByMillis = Math.min(nowMillis, timer.leasesDueByMillis());
-        yield board.runTimers(
+        boolean isUsedUp =
+            board.runTimers(
                 timer.version(),
                 nowMillis,
                 dueByMillis,
                 timer.requeuesDueByMillis(),
-                timer.mostRequeues())
-            ? new Outcome.RequeuesUsedUp()
-            : Outcome.NONE;
+                timer.mostRequeues());
+        rememberEnded(position);
+        yield isUsedUp ? new Outcome.RequeuesUsedUp() : Outcome.NONE;
       }
       case Ordered.LeaseNotice notice -> {
-        board.putOff(notice.zone(), notice.hold(), notice.version(), checkpoint.timeMillis());
+        board.putOff(
+            notice.zone(), List.of(notice.hold()), notice.version(), checkpoint.timeMillis());
         yield Outcome.NONE;
       }
     };
@@ -152,8 +158,7 @@ final class StateMachine {
   private @Nullable Reply denialOf(Ordered message) {
     if (message instanceof Ordered.Operation write) {
       Reply refusal = revocations.refusalOf(write.bearer(), era());
-      return refusal != null
-              && check(write.zone(), write.session(), write.seq()) instanceof Verdict.Done
+      return refusal != null && hasBegun(check(write.zone(), write.session(), write.seq()))
           ? Refusals.OUTCOME_UNKNOWN
           : refusal;
     }
@@ -270,9 +275,13 @@ final class StateMachine {
     return checkpoint.elapsedMillis() + (groupMillis - checkpoint.timeMillis());
   }
 
-  /** Whether a write's ID has a result to replay. */
+  /** Whether a write's ID has a result to replay, or is sure to get one. */
   boolean isDone(String zone, Write write) {
-    return check(zone, write.getSession(), write.getSeq()) instanceof Verdict.Done;
+    return hasBegun(check(zone, write.getSession(), write.getSeq()));
+  }
+
+  private static boolean hasBegun(Verdict verdict) {
+    return verdict instanceof Verdict.Done || verdict instanceof RunningOperation;
   }
 
   /**
@@ -282,7 +291,7 @@ final class StateMachine {
   boolean isDecided(ValidRequest valid, long nowMillis) {
     Request request = valid.request();
     Verdict verdict = verdictOn(request, nowMillis);
-    return !(verdict instanceof Verdict.Undecided)
+    return !(verdict instanceof Verdict.Undecided || verdict instanceof RunningOperation)
         && verdict != Verdict.Barred.SESSION_EXPIRED
         && !isForeign(request.getActingAs(), request.getZone(), request.getWrite().getSession());
   }
@@ -307,7 +316,7 @@ final class StateMachine {
               request.getWrite(),
               StoredResult.decode(done.result().get()));
       case Verdict.Barred barred -> Refusals.of(barred);
-      case Verdict.Undecided _ -> Refusals.OUTCOME_UNKNOWN;
+      case Verdict.Undecided _, RunningOperation _ -> Refusals.OUTCOME_UNKNOWN;
     };
   }
 
@@ -442,6 +451,10 @@ final class StateMachine {
     return switch (check(zone, operation.session(), operation.seq())) {
       case Verdict.Undecided _ when hasExpired(operation.terms()) -> new Outcome.Expired();
       case Verdict.Undecided(Session session) -> execute(session, operation, position);
+      case RunningOperation running when running.fingerprint() != operation.fingerprint() ->
+          () -> Refusals.MISMATCH;
+      case RunningOperation _ ->
+          new Outcome.Running(operation.session(), operation.seq(), /* isFirst= */ false);
       case Verdict.Done done when done.fingerprint() != operation.fingerprint() ->
           () -> Refusals.MISMATCH;
       case Verdict.Done _ -> {
@@ -460,16 +473,20 @@ final class StateMachine {
   }
 
   private Outcome execute(Session session, Ordered.Operation operation, long position) {
-    Hold hold = operation.instruction().hold();
-    if (Ownership.usesForeignClaim(operation.actingAs(), operation.zone(), hold, board)) {
-      return () -> Refusals.FOREIGN_CLAIM;
-    } else if (Ownership.usesForeignQueue(operation.zone(), operation.instruction(), board)) {
+    List<Hold> holds = operation.instruction().holds();
+    for (Hold hold : holds) {
+      if (Ownership.usesForeignClaim(operation.actingAs(), operation.zone(), hold, board)) {
+        return () -> Refusals.FOREIGN_CLAIM;
+      }
+    }
+    if (Ownership.usesForeignQueue(operation.zone(), operation.instruction(), board)) {
       return () -> Refusals.FOREIGN_QUEUE;
     }
     boolean isInOrder = isInOrder(session, operation.after(), operation.afterApplied());
-    if (!isInOrder || !isInOrder(session, operation.terms().follows())) {
-      board.putOff(operation.zone(), hold, operation.version(), checkpoint.timeMillis());
-      return isInOrder ? new Outcome.Deferred() : () -> Refusals.OUT_OF_ORDER;
+    boolean followsRunning = sessions.isRunning(operation.session(), operation.after());
+    if (followsRunning || !isInOrder || !isInOrder(session, operation.terms().follows())) {
+      board.putOff(operation.zone(), holds, operation.version(), checkpoint.timeMillis());
+      return isInOrder || followsRunning ? new Outcome.Deferred() : () -> Refusals.OUT_OF_ORDER;
     }
     Result result =
         board.apply(
@@ -480,6 +497,17 @@ final class StateMachine {
             checkpoint.timeMillis());
     if (result == null) {
       return new Outcome.Deferred();
+    } else if (result instanceof Result.Running(long number)) {
+      sessions.begin(
+          session,
+          new RunningOperation(
+              number,
+              operation.zone(),
+              operation.session(),
+              operation.seq(),
+              operation.fingerprint()),
+          checkpoint.elapsedMillis());
+      return new Outcome.Running(operation.session(), operation.seq(), /* isFirst= */ true);
     } else if (operation.isProbe() && result.isEmptyClaim()) {
       return Outcome.NONE;
     }
@@ -492,6 +520,23 @@ final class StateMachine {
     listener.decided(operation.session(), operation.seq());
     spillResults();
     return () -> StoredResult.asReply(result, position);
+  }
+
+  /** An operation that takes several entries has the position and the retry window of its last. */
+  private void rememberEnded(long position) {
+    TaskBoard.Ended ended = board.takeEnded();
+    if (ended == null) {
+      return;
+    }
+    RunningOperation operation =
+        sessions.end(
+            ended.number(),
+            StoredResult.encode(ended.result(), position, resultWriter),
+            checkpoint.elapsedMillis());
+    if (operation != null) {
+      listener.ended(
+          operation.session(), operation.seq(), StoredResult.asReply(ended.result(), position));
+    }
   }
 
   /**
@@ -517,6 +562,8 @@ final class StateMachine {
         listener.decided(resolve.getSession(), resolve.getSeq());
         yield () -> resolved(Resolved.newBuilder(), position);
       }
+      case RunningOperation _ ->
+          new Outcome.Running(resolve.getSession(), resolve.getSeq(), /* isFirst= */ false);
       case Verdict.Done _ ->
           withResultOf(
               request.getZone(),
@@ -537,7 +584,7 @@ final class StateMachine {
               case Verdict.Done done -> answer.apply(StoredResult.decode(done.result().get()));
               case Verdict.Barred barred -> Refusals.of(barred);
               // Only a recovery that has lost history forgets a result in this way.
-              case Verdict.Undecided _ -> Refusals.OUTCOME_UNKNOWN;
+              case Verdict.Undecided _, RunningOperation _ -> Refusals.OUTCOME_UNKNOWN;
             });
   }
 
@@ -551,7 +598,8 @@ final class StateMachine {
     long position = checkpoint.position();
     return switch (sessions.check(
         zone, operation.getSession(), operation.getSeq(), elapsedMillis)) {
-      case Verdict.Undecided _ -> resolved(Resolved.newBuilder().setUndecided(true), position);
+      case Verdict.Undecided _, RunningOperation _ ->
+          resolved(Resolved.newBuilder().setUndecided(true), position);
       case Verdict.Done done ->
           resolvedAsDone(zone, StoredResult.decode(done.result().get()), position);
       case Verdict.Barred.ABORTED, Verdict.Barred.SUPERSEDED ->

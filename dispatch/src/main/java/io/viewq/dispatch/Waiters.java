@@ -1,5 +1,6 @@
 package io.viewq.dispatch;
 
+import io.viewq.protocol.wire.Reply;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -47,6 +48,9 @@ final class Waiters implements StateMachine.Listener {
   /** Claims whose wait has ended for any reason but a task. */
   private final Queue<Call> unparked = new ArrayDeque<>();
 
+  /** Those that must be sent again go with the claims whose wait has ended. */
+  final AwaitedResults results = new AwaitedResults(unparked::add);
+
   /** Parks a claim whose queues have no task for it. One that lost a race stays at the front. */
   void park(Call call) {
     boolean lostRace = wokenFor.containsKey(call);
@@ -89,7 +93,7 @@ final class Waiters implements StateMachine.Listener {
   }
 
   boolean hasAny() {
-    return !waitEnds.isEmpty() || !unparked.isEmpty() || readers.hasAny();
+    return !waitEnds.isEmpty() || !unparked.isEmpty() || readers.hasAny() || !results.isEmpty();
   }
 
   /** Ends the waits whose time is up. */
@@ -132,6 +136,11 @@ final class Waiters implements StateMachine.Listener {
     if (!waitEnds.isEmpty()) {
       endWaits(byOperation.get(new OperationId(session, seq)));
     }
+  }
+
+  @Override
+  public void ended(String session, long seq, Reply result) {
+    results.answer(session, seq, result);
   }
 
   @Override

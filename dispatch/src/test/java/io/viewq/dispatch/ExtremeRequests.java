@@ -6,12 +6,14 @@ import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.Complete;
+import io.viewq.protocol.wire.Completion;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.GetHistory;
 import io.viewq.protocol.wire.GetLock;
 import io.viewq.protocol.wire.GetQueue;
+import io.viewq.protocol.wire.GetTag;
 import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.GetWorker;
 import io.viewq.protocol.wire.ListQueues;
@@ -28,6 +30,7 @@ import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.Sought;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Update;
+import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.Write;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -115,7 +118,7 @@ final class ExtremeRequests {
 
   private Request read() {
     Request.Builder read = Request.newBuilder().setZone(any(ZONES));
-    return (switch (random.nextInt(10)) {
+    return (switch (random.nextInt(11)) {
           case 0 -> read.setGetTask(GetTask.newBuilder().setTask(holdIn(read.getZone()).task()));
           case 1 -> read.setGetQueue(GetQueue.newBuilder().setQueue(name()));
           case 2 -> read.setListQueues(ListQueues.getDefaultInstance());
@@ -137,6 +140,7 @@ final class ExtremeRequests {
                           .setLimit(count()));
           case 7 -> read.setGetHistory(GetHistory.newBuilder().setTask(name()));
           case 8 -> read.setReadEvents(ReadEvents.newBuilder().setLimit(10 * count()));
+          case 9 -> read.setGetTag(GetTag.newBuilder().setTag(name()));
           default -> read.setListTasks(listing());
         })
         .build();
@@ -168,7 +172,7 @@ final class ExtremeRequests {
 
   private Write.Builder command(Write.Builder write, Hold hold) {
     String task = hold.task();
-    return switch (random.nextInt(15)) {
+    return switch (random.nextInt(16)) {
       case 0, 1, 2 -> write.setEnqueue(rarely() ? bulk() : enqueue());
       case 3, 4, 5 -> write.setClaim(claim()).setWaitMs(rarely() ? Limits.WAIT_MILLIS : 0);
       case 6 -> write.setClaimTask(ClaimTask.newBuilder().setTask(task).setLeaseMs(lease()));
@@ -195,6 +199,7 @@ final class ExtremeRequests {
       case 13 ->
           write.setUpdate(
               Update.newBuilder().setTask(task).setQueue(name()).setPriority(priority()));
+      case 14 -> onMany(write, hold);
       default ->
           write.setConfigure(
               Configure.newBuilder()
@@ -203,6 +208,31 @@ final class ExtremeRequests {
                   .setLeaseMs(lease())
                   .setMaxAttempts(random.nextBoolean() ? 1 : Integer.MAX_VALUE)
                   .setOnOverdueValue(random.nextInt(2)));
+    };
+  }
+
+  private Write.Builder onMany(Write.Builder write, Hold hold) {
+    Where.Builder where =
+        random.nextBoolean()
+            ? Where.newBuilder().setTag(name())
+            : Where.newBuilder().setQueue(name());
+    return switch (random.nextInt(4)) {
+      case 0 -> write.setCancel(Cancel.newBuilder().setWhere(where));
+      case 1 ->
+          write.setUpdate(
+              Update.newBuilder().setWhere(where).setQueue(name()).setPriority(priority()));
+      case 2 ->
+          write.setRelease(
+              Release.newBuilder().setWhere(where).setState(TaskState.OVERDUE).setReason(text()));
+      default ->
+          write.setComplete(
+              Complete.newBuilder()
+                  .addTasks(
+                      Completion.newBuilder()
+                          .setTask(hold.task())
+                          .setToken(hold.token())
+                          .setResult(json()))
+                  .setNext(claim()));
     };
   }
 
@@ -230,7 +260,7 @@ final class ExtremeRequests {
         task.setLock(name());
       }
       if (random.nextBoolean()) {
-        task.setReplyTo(name());
+        task.setReplyTo(name()).setTag(name());
       }
       int taskBytes = task.build().getSerializedSize() + Integer.BYTES;
       if (bytes + taskBytes < Limits.REQUEST_BYTES - 2 * Limits.NAME_BYTES) {

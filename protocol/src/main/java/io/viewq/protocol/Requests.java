@@ -2,7 +2,9 @@ package io.viewq.protocol;
 
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.Write;
+import java.util.Optional;
 
 /** What can be told from a request alone. */
 public final class Requests {
@@ -19,6 +21,7 @@ public final class Requests {
     Write write = request.getWrite();
     int parts =
         write.getEnqueue().getTasksCount()
+            + write.getComplete().getTasksCount()
             + write.getClaim().getQueuesCount()
             + write.getComplete().getNext().getQueuesCount();
     return request.getSerializedSize() + PART_BYTES * parts;
@@ -31,6 +34,21 @@ public final class Requests {
   public static boolean isBareOpening(Request request) {
     OpenSession opening = request.getOpenSession();
     return !opening.getWorker().isEmpty() && !opening.hasReplaces();
+  }
+
+  /**
+   * Returns the {@code where} of a {@code cancel}, {@code update} or {@code release}, if it has
+   * one.
+   */
+  public static Optional<Where> whereOf(Write write) {
+    if (write.getCancel().hasWhere()) {
+      return Optional.of(write.getCancel().getWhere());
+    } else if (write.getUpdate().hasWhere()) {
+      return Optional.of(write.getUpdate().getWhere());
+    }
+    return write.getRelease().hasWhere()
+        ? Optional.of(write.getRelease().getWhere())
+        : Optional.empty();
   }
 
   /** Returns for how long a claim or a read of events asks to wait. For any other request, 0. */

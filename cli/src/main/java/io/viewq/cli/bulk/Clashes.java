@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -46,6 +47,7 @@ final class Clashes {
   private final LongStream.Builder ids = LongStream.builder();
   private final LongStream.Builder locks = LongStream.builder();
   private final Map<Look, Use> firstUses = new HashMap<>();
+  private final Set<List<String>> tags = new HashSet<>();
 
   Clashes(boolean trustsNames, BadRows bad) {
     this.trustsNames = trustsNames;
@@ -75,6 +77,16 @@ final class Clashes {
   void add(Destination destination, long line) {
     compare(look(Field.ZONE, "", destination.zone()), new Use(destination.zone(), line));
     compare(look(Field.QUEUE, "", destination.queue()), new Use(destination.queue(), line));
+  }
+
+  /**
+   * A recall would miss the rows whose tag is spelt otherwise. Tags are few, so they are kept
+   * whole.
+   */
+  void addTag(String zone, NewTask task, long line) {
+    if (task.hasTag() && tags.size() < MAX_SUSPECTS && tags.add(List.of(zone, task.getTag()))) {
+      compare(look(Field.TAG, zone, task.getTag()), new Use(task.getTag(), line));
+    }
   }
 
   void report(Spool spool) throws IOException, InterruptedException {

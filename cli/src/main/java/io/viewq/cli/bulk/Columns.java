@@ -117,6 +117,7 @@ final class Columns {
     Optional.ofNullable(cell(Field.ID, cells)).ifPresent(task::setId);
     Optional.ofNullable(cell(Field.LOCK, cells)).ifPresent(task::setLock);
     Optional.ofNullable(cell(Field.REPLY_TO, cells)).ifPresent(task::setReplyTo);
+    Optional.ofNullable(cell(Field.TAG, cells)).ifPresent(task::setTag);
     return new Source.Parsed(
         cell(Field.ZONE, cells),
         cell(Field.QUEUE, cells),

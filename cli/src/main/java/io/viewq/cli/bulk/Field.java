@@ -17,6 +17,7 @@ enum Field {
   PRIORITY("pri|prio|prty|prior[iy].+|.+priority|urgency"),
   DELAY_MS("delay.*|.+delay(ms)?"),
   LOCK("lock(ed|ing|id|key|name|no|nr)|(pallet|bin|task|resource)lock.*|mutex|sperre|verrou"),
+  TAG("(task|wave)tag"),
   REPLY_TO("reply.*|respon(d|se)(to|queue)");
 
   private static final Pattern BETWEEN_WORDS =
@@ -61,7 +62,7 @@ enum Field {
 
   /** A short name with another first letter is another word, such as block, dock or done. */
   private boolean isMistyped(String word) {
-    if (this == ID) {
+    if (this == ID || this == TAG) {
       return word.equals(letters);
     }
     if (letters.length() > "queue".length()) {

@@ -183,6 +183,7 @@ final class Intake {
       clashes.add(good.destination(), good.line());
     }
     clashes.add(good.hashes());
+    clashes.addTag(good.destination().zone(), good.task(), good.line());
     wholeColumns.add(good.task(), good.line());
     try {
       spool.add(good.destination(), good.encoded());

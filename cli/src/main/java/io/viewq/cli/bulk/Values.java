@@ -122,6 +122,10 @@ final class Values {
       Optional.ofNullable(name(Field.LOCK, task.getLock()))
           .ifPresentOrElse(task::setLock, task::clearLock);
     }
+    if (task.hasTag()) {
+      Optional.ofNullable(name(Field.TAG, task.getTag()))
+          .ifPresentOrElse(task::setTag, task::clearTag);
+    }
     if (task.hasReplyTo()) {
       Optional.ofNullable(name(Field.REPLY_TO, task.getReplyTo()))
           .ifPresentOrElse(task::setReplyTo, task::clearReplyTo);

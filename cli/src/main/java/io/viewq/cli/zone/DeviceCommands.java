@@ -8,6 +8,7 @@ import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimOrder;
 import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.Complete;
+import io.viewq.protocol.wire.Completion;
 import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.Requeue;
 import io.viewq.protocol.wire.Write;
@@ -103,9 +104,15 @@ public final class DeviceCommands {
   }
 
   /** {@code viewq complete}. */
-  @Command(name = "complete", description = "Finishes a claimed task.")
+  @Command(name = "complete", description = "Finishes claimed tasks.")
   public static final class CompleteCommand extends HolderCommand {
-    @Option(names = "--result", paramLabel = "JSON", description = "Kept with the task.")
+    @Parameters(
+        index = "3..*",
+        paramLabel = "TASK TOKEN",
+        description = "Further tasks. All are completed, or none.")
+    private List<String> others = new ArrayList<>();
+
+    @Option(names = "--result", paramLabel = "JSON", description = "Kept with each task.")
     private Optional<String> result;
 
     @Option(
@@ -118,8 +125,7 @@ public final class DeviceCommands {
 
     @Override
     Write.Builder write() {
-      Complete.Builder complete = Complete.newBuilder().setTask(task).setToken(token);
-      result.map(ByteString::copyFromUtf8).ifPresent(complete::setResult);
+      Complete.Builder complete = others.isEmpty() ? one() : many();
       if (!next.isEmpty()) {
         complete.setNext(nextClaim.from(next));
       } else if (nextClaim.max.isPresent()
@@ -128,6 +134,26 @@ public final class DeviceCommands {
         throw usage("--max, --lease and --order go with --next");
       }
       return Write.newBuilder().setComplete(complete);
+    }
+
+    private Complete.Builder one() {
+      Complete.Builder complete = Complete.newBuilder().setTask(task).setToken(token);
+      result.map(ByteString::copyFromUtf8).ifPresent(complete::setResult);
+      return complete;
+    }
+
+    private Complete.Builder many() {
+      Completion.Builder each = Completion.newBuilder();
+      result.map(ByteString::copyFromUtf8).ifPresent(each::setResult);
+      Complete.Builder complete =
+          Complete.newBuilder().addTasks(each.setTask(task).setToken(token));
+      for (int i = 0; i < others.size(); i += 2) {
+        if (i + 1 == others.size() || !others.get(i + 1).matches("[0-9]{1,18}")) {
+          throw usage("give the TOKEN of '%s' after it, as a number".formatted(others.get(i)));
+        }
+        complete.addTasks(each.setTask(others.get(i)).setToken(Long.parseLong(others.get(i + 1))));
+      }
+      return complete;
     }
   }
 

@@ -58,6 +58,9 @@ public final class EnqueueCommand extends WriteCommand {
       description = "Of the zone's tasks with this lock, one is held at a time.")
   private Optional<String> lock;
 
+  @Option(names = "--tag", paramLabel = "NAME", description = "Such as that of their wave.")
+  private Optional<String> tag;
+
   @Option(names = "--reply-to", paramLabel = "QUEUE", description = "Enqueue the outcome there.")
   private Optional<String> replyTo;
 
@@ -70,6 +73,7 @@ public final class EnqueueCommand extends WriteCommand {
     NewTask.Builder task = NewTask.newBuilder().setPriority(priority).setDelayMs(delay.toMillis());
     id.ifPresent(task::setId);
     lock.ifPresent(task::setLock);
+    tag.ifPresent(task::setTag);
     replyTo.ifPresent(task::setReplyTo);
     Enqueue.Builder enqueue =
         Enqueue.newBuilder().setQueue(queue).setReopenCancelled(reopenCancelled);

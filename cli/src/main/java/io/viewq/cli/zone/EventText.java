@@ -45,6 +45,7 @@ final class EventText {
       add(line, "worker", event.getWorker());
       add(line, "by", event.getBy().equals(event.getWorker()) ? "" : event.getBy());
       add(line, "lock", event.getLock());
+      add(line, "tag", event.getTag());
       add(line, "reason", event.getReason());
       add(line, "result", ReplyText.shortened(event.getResult().toStringUtf8()));
       out.println(Terminal.escape(line.toString()));

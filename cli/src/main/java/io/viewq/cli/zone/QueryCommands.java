@@ -95,6 +95,18 @@ public final class QueryCommands {
     }
   }
 
+  /** {@code viewq tag}. */
+  @Command(name = "tag", description = "Counts a tag's tasks by state.")
+  public static final class TagCommand extends ZoneCommand {
+    @Parameters(index = "1", paramLabel = "TAG")
+    private String tag;
+
+    @Override
+    Reply replyFrom(Zone zone) {
+      return ask(zone.tag(tag));
+    }
+  }
+
   /** {@code viewq worker}. */
   @Command(name = "worker", description = "Lists the tasks that a worker holds.")
   public static final class WorkerCommand extends ZoneCommand {

@@ -1,5 +1,7 @@
 package io.viewq.cli.zone;
 
+import static io.viewq.cli.CommandException.usage;
+
 import io.viewq.cli.text.Terminal;
 import io.viewq.client.ViewqException;
 import io.viewq.protocol.wire.ErrorCode;
@@ -12,7 +14,6 @@ import io.viewq.protocol.wire.Write;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /**
  * {@code viewq release}. The task may have been claimed anew since the supervisor looked, and
@@ -20,12 +21,10 @@ import picocli.CommandLine.Parameters;
  */
 @Command(
     name = "release",
-    description = "Takes an overdue task from its holder, or revives a dead one.",
+    description = "Takes overdue tasks from their holders, or revives dead ones.",
     footer = "The task becomes ready, or cancelled if its cancellation was requested.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
-public final class ReleaseCommand extends WriteCommand {
-  @Parameters(index = "1", paramLabel = "TASK")
-  private String task;
+public final class ReleaseCommand extends ChangeTasksCommand {
 
   @Option(names = "--reason", paramLabel = "TEXT", description = "Kept with the task.")
   private Optional<String> reason;
@@ -37,9 +36,9 @@ public final class ReleaseCommand extends WriteCommand {
   private Optional<String> holder;
 
   @Option(
-      names = "--if-state",
+      names = {"--if-state", "--state"},
       paramLabel = "claimed|overdue|dead",
-      description = "Only if it is in this state.")
+      description = "Only in this state. For many tasks it must be given, as overdue or dead.")
   private Optional<TaskState> state;
 
   @Override
@@ -56,7 +55,16 @@ public final class ReleaseCommand extends WriteCommand {
     Expected.Builder expected = Expected.newBuilder();
     holder.ifPresent(expected::setHolder);
     state.ifPresent(expected::setState);
-    Release.Builder release = Release.newBuilder().setTask(task).setExpect(expected);
+    Release.Builder release = Release.newBuilder();
+    giveTasksTo(release::setTask, release::setWhere);
+    if (!release.hasWhere()) {
+      release.setExpect(expected);
+    } else if (state.isEmpty() || holder.isPresent()) {
+      throw usage(
+          "to release many tasks, give --state overdue or --state dead, and no --if-holder");
+    } else {
+      release.setState(state.get());
+    }
     reason.ifPresent(release::setReason);
     return Write.newBuilder().setRelease(release);
   }

@@ -14,6 +14,7 @@ import io.viewq.protocol.wire.LockInfo;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Resolved;
+import io.viewq.protocol.wire.TagInfo;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskPage;
 import io.viewq.protocol.wire.TaskState;
@@ -51,6 +52,15 @@ final class ReplyText {
       case QUEUE -> QueueTable.IN_A_ZONE.print(out, List.of(reply.getQueue()));
       case QUEUES -> QueueTable.IN_A_ZONE.print(out, reply.getQueues().getQueuesList());
       case WORKER -> worker(reply.getWorker());
+      case RECALLED ->
+          line(
+              "%d cancelled, %d held and asked to stop"
+                  .formatted(
+                      reply.getRecalled().getCancelled(),
+                      reply.getRecalled().getCancelRequested()));
+      case UPDATED -> line(reply.getUpdated() + " updated");
+      case RELEASED -> line(reply.getReleased() + " released");
+      case TAG -> tag(reply.getTag());
       case LOCK -> lock(reply.getLock());
       case FOUND -> FoundText.print(out, reply.getFound());
       case HISTORY -> EventText.printHistory(out, reply.getHistory().getEventsList());
@@ -120,8 +130,32 @@ final class ReplyText {
     }
   }
 
+  private void tag(TagInfo tag) {
+    new Table(
+            "TAG",
+            "READY",
+            "DELAYED",
+            "BLOCKED",
+            "CLAIMED",
+            "OVERDUE",
+            "DEAD",
+            "COMPLETED",
+            "CANCELLED")
+        .row(
+            tag.getTag(),
+            tag.getReady(),
+            tag.getDelayed(),
+            tag.getBlocked(),
+            tag.getClaimed(),
+            tag.getOverdue(),
+            tag.getDead(),
+            tag.getCompleted(),
+            tag.getCancelled())
+        .print(out);
+  }
+
   private void completed(Completed completed) {
-    line("completed");
+    line(completed.getCount() > 0 ? completed.getCount() + " completed" : "completed");
     if (completed.hasNext()) {
       claims(completed.getNext().getTasksList());
     }
@@ -161,6 +195,7 @@ final class ReplyText {
         .row("holder", task.getHolder())
         .row("resumed", resumed(task))
         .row("lock", task.getLock())
+        .row("tag", task.getTag())
         .row("cancel requested", task.getCancelRequested())
         .row("reason", task.getReason())
         .row("enqueued", time(task.hasEnqueuedAtMs(), task.getEnqueuedAtMs()))

@@ -17,22 +17,20 @@ public final class SupervisorCommands {
   private SupervisorCommands() {}
 
   /** {@code viewq cancel}. */
-  @Command(name = "cancel", description = "Cancels a task, or asks its holder to stop.")
-  public static final class CancelCommand extends WriteCommand {
-    @Parameters(index = "1", paramLabel = "TASK")
-    private String task;
+  @Command(name = "cancel", description = "Cancels tasks, or asks their holders to stop.")
+  public static final class CancelCommand extends ChangeTasksCommand {
 
     @Override
     Write.Builder write() {
-      return Write.newBuilder().setCancel(Cancel.newBuilder().setTask(task));
+      Cancel.Builder cancel = Cancel.newBuilder();
+      giveTasksTo(cancel::setTask, cancel::setWhere);
+      return Write.newBuilder().setCancel(cancel);
     }
   }
 
   /** {@code viewq update}. */
-  @Command(name = "update", description = "Changes a ready or delayed task's priority or queue.")
-  public static final class UpdateCommand extends WriteCommand {
-    @Parameters(index = "1", paramLabel = "TASK")
-    private String task;
+  @Command(name = "update", description = "Changes the priority or queue of waiting tasks.")
+  public static final class UpdateCommand extends ChangeTasksCommand {
 
     @Option(names = "--priority", paramLabel = "N", description = "A new priority.")
     private Optional<Long> priority;
@@ -42,7 +40,8 @@ public final class SupervisorCommands {
 
     @Override
     Write.Builder write() {
-      Update.Builder update = Update.newBuilder().setTask(task);
+      Update.Builder update = Update.newBuilder();
+      giveTasksTo(update::setTask, update::setWhere);
       priority.ifPresent(update::setPriority);
       queue.ifPresent(update::setQueue);
       return Write.newBuilder().setUpdate(update);

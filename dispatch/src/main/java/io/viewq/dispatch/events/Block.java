@@ -33,7 +33,8 @@ final class Block {
   private static final int HAS_RESULT = 1 << 8;
   private static final int HAS_LARGE_RESULT = 1 << 9;
   private static final int HAS_REASON = 1 << 10;
-  private static final int ALL_BITS = (1 << 11) - 1;
+  private static final int HAS_TAG = 1 << 11;
+  private static final int ALL_BITS = (1 << 12) - 1;
 
   /** Stands for a shared name that the block has not had yet. */
   private static final int NEW_NAME = 0;
@@ -61,7 +62,8 @@ final class Block {
                   | (other != null ? IS_BY_OTHER : 0)
                   | (change.result() != null ? HAS_RESULT : 0)
                   | (change.resultPlace() != 0 ? HAS_LARGE_RESULT : 0)
-                  | (change.reason() != null ? HAS_REASON : 0))
+                  | (change.reason() != null ? HAS_REASON : 0)
+                  | (change.tag() != null ? HAS_TAG : 0))
           .signed(change.atMillis() - atMillis)
           .signed(change.position() - position)
           .unsigned(change.attempt())
@@ -75,6 +77,7 @@ final class Block {
       addName(change.queue());
       addName(change.worker());
       addName(other);
+      addName(change.tag());
       texts.text(change.task());
       if (change.lock() != null) {
         texts.text(change.lock());
@@ -150,6 +153,7 @@ final class Block {
     private String queue = "";
     private @Nullable String worker;
     private @Nullable String by;
+    private @Nullable String tag;
 
     private Reader(long block, RowReader numbers, RowReader names, RowReader texts) {
       this.number = block * SLOTS - 1;
@@ -186,6 +190,7 @@ final class Block {
       queue = readName();
       worker = has(HAS_WORKER) ? readName() : null;
       by = has(IS_BY_OTHER) ? readName() : has(IS_BY_WORKER) ? worker : null;
+      tag = has(HAS_TAG) ? readName() : null;
       return true;
     }
 
@@ -216,6 +221,7 @@ final class Block {
           worker,
           by,
           lock,
+          tag,
           reason,
           result,
           resultPlace);

@@ -25,6 +25,7 @@ public record Change(
     @Nullable String worker,
     @Nullable String by,
     @Nullable String lock,
+    @Nullable String tag,
     @Nullable String reason,
     @Nullable ByteString result,
     long resultPlace) {
@@ -54,6 +55,9 @@ public record Change(
     }
     if (lock != null) {
       event.setLock(lock);
+    }
+    if (tag != null) {
+      event.setTag(tag);
     }
     if (reason != null) {
       event.setReason(reason);

@@ -142,7 +142,7 @@ public final class EventLog {
   }
 
   /** Returns the number that the next event will get. */
-  long end() {
+  public long end() {
     return end;
   }
 

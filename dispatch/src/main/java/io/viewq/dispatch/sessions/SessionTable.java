@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One group's sessions and deduplication table. What it answers depends only on the calls of {@link
- * #open}, {@link #remember} and {@link #abort}, never on what is cached or when it was written
- * back. All times are the group's elapsed time, and those of changes never go back.
+ * #open}, {@link #remember}, {@link #begin}, {@link #end} and {@link #abort}, never on what is
+ * cached or when it was written back. All times are the group's elapsed time, and those of changes
+ * never go back.
  */
 public final class SessionTable {
   private static final int FORMAT_VERSION = 3;
@@ -27,6 +28,7 @@ public final class SessionTable {
   private final ResultLog log;
   private final Results results;
   private final Sessions sessions;
+  private final RunningOperations running;
 
   private long writtenBackMillis;
 
@@ -44,6 +46,7 @@ public final class SessionTable {
     this.log = new ResultLog(store, window, resultsShare(cacheBytes));
     this.results = new Results(window, log, cache);
     this.sessions = new Sessions(namePrefix, window, cache);
+    this.running = new RunningOperations(store);
     this.writtenBackMillis = store.checkpoint().elapsedMillis();
   }
 
@@ -83,7 +86,8 @@ public final class SessionTable {
     if (session == null) {
       return Verdict.Barred.SESSION_EXPIRED;
     }
-    Verdict decided = results.find(session, seq, nowMillis);
+    Verdict decided = running.find(sessionName, seq);
+    decided = decided != null ? decided : results.find(session, seq, nowMillis);
     if (decided != null) {
       return decided;
     }
@@ -112,6 +116,32 @@ public final class SessionTable {
   /** Whether the SEQ has been applied or aborted, or has expired. */
   public boolean isDecided(Session session, long seq, long nowMillis) {
     return seq == session.highestSeq() || results.find(session, seq, nowMillis) != null;
+  }
+
+  public boolean isRunning(String session, long seq) {
+    return running.find(session, seq) != null;
+  }
+
+  /** Notes that an operation which {@link #check} has just found undecided has begun. */
+  public void begin(Session session, RunningOperation operation, long nowMillis) {
+    running.add(operation);
+    sessions.markActive(session, nowMillis);
+  }
+
+  /**
+   * Stores the result of the running operation with that number, even in a superseded session, and
+   * empties its writer. Returns null if the operation is from before a restore.
+   */
+  public @Nullable RunningOperation end(long number, RowWriter result, long nowMillis) {
+    cache.trim();
+    RunningOperation operation = running.remove(number);
+    Session session =
+        operation == null ? null : sessions.find(operation.zone(), operation.session(), nowMillis);
+    if (operation != null && session != null) {
+      remember(session, operation.seq(), operation.fingerprint(), result, nowMillis);
+    }
+    result.clear();
+    return operation;
   }
 
   /**
@@ -176,6 +206,7 @@ public final class SessionTable {
     changes.put(Table.ROWS, FORMAT.bytes(), format);
     // Rows go first, so that the range deletions catch those that expired before being written.
     cache.writeBack(changes);
+    running.writeBack(changes);
     results.writeBack(changes, writtenBackMillis, nowMillis);
     sessions.dropExpiredKeys(changes, writtenBackMillis, nowMillis);
     writtenBackMillis = nowMillis;

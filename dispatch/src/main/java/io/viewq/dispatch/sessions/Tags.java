@@ -11,6 +11,7 @@ final class Tags {
   static final int RESULT_TAIL = 0x86;
   static final int LASTING_OPEN_KEY = 0x87;
   static final int LAST_OPENING = 0x88;
+  static final int RUNNING = 0x8C;
 
   private Tags() {}
 }

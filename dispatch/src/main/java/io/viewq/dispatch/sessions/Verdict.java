@@ -5,7 +5,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the deduplication table says of an operation ID. */
-public sealed interface Verdict {
+public sealed interface Verdict
+    permits Verdict.Undecided, RunningOperation, Verdict.Done, Verdict.Barred {
   /** The operation may be applied. The session is valid until the table's next check or open. */
   record Undecided(Session session) implements Verdict {}
 

@@ -60,7 +60,7 @@ final class ClaimSearch {
 
   // See afterCompletion.
   private boolean mustEnd;
-  private @Nullable String freedLock;
+  private Set<String> freedLocks = Set.of();
 
   ClaimSearch(Tables tables, String zone) {
     this.tables = tables;
@@ -81,11 +81,11 @@ final class ClaimSearch {
    * first got to its end, and freeing a lock or adding a reply can only shorten the way. So the
    * only stale lanes left in it are those of the few tasks that the completion has unblocked.
    *
-   * @param lock the one that the completion has freed
+   * @param locks those that the completion has freed
    */
-  ClaimSearch afterCompletion(@Nullable String lock) {
+  ClaimSearch afterCompletion(Set<String> locks) {
     mustEnd = true;
-    freedLock = tables.budget().version().isAtLeast(LogVersion.V6) ? lock : null;
+    freedLocks = tables.budget().version().isAtLeast(LogVersion.V6) ? locks : Set.of();
     return this;
   }
 
@@ -215,8 +215,11 @@ final class ClaimSearch {
 
   /** No other claim comes between a completion and its {@code next}, so one could starve them. */
   private boolean mustYield(String lock, Walk walk) {
-    return lock.equals(freedLock)
-        && tables.locks().named(zone, lock).isNeededMoreUrgently(walk.priority());
+    return freedLocks.contains(lock)
+        && tables
+            .locks()
+            .named(zone, lock)
+            .isNeededMoreUrgently(walk.priority(), freedLocks.size());
   }
 
   private void noteOffersOf(Locks.Lock lock, List<String> queues) {

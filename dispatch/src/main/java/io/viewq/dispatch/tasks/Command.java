@@ -3,9 +3,12 @@ package io.viewq.dispatch.tasks;
 import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.tasks.Lifecycle.Attempt;
 import io.viewq.group.Invariant;
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Changed;
 import io.viewq.protocol.wire.ClaimTask;
+import io.viewq.protocol.wire.Completed;
+import io.viewq.protocol.wire.Completion;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Configured;
 import io.viewq.protocol.wire.Expected;
@@ -19,8 +22,11 @@ import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Write;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One worker's write, with the rules of each verb. Every check comes before the first change. */
@@ -38,10 +44,16 @@ record Command(
   @Nullable Result apply(Instruction instruction) throws Refusal {
     return switch (instruction) {
       case Instruction.Add add -> enqueue(add);
-      case Instruction.Take take ->
-          tables.locks().reopenAllButFew(zone) ? claim(take, search()) : null;
+      case Instruction.Take take -> {
+        Instruction.Take cleared = clearWayFor(take, List.of());
+        yield cleared == null ? null : claim(cleared, search());
+      }
       case Instruction.Finish finish -> complete(finish);
-      case Instruction.Other(Write write) -> apply(write);
+      case Instruction.FinishMany many -> complete(many);
+      case Instruction.Other(Write write) ->
+          Requests.whereOf(write).isPresent()
+              ? new BulkChanges(tables, lifecycle, nowMillis).begin(zone, worker, write)
+              : apply(write);
     };
   }
 
@@ -91,7 +103,9 @@ record Command(
     }
     long sinceTicket = tables.recentKeys().trusted(enqueue.freeAtTicket());
     Task live = tables.peek(key, sinceTicket);
-    if (live != null) {
+    if (live != null && tables.states().isCancelledByRecall(live)) {
+      lifecycle.catchUp(Linked.row(tables.find(key), key), nowMillis);
+    } else if (live != null) {
       tables.budget().spendOnBytes(Likeness.usualBytes(given.payload()));
       boolean isAlike =
           Objects.equals(live.lock, given.lock())
@@ -111,6 +125,7 @@ record Command(
     task.priority = given.priority();
     task.lock = given.lock();
     task.replyTo = given.replyTo();
+    task.tag = given.tag();
     task.payloadHash = Likeness.hashToStore(given.payload(), version);
     Lifecycle.Arrival arrival =
         new Lifecycle.Arrival(
@@ -180,14 +195,56 @@ record Command(
     if (next != null && !tables.budget().isUnbounded()) {
       heldWith(complete.task(), complete.token());
       // Once the task is completed, it is too late to defer.
-      if (!tables.locks().reopenAllButFew(zone) || search().find(next) == null) {
+      next = rehearse(next, List.of(complete.task()));
+      if (next == null) {
         return null;
       }
     }
     Task task = heldWith(complete.task(), complete.token());
     lifecycle.complete(task, complete.result(), nowMillis);
-    return new Result.Finished(
-        next == null ? null : Invariant.present(claim(next, search().afterCompletion(task.lock))));
+    if (next == null) {
+      return new Result.Finished(null);
+    }
+    Set<String> freed = task.lock == null ? Set.of() : Set.of(task.lock);
+    return new Result.Finished(Invariant.present(claim(next, search().afterCompletion(freed))));
+  }
+
+  private @Nullable Result complete(Instruction.FinishMany many) throws Refusal {
+    Set<String> locks = new LinkedHashSet<>();
+    for (Completion each : many.tasks()) {
+      Optional.ofNullable(heldWith(each).lock).ifPresent(locks::add);
+      tables.budget().spendOnTask();
+    }
+    Instruction.Take next = many.next();
+    if (next != null) {
+      next = rehearse(next, many.tasks().stream().map(Completion::getTask).toList());
+      if (next == null) {
+        return null;
+      }
+    }
+    for (Completion each : many.tasks()) {
+      lifecycle.complete(heldWith(each), each.hasResult() ? each.getResult() : null, nowMillis);
+    }
+    Completed.Builder completed = Completed.newBuilder().setCount(many.tasks().size());
+    if (next != null) {
+      tables.locks().reopenLanesOf(zone, locks, next.queues());
+      completed.setNext(
+          Invariant.present(claim(next, search().afterCompletion(locks))).reply().getClaims());
+    }
+    return new Result.Other(Reply.newBuilder().setCompleted(completed).build());
+  }
+
+  /** Returns a completion's {@code next} as it can surely be made after that, or else null. */
+  private Instruction.@Nullable Take rehearse(Instruction.Take next, List<String> completing) {
+    Instruction.Take cleared = clearWayFor(next, completing);
+    return cleared == null || search().find(cleared) == null ? null : cleared;
+  }
+
+  /** Returns null if this entry has no room for that. */
+  private Instruction.@Nullable Take clearWayFor(Instruction.Take claim, List<String> completing) {
+    return tables.locks().reopenAllButFew(zone)
+        ? new RecalledOffers(tables, lifecycle, zone, nowMillis).clearWayFor(claim, completing)
+        : null;
   }
 
   private Changed.Builder requeue(Requeue requeue) throws Refusal {
@@ -291,6 +348,7 @@ record Command(
     Key key = Keys.task(zone, id);
     Task task = tables.live().findHeld(key, token);
     if (task != null) {
+      lifecycle.catchUp(task, nowMillis);
       return task;
     } else if (tables.live().find(key) == null && !tables.runs().has(key)) {
       finished(id); // A task that is not remembered either is refused as unknown.
@@ -298,10 +356,19 @@ record Command(
     throw Refusal.staleToken();
   }
 
+  private Task heldWith(Completion one) throws Refusal {
+    tables.room().make();
+    try {
+      return heldWith(one.getTask(), one.getToken());
+    } catch (Refusal refusal) {
+      throw refusal.about(one.getTask());
+    }
+  }
+
   /** Returns the task, or refuses a finished one. */
   private Task unfinished(String id) throws Refusal {
     Task task = tables.find(zone, id);
-    if (task == null) {
+    if (task == null || !lifecycle.catchUp(task, nowMillis)) {
       TaskInfo info = finished(id);
       throw Refusal.unavailable(
           info.getState(), holderOfLock(info.hasLock() ? info.getLock() : null));

@@ -108,6 +108,15 @@ final class EntryBudget {
     stepsLeft = Math.max(1, Math.min(most, limits.workPerZone() / WORK_PER_STEP));
   }
 
+  void endSteps() {
+    stepsLeft = 0;
+  }
+
+  /** Counts those that a command has taken towards the work of its zone. */
+  void spendOnSteps(int steps) {
+    spend(WORK_PER_STEP * steps);
+  }
+
   int stepsLeft() {
     return stepsLeft;
   }

@@ -16,4 +16,7 @@ package io.viewq.dispatch.tasks;
  */
 public record EntryLimits(int lanesPerLock, int lanesPerEntry, int workPerZone) {
   public static final EntryLimits DEFAULT = new EntryLimits(8, 1_024, 4_096);
+
+  /** The most steps that an operation with a {@code where} takes in its first entry. */
+  public static final int FIRST_STEPS = 128;
 }

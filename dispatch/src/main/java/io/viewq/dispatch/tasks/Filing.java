@@ -25,7 +25,7 @@ final class Filing {
   /** Like {@link #file}, for a new task, which the caller then saves. */
   void place(Task task, long nowMillis) {
     TaskQueue queue = tables.queues().of(task);
-    tables.queues().addToCount(queue, task.state, 1);
+    enter(queue, task);
     switch (task.state) {
       case READY -> addWaiting(queue, task);
       case DELAYED -> {
@@ -54,7 +54,7 @@ final class Filing {
     tables.recentKeys().note(lanes);
     TaskQueue queue = tables.queues().of(task);
     if (!isSurelyUnused && tables.runs().addBehindLock(queue, task, task.lock)) {
-      tables.queues().addToCount(queue, task.state, 1);
+      enter(queue, task);
       return true;
     }
     long sinceTicket = tables.recentKeys().trusted(lockUnusedAtTicket);
@@ -89,7 +89,7 @@ final class Filing {
   /** Undoes {@link #file}. */
   void unfile(Task task) {
     TaskQueue queue = tables.queues().of(task);
-    tables.queues().addToCount(queue, task.state, -1);
+    leave(queue, task);
     switch (task.state) {
       case READY -> removeWaiting(queue, task);
       case DELAYED -> {
@@ -126,11 +126,42 @@ final class Filing {
     }
   }
 
+  /** Gives a held task's lease another end. The caller must save the task. */
+  void moveLease(Task task, long dueMillis, long nowMillis) {
+    Tag tag = tables.tags().of(task);
+    if (tag != null) {
+      tables.tags().remove(tag, tables.queues().of(task), task);
+    }
+    tables.held().moveLease(task, dueMillis, nowMillis);
+    if (tag != null) {
+      tables.tags().add(tag, tables.queues().of(task), task);
+    }
+  }
+
+  /** Does what is alike for every state, and for rows and runs. */
+  private void enter(TaskQueue queue, Task task) {
+    tables.queues().addToCount(queue, task.state, 1);
+    Tag tag = tables.tags().of(task);
+    if (tag != null) {
+      tables.tags().add(tag, queue, task);
+    }
+    tables.bulk().noteFiled(queue, tag, task);
+  }
+
+  private void leave(TaskQueue queue, Task task) {
+    tables.queues().addToCount(queue, task.state, -1);
+    Tag tag = tables.tags().of(task);
+    if (tag != null) {
+      tables.tags().remove(tag, queue, task);
+    }
+    tables.bulk().noteUnfiled(queue, tag, task);
+  }
+
   private boolean offerInRun(Task task, boolean isInBulk) {
     TaskQueue queue = tables.queues().of(task);
     boolean suits = tables.runs().suits(queue, task, isInBulk);
     if (suits) {
-      tables.queues().addToCount(queue, task.state, 1);
+      enter(queue, task);
       tables.offers().offerInRun(queue, List.of(task));
     }
     return suits;

@@ -3,8 +3,8 @@ package io.viewq.dispatch.tasks;
 import io.viewq.dispatch.store.Key;
 
 /**
- * Deletes each queue that has been <em>idle</em> for the keep-finished time: it has had no
- * unfinished task, and the default settings.
+ * Deletes each queue or tag that has been <em>idle</em> for the keep-finished time: it has had no
+ * unfinished task, and a queue the default settings.
  *
  * <p>A busy queue may run empty after every task. So it has at most one alarm, which a new task
  * does not remove. An alarm that finds its queue busy is dropped, and one that comes early is set
@@ -20,6 +20,14 @@ record Forgetting(Tables tables) {
       queue.idleness.sinceMillis = tables.ledger().keepingClockAt(nowMillis);
       setAlarm(queue.key, queue.number, queue.idleness);
       tables.queues().changed(queue);
+    }
+  }
+
+  void noteIfIdle(Tag tag, long nowMillis) {
+    if (tables.tags().tasksOf(tag).isEmpty()) {
+      tag.idleness.sinceMillis = tables.ledger().keepingClockAt(nowMillis);
+      setAlarm(tag.key, tag.number, tag.idleness);
+      tables.tags().changed(tag);
     }
   }
 
@@ -39,12 +47,29 @@ record Forgetting(Tables tables) {
           Linked.row(
               tables.indexes().first(tables.queues().idleAlarms), tables.queues().idleAlarms);
       tables.indexes().remove(tables.queues().idleAlarms, alarm.rank());
-      TaskQueue queue = tables.queues().get(alarm.target());
-      if (answer(alarm, queue.idleness, queue.isIdle(), nowMillis)) {
-        tables.queues().delete(queue);
+      if (Keys.isOfTag(alarm.target())) {
+        answerForTag(alarm, nowMillis);
       } else {
-        tables.queues().changed(queue);
+        answerForQueue(alarm, nowMillis);
       }
+    }
+  }
+
+  private void answerForTag(IndexEntry alarm, long nowMillis) {
+    Tag tag = tables.tags().get(alarm.target());
+    if (answer(alarm, tag.idleness, tables.tags().tasksOf(tag).isEmpty(), nowMillis)) {
+      tables.tags().delete(tag);
+    } else {
+      tables.tags().changed(tag);
+    }
+  }
+
+  private void answerForQueue(IndexEntry alarm, long nowMillis) {
+    TaskQueue queue = tables.queues().get(alarm.target());
+    if (answer(alarm, queue.idleness, queue.isIdle(), nowMillis)) {
+      tables.queues().delete(queue);
+    } else {
+      tables.queues().changed(queue);
     }
   }
 

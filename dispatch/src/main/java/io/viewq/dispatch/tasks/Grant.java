@@ -20,14 +20,16 @@ record Grant(
     long token,
     long leaseMillis,
     @Nullable String lock,
-    long enqueuedAtMillis) {
+    long enqueuedAtMillis,
+    @Nullable String tag) {
   // An extended grant ends with a bit for each further field that it has, and those fields.
   private static final int HAS_ENQUEUED_AT = 1;
-  private static final int ALL_BITS = HAS_ENQUEUED_AT;
+  private static final int HAS_TAG = 1 << 1;
+  private static final int ALL_BITS = HAS_ENQUEUED_AT | HAS_TAG;
 
   /** Whether it has a field that the plain form, which earlier releases stored, cannot hold. */
   boolean needsExtendedForm() {
-    return enqueuedAtMillis != 0;
+    return enqueuedAtMillis != 0 || tag != null;
   }
 
   ClaimedTask message() {
@@ -43,6 +45,9 @@ record Grant(
     if (enqueuedAtMillis != 0) {
       claim.setEnqueuedAtMs(enqueuedAtMillis);
     }
+    if (tag != null) {
+      claim.setTag(tag);
+    }
     return (lock == null ? claim : claim.setLock(lock)).build();
   }
 
@@ -56,23 +61,36 @@ record Grant(
         .unsigned(leaseMillis)
         .optionalText(lock);
     if (isExtended) {
-      out.unsigned(enqueuedAtMillis != 0 ? HAS_ENQUEUED_AT : 0);
+      out.unsigned((enqueuedAtMillis != 0 ? HAS_ENQUEUED_AT : 0) | (tag != null ? HAS_TAG : 0));
       if (enqueuedAtMillis != 0) {
         out.unsigned(enqueuedAtMillis);
+      }
+      if (tag != null) {
+        out.text(tag);
       }
     }
   }
 
   static Grant read(RowReader in, boolean isExtended) {
+    String id = in.text();
+    String queue = in.text();
+    ByteString payload = in.bytes();
+    long priority = in.signed();
+    int attempt = in.unsignedInt();
+    long token = in.unsigned();
+    long leaseMillis = in.unsigned();
+    String lock = in.optionalText();
+    int bits = isExtended ? in.upTo(ALL_BITS) : 0;
     return new Grant(
-        in.text(),
-        in.text(),
-        in.bytes(),
-        in.signed(),
-        in.unsignedInt(),
-        in.unsigned(),
-        in.unsigned(),
-        in.optionalText(),
-        isExtended && (in.upTo(ALL_BITS) & HAS_ENQUEUED_AT) != 0 ? in.unsigned() : 0);
+        id,
+        queue,
+        payload,
+        priority,
+        attempt,
+        token,
+        leaseMillis,
+        lock,
+        (bits & HAS_ENQUEUED_AT) != 0 ? in.unsigned() : 0,
+        (bits & HAS_TAG) != 0 ? in.text() : null);
   }
 }

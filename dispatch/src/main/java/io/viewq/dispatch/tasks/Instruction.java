@@ -1,6 +1,7 @@
 package io.viewq.dispatch.tasks;
 
 import com.google.protobuf.ByteString;
+import io.viewq.protocol.wire.Completion;
 import io.viewq.protocol.wire.Write;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,23 +16,32 @@ public sealed interface Instruction {
 
   /** A task, and the token with which the sender believes that it holds it. */
   record Hold(String task, long token) {
-    /** Returns the one that a write acts on, if it is one of a holder's verbs. */
-    public static @Nullable Hold of(Write write) {
+    private static List<Hold> allOf(List<Completion> tasks) {
+      return tasks.stream().map(it -> new Hold(it.getTask(), it.getToken())).toList();
+    }
+
+    /** Returns those that a write acts on, if it is one of a holder's verbs. */
+    public static List<Hold> allOf(Write write) {
       return switch (write.getCommandCase()) {
-        case COMPLETE -> new Hold(write.getComplete().getTask(), write.getComplete().getToken());
-        case REQUEUE -> new Hold(write.getRequeue().getTask(), write.getRequeue().getToken());
-        case EXTEND -> new Hold(write.getExtend().getTask(), write.getExtend().getToken());
-        default -> null;
+        case COMPLETE ->
+            write.getComplete().getTasksCount() == 0
+                ? List.of(new Hold(write.getComplete().getTask(), write.getComplete().getToken()))
+                : allOf(write.getComplete().getTasksList());
+        case REQUEUE ->
+            List.of(new Hold(write.getRequeue().getTask(), write.getRequeue().getToken()));
+        case EXTEND -> List.of(new Hold(write.getExtend().getTask(), write.getExtend().getToken()));
+        default -> List.of();
       };
     }
   }
 
-  /** Returns the hold that it acts on, if it is one of a holder's verbs. */
-  default @Nullable Hold hold() {
+  /** Returns the holds that it acts on, if it is one of a holder's verbs. */
+  default List<Hold> holds() {
     return switch (this) {
-      case Finish finish -> new Hold(finish.task(), finish.token());
-      case Other(Write write) -> Hold.of(write);
-      default -> null;
+      case Finish finish -> List.of(new Hold(finish.task(), finish.token()));
+      case FinishMany many -> Hold.allOf(many.tasks());
+      case Other(Write write) -> Hold.allOf(write);
+      default -> List.of();
     };
   }
 
@@ -49,16 +59,24 @@ public sealed interface Instruction {
         long delayMillis,
         @Nullable String lock,
         boolean isLockUnused,
-        @Nullable String replyTo) {}
+        @Nullable String replyTo,
+        @Nullable String tag) {}
   }
 
   /** A {@code claim} on queues. */
   record Take(List<String> queues, int max, long leaseMillis, boolean isByPriority)
-      implements Instruction {}
+      implements Instruction {
+    Take from(List<String> others) {
+      return new Take(others, max, leaseMillis, isByPriority);
+    }
+  }
 
-  /** A {@code complete}. */
+  /** A {@code complete} of one task. */
   record Finish(String task, long token, @Nullable ByteString result, @Nullable Take next)
       implements Instruction {}
+
+  /** A {@code complete} of many. */
+  record FinishMany(List<Completion> tasks, @Nullable Take next) implements Instruction {}
 
   /** Any other verb. The write has only its command. */
   record Other(Write write) implements Instruction {}

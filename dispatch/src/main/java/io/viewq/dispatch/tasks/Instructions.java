@@ -1,10 +1,12 @@
 package io.viewq.dispatch.tasks;
 
+import com.google.protobuf.ByteString;
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimOrder;
 import io.viewq.protocol.wire.Complete;
+import io.viewq.protocol.wire.Completion;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Write;
@@ -15,6 +17,11 @@ public final class Instructions {
   private static final int TAKE = 2;
   private static final int FINISH = 3;
   private static final int OTHER = 4;
+  private static final int FINISH_MANY = 5;
+
+  // The bits of a new task.
+  private static final int IS_LOCK_UNUSED = 1;
+  private static final int HAS_TAG = 1 << 1;
 
   private Instructions() {}
 
@@ -23,7 +30,7 @@ public final class Instructions {
     switch (write.getCommandCase()) {
       case ENQUEUE -> write(write.getEnqueue(), novelty, out.unsigned(ADD));
       case CLAIM -> write(write.getClaim(), out.unsigned(TAKE));
-      case COMPLETE -> write(write.getComplete(), out.unsigned(FINISH));
+      case COMPLETE -> write(write.getComplete(), out);
       default -> {
         Write command = write.toBuilder().clearSession().clearSeq().clearAfter().build();
         out.unsigned(OTHER).bytes(command.toByteString());
@@ -42,6 +49,10 @@ public final class Instructions {
               in.unsigned(),
               in.optionalBytes(),
               in.flag() ? readTake(version, in) : null);
+      case FINISH_MANY ->
+          new Instruction.FinishMany(
+              in.list(_ -> in.message(Completion.parser())),
+              in.flag() ? readTake(version, in) : null);
       case OTHER -> readOther(in);
       default -> throw RowReader.malformed("an instruction is of an unknown kind");
     };
@@ -56,8 +67,12 @@ public final class Instructions {
           .signed(task.getPriority())
           .unsigned(task.getDelayMs())
           .optionalText(task.hasLock() ? task.getLock() : null)
-          .flag(novelty.unusedLocks().get(i))
+          .unsigned(
+              (novelty.unusedLocks().get(i) ? IS_LOCK_UNUSED : 0) | (task.hasTag() ? HAS_TAG : 0))
           .optionalText(task.hasReplyTo() ? task.getReplyTo() : null);
+      if (task.hasTag()) {
+        out.text(task.getTag());
+      }
     }
     out.flag(enqueue.getReopenCancelled());
   }
@@ -73,10 +88,16 @@ public final class Instructions {
   }
 
   private static void write(Complete complete, RowWriter out) {
-    out.text(complete.getTask())
-        .unsigned(complete.getToken())
-        .optionalBytes(complete.hasResult() ? complete.getResult() : null)
-        .flag(complete.hasNext());
+    if (complete.getTasksCount() == 0) {
+      out.unsigned(FINISH)
+          .text(complete.getTask())
+          .unsigned(complete.getToken())
+          .optionalBytes(complete.hasResult() ? complete.getResult() : null);
+    } else {
+      out.unsigned(FINISH_MANY).unsigned(complete.getTasksCount());
+      complete.getTasksList().forEach(task -> out.bytes(task.toByteString()));
+    }
+    out.flag(complete.hasNext());
     if (complete.hasNext()) {
       write(complete.getNext(), out);
     }
@@ -92,14 +113,21 @@ public final class Instructions {
   }
 
   private static Instruction.Add.Entry readEntry(LogVersion version, RowReader in) {
+    String id = in.optionalText();
+    ByteString payload = in.bytes();
+    long priority = in.signed();
+    long delayMillis = in.unsigned();
+    String lock = in.optionalText();
+    int bits = version.isAtLeast(LogVersion.V4) ? in.upTo(IS_LOCK_UNUSED | HAS_TAG) : 0;
     return new Instruction.Add.Entry(
+        id,
+        payload,
+        priority,
+        delayMillis,
+        lock,
+        (bits & IS_LOCK_UNUSED) != 0,
         in.optionalText(),
-        in.bytes(),
-        in.signed(),
-        in.unsigned(),
-        in.optionalText(),
-        version.isAtLeast(LogVersion.V4) && in.flag(),
-        in.optionalText());
+        (bits & HAS_TAG) != 0 ? in.text() : null);
   }
 
   private static Instruction.Take readTake(LogVersion version, RowReader in) {

@@ -1,5 +1,6 @@
 package io.viewq.dispatch.tasks;
 
+import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
 import org.jspecify.annotations.Nullable;
@@ -10,9 +11,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It must do the same on every replica. So its cursor is a {@link Rank}, never a run or a page.
  */
-sealed interface Job permits Resumption, IdleQueueSearch {
+sealed interface Job permits Resumption, BulkChanges.Rest, IndexRemoval, IdleQueueSearch {
   // A job's stored form begins with one of these.
   int IDLE_QUEUE_SEARCH = 1;
+  int BULK_OPERATION = 8;
+  int INDEX_REMOVAL = 9;
   int RESUMPTION = 10;
 
   /**
@@ -29,6 +32,8 @@ sealed interface Job permits Resumption, IdleQueueSearch {
     return switch (in.unsignedInt()) {
       case IDLE_QUEUE_SEARCH -> new IdleQueueSearch(Rank.read(in));
       case RESUMPTION -> Resumption.read(in);
+      case BULK_OPERATION -> new BulkChanges.Rest(in.unsigned());
+      case INDEX_REMOVAL -> new IndexRemoval(Key.wrap(in.rest()));
       default -> throw RowReader.malformed("a job is of an unknown kind");
     };
   }

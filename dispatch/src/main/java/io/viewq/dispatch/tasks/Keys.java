@@ -17,6 +17,7 @@ final class Keys {
   static final Key JOB_CENSUS = Key.tagged(0x60).build();
 
   static final Key ARCHIVE_HEAD = Key.tagged(0x0C).build();
+  static final Key BULK_OPERATIONS = Key.tagged(0x64).build();
 
   /** The tags of the rows of two hash indexes. */
   static final int RUN_HASHES = 0x0D;
@@ -28,6 +29,8 @@ final class Keys {
 
   /** The tag of the event log's rows. */
   static final int EVENTS = 0x18;
+
+  private static final int TAG = 0x65;
 
   private Keys() {}
 
@@ -218,6 +221,24 @@ final class Keys {
   /** The index of the alarms of {@link Forgetting}. */
   static Key idleAlarms() {
     return Key.tagged(0x63).build();
+  }
+
+  static Key tag(String zone, String name) {
+    return Key.of(TAG, zone, name);
+  }
+
+  static boolean isOfTag(Key key) {
+    return key.bytes()[0] == TAG;
+  }
+
+  /** The {@link StateIndex} of a tag's unfinished tasks. */
+  static Key tagged(long tag) {
+    return Key.tagged(0x66).number(tag).build();
+  }
+
+  /** That of the tasks which a recall {@linkplain BulkOperation#spared spares}. */
+  static Key spared(long recall) {
+    return Key.tagged(0x67).number(recall).build();
   }
 
   /** An index page other than a root. */

@@ -118,6 +118,7 @@ final class Ledger {
     return groupMillis + countedDowntimeMillis;
   }
 
+  /** Tags and bulk operations draw their numbers here too. */
   long nextQueueNumber() {
     return ++lastQueueNumber;
   }

@@ -47,6 +47,11 @@ final class Lifecycle {
     }
   }
 
+  /** See {@link BulkChanges#catchUp}. */
+  boolean catchUp(Task task, long nowMillis) {
+    return new BulkChanges(tables, this, nowMillis).catchUp(task);
+  }
+
   void claim(Task task, String worker, long leaseMillis, long nowMillis) {
     filing.unfile(task);
     filing.hold(task, worker);
@@ -58,7 +63,7 @@ final class Lifecycle {
   void extend(Task task, long leaseMillis, long nowMillis) {
     overdue.recordIfOwed(task, nowMillis);
     task.hasOverdueEvent = false;
-    tables.held().moveLease(task, Deadlines.after(nowMillis, leaseMillis), nowMillis);
+    filing.moveLease(task, Deadlines.after(nowMillis, leaseMillis), nowMillis);
     tables.live().changed(task);
   }
 
@@ -191,6 +196,11 @@ final class Lifecycle {
     TaskQueue queue = tables.queues().of(task);
     tables.queues().addToCount(queue, state, 1);
     tables.forgetting().noteIfIdle(queue, nowMillis);
+    Tag tag = tables.tags().of(task);
+    if (tag != null) {
+      tables.tags().countFinished(tag, state);
+      tables.forgetting().noteIfIdle(tag, nowMillis);
+    }
     tables.live().delete(task);
     task.end(state);
     tables.finished().add(task, result, nowMillis);

@@ -23,7 +23,7 @@ final class Listing {
   /** A page of claimed tasks looks at no more entries of an index than this. */
   static final int MOST_ENTRIES = 1 << 14;
 
-  /** Nor does it read more overdue tasks than this, only to pass over them. */
+  /** Nor does it read more overdue or recalled tasks than this, only to pass over them. */
   static final int MOST_OVERDUE = 1_000;
 
   private static final int ENTRIES_PER_STEP = 256;
@@ -69,14 +69,22 @@ final class Listing {
 
   /** Returns where the next page begins, if there is one. */
   private @Nullable Rank addByRank(TaskQueue queue, Rank from) {
+    long recalled = tables.tallies().recalledIn(queue).of(request.getState());
+    if (recalled > 0 && tables.tallies().of(queue).of(request.getState()) == 0) {
+      return null;
+    }
+    int most = limit + (int) Math.min(recalled, MOST_OVERDUE);
     // One entry more tells whether there is a next page.
-    List<IndexEntry> entries = tables.states().list(queue, request.getState(), from, limit + 1);
+    List<IndexEntry> entries = tables.states().list(queue, request.getState(), from, most + 1);
     for (int i = 0; i < entries.size(); i++) {
-      if (room.isFull()) {
+      if (room.isFull() || i == most) {
         return entries.get(i - 1).rank().next();
       }
       Key key = entries.get(i).target();
-      add(Linked.row(tables.peek(key), key));
+      Task task = Linked.row(tables.peek(key), key);
+      if (!tables.states().isCancelledByRecall(task)) {
+        add(task);
+      }
     }
     return null;
   }

@@ -137,7 +137,8 @@ final class LiveTasks {
         ledger.tokenOf(task),
         Deadlines.remainingMillis(task.dueMillis, nowMillis),
         task.lock,
-        task.enqueuedAtMillis);
+        task.enqueuedAtMillis,
+        task.tag);
   }
 
   private Rows<ByteString> rowsOfPayload(Task task) {

@@ -9,6 +9,7 @@ import io.viewq.dispatch.store.Rows;
 import io.viewq.dispatch.store.Table;
 import io.viewq.group.Invariant;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,10 +106,19 @@ final class Locks {
   /** Reopens one queue's lanes, after {@link #reopenAllButFew} and the freeing of one more lock. */
   void reopenLanesOf(TaskQueue queue) {
     for (ReopeningLocks.Name name : firstReopening(queue.zone)) {
-      Lock lock = named(name.zone(), name.lock());
-      if (lock.isParked(queue)) {
-        budget.earnLane();
-        lock.reopen(queue);
+      named(name.zone(), name.lock()).reopenForClaim(queue);
+    }
+  }
+
+  /** The same for the locks that one completion of many tasks has freed, which are not few. */
+  void reopenLanesOf(String zone, Set<String> freed, List<String> queueNames) {
+    for (String lock : freed) {
+      for (int i = 0; i < queueNames.size() && reopening.contains(zone, lock); i++) {
+        room.make();
+        TaskQueue queue = queues.find(zone, queueNames.get(i));
+        if (queue != null) {
+          named(zone, lock).reopenForClaim(queue);
+        }
       }
     }
   }
@@ -203,10 +213,15 @@ final class Locks {
       return shown == null || isParked(queue) ? null : shown.task();
     }
 
-    /** Whether a ready task of an unpaused queue needs it, and has a lower priority than that. */
-    boolean isNeededMoreUrgently(long priority) {
+    /**
+     * Whether a ready task of an unpaused queue needs it, and has a lower priority than that.
+     *
+     * @param freedLocks how many locks share the lanes that may be compared
+     */
+    boolean isNeededMoreUrgently(long priority, int freedLocks) {
+      int most = Math.max(budget.lanesPerLock(), MOST_LANES_COMPARED / freedLocks);
       Rank from = Rank.LOWEST;
-      for (int seen = 0; seen < MOST_LANES_COMPARED; seen++) {
+      for (int seen = 0; seen < most; seen++) {
         IndexEntry front = indexes.ceiling(lanes, from, ledger.delaysEndedMillis);
         if (front == null) {
           break;
@@ -289,6 +304,13 @@ final class Locks {
         reopen(queues.get(lane.target()));
       }
       return lane == null;
+    }
+
+    private void reopenForClaim(TaskQueue queue) {
+      if (isParked(queue)) {
+        budget.earnLane();
+        reopen(queue);
+      }
     }
 
     private void reopen(TaskQueue queue) {

@@ -35,7 +35,7 @@ record OverdueEvents(Tables tables) {
   }
 
   /** Does a bounded part of what is left. */
-  void recordSome(long nowMillis) {
+  void recordSome(Lifecycle lifecycle, long nowMillis) {
     for (int left = EVENTS_PER_RUN; left > 0 && areWaiting(); left--) {
       tables.room().make();
       IndexEntry waiting = Linked.row(tables.indexes().first(UNRECORDED), UNRECORDED);
@@ -44,7 +44,9 @@ record OverdueEvents(Tables tables) {
       List<IndexEntry> leases =
           tables.states().list(queue, TaskState.OVERDUE, waiting.rank().inQueue(0), 2);
       if (!leases.isEmpty()) {
-        recordIfOwed(tables.live().get(leases.getFirst()), nowMillis);
+        Task task = tables.live().get(leases.getFirst());
+        lifecycle.catchUp(task, nowMillis);
+        recordIfOwed(task, nowMillis);
       }
       if (leases.size() > 1) {
         tables.indexes().add(UNRECORDED, leases.getLast().rank().inQueue(queue.number), queue.key);

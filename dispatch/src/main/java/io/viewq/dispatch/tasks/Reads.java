@@ -11,8 +11,10 @@ import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.QueueList;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.TagInfo;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskPage;
+import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.WorkerInfo;
 import java.util.Comparator;
 import java.util.function.ToIntFunction;
@@ -24,7 +26,10 @@ final class Reads {
   static final int MAX_HELD_BYTES = 16 << 20;
   static final int MAX_QUEUES = 50_000;
 
-  /** A zone's list has no pages, and finding the oldest task of each queue would stop the group. */
+  /**
+   * A zone's list has no pages, and finding the oldest task of each queue would stop the group. The
+   * caller finds the rest, a few at a time.
+   */
   static final int MAX_LISTED_WAITS = 1_000;
 
   private final Tables tables;
@@ -45,6 +50,7 @@ final class Reads {
       case LIST_TASKS -> reply.setTasks(page(request));
       case GET_WORKER ->
           reply.setWorker(worker(zone, request.getGetWorker().getWorker(), nowMillis));
+      case GET_TAG -> reply.setTag(tag(zone, request.getGetTag().getTag()));
       case GET_LOCK -> reply.setLock(lock(request, nowMillis));
       case SEARCH -> reply.setFound(new Searches(tables, request.getSearch(), nowMillis).page());
       case GET_HISTORY ->
@@ -90,7 +96,8 @@ final class Reads {
     States states = tables.states();
     TaskInfo.Builder info =
         request.getWithEpisodes() ? states.describeWithEpisode(task) : states.describe(task);
-    return info.setPayload(tables.live().payload(task)).build();
+    return (states.isCancelledByRecall(task) ? info : info.setPayload(tables.live().payload(task)))
+        .build();
   }
 
   /** A task that has been forgotten has a history for as long as its events are kept. */
@@ -117,6 +124,19 @@ final class Reads {
     return queue == null
         ? QueueInfo.newBuilder().setQueue(name).setSettings(TaskQueue.DEFAULT_SETTINGS).build()
         : tables.states().describe(queue, nowMillis).build();
+  }
+
+  private TagInfo.Builder tag(String zone, String name) throws Refusal {
+    Counts counts = tables.tallies().of(zone, name, MAX_QUEUES);
+    return TagInfo.newBuilder()
+        .setTag(name)
+        .setReady(counts.of(TaskState.READY))
+        .setDelayed(counts.of(TaskState.DELAYED))
+        .setClaimed(counts.of(TaskState.CLAIMED))
+        .setOverdue(counts.of(TaskState.OVERDUE))
+        .setDead(counts.of(TaskState.DEAD))
+        .setCompleted(counts.of(TaskState.COMPLETED))
+        .setCancelled(counts.of(TaskState.CANCELLED));
   }
 
   private QueueList.Builder queues(String zone, long nowMillis) throws Refusal {

@@ -55,6 +55,19 @@ final class Refusal extends Exception {
     return new Refusal(ErrorCode.TOO_LARGE, Failure.newBuilder().setMessage(message));
   }
 
+  static Refusal tagInTooManyQueues(int limit) {
+    String message =
+        "The tag's tasks are in over "
+            + limit
+            + " queues, too many to count. Read each queue instead.";
+    return new Refusal(ErrorCode.TOO_LARGE, Failure.newBuilder().setMessage(message));
+  }
+
+  /** Says which of a command's tasks it is about. */
+  Refusal about(String task) {
+    return new Refusal(failure.getCode(), failure.toBuilder().setTask(task));
+  }
+
   Reply.Builder reply() {
     return Reply.newBuilder().setFailure(failure);
   }

@@ -1,5 +1,6 @@
 package io.viewq.dispatch.tasks;
 
+import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.Claims;
 import io.viewq.protocol.wire.Completed;
 import io.viewq.protocol.wire.Enqueued;
@@ -71,6 +72,14 @@ public sealed interface Result {
       Completed.Builder completed = Completed.newBuilder();
       return Reply.newBuilder()
           .setCompleted(next == null ? completed : completed.setNext(next.message()));
+    }
+  }
+
+  /** Of a {@link BulkOperation} that goes on in later entries. It is neither sent nor stored. */
+  record Running(long number) implements Result {
+    @Override
+    public Reply.Builder reply() {
+      throw new Invariant.Violation("a running operation has no reply yet");
     }
   }
 

@@ -84,7 +84,10 @@ final class Searches {
         return task.rank();
       }
       room--;
-      page.addTasks(tables.states().describeAsFound(tables.live().peek(task)));
+      Task found = tables.live().peek(task);
+      if (!tables.states().isCancelledByRecall(found)) {
+        page.addTasks(tables.states().describeAsFound(found));
+      }
     }
     return null;
   }

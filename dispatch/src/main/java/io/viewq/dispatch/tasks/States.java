@@ -8,12 +8,10 @@ import static io.viewq.protocol.wire.TaskState.DELAYED;
 import static io.viewq.protocol.wire.TaskState.OVERDUE;
 import static io.viewq.protocol.wire.TaskState.READY;
 
-import io.viewq.dispatch.store.Key;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
@@ -38,9 +36,18 @@ record States(Tables tables) {
     };
   }
 
+  /** Whether a running recall has cancelled the task, and has yet to reach its row. */
+  boolean isCancelledByRecall(Task task) {
+    return !task.isHeld() && tables.bulk().isRecalled(task);
+  }
+
   /** Returns what users see of the task, but for its payload. */
   TaskInfo.Builder describe(Task task) {
     TaskInfo.Builder info = task.describe().setState(of(task));
+    if (isCancelledByRecall(task)) {
+      return info.setState(CANCELLED).setCancelRequested(true);
+    }
+    info.setCancelRequested(task.cancelRequested || tables.bulk().isRecalled(task));
     WallClock clock = tables.ledger().wallClock;
     if (task.hasOverdueEvent) {
       info.setDueAtMs(task.enteredAtMillis); // Unlike group time, this has missed no downtime.
@@ -62,24 +69,22 @@ record States(Tables tables) {
 
   QueueInfo.Builder describe(TaskQueue queue, long nowMillis) {
     QueueInfo.Builder info = describeCounts(queue);
-    return info.getReady() == 0
-        ? info
-        : info.setOldestReadyMs(waitedMillis(oldestReady(queue), nowMillis));
+    return info.getReady() == 0 ? info : info.setOldestReadyMs(oldestReadyMillis(queue, nowMillis));
   }
 
   /** Leaves out the oldest task's wait, which takes many times as long to find as all the rest. */
   QueueInfo.Builder describeCounts(TaskQueue queue) {
-    long ripe = tables.delays().countDueBy(queue, delaysEndedMillis());
+    Counts counts = tables.tallies().of(queue);
     return queue
         .describeSettings()
-        .setReady(queue.count(READY) + ripe)
-        .setDelayed(queue.count(DELAYED) - ripe)
-        .setClaimed(queue.count(CLAIMED) - queue.count(OVERDUE))
-        .setOverdue(queue.count(OVERDUE))
-        .setDead(queue.count(DEAD))
         .setCrashLooping(queue.crashLooping)
-        .setCompleted(queue.count(COMPLETED))
-        .setCancelled(queue.count(CANCELLED));
+        .setReady(counts.of(READY))
+        .setDelayed(counts.of(DELAYED))
+        .setClaimed(counts.of(CLAIMED))
+        .setOverdue(counts.of(OVERDUE))
+        .setDead(counts.of(DEAD))
+        .setCompleted(counts.of(COMPLETED))
+        .setCancelled(counts.of(CANCELLED));
   }
 
   /** Lists the queue's tasks in an unfinished state, from that rank on. */
@@ -95,17 +100,24 @@ record States(Tables tables) {
 
   /**
    * Within a priority, claim order is the order of becoming ready, and those two parts of a rank
-   * compare across priorities too. So only one task is read.
+   * compare across priorities too. So only one task is read. A priority whose first task is being
+   * recalled is left out.
    */
-  private Task oldestReady(TaskQueue queue) {
+  long oldestReadyMillis(TaskQueue queue, long nowMillis) {
     List<IndexEntry> firsts = new ArrayList<>(1);
     List<IndexEntry> next = tables.offers().list(queue, Rank.LOWEST, 1);
     while (!next.isEmpty() && firsts.size() < MOST_PRIORITIES) {
       firsts.add(next.getFirst());
       next = tables.offers().list(queue, Rank.after(next.getFirst().rank().value()), 1);
     }
-    Key oldest = Collections.min(firsts, BY_READINESS).target();
-    return Linked.row(tables.peek(oldest), oldest);
+    firsts.sort(BY_READINESS);
+    for (IndexEntry first : firsts) {
+      Task task = Linked.row(tables.peek(first.target()), first.target());
+      if (!isCancelledByRecall(task)) {
+        return waitedMillis(task, nowMillis);
+      }
+    }
+    return 0;
   }
 
   private long waitedMillis(Task ready, long nowMillis) {

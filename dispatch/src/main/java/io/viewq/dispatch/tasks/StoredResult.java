@@ -42,6 +42,8 @@ public final class StoredResult {
           write(FINISHED, next, out);
         }
       }
+      case Result.Running _ ->
+          throw new Invariant.Violation("a running operation has no result yet");
       case Result.Other(Reply message) -> out.unsigned(OTHER).bytes(message.toByteString());
     }
     return out;

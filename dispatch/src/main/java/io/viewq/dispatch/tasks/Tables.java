@@ -24,6 +24,8 @@ record Tables(
     HeldTasks held,
     Locks locks,
     Jobs jobs,
+    Tags tags,
+    BulkOperations bulk,
     HeapRoom room) {
 
   static Tables in(
@@ -63,11 +65,17 @@ record Tables(
         held,
         new Locks(room, indexes, queues, offers, ledger, budget),
         new Jobs(cache, indexes),
+        new Tags(cache, indexes, ledger),
+        new BulkOperations(cache.store(), indexes),
         room);
   }
 
   Forgetting forgetting() {
     return new Forgetting(this);
+  }
+
+  Tallies tallies() {
+    return new Tallies(this);
   }
 
   States states() {
@@ -76,7 +84,10 @@ record Tables(
 
   /** Returns an unfinished task that may be changed. */
   @Nullable Task find(String zone, String id) {
-    Key key = Keys.task(zone, id);
+    return find(Keys.task(zone, id));
+  }
+
+  @Nullable Task find(Key key) {
     Task task = live.find(key);
     return task != null ? task : runs.takeOut(key);
   }

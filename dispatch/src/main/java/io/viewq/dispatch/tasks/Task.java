@@ -34,9 +34,6 @@ final class Task {
 
   @Nullable String tag;
 
-  /** Its first ticket. It is stored only with a tag. */
-  long createdTicket;
-
   /** The number of the index of the tasks that wait for it, or 0 if none ever has. */
   long dependants;
 
@@ -175,6 +172,9 @@ final class Task {
             .setCancelRequested(cancelRequested);
     if (lock != null) {
       info.setLock(lock);
+    }
+    if (tag != null) {
+      info.setTag(tag);
     }
     if (holder != null) {
       info.setHolder(holder);

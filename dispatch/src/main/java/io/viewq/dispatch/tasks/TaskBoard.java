@@ -9,6 +9,7 @@ import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.WorkerInfo;
+import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,9 @@ public final class TaskBoard {
     /** It may not call the board at all. */
     default void hasNewEvent(String zone) {}
   }
+
+  /** The result of an operation that was {@link Result.Running} under that number. */
+  public record Ended(long number, Result result) {}
 
   private final RowCache cache;
   private final UndoLog undo;
@@ -81,10 +85,11 @@ public final class TaskBoard {
 
   /**
    * Applies a valid command and returns its result or refusal. A claim that finds nothing changes
-   * no task, and leaves {@link #claimable} at 0 for its queues.
+   * no task, and leaves {@link #claimable} at 0 for its queues unless a recall is running.
    *
    * @return null if the command has more to do than this entry has room for. No task has changed
-   *     then, but that a lease may last longer, and a later copy of the command has no more to do.
+   *     then, but that a lease may last longer and a recall may have gone on, and a later copy of
+   *     the command has no more to do.
    */
   public @Nullable Result apply(
       String zone, String worker, Instruction instruction, LogVersion version, long nowMillis) {
@@ -93,7 +98,7 @@ public final class TaskBoard {
     try {
       Result result = tables.budget().hasRoom() ? command.apply(instruction) : null;
       if (result == null) {
-        keepLeaseOfDeferred(zone, instruction.hold(), version, nowMillis);
+        keepLeaseOfDeferred(zone, instruction.holds(), version, nowMillis);
       }
       return result;
     } catch (Refusal refusal) {
@@ -110,17 +115,20 @@ public final class TaskBoard {
   }
 
   /** Keeps the lease of a holder whose command must wait its turn, as if it had been deferred. */
-  public void putOff(String zone, @Nullable Hold hold, LogVersion version, long nowMillis) {
+  public void putOff(String zone, List<Hold> holds, LogVersion version, long nowMillis) {
     if (version.isAtLeast(LogVersion.V5)) {
       beginOperation(zone, version, null);
-      keepLeaseOfDeferred(zone, hold, version, nowMillis);
+      keepLeaseOfDeferred(zone, holds, version, nowMillis);
     }
   }
 
   private void keepLeaseOfDeferred(
-      String zone, @Nullable Hold hold, LogVersion version, long nowMillis) {
-    if (hold != null && version.isAtLeast(LogVersion.V5)) {
-      waitingHolders.keepLease(zone, hold, version, nowMillis);
+      String zone, List<Hold> holds, LogVersion version, long nowMillis) {
+    if (version.isAtLeast(LogVersion.V5)) {
+      for (Hold hold : holds) {
+        waitingHolders.keepLease(zone, hold, version, nowMillis);
+        tables.room().make();
+      }
     }
   }
 
@@ -217,6 +225,13 @@ public final class TaskBoard {
       int mostRequeues) {
     beginOperation("", version, null); // Timers belong to no zone.
     return timers.run(nowMillis, leasesDueByMillis, requeuesDueByMillis, mostRequeues);
+  }
+
+  /** Must follow each {@link #runTimers}, which ends one operation at most. */
+  public @Nullable Ended takeEnded() {
+    Ended ended = tables.bulk().ended;
+    tables.bulk().ended = null;
+    return ended;
   }
 
   /** Takes the time that group time has missed in all. Must come before each entry. */
@@ -328,6 +343,7 @@ public final class TaskBoard {
     tables.runs().writeBack(changes);
     tables.finished().writeBack(changes);
     tables.events().log().writeBack(changes);
+    tables.bulk().writeBack(changes);
     tables.ledger().writeBack(changes);
     undo.commit(changes);
   }

@@ -114,9 +114,7 @@ final class TaskCodec implements RowCodec<Task> {
     if (task.enteredAtMillis != task.enqueuedAtMillis) {
       out.signed(task.enteredAtMillis - Math.max(task.enqueuedAtMillis, task.claimedAtMillis));
     }
-    if (task.tag != null) {
-      out.text(task.tag).unsigned(task.createdTicket);
-    }
+    writeIfPresent(task.tag, out);
     writeUnlessZero(task.uncountedAttempts, out);
     writeUnlessZero(task.resumed, out);
     writeUnlessZero(task.dependants, out);
@@ -145,7 +143,7 @@ final class TaskCodec implements RowCodec<Task> {
             : Math.max(task.enqueuedAtMillis, task.claimedAtMillis) + in.signed();
     task.hasOverdueEvent = (bits & HAS_OVERDUE_EVENT) != 0;
     task.tag = (bits & HAS_TAG) == 0 ? null : in.text();
-    task.createdTicket = (bits & HAS_TAG) == 0 ? 0 : in.unsigned();
+
     task.uncountedAttempts = (bits & HAS_UNCOUNTED_ATTEMPTS) == 0 ? 0 : in.unsignedInt();
     task.resumed = (bits & HAS_RESUMED) == 0 ? 0 : in.unsignedInt();
     task.isCrashLooping = (bits & IS_CRASH_LOOPING) != 0;

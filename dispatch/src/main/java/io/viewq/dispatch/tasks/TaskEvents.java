@@ -84,6 +84,7 @@ final class TaskEvents {
             task.holder,
             kind == Event.Kind.OVERDUE ? null : by,
             task.lock,
+            task.tag,
             reason,
             resultPlace == 0 ? result : null,
             resultPlace);

@@ -79,7 +79,7 @@ final class Timers {
             }
           });
     }
-    overdueEvents.recordSome(nowMillis);
+    overdueEvents.recordSome(lifecycle, nowMillis);
     tables.locks().reopenSome();
     tables.finished().dropExpired(nowMillis);
     boolean hasUsedAllSteps = advanceJobs(mostRequeues, nowMillis);
@@ -138,7 +138,9 @@ final class Timers {
     if (next.rank().value() > dueByMillis) {
       tables.leases().postpone(queue);
     } else {
-      lifecycle.lapse(tables.live().get(next), nowMillis);
+      Task task = tables.live().get(next);
+      lifecycle.catchUp(task, nowMillis);
+      lifecycle.lapse(task, nowMillis);
       requeuesLeft--;
     }
   }

@@ -3,12 +3,14 @@ package io.viewq.dispatch.validation;
 import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
 import static io.viewq.dispatch.validation.InvalidRequestException.tooLarge;
 
+import com.google.protobuf.ByteString;
 import io.viewq.dispatch.validation.JsonText.RepeatedNames;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.Complete;
+import io.viewq.protocol.wire.Completion;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Expected;
@@ -17,8 +19,12 @@ import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Requeue;
+import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Update;
+import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.Write;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * Walks a write's command once, checking each field and adding it to the fingerprint.
@@ -63,8 +69,7 @@ final class CommandCheck {
     name("queue", enqueue.getQueue());
     fingerprint.add(Fields.count("tasks", enqueue.getTasksCount(), Limits.TASKS_PER_REQUEST));
     if (enqueue.getSerializedSize() > Limits.REQUEST_BYTES) {
-      throw tooLarge(
-          "`tasks` take over " + Limits.REQUEST_BYTES + " bytes. Split them over more requests.");
+      throw tasksTooLarge();
     }
     for (int i = 0; i < enqueue.getTasksCount(); i++) {
       try {
@@ -86,6 +91,10 @@ final class CommandCheck {
     delay(task.getDelayMs());
     optionalName("lock", task.hasLock(), task.getLock());
     optionalName("reply_to", task.hasReplyTo(), task.getReplyTo());
+    if (task.hasTag()) {
+      fingerprint.add(NewTask.TAG_FIELD_NUMBER);
+      name("tag", task.getTag());
+    }
   }
 
   private void claim(Claim claim) throws InvalidRequestException {
@@ -112,10 +121,12 @@ final class CommandCheck {
 
   private void complete(Complete complete) throws InvalidRequestException {
     Fields.allKnown(complete);
-    task(complete.getTask());
-    fingerprint.add(complete.getToken());
-    if (fingerprint.flag(complete.hasResult())) {
-      fingerprint.add(JsonText.hashOf("result", complete.getResult(), repeats));
+    if (complete.getTasksCount() > 0) {
+      completions(complete);
+    } else {
+      task(complete.getTask());
+      fingerprint.add(complete.getToken());
+      optionalResult(complete.hasResult(), complete.getResult());
     }
     if (fingerprint.flag(complete.hasNext())) {
       try {
@@ -123,6 +134,44 @@ final class CommandCheck {
       } catch (InvalidRequestException e) {
         throw e.within("next");
       }
+    }
+  }
+
+  private void completions(Complete complete) throws InvalidRequestException {
+    if (!complete.getTask().isEmpty() || complete.getToken() != 0 || complete.hasResult()) {
+      throw invalid("With `tasks`, give `task`, `token` and `result` only inside its entries.");
+    }
+    if (complete.getSerializedSize() > Limits.REQUEST_BYTES) {
+      throw tasksTooLarge();
+    }
+    fingerprint
+        .add("")
+        .add(Fields.count("tasks", complete.getTasksCount(), Limits.TASKS_PER_REQUEST));
+    Set<String> ids = new HashSet<>();
+    for (int i = 0; i < complete.getTasksCount(); i++) {
+      Completion each = complete.getTasks(i);
+      try {
+        Fields.allKnown(each);
+        task(each.getTask());
+        if (!ids.add(each.getTask())) {
+          throw invalid("`task` is in the list twice. Give each task once.");
+        }
+        fingerprint.add(each.getToken());
+        optionalResult(each.hasResult(), each.getResult());
+      } catch (InvalidRequestException e) {
+        throw e.within("tasks[" + i + "]");
+      }
+    }
+  }
+
+  private static InvalidRequestException tasksTooLarge() {
+    return tooLarge(
+        "`tasks` take over " + Limits.REQUEST_BYTES + " bytes. Split them over more requests.");
+  }
+
+  private void optionalResult(boolean present, ByteString result) throws InvalidRequestException {
+    if (fingerprint.flag(present)) {
+      fingerprint.add(JsonText.hashOf("result", result, repeats));
     }
   }
 
@@ -156,12 +205,37 @@ final class CommandCheck {
 
   private void cancel(Cancel cancel) throws InvalidRequestException {
     Fields.allKnown(cancel);
-    task(cancel.getTask());
+    target(cancel.getTask(), cancel.hasWhere(), cancel.getWhere());
+  }
+
+  /** No task's id is empty, so an empty one tells the fingerprint of a {@code where} apart. */
+  private void target(String task, boolean hasWhere, Where where) throws InvalidRequestException {
+    if (!hasWhere) {
+      task(task);
+      return;
+    } else if (!task.isEmpty()) {
+      throw invalid("Give either `task` or `where`, not both.");
+    } else if (!where.hasTag() && !where.hasQueue()) {
+      throw invalid("`where` is empty. Give it a `tag`, a `queue` or both.");
+    }
+    try {
+      Fields.allKnown(where);
+      fingerprint.add("");
+      optionalName("tag", where.hasTag(), where.getTag());
+      optionalName("queue", where.hasQueue(), where.getQueue());
+    } catch (InvalidRequestException e) {
+      throw e.within("where");
+    }
   }
 
   private void release(Release release) throws InvalidRequestException {
     Fields.allKnown(release);
-    task(release.getTask());
+    target(release.getTask(), release.hasWhere(), release.getWhere());
+    if (release.hasWhere()) {
+      releasedState(release);
+    } else if (release.hasState()) {
+      throw invalid("`state` goes with `where`. For one `task`, put it in `expect`.");
+    }
     optionalReason(release.hasReason(), release.getReason());
     // An empty expectation means the same as none.
     if (!release.getExpect().equals(Expected.getDefaultInstance())) {
@@ -171,6 +245,15 @@ final class CommandCheck {
         throw e.within("expect");
       }
     }
+  }
+
+  private void releasedState(Release release) throws InvalidRequestException {
+    if (release.hasExpect()) {
+      throw invalid("`expect` goes with one `task`. With `where`, give only a `state`.");
+    } else if (release.getState() != TaskState.DEAD && release.getState() != TaskState.OVERDUE) {
+      throw invalid("With `where`, `state` must be dead or overdue.");
+    }
+    fingerprint.add(release.getStateValue());
   }
 
   private void expected(Expected expected) throws InvalidRequestException {
@@ -197,7 +280,10 @@ final class CommandCheck {
 
   private void update(Update update) throws InvalidRequestException {
     Fields.allKnown(update);
-    task(update.getTask());
+    target(update.getTask(), update.hasWhere(), update.getWhere());
+    if (update.hasWhere() && !update.hasPriority() && !update.hasQueue()) {
+      throw invalid("The update would change nothing. Give a `priority`, a `queue` or both.");
+    }
     if (fingerprint.flag(update.hasPriority())) {
       priority(update.getPriority());
     }

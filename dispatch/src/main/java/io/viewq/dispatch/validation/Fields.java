@@ -43,7 +43,7 @@ public final class Fields {
   }
 
   /** Checks an id that refers to a task, which a client or the server may have named. */
-  static String taskReference(String field, String id) throws InvalidRequestException {
+  public static String taskReference(String field, String id) throws InvalidRequestException {
     return id.indexOf('\1') >= 0 && RESERVED_ID.matcher(id).matches() ? id : name(field, id);
   }
 
@@ -58,7 +58,7 @@ public final class Fields {
     return value;
   }
 
-  static int count(String field, int count, int max) throws InvalidRequestException {
+  public static int count(String field, int count, int max) throws InvalidRequestException {
     if (count < 1 || count > max) {
       throw invalid("`" + field + "` has " + count + " entries. Give from 1 to " + max + ".");
     }

@@ -60,6 +60,10 @@ public record ValidRequest(Request request, long fingerprint) {
         Fields.allKnown(request.getGetLock());
         Fields.name("lock", request.getGetLock().getLock());
       }
+      case GET_TAG -> {
+        Fields.allKnown(request.getGetTag());
+        Fields.name("tag", request.getGetTag().getTag());
+      }
       case GET_HISTORY -> {
         Fields.allKnown(request.getGetHistory());
         Fields.taskReference("task", request.getGetHistory().getTask());

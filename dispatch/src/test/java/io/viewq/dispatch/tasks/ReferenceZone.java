@@ -162,7 +162,7 @@ final class ReferenceZone {
     try {
       switch (command) {
         case Enqueue it -> reply.setEnqueued(enqueue(it));
-        case Claim it -> reply.setClaims(claim(worker, it, ""));
+        case Claim it -> reply.setClaims(claim(worker, it, Set.of()));
         case ClaimTask it -> reply.setClaims(claimTask(worker, it));
         case Complete it -> reply.setCompleted(complete(worker, it));
         case Requeue it -> reply.setChanged(requeue(it));
@@ -192,6 +192,8 @@ final class ReferenceZone {
   /** Takes a command that was deferred. */
   void defer(MessageLite command) {
     switch (command) {
+      case Complete it when it.getTasksCount() > 0 ->
+          it.getTasksList().forEach(each -> keepLease(each.getTask(), each.getToken()));
       case Complete it -> keepLease(it.getTask(), it.getToken());
       case Requeue it -> keepLease(it.getTask(), it.getToken());
       case Extend it -> keepLease(it.getTask(), it.getToken());
@@ -253,13 +255,34 @@ final class ReferenceZone {
   }
 
   private Completed.Builder complete(String worker, Complete complete) {
+    if (complete.getTasksCount() > 0) {
+      return completeMany(worker, complete);
+    }
     Item item = heldWith(complete.getTask(), complete.getToken());
     setIf(complete.hasResult(), item.info::setResult, complete.getResult());
     record(item, Kind.COMPLETED);
     end(item, COMPLETED);
     Completed.Builder completed = Completed.newBuilder();
     return complete.hasNext()
-        ? completed.setNext(claim(worker, complete.getNext(), item.info.getLock()))
+        ? completed.setNext(claim(worker, complete.getNext(), Set.of(item.info.getLock())))
+        : completed;
+  }
+
+  private Completed.Builder completeMany(String worker, Complete complete) {
+    Set<String> locks = new HashSet<>();
+    complete
+        .getTasksList()
+        .forEach(it -> locks.add(heldWith(it.getTask(), it.getToken()).info.getLock()));
+    complete
+        .getTasksList()
+        .forEach(
+            it ->
+                complete(
+                    worker,
+                    Complete.newBuilder().setTask(it.getTask()).setToken(it.getToken()).build()));
+    Completed.Builder completed = Completed.newBuilder().setCount(complete.getTasksCount());
+    return complete.hasNext()
+        ? completed.setNext(claim(worker, complete.getNext(), locks))
         : completed;
   }
 
@@ -379,7 +402,7 @@ final class ReferenceZone {
     return item;
   }
 
-  private Claims.Builder claim(String worker, Claim claim, String freedLock) {
+  private Claims.Builder claim(String worker, Claim claim, Set<String> freedLocks) {
     Claims.Builder claims = Claims.newBuilder();
     while (claims.getTasksCount() < Math.max(1, claim.getMax())) {
       Set<String> heldLocks = heldLocks();
@@ -390,7 +413,7 @@ final class ReferenceZone {
                   Comparator.comparingLong(
                       it -> claim.getOrder() == ClaimOrder.PRIORITY ? it.info.getPriority() : 0))
               .filter(it -> isClaimable(it, heldLocks))
-              .filter(it -> !(it.info.getLock().equals(freedLock) && isOutranked(it, heldLocks)))
+              .filter(it -> !(freedLocks.contains(it.info.getLock()) && isOutranked(it, heldLocks)))
               .findFirst();
       if (first.isEmpty()) {
         break;

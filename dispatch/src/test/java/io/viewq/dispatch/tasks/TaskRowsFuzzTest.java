@@ -62,7 +62,8 @@ class TaskRowsFuzzTest {
 
   @Test
   void rememberedResults() {
-    Grant grant = new Grant("a", "q", TestBoard.json("{}"), -1, 1, 7, 1_000, "pallet", 1L << 40);
+    Grant grant =
+        new Grant("a", "q", TestBoard.json("{}"), -1, 1, 7, 1_000, "pallet", 1L << 40, "wave");
     List<Result> results =
         List.of(
             new Result.Added(

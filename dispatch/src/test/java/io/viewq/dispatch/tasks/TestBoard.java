@@ -23,6 +23,7 @@ import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.GetHistory;
 import io.viewq.protocol.wire.GetLock;
 import io.viewq.protocol.wire.GetQueue;
+import io.viewq.protocol.wire.GetTag;
 import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.ListTasks;
@@ -50,6 +51,12 @@ import java.util.concurrent.atomic.LongAdder;
 final class TestBoard {
   /** The wall clock at group time 0. */
   static final long WALL_MILLIS = 1_800_000_000_000L;
+
+  /** Stands for the reply of an operation that goes on in later entries. */
+  static final Reply RUNNING = Reply.getDefaultInstance();
+
+  /** The replies of those that have ended. */
+  final List<Reply> ended = new ArrayList<>();
 
   final CountingStore store = new CountingStore();
 
@@ -136,6 +143,10 @@ final class TestBoard {
   void runTimers() {
     board.beginEntry();
     board.runTimers(version, nowMillis, nowMillis, nowMillis, Integer.MAX_VALUE);
+    TaskBoard.Ended last = board.takeEnded();
+    if (last != null) {
+      ended.add(last.result().reply().build());
+    }
   }
 
   /** Moves time on and runs the timers until none is due. */
@@ -193,6 +204,8 @@ final class TestBoard {
     Result result = board.apply(zone, worker, instruction, version, nowMillis);
     if (result == null) {
       return null;
+    } else if (result instanceof Result.Running) {
+      return RUNNING;
     }
     byte[] stored = StoredResult.encode(result, ++position, new RowWriter()).finish();
     assertThat(StoredResult.decode(ByteString.copyFrom(stored)))
@@ -207,6 +220,7 @@ final class TestBoard {
       case GetQueue.Builder it -> request.setGetQueue(it);
       case ListQueues.Builder it -> request.setListQueues(it);
       case ListTasks.Builder it -> request.setListTasks(it);
+      case GetTag.Builder it -> request.setGetTag(it);
       case GetLock.Builder it -> request.setGetLock(it);
       case GetHistory.Builder it -> request.setGetHistory(it);
       case ReadEvents.Builder it -> request.setReadEvents(it);

@@ -40,6 +40,7 @@ public enum Scenario {
   GROW(new Grow(), 1, "30m"),
   OVERLOAD(new Overload(), 1, "1m"),
   WAVE(new Wave(), 3, "1s"),
+  RECALL(new Recall(), 3, "1s"),
   COMING_DUE(new ComingDue(), 3, "30s"),
   HTTP(new HttpPeak(), 3, "20s"),
   STEADY(Steady.IN_ONE_ROOM, 1, "20m"),
@@ -85,7 +86,7 @@ public enum Scenario {
   public int fewestNodes() {
     return switch (this) {
       case TWO_SILENT, SUCCESSOR_KILLED, REBUILD -> 5;
-      case DEDUP_GROWTH, OVERLOAD, WAVE, COMING_DUE, HTTP, STEADY, PAUSES -> 1;
+      case DEDUP_GROWTH, OVERLOAD, WAVE, RECALL, COMING_DUE, HTTP, STEADY, PAUSES -> 1;
       default -> 3;
     };
   }

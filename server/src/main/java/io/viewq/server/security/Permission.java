@@ -33,6 +33,7 @@ public enum Permission {
       case GET_TASK,
           GET_HISTORY,
           GET_LOCK,
+          GET_TAG,
           GET_OPERATION,
           GET_QUEUE,
           LIST_QUEUES,

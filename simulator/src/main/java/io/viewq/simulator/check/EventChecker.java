@@ -1,8 +1,11 @@
 package io.viewq.simulator.check;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toCollection;
 
+import io.viewq.dispatch.tasks.Instruction.Hold;
 import io.viewq.protocol.Limits;
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.Event.Kind;
@@ -18,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -98,10 +102,12 @@ final class EventChecker extends Checker {
       if (reply.getPosition() > feed.wholeUpTo) {
         continue;
       }
-      if (result.operation().request().hasWrite()) {
+      if (Requests.whereOf(result.write()).isPresent()) {
+        new WaveChecker(history).check(result, feed.upTo(reply.getPosition()));
+      } else if (result.operation().request().hasWrite()) {
         checkWrite(result, feed);
       } else if (reply.hasQueues()) {
-        checkCounts(reply, feed.upTo(reply.getPosition()));
+        checkCounts(result, feed.upTo(reply.getPosition()));
       } else if (reply.hasHistory()) {
         checkHistory(result, feed.upTo(reply.getPosition()));
       }
@@ -110,21 +116,35 @@ final class EventChecker extends Checker {
 
   /** Leaves out what the write's result does not tell: replies, and what timers had left to do. */
   private void checkWrite(History.Result result, Feed feed) {
+    List<Told> expected = expectedOf(result);
+    boolean mayCatchUp = history.mayBeAmid(result, write -> !write.hasRelease());
     List<Told> told =
         feed.events.stream()
             .filter(event -> event.getPosition() == result.reply().getPosition())
             .filter(event -> event.getKind() != Kind.OVERDUE)
             .filter(event -> event.getKind() != Kind.ENQUEUED || result.write().hasEnqueue())
             .map(event -> new Told(event.getKind(), event.getTask()))
-            .toList();
+            .collect(toCollection(ArrayList::new));
+    if (mayCatchUp) {
+      dropCatchingUp(told, expected);
+    }
     boolean mayBeRepeatedCancel =
         result.write().hasCancel() && result.reply().getChanged().getState() != TaskState.CANCELLED;
     require(
-        told.equals(expectedOf(result)) || (told.isEmpty() && mayBeRepeatedCancel),
+        told.equals(expected) || (told.isEmpty() && mayBeRepeatedCancel),
         "a write's events are not what it did",
         result.operation(),
         result.reply(),
         told);
+  }
+
+  /** A write first does what a running recall or update owes the tasks that it meets. */
+  private static void dropCatchingUp(List<Told> told, List<Told> expected) {
+    List<Told> unseen = new ArrayList<>(expected);
+    told.removeIf(
+        it ->
+            !unseen.remove(it)
+                && Set.of(Kind.CANCELLED, Kind.CANCEL_REQUESTED, Kind.UPDATED).contains(it.kind()));
   }
 
   private static List<Told> expectedOf(History.Result result) {
@@ -140,7 +160,8 @@ final class EventChecker extends Checker {
           reply.getEnqueued().getTasksList().stream()
               .filter(EnqueuedTask::getCreated)
               .forEach(task -> events.add(new Told(Kind.ENQUEUED, task.getId())));
-      case COMPLETE -> events.add(new Told(Kind.COMPLETED, write.getComplete().getTask()));
+      case COMPLETE ->
+          Hold.allOf(write).forEach(hold -> events.add(new Told(Kind.COMPLETED, hold.task())));
       case REQUEUE ->
           events.add(new Told(kindOf(state, Kind.REQUEUED), write.getRequeue().getTask()));
       case RELEASE ->
@@ -161,7 +182,9 @@ final class EventChecker extends Checker {
   }
 
   /** An extension is no event either, so this counts the overdue among the claimed. */
-  private void checkCounts(Reply reply, List<Event> events) {
+  private void checkCounts(History.Result read, List<Event> events) {
+    Reply reply = read.reply();
+    boolean isAmidRecall = history.mayBeAmid(read, Write::hasCancel);
     Map<String, Stage> stages = new HashMap<>();
     Map<String, String> queues = new HashMap<>();
     Map<List<Object>, Long> counts = new HashMap<>();
@@ -187,8 +210,29 @@ final class EventChecker extends Checker {
               queue.getDead(),
               queue.getCompleted(),
               queue.getCancelled());
-      require(told.equals(held), "the events do not add up to a queue's counts", queue, told);
+      require(
+          isAmidRecall ? isAheadByCancels(held, told) : told.equals(held),
+          "the events do not add up to a queue's counts",
+          queue,
+          told);
     }
+  }
+
+  /** A recall counts at once, and its events follow. */
+  private static boolean isAheadByCancels(List<Long> counts, List<Long> told) {
+    List<Long> ahead =
+        Stream.of(Stage.values())
+            .map(stage -> counts.get(indexOf(stage)) - told.get(indexOf(stage)))
+            .toList();
+    long waiting = ahead.get(indexOf(Stage.WAITING));
+    long dead = ahead.get(indexOf(Stage.DEAD));
+    return waiting <= 0
+        && dead <= 0
+        && ahead.equals(List.of(waiting, 0L, dead, 0L, -waiting - dead));
+  }
+
+  private static int indexOf(Stage stage) {
+    return List.of(Stage.values()).indexOf(stage);
   }
 
   private Stage stageAfter(@Nullable Stage before, Event event) {

@@ -31,7 +31,7 @@ final class ExactlyOnceChecker extends Checker {
 
     void add(Write write) {
       created += Collections.frequency(areNew(write), true);
-      completed += write.hasComplete() ? 1 : 0;
+      completed += write.hasComplete() ? Math.max(1, write.getComplete().getTasksCount()) : 0;
     }
   }
 

@@ -5,7 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Incarnation;
 import io.viewq.group.View;
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Complete;
+import io.viewq.protocol.wire.Completed;
+import io.viewq.protocol.wire.Completion;
+import io.viewq.protocol.wire.Event;
+import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
@@ -29,6 +35,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -36,6 +43,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The facts about a run so far that several checkers need. It judges nothing. */
@@ -72,7 +81,12 @@ final class History implements Observer {
     }
   }
 
+  private static final Comparator<Result> BY_POSITION =
+      Comparator.comparingLong((Result result) -> result.reply.getPosition())
+          .thenComparing(result -> !result.operation.request().hasWrite());
+
   private final LongSupplier nowMillis;
+  private final Set<Fate> bulkFates = new LinkedHashSet<>();
   private final Map<Integer, NavigableMap<Long, Step>> steps = new HashMap<>();
   private final Map<Integer, View> stableViews = new HashMap<>();
   private final Map<ReplicaId, Checkpoint> reached = new LinkedHashMap<>();
@@ -81,6 +95,9 @@ final class History implements Observer {
   private final Map<MessageId, Long> multicastMillis = new HashMap<>();
   private final Map<Integer, Departure> departures = new HashMap<>();
   private final Map<Integer, Fate> fates = new LinkedHashMap<>();
+
+  /** The events that have taken a task from its holder with a reason. */
+  private final Set<Event> endedHolds = new LinkedHashSet<>();
 
   History(LongSupplier nowMillis) {
     this.nowMillis = nowMillis;
@@ -105,6 +122,9 @@ final class History implements Observer {
       case Answered answered -> {
         Fate fate = fateOf(answered.attempt().operation());
         fate.ruledOut |= answered.rulesOut();
+        answered.reply().getEvents().getEventsList().stream()
+            .filter(event -> event.hasReason() && event.hasWorker())
+            .forEach(endedHolds::add);
         if (fate.result == null) {
           fate.result = answered.result().orElse(null);
         }
@@ -124,7 +144,10 @@ final class History implements Observer {
     Operation operation = attempt.operation();
     Departure departure = new Departure(nowMillis(), head(operation.group()));
     departures.put(attempt.serial(), departure);
-    fates.computeIfAbsent(operation.serial(), _ -> new Fate(operation, departure));
+    Fate fate = fates.computeIfAbsent(operation.serial(), _ -> new Fate(operation, departure));
+    if (Requests.whereOf(operation.request().getWrite()).isPresent()) {
+      bulkFates.add(fate);
+    }
   }
 
   private NavigableMap<Long, Step> stepsOf(int group) {
@@ -198,10 +221,89 @@ final class History implements Observer {
         results.add(new Result(fate.operation, fate.result));
       }
     }
-    results.sort(
-        Comparator.comparingLong((Result result) -> result.reply.getPosition())
-            .thenComparing(result -> !result.operation.request().hasWrite()));
+    results.sort(BY_POSITION);
     return results;
+  }
+
+  /** The same, with one write for each hold that a write on many tasks has ended. */
+  List<Result> resultsByHold() {
+    List<Result> results = new ArrayList<>();
+    for (Result result : results()) {
+      List<Operation> parts = byTask(result.operation);
+      if (result.reply.getFailure().hasTask()) {
+        String refused = result.reply.getFailure().getTask();
+        parts =
+            parts.stream()
+                .filter(it -> it.request().getWrite().getComplete().getTask().equals(refused))
+                .toList();
+      }
+      Reply withoutNext =
+          result.reply.toBuilder().setCompleted(Completed.getDefaultInstance()).build();
+      parts
+          .subList(0, parts.size() - 1)
+          .forEach(part -> results.add(new Result(part, withoutNext)));
+      results.add(new Result(parts.getLast(), result.reply));
+    }
+    for (Fate fate : fates.values()) {
+      Release release = fate.operation.request().getWrite().getRelease();
+      for (Event event : release.hasWhere() ? endedHolds : Set.<Event>of()) {
+        if (event.getReason().equals(release.getReason())
+            && event.getZone().equals(fate.operation.request().getZone())) {
+          Operation one =
+              with(
+                  fate.operation,
+                  write -> write.setRelease(Release.newBuilder().setTask(event.getTask())));
+          results.add(new Result(one, Reply.newBuilder().setPosition(event.getPosition()).build()));
+        }
+      }
+    }
+    results.sort(BY_POSITION);
+    return results;
+  }
+
+  private static List<Operation> byTask(Operation operation) {
+    List<Completion> tasks = operation.request().getWrite().getComplete().getTasksList();
+    return tasks.isEmpty()
+        ? List.of(operation)
+        : tasks.stream()
+            .map(
+                task ->
+                    with(
+                        operation,
+                        write ->
+                            write.setComplete(
+                                Complete.newBuilder()
+                                    .setTask(task.getTask())
+                                    .setToken(task.getToken()))))
+            .toList();
+  }
+
+  private static Operation with(Operation operation, UnaryOperator<Write.Builder> command) {
+    Request request = operation.request();
+    return new Operation(
+        operation.serial(),
+        operation.group(),
+        request.toBuilder().setWrite(command.apply(request.getWrite().toBuilder())).build());
+  }
+
+  /**
+   * Whether such a write with a {@code where} may have been running in the result's zone at its
+   * position.
+   */
+  boolean mayBeAmid(Result result, Predicate<Write> kind) {
+    long position = result.reply.getPosition();
+    return bulkFates.stream()
+        .anyMatch(
+            fate ->
+                kind.test(fate.operation.request().getWrite())
+                    && fate.operation
+                        .request()
+                        .getZone()
+                        .equals(result.operation.request().getZone())
+                    && fate.began.head.position() < position
+                    && (fate.result == null
+                        ? !fate.ruledOut
+                        : position < fate.result.getPosition()));
   }
 
   /** Returns the writes of which no reply said whether they happened. */
@@ -216,7 +318,14 @@ final class History implements Observer {
   /** Returns the tasks whose hold an unknown write may have ended or changed. */
   Set<TaskName> uncertainTasks() {
     Set<TaskName> tasks = new HashSet<>();
-    unknownWrites().forEach(request -> TaskName.heldIn(request).ifPresent(tasks::add));
+    for (Request request : unknownWrites()) {
+      TaskName.heldIn(request).ifPresent(tasks::add);
+      request
+          .getWrite()
+          .getComplete()
+          .getTasksList()
+          .forEach(task -> tasks.add(new TaskName(request.getZone(), task.getTask())));
+    }
     return tasks;
   }
 }

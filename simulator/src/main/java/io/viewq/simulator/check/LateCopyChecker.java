@@ -1,5 +1,6 @@
 package io.viewq.simulator.check;
 
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Request;
 import io.viewq.simulator.observe.Observation;
 import io.viewq.simulator.observe.Observation.Arrived;
@@ -63,6 +64,8 @@ final class LateCopyChecker extends Checker {
   void finish() {
     history.results().stream()
         .filter(result -> result.operation().request().hasWrite())
+        // One with a `where` has the position of its last entry, not its first.
+        .filter(result -> Requests.whereOf(result.write()).isEmpty())
         .forEach(this::check);
   }
 

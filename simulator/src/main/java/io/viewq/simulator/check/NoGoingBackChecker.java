@@ -39,9 +39,8 @@ final class NoGoingBackChecker extends Checker {
 
   @Override
   void finish() {
-    List<History.Result> results = history.results();
-    checkPipelines(results);
-    checkTasks(results);
+    checkPipelines(history.results());
+    checkTasks(history.resultsByHold());
   }
 
   private void checkPipelines(List<History.Result> results) {

@@ -28,7 +28,7 @@ final class SingleHolderChecker extends Checker {
   @Override
   void finish() {
     Set<TaskName> uncertain = history.uncertainTasks();
-    for (History.Result result : history.results()) {
+    for (History.Result result : history.resultsByHold()) {
       if (!result.reply().hasFailure() && !result.write().hasExtend()) {
         TaskName.heldIn(result.operation().request()).ifPresent(task -> endHold(task, result));
       }

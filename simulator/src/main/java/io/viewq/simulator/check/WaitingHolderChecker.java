@@ -75,12 +75,12 @@ final class WaitingHolderChecker extends Checker {
     Set<TaskName> uncertain = history.uncertainTasks();
     Map<TaskName, Lease> leases = new HashMap<>();
     Map<TaskName, Set<Lease>> lapsed = new HashMap<>();
-    for (History.Result result : history.results()) {
+    for (History.Result result : history.resultsByHold()) {
       Operation operation = result.operation();
       long beganMillis = history.fateOf(operation).began.realMillis();
       Write write = result.write();
       TaskName task = TaskName.heldIn(operation.request()).orElse(null);
-      Hold hold = Hold.of(write);
+      Hold hold = Hold.allOf(write).stream().findFirst().orElse(null);
       if (task != null && !result.reply().hasFailure()) {
         Lease lease = leases.remove(task);
         if (lease != null && write.hasExtend()) {

@@ -7,12 +7,14 @@ import io.viewq.protocol.wire.ClaimOrder;
 import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Complete;
+import io.viewq.protocol.wire.Completion;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.GetHistory;
 import io.viewq.protocol.wire.GetQueue;
+import io.viewq.protocol.wire.GetTag;
 import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.GetWorker;
 import io.viewq.protocol.wire.ListQueues;
@@ -24,10 +26,13 @@ import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Requeue;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Update;
+import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.Write;
 import io.viewq.simulator.core.Dice;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Makes up one zone's commands and reads, over few enough names for them to collide. */
 final class Commands {
@@ -52,7 +57,7 @@ final class Commands {
   /** Returns a command that needs no held task. */
   Write.Builder any() {
     Write.Builder write = Write.newBuilder();
-    return switch (dice.between(0, 15)) {
+    return switch (dice.between(0, 16)) {
       case 0, 1, 2, 3, 4 -> write.setEnqueue(enqueue());
       case 5, 6, 7, 8, 9, 10 -> write.setClaim(claim());
       case 11 ->
@@ -62,8 +67,19 @@ final class Commands {
       case 14 ->
           write.setUpdate(
               Update.newBuilder().setTask(task()).setPriority(priority()).setQueue(queue()));
+      case 15 -> onMany();
       default -> write.setConfigure(configure());
     };
+  }
+
+  /** Returns a completion of them all. */
+  Write.Builder completeAll(List<ClaimedTask> held) {
+    Map<String, Long> tokens = new LinkedHashMap<>();
+    held.forEach(task -> tokens.put(task.getId(), task.getToken()));
+    Complete.Builder complete = Complete.newBuilder();
+    tokens.forEach(
+        (task, token) -> complete.addTasks(Completion.newBuilder().setTask(task).setToken(token)));
+    return Write.newBuilder().setComplete(dice.chance(0.5) ? complete.setNext(claim()) : complete);
   }
 
   /** Returns what a holder does with its task. */
@@ -84,12 +100,13 @@ final class Commands {
 
   Request.Builder read(String worker) {
     Request.Builder request = Request.newBuilder();
-    return switch (dice.between(0, 7)) {
+    return switch (dice.between(0, 8)) {
       case 0, 1, 2 -> request.setGetTask(GetTask.newBuilder().setTask(task()));
       case 3 -> request.setGetQueue(GetQueue.newBuilder().setQueue(queue()));
       case 4 -> request.setListQueues(ListQueues.getDefaultInstance());
       case 5 -> request.setGetWorker(GetWorker.newBuilder().setWorker(worker));
       case 6 -> request.setGetHistory(GetHistory.newBuilder().setTask(task()));
+      case 7 -> request.setGetTag(GetTag.newBuilder().setTag(tag()));
       default ->
           request.setListTasks(
               ListTasks.newBuilder()
@@ -116,6 +133,9 @@ final class Commands {
       if (dice.chance(0.2)) {
         task.setReplyTo(Queues.OUTCOMES);
       }
+      if (dice.chance(0.6)) {
+        task.setTag(tag());
+      }
       enqueue.addTasks(task);
       if (task.hasId() && dice.chance(0.05)) {
         enqueue.addTasks(task.setPayload(payload()));
@@ -131,6 +151,28 @@ final class Commands {
       case 1, 2 -> requeue.setCountAttempt(dice.chance(0.5));
       default -> requeue.setDelayMs(delayMillis());
     };
+  }
+
+  private Write.Builder onMany() {
+    Write.Builder write = Write.newBuilder();
+    Where.Builder where = Where.newBuilder().setTag(tag()).setQueue(queue());
+    where = dice.chance(0.4) ? where.clearQueue() : dice.chance(0.7) ? where.clearTag() : where;
+    return switch (dice.between(0, 3)) {
+      case 0 -> write.setCancel(Cancel.newBuilder().setWhere(where));
+      case 1 ->
+          write.setUpdate(
+              Update.newBuilder().setWhere(where).setPriority(priority()).setQueue(queue()));
+      default ->
+          write.setRelease(
+              Release.newBuilder()
+                  .setWhere(where)
+                  .setState(dice.chance(0.5) ? TaskState.DEAD : TaskState.OVERDUE)
+                  .setReason("release " + ++named));
+    };
+  }
+
+  private String tag() {
+    return "wave" + dice.between(1, 2);
   }
 
   private Release.Builder release() {

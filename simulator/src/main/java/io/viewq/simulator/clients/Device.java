@@ -65,10 +65,7 @@ final class Device {
   private void write(String inSession, int count) {
     Call previous = null;
     for (int i = 0; i < count; i++) {
-      Write.Builder write =
-          held.isEmpty() || dice.chance(0.3)
-              ? commands.any()
-              : commands.about(held.remove(dice.between(0, held.size() - 1)));
+      Write.Builder write = held.isEmpty() || dice.chance(0.3) ? commands.any() : aboutHeld();
       if (previous != null) {
         write.setAfter(seq);
       } else if (count == 1 && write.hasClaim() && dice.chance(0.4)) {
@@ -81,6 +78,15 @@ final class Device {
       }
       previous = call;
     }
+  }
+
+  private Write.Builder aboutHeld() {
+    if (held.size() > 1 && dice.chance(0.15)) {
+      Write.Builder write = commands.completeAll(held);
+      held.clear();
+      return write;
+    }
+    return commands.about(held.remove(dice.between(0, held.size() - 1)));
   }
 
   private Call call(Request.Builder request) {

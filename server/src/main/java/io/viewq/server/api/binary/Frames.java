@@ -6,6 +6,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.protocol.Limits;
+import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Request;
@@ -39,6 +40,8 @@ final class Frames {
     WRITE,
     ENQUEUE,
     COMPLETE,
+    /** A {@code cancel}, {@code update} or {@code release}. */
+    CHANGE,
     FLAT;
 
     /** Returns what a length-delimited field holds, or null if it is text. */
@@ -55,10 +58,18 @@ final class Frames {
               case Write.SESSION_FIELD_NUMBER -> null;
               case Write.ENQUEUE_FIELD_NUMBER -> ENQUEUE;
               case Write.COMPLETE_FIELD_NUMBER -> COMPLETE;
+              case Write.CANCEL_FIELD_NUMBER,
+                  Write.UPDATE_FIELD_NUMBER,
+                  Write.RELEASE_FIELD_NUMBER ->
+                  CHANGE;
               default -> FLAT;
             };
         case ENQUEUE -> field == Enqueue.TASKS_FIELD_NUMBER ? FLAT : null;
-        case COMPLETE -> field == Complete.NEXT_FIELD_NUMBER ? FLAT : null;
+        case COMPLETE ->
+            field == Complete.NEXT_FIELD_NUMBER || field == Complete.TASKS_FIELD_NUMBER
+                ? FLAT
+                : null;
+        case CHANGE -> field == Cancel.WHERE_FIELD_NUMBER ? FLAT : null;
         case FLAT -> null;
       };
     }

@@ -25,6 +25,7 @@ enum Verb {
   LIST_TASKS,
   GET_WORKER,
   GET_LOCK,
+  GET_TAG,
   GET_OPERATION,
   SEARCH,
   GET_HISTORY,
@@ -46,6 +47,7 @@ enum Verb {
       case LIST_TASKS -> LIST_TASKS;
       case GET_WORKER -> GET_WORKER;
       case GET_LOCK -> GET_LOCK;
+      case GET_TAG -> GET_TAG;
       case GET_OPERATION -> GET_OPERATION;
       case SEARCH -> SEARCH;
       case GET_HISTORY -> GET_HISTORY;

@@ -10,6 +10,7 @@ import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimOrder;
 import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.Complete;
+import io.viewq.protocol.wire.Completion;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Expected;
@@ -21,6 +22,7 @@ import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Requeue;
 import io.viewq.protocol.wire.Update;
+import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.Write;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +55,8 @@ final class Commands {
           .optional("priority", (to, json) -> to.setPriority(json.int64()))
           .optional("delay_ms", (to, json) -> to.setDelayMs(json.int64()))
           .optional("lock", (to, json) -> to.setLock(json.string()))
-          .optional("reply_to", (to, json) -> to.setReplyTo(json.string()));
+          .optional("reply_to", (to, json) -> to.setReplyTo(json.string()))
+          .optional("tag", (to, json) -> to.setTag(json.string()));
 
   private static final Shape<Enqueue.Builder> ENQUEUE =
       Shape.<Enqueue.Builder>empty()
@@ -77,12 +80,25 @@ final class Commands {
           .optional("wait_ms", (to, json) -> to.waitMillis = json.int32())
           .optional("task", (to, json) -> to.task = json.string());
 
-  private static final Shape<Complete.Builder> COMPLETE =
-      Shape.<Complete.Builder>empty()
+  private static final Shape<Completion.Builder> COMPLETION =
+      Shape.<Completion.Builder>empty()
           .required("task", (to, json) -> to.setTask(json.string()))
           .required("token", (to, json) -> to.setToken(json.int64()))
-          .optionalJson("result", (to, json) -> to.setResult(json.verbatim()))
-          .optional("next", (to, json) -> to.setNext(json.object(NEXT, Claim.newBuilder())));
+          .optionalJson("result", (to, json) -> to.setResult(json.verbatim()));
+
+  private static final Shape<EitherComplete> COMPLETE =
+      Shape.<EitherComplete>empty()
+          .optional("task", (to, json) -> to.complete.setTask(taskId(json)))
+          .optional("token", (to, json) -> to.token = json.int64())
+          .optionalJson("result", (to, json) -> to.complete.setResult(json.verbatim()))
+          .optional("tasks", (to, json) -> readCompletions(to.complete, json))
+          .optional(
+              "next", (to, json) -> to.complete.setNext(json.object(NEXT, Claim.newBuilder())));
+
+  private static final Shape<Where.Builder> WHERE =
+      Shape.<Where.Builder>empty()
+          .optional("tag", (to, json) -> to.setTag(json.string()))
+          .optional("queue", (to, json) -> to.setQueue(json.string()));
 
   private static final Shape<Requeue.Builder> REQUEUE =
       Shape.<Requeue.Builder>empty()
@@ -101,7 +117,9 @@ final class Commands {
           .optional("lease_ms", (to, json) -> to.setLeaseMs(json.int64()));
 
   private static final Shape<Cancel.Builder> CANCEL =
-      Shape.<Cancel.Builder>empty().required("task", (to, json) -> to.setTask(json.string()));
+      Shape.<Cancel.Builder>empty()
+          .optional("task", (to, json) -> to.setTask(taskId(json)))
+          .optional("where", (to, json) -> to.setWhere(json.object(WHERE, Where.newBuilder())));
 
   private static final Shape<Expected.Builder> EXPECTED =
       Shape.<Expected.Builder>empty()
@@ -113,14 +131,17 @@ final class Commands {
 
   private static final Shape<Release.Builder> RELEASE =
       Shape.<Release.Builder>empty()
-          .required("task", (to, json) -> to.setTask(json.string()))
+          .optional("task", (to, json) -> to.setTask(taskId(json)))
+          .optional("where", (to, json) -> to.setWhere(json.object(WHERE, Where.newBuilder())))
+          .optional("state", (to, json) -> to.setState(ZoneRoutes.state(json.string())))
           .optional("reason", (to, json) -> to.setReason(json.string()))
           .optional(
               "expect", (to, json) -> to.setExpect(json.object(EXPECTED, Expected.newBuilder())));
 
   private static final Shape<Update.Builder> UPDATE =
       Shape.<Update.Builder>empty()
-          .required("task", (to, json) -> to.setTask(json.string()))
+          .optional("task", (to, json) -> to.setTask(taskId(json)))
+          .optional("where", (to, json) -> to.setWhere(json.object(WHERE, Where.newBuilder())))
           .optional("priority", (to, json) -> to.setPriority(json.int64()))
           .optional("queue", (to, json) -> to.setQueue(json.string()));
 
@@ -157,6 +178,19 @@ final class Commands {
     }
   }
 
+  /** The body of {@code complete}, for one task or for many. */
+  private static final class EitherComplete {
+    final Complete.Builder complete = Complete.newBuilder();
+    @Nullable Long token;
+
+    Write.Builder addTo(Write.Builder write) throws InvalidRequestException {
+      if (token == null && !complete.getTask().isEmpty() && complete.getTasksCount() == 0) {
+        throw invalid("`token` is missing. Add it.");
+      }
+      return write.setComplete(token == null ? complete : complete.setToken(token));
+    }
+  }
+
   private Commands() {}
 
   /** Returns null if there is no such verb. */
@@ -166,7 +200,7 @@ final class Commands {
           (body, to) -> to.setEnqueue(JsonBody.read(body, ENQUEUE, Enqueue.newBuilder()));
       case "claim" -> (body, to) -> JsonBody.read(body, CLAIM, new EitherClaim()).addTo(to);
       case "complete" ->
-          (body, to) -> to.setComplete(JsonBody.read(body, COMPLETE, Complete.newBuilder()));
+          (body, to) -> JsonBody.read(body, COMPLETE, new EitherComplete()).addTo(to);
       case "requeue" ->
           (body, to) -> to.setRequeue(JsonBody.read(body, REQUEUE, Requeue.newBuilder()));
       case "extend" -> (body, to) -> to.setExtend(JsonBody.read(body, EXTEND, Extend.newBuilder()));
@@ -185,6 +219,19 @@ final class Commands {
     json.array(
         Limits.TASKS_PER_REQUEST,
         () -> enqueue.addTasks(json.object(NEW_TASK, NewTask.newBuilder())));
+  }
+
+  // As with a worker, the native message takes an empty id or list for an absent one.
+  private static String taskId(JsonBody json) throws InvalidRequestException {
+    return Fields.taskReference("task", json.string());
+  }
+
+  private static void readCompletions(Complete.Builder complete, JsonBody json)
+      throws InvalidRequestException {
+    json.array(
+        Limits.TASKS_PER_REQUEST,
+        () -> complete.addTasks(json.object(COMPLETION, Completion.newBuilder())));
+    Fields.count("tasks", complete.getTasksCount(), Limits.TASKS_PER_REQUEST);
   }
 
   private static void readQueues(Claim.Builder claim, JsonBody json)

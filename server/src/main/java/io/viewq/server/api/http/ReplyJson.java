@@ -15,6 +15,7 @@ import io.viewq.protocol.wire.QueueSettings;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Resolved;
 import io.viewq.protocol.wire.Sought;
+import io.viewq.protocol.wire.TagInfo;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 
@@ -116,6 +117,12 @@ public final class ReplyJson {
               .put("generation", reply.getWorker().getGeneration())
               .objects("held", reply.getWorker().getHeldList(), ReplyJson::claim)
               .putIfSet("held_truncated", reply.getWorker().getHeldTruncated());
+      case RECALLED ->
+          json.put("cancelled", reply.getRecalled().getCancelled())
+              .put("cancel_requested", reply.getRecalled().getCancelRequested());
+      case UPDATED -> json.put("updated", reply.getUpdated());
+      case RELEASED -> json.put("released", reply.getReleased());
+      case TAG -> tag(json, reply.getTag());
       case LOCK -> lock(json, reply.getLock());
       case FOUND -> found(json, reply.getFound());
       case HISTORY -> json.objects("events", reply.getHistory().getEventsList(), ReplyJson::event);
@@ -131,6 +138,7 @@ public final class ReplyJson {
       json.put("state", failure.getState());
     }
     json.putIf(failure.hasHolder(), "holder", failure.getHolder())
+        .putIf(failure.hasTask(), "task", failure.getTask())
         .putIf(failure.hasNext(), "next", failure.getNext());
     if (failure.hasGeneration()) {
       json.put("generation", failure.getGeneration());
@@ -146,6 +154,7 @@ public final class ReplyJson {
         .put("token", task.getToken())
         .put("lease_ms", task.getLeaseMs())
         .putIf(task.hasLock(), "lock", task.getLock())
+        .putIf(task.hasTag(), "tag", task.getTag())
         .timeIf(task.hasEnqueuedAtMs(), "enqueued_at", task.getEnqueuedAtMs());
     if (task.hasResumed()) {
       json.put("resumed", task.getResumed());
@@ -163,7 +172,11 @@ public final class ReplyJson {
   }
 
   private static void completed(JsonWriter json, Completed completed) {
-    json.put("state", TaskState.COMPLETED);
+    if (completed.getCount() > 0) {
+      json.put("completed", completed.getCount());
+    } else {
+      json.put("state", TaskState.COMPLETED);
+    }
     if (completed.hasNext()) {
       json.objects("tasks", completed.getNext().getTasksList(), ReplyJson::claim);
     }
@@ -214,6 +227,7 @@ public final class ReplyJson {
         .put("attempt", task.getAttempt())
         .put("cancel_requested", task.getCancelRequested())
         .putIf(task.hasLock(), "lock", task.getLock())
+        .putIf(task.hasTag(), "tag", task.getTag())
         .putIf(task.hasHolder(), "holder", task.getHolder())
         .putIf(task.hasReason(), "reason", task.getReason())
         .timeIf(task.hasEnqueuedAtMs(), "enqueued_at", task.getEnqueuedAtMs())
@@ -255,6 +269,7 @@ public final class ReplyJson {
         .putIf(event.hasWorker(), "worker", event.getWorker())
         .putIf(event.hasBy(), "by", event.getBy())
         .putIf(event.hasLock(), "lock", event.getLock())
+        .putIf(event.hasTag(), "tag", event.getTag())
         .putIf(event.hasReason(), "reason", event.getReason());
     if (event.hasResult()) {
       json.verbatim("result", event.getResult());
@@ -279,6 +294,18 @@ public final class ReplyJson {
       json.put("oldest_ready_ms", queue.getOldestReadyMs());
     }
     settings(json, queue.getSettings());
+  }
+
+  private static void tag(JsonWriter json, TagInfo tag) {
+    json.put("tag", tag.getTag())
+        .put("ready", tag.getReady())
+        .put("delayed", tag.getDelayed())
+        .put("blocked", tag.getBlocked())
+        .put("claimed", tag.getClaimed())
+        .put("overdue", tag.getOverdue())
+        .put("dead", tag.getDead())
+        .put("completed", tag.getCompleted())
+        .put("cancelled", tag.getCancelled());
   }
 
   private static void settings(JsonWriter json, QueueSettings settings) {

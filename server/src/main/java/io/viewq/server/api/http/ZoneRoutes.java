@@ -8,6 +8,7 @@ import io.viewq.protocol.wire.GetHistory;
 import io.viewq.protocol.wire.GetLock;
 import io.viewq.protocol.wire.GetOperation;
 import io.viewq.protocol.wire.GetQueue;
+import io.viewq.protocol.wire.GetTag;
 import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.GetWorker;
 import io.viewq.protocol.wire.ListOrder;
@@ -71,6 +72,7 @@ final class ZoneRoutes {
       case "workers" ->
           get(zone, (to, _, _) -> to.setGetWorker(GetWorker.newBuilder().setWorker(name)));
       case "operations" -> get(zone, (to, _, _) -> to.setGetOperation(operation(name)));
+      case "tags" -> get(zone, (to, _, _) -> to.setGetTag(GetTag.newBuilder().setTag(name)));
       case "locks" -> get(zone, (to, _, _) -> to.setGetLock(GetLock.newBuilder().setLock(name)));
       default -> null;
     };

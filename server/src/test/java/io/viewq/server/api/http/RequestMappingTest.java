@@ -166,8 +166,9 @@ class RequestMappingTest {
           cancel    | {'task':'a'} {}                         | goes on after
           cancel    | {'task':'a'                             | not valid JSON
           cancel    | {'task':'a','task':'a'}                 | `task` is given twice
-          cancel    | {'task':'a','tusk':null}                | `tusk` is not a field here. Use only: task.
-          cancel    | {'task':null}                           | `task` must be a string
+          cancel    | {'task':'a','tusk':null}                | `tusk` is not a field here. Use only: task, where.
+          extend    | {'task':null}                           | `task` must be a string
+          cancel    | {'task':null}                           | `task` is missing
           cancel    | {'task':'\\ud800'}                      | surrogate
           extend    | {'task':'a'}                            | `token` is missing
           extend    | {'task':'a','token':1.0}                | `token` must be an integer

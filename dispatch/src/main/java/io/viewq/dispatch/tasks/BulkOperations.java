@@ -1,0 +1,123 @@
+package io.viewq.dispatch.tasks;
+
+import io.viewq.dispatch.store.Changes;
+import io.viewq.dispatch.store.RowReader;
+import io.viewq.dispatch.store.RowWriter;
+import io.viewq.dispatch.store.Store;
+import io.viewq.dispatch.store.Table;
+import io.viewq.protocol.wire.TaskState;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The group's running {@linkplain BulkOperation bulk operations}. Every command asks about them, so
+ * they are few, stay on the heap, and share one row. No task is pending in two of them.
+ */
+final class BulkOperations {
+  static final int MOST_PER_ZONE = 8;
+  static final int MOST_PER_GROUP = 64;
+
+  private final List<BulkOperation> running = new ArrayList<>();
+  private final Indexes indexes;
+  private boolean isStored;
+
+  /** Not stored: the one that the present timer message has finished. */
+  TaskBoard.@Nullable Ended ended;
+
+  BulkOperations(Store store, Indexes indexes) {
+    this.indexes = indexes;
+    byte[] row = store.get(Table.ROWS, Keys.BULK_OPERATIONS.bytes());
+    isStored = row != null;
+    if (row != null) {
+      running.addAll(new RowReader(row).list(BulkOperation::read));
+    }
+  }
+
+  boolean hasRoomIn(String zone) {
+    return running.size() < MOST_PER_GROUP && in(zone).size() < MOST_PER_ZONE;
+  }
+
+  void add(BulkOperation operation) {
+    running.add(operation);
+  }
+
+  void remove(BulkOperation operation) {
+    running.remove(operation);
+  }
+
+  BulkOperation numbered(long number) {
+    return running.stream().filter(it -> it.number == number).findFirst().orElseThrow();
+  }
+
+  List<BulkOperation> in(String zone) {
+    return running.stream().filter(it -> it.zone.equals(zone)).toList();
+  }
+
+  List<BulkOperation> recallsIn(String zone) {
+    return running.isEmpty()
+        ? List.of()
+        : running.stream().filter(it -> it.isRecall() && it.zone.equals(zone)).toList();
+  }
+
+  /** Returns the one in which the task is pending. */
+  @Nullable BulkOperation awaiting(Task task) {
+    for (int i = 0; i < running.size(); i++) {
+      if (running.get(i).isPending(task)) {
+        return running.get(i);
+      }
+    }
+    return null;
+  }
+
+  /** Whether the task must be seen as cancelled, or as asked to be if it is held. */
+  boolean isRecalled(Task task) {
+    BulkOperation operation = awaiting(task);
+    return operation != null && operation.isRecall();
+  }
+
+  /** Each task is in two parts of it: its queue's, and its tag's if it has one. */
+  StateIndex sparedBy(BulkOperation recall) {
+    return new StateIndex(indexes, recall.spared);
+  }
+
+  /** Must hear of each task that is filed. No pending task is, unless it is held. */
+  void noteFiled(TaskQueue queue, @Nullable Tag tag, Task task) {
+    for (int i = 0; i < running.size(); i++) {
+      if (maySpare(running.get(i), task)) {
+        StateIndex spared = sparedBy(running.get(i));
+        spared.add(queue.number, task);
+        if (tag != null) {
+          spared.add(tag.number, task);
+        }
+      }
+    }
+  }
+
+  void noteUnfiled(TaskQueue queue, @Nullable Tag tag, Task task) {
+    for (int i = 0; i < running.size(); i++) {
+      StateIndex spared = maySpare(running.get(i), task) ? sparedBy(running.get(i)) : null;
+      if (spared != null && spared.contains(queue.number, task)) {
+        spared.remove(queue.number, task);
+        if (tag != null) {
+          spared.remove(tag.number, task);
+        }
+      }
+    }
+  }
+
+  void writeBack(Changes changes) {
+    if (!running.isEmpty()) {
+      RowWriter out = new RowWriter().unsigned(running.size());
+      running.forEach(operation -> operation.write(out));
+      changes.put(Table.ROWS, Keys.BULK_OPERATIONS.bytes(), out.finish());
+    } else if (isStored) {
+      changes.delete(Table.ROWS, Keys.BULK_OPERATIONS.bytes());
+    }
+    isStored = !running.isEmpty();
+  }
+
+  private static boolean maySpare(BulkOperation operation, Task task) {
+    return operation.isRecall() && task.state != TaskState.CLAIMED && operation.matches(task);
+  }
+}

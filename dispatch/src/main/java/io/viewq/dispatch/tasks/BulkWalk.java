@@ -1,0 +1,105 @@
+package io.viewq.dispatch.tasks;
+
+import io.viewq.dispatch.store.Key;
+import io.viewq.group.Invariant;
+import io.viewq.protocol.wire.TaskState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves a bulk operation's cursor over the tasks that may be pending in it.
+ *
+ * <p>With a tag, the cursor is a rank in the tag's {@link StateIndex}. Otherwise it is a rank in
+ * one of the queue's own indexes, so that a task without a tag needs no further one, and its {@link
+ * Rank#queue} is the number of that index's state. A pending task never moves from ahead of the
+ * cursor to behind it.
+ */
+record BulkWalk(Tables tables, BulkOperation operation) {
+  /** The states that rows have, in the order of their numbers. */
+  private static final List<TaskState> FILED =
+      List.of(TaskState.READY, TaskState.DELAYED, TaskState.CLAIMED, TaskState.DEAD);
+
+  /**
+   * Moves past the next task, and returns it. At the end it returns null.
+   *
+   * <p>Where tasks are in the order of their arrival, it passes all new ones at once. So a producer
+   * cannot keep the operation from ending.
+   */
+  @Nullable Key next() {
+    TaskQueue queue =
+        operation.queue == null ? null : tables.queues().find(operation.zone, operation.queue);
+    IndexEntry entry = null;
+    if (operation.tag == null) {
+      entry = queue == null ? null : nextIn(queue);
+    } else if (queue != null || operation.queue == null) {
+      entry = nextWith(operation.tag, queue);
+    }
+    if (entry == null) {
+      return null;
+    }
+    Rank rank = entry.rank();
+    long state = operation.tag == null ? rank.queue() : rank.value();
+    boolean isAmongNew =
+        rank.ticket() > operation.start.ticket()
+            && !StateIndex.hasTimer(Invariant.present(TaskState.forNumber((int) state)));
+    // In claim order, that also passes older tasks whose delays ended later. They have delayed
+    // rows.
+    operation.cursor =
+        isAmongNew || !concerns(state)
+            ? Rank.after(rank.value()).inQueue(rank.queue())
+            : rank.next();
+    return entry.target();
+  }
+
+  private @Nullable IndexEntry nextIn(TaskQueue queue) {
+    Rank cursor = operation.cursor;
+    for (TaskState state : FILED) {
+      if (state.getNumber() >= cursor.queue() && concerns(state.getNumber())) {
+        IndexEntry entry =
+            firstFrom(
+                state.getNumber() == cursor.queue() ? cursor.inQueue(0) : Rank.LOWEST,
+                queue,
+                state);
+        if (entry != null) {
+          return new IndexEntry(entry.rank().inQueue(state.getNumber()), entry.target());
+        }
+      }
+    }
+    return null;
+  }
+
+  private @Nullable IndexEntry firstFrom(Rank from, TaskQueue queue, TaskState state) {
+    if (state == TaskState.READY) {
+      List<IndexEntry> first = tables.offers().list(queue, from, 1);
+      return first.isEmpty() ? null : first.getFirst();
+    }
+    Key index = queue.indexOf(state);
+    if (state == TaskState.CLAIMED) {
+      tables.room().settleClaims();
+    }
+    return tables.indexes().ceiling(index, from);
+  }
+
+  private @Nullable IndexEntry nextWith(String name, @Nullable TaskQueue queue) {
+    Tag tag = tables.tags().peek(operation.zone, name);
+    if (tag == null) {
+      return null;
+    }
+    Rank from =
+        queue != null && operation.cursor.queue() < queue.number
+            ? Rank.startOfQueue(queue.number)
+            : operation.cursor;
+    IndexEntry entry = tables.indexes().ceiling(tag.index, from);
+    return entry == null || (queue != null && entry.rank().queue() != queue.number) ? null : entry;
+  }
+
+  /** Whether the operation can change a task whose row has that state. */
+  private boolean concerns(long state) {
+    if (operation.command.hasRelease()) {
+      boolean isOfDead = operation.command.getRelease().getState() == TaskState.DEAD;
+      return state == (isOfDead ? TaskState.DEAD_VALUE : TaskState.CLAIMED_VALUE);
+    }
+    return operation.isRecall()
+        || (state != TaskState.CLAIMED_VALUE && state != TaskState.DEAD_VALUE);
+  }
+}
