@@ -19,3 +19,12 @@ class NodesTest(unittest.TestCase):
         nodes.learn(replicas, "c")
         nodes.favour(replicas)
         self.assertEqual(nodes.places()[0].address, "127.0.0.1:9")
+
+    def test_hundreds_of_calls_do_not_hedge_as_soon_as_a_few(self) -> None:
+        nodes = Nodes(["10.0.0.1:1"], None)
+        delays_s = []
+        for calls in (1, 10, 300):
+            nodes.calls = calls
+            delays_s.append(nodes.hedge_delay_s())
+
+        self.assertEqual(delays_s, [0.05, 0.05, 1.5])

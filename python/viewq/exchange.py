@@ -22,6 +22,7 @@ from viewq.rota import MAX_BACKOFF_S, Rota
 
 _MAX_OPEN_COPIES = 3  # As many again may be connecting. One more closes the second oldest.
 _PING_INTERVAL_S = 0.4  # With a hedge, a claim that waits finds a new address in half a second.
+_MAX_PINGS_PER_S = 50  # Of all a client's calls.
 _RENEWAL_INTERVAL_S = 5.0
 _UPLOAD_BYTES_PER_S = 250_000  # Assumed, since a tunnel or a proxy may take a whole body at once.
 _OTHER_COPIES_S = 2.0  # How long a refusal waits for the answers to hedged copies.
@@ -212,9 +213,10 @@ class Exchange:
             self._is_ping_due = False
             self._due = max(now + self._hedge_s, self._resting_until)
             return
-        self._is_ping_due = now + _PING_INTERVAL_S < self._answer_due
+        ping_at = now + max(_PING_INTERVAL_S, self._nodes.calls / _MAX_PINGS_PER_S)
+        self._is_ping_due = ping_at < self._answer_due
         late = max(now, self._answer_due) + self._hedge_s
-        self._due = max(now + _PING_INTERVAL_S if self._is_ping_due else late, self._resting_until)
+        self._due = max(ping_at if self._is_ping_due else late, self._resting_until)
 
     def _consider(self, attempt: Attempt) -> Answer | None:
         answer = None if attempt.is_astray else attempt.answer

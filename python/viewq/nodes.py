@@ -16,6 +16,10 @@ MAX_HEDGE_S = 2.0
 PROBE_INTERVAL_S = 0.15
 """Between attempts to connect while none is answered. The kernel's own come ever more seldom."""
 
+# What a copy can cost this process, with its handshake. Many calls that hedged sooner than all of
+# them can be served would take its own slowness for the nodes', and make it slower still.
+_COPY_S = 0.005
+
 _MAX_LEARNED_NODES = 8
 _MAX_PREPARED_NODES = 16
 _MAX_IDLE_CONNECTIONS = 16  # One more closes the longest unused.
@@ -51,6 +55,7 @@ class Nodes:
         self._mean_s = 0.0
         self._deviation_s = 0.0
         self.is_behind_proxy = False
+        self.calls = 0  # Under way.
         self.names: dict[str, str] = {}  # Of the members, by their addresses.
 
     def places(self) -> list[Place]:
@@ -98,7 +103,8 @@ class Nodes:
         self._mean_s += (answer_s - self._mean_s) / 8
 
     def hedge_delay_s(self) -> float:
-        return min(max(self._mean_s + 4 * self._deviation_s, MIN_HEDGE_S), MAX_HEDGE_S)
+        usual_s = self._mean_s + 4 * self._deviation_s
+        return min(max(usual_s, MIN_HEDGE_S, self.calls * _COPY_S), MAX_HEDGE_S)
 
     def borrow(self, place: Place) -> Connection:
         """Returns an idle connection, or a new one that has yet to connect."""

@@ -78,6 +78,7 @@ class Transport:
             ended.put(None)
 
         requests = list(self.resolutions.values())
+        self._nodes.calls = len(requests)
         for request in requests:
             background.start(functools.partial(resolve, request))
         for _ in requests:
@@ -95,12 +96,14 @@ class Transport:
         running = self._running.get()
         try:
             running.add(exchange)  # First, so that a `close` either sees it or is seen.
+            self._nodes.calls = len(running)
             if self._is_closed:
                 raise ViewqError("closed", "The client has been closed. Make a new one.")
             with cancelling.current().sending(exchange.cut_short):
                 return exchange.run(deadline)
         finally:
             running.discard(exchange)
+            self._nodes.calls = len(running)
 
     def _note(self, seen: MapVersion) -> None:
         if self._discovery:
