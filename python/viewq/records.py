@@ -7,6 +7,7 @@ from typing import Any, Literal, TypeVar
 
 Unfinished = Literal["ready", "delayed", "claimed", "overdue", "dead"]
 State = Unfinished | Literal["completed", "cancelled"]
+Order = Literal["queues", "priority"]
 OnOverdue = Literal["hold", "requeue"]
 
 EventKind = Literal[
@@ -72,6 +73,7 @@ class Claim(_Record):
     lock: str | None = None
     enqueued_at: datetime | None = field(default=None, compare=False)
     tag: str | None = None
+    resumed: int = field(default=0, compare=False)  # Sessions opened while holding it.
 
 
 @dataclass(frozen=True)
@@ -102,6 +104,8 @@ class Task(_Record):
     finished_at: datetime | None = field(default=None, compare=False)
     due_at: datetime | None = field(default=None, compare=False)
     tag: str | None = None
+    resumed: int = field(default=0, compare=False)
+    crash_looping: bool = False
 
 
 @dataclass(frozen=True)
@@ -145,6 +149,8 @@ class Settings(_Record):
     lease_ms: int
     max_attempts: int
     on_overdue: OnOverdue
+    backoff_ms: int = field(default=0, kw_only=True)
+    max_backoff_ms: int = field(default=3_600_000, kw_only=True)
 
 
 @dataclass(frozen=True)
@@ -157,6 +163,7 @@ class Queue(Settings):
     completed: int
     cancelled: int
     oldest_ready_ms: int | None = field(default=None, compare=False)
+    crash_looping: int = 0
 
 
 @dataclass(frozen=True)

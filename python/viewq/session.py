@@ -4,7 +4,17 @@ from collections.abc import Mapping, Sequence
 from typing import Any, Literal
 
 from viewq.errors import TaskError
-from viewq.records import Change, Claim, Enqueued, NewTask, OnOverdue, Recalled, Settings, Task
+from viewq.records import (
+    Change,
+    Claim,
+    Enqueued,
+    NewTask,
+    OnOverdue,
+    Order,
+    Recalled,
+    Settings,
+    Task,
+)
 from viewq.writer import Writer
 
 _MAX_WAIT_MS = 60_000
@@ -32,12 +42,20 @@ class Session:
         return [Enqueued.of(task) for task in self._write("enqueue", body)["tasks"]]
 
     def claim(
-        self, *queues: str, max: int = 1, lease_ms: int | None = None, wait_ms: int = 0
+        self,
+        *queues: str,
+        max: int = 1,
+        lease_ms: int | None = None,
+        wait_ms: int = 0,
+        order: Order | None = None,
     ) -> list[Claim]:
-        """Claims from the first queue that has tasks, then the next, waiting for the first task."""
+        """Claims from the first queue that has tasks, then the next, waiting for the first task.
+
+        With `order="priority"`, it claims the most urgent tasks of all the queues.
+        """
         if not 0 <= wait_ms <= _MAX_WAIT_MS:
             raise ValueError(f"wait_ms is from 0 to {_MAX_WAIT_MS}, not {wait_ms}.")
-        body = _given(queues=queues, max=max, lease_ms=lease_ms)
+        body = _given(queues=queues, max=max, lease_ms=lease_ms, order=order)
         return _still_held(self._write("claim", body, wait_ms))
 
     def claim_task(self, task_id: str, *, lease_ms: int | None = None) -> list[Claim]:
@@ -78,9 +96,12 @@ class Session:
         delay_ms: int | None = None,
         priority: int | None = None,
         reason: str | None = None,
+        dead: bool | None = None,
+        count_attempt: bool | None = None,
     ) -> Change:
-        """Gives a task back."""
+        """Gives a task back, or up as dead. Without a delay, a counted one has the backoff."""
         options = _given(delay_ms=delay_ms, priority=priority, reason=reason)
+        options |= _given(dead=dead, count_attempt=count_attempt)
         return self._change("requeue", task=task.id, token=task.token, **options)
 
     def extend(self, task: Claim, *, lease_ms: int | None = None) -> Change:
@@ -153,11 +174,14 @@ class Session:
         lease_ms: int | None = None,
         max_attempts: int | None = None,
         on_overdue: OnOverdue | None = None,
+        backoff_ms: int | None = None,
+        max_backoff_ms: int | None = None,
     ) -> Settings:
         """Changes the settings that are given, and returns all of them."""
         settings = _given(
             paused=paused, lease_ms=lease_ms, max_attempts=max_attempts, on_overdue=on_overdue
         )
+        settings |= _given(backoff_ms=backoff_ms, max_backoff_ms=max_backoff_ms)
         return Settings.of(self._write("configure", {"queue": queue, **settings}))
 
     def _change(self, verb: str, **fields: object) -> Change:
