@@ -116,6 +116,10 @@ class DocsTest(unittest.TestCase):
         program = program.replace("wh07-freezer", "a zone that the Java page does not use")
         self.assertEqual(self.run_here(sys.executable, "-c", program), "picking A-17\n")
 
+    def test_the_workers_page(self) -> None:
+        (program,) = self.examples(DOCS / "workers.md", "python")
+        self.assertEqual(self.run_here(sys.executable, "-c", program), "driving to A-17\n")
+
     def test_the_java_client_page(self) -> None:
         self.make_authority()
         fragments = self.examples(DOCS / "java-client.md", "java")

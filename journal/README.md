@@ -88,6 +88,7 @@ When you add an entry, list it here.
 - [How the dashboard sees the whole cluster](dashboard-survey.md)
 - [Commands behind a tunnel](commands-behind-a-tunnel.md)
 - [JVM options that a host sets](host-java-options.md)
+- [A worker in one call, and asyncio](workers.md)
 - [The Java client beside another protobuf runtime](other-protobuf.md)
 
 ### Testing

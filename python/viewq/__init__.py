@@ -12,6 +12,7 @@ from viewq.errors import (
     ViewqError,
 )
 from viewq.exact import Number
+from viewq.job import GiveBackError, Job, JobStoppedError
 from viewq.records import (
     Change,
     Claim,
@@ -27,6 +28,7 @@ from viewq.records import (
     Task,
 )
 from viewq.session import Session
+from viewq.worker import Worker
 from viewq.zone import Zone
 
 __all__ = [
@@ -39,6 +41,9 @@ __all__ = [
     "Event",
     "EventPage",
     "EventsExpiredError",
+    "GiveBackError",
+    "Job",
+    "JobStoppedError",
     "NewTask",
     "NoAnswerError",
     "Number",
@@ -53,5 +58,6 @@ __all__ = [
     "Task",
     "TaskError",
     "ViewqError",
+    "Worker",
     "Zone",
 ]

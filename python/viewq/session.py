@@ -69,9 +69,10 @@ class Session:
         *,
         next_from: str | Sequence[str] = (),
         next_lease_ms: int | None = None,
+        next_order: Order | None = None,
     ) -> list[Claim]:
         """Completes a task and, if queues are named, claims the next from them in the same step."""
-        claim = _next(next_from, next_lease_ms)
+        claim = _next(next_from, next_lease_ms, next_order)
         body = _given(task=task.id, token=task.token, result=result, next=claim)
         return _still_held(self._write("complete", body))
 
@@ -192,9 +193,11 @@ def _given(**fields: object) -> dict[str, object]:
     return {name: value for name, value in fields.items() if value is not None}
 
 
-def _next(next_from: str | Sequence[str], lease_ms: int | None = None) -> dict[str, object] | None:
+def _next(
+    next_from: str | Sequence[str], lease_ms: int | None = None, order: Order | None = None
+) -> dict[str, object] | None:
     queues = [next_from] if isinstance(next_from, str) else list(next_from)
-    return _given(queues=queues, lease_ms=lease_ms) if queues else None
+    return _given(queues=queues, lease_ms=lease_ms, order=order) if queues else None
 
 
 def _still_held(answer: Mapping[str, Any]) -> list[Claim]:

@@ -4,76 +4,60 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.client.FakeNode.Received;
 import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Claims;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.protocol.wire.QueueSettings;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.SessionOpened;
 import io.viewq.protocol.wire.WorkerInfo;
-import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.junit.jupiter.api.Tag;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The example robot, after losses of Wi-Fi that outlast the retry window and its session. */
 class RobotTest extends ScriptedTest {
-  @TempDir private Path directory;
-  private boolean isCompleted;
-  private int restores;
+  private static final ClaimedTask TASK =
+      ClaimedTask.newBuilder().setId("t").setAttempt(1).setToken(5).setLeaseMs(600_000).build();
+
   private final Set<Long> claimSeqs = new HashSet<>();
+  private final Set<String> openings = new HashSet<>();
+  private volatile List<ClaimedTask> heldAtReopening = List.of(TASK);
+  private volatile List<ClaimedTask> heldAtRead = List.of(TASK);
+  private volatile long completedToken;
 
   @Test
   void goesOnFromWhatItHoldsUntilAnotherTakesItsName() throws Exception {
-    cluster.script = this::receive;
-    assertThat(run()).containsExactly("picking 't': ", "completed 't'", "SESSION_SUPERSEDED");
+    assertThat(run(this::receive))
+        .containsExactly("picking 't': ", "picked 't'", "SESSION_SUPERSEDED");
+    assertThat(completedToken).isEqualTo(5);
   }
 
   @Test
   void picksNothingTwiceThoughARestoreChangesItsToken() throws Exception {
-    cluster.script =
-        copy -> {
-          if (copy.request().hasGetWorker()) {
-            copy.answer(Reply.newBuilder().setWorker(WorkerInfo.newBuilder().addHeld(nextToken())));
-          } else {
-            receive(copy);
-          }
-        };
-    assertThat(run()).containsExactly("picking 't': ", "completed 't'", "SESSION_SUPERSEDED");
+    heldAtReopening = List.of(TASK.toBuilder().setToken(6).build());
+
+    assertThat(run(this::receive))
+        .containsExactly("picking 't': ", "picked 't'", "SESSION_SUPERSEDED");
+    assertThat(completedToken).isEqualTo(6);
   }
 
   @Test
   void picksALaterTaskWithTheIdOfOneWhoseCompletionGotNoAnswer() throws Exception {
-    cluster.script = this::receiveWithRecurringId;
-    assertThat(run()).containsExactly("picking 't': ", "picking 't': ", "SESSION_SUPERSEDED");
-  }
+    heldAtRead = List.of();
 
-  @Test
-  @Tag("slow")
-  void givesBackATaskThatKeepsEndingIt() throws Exception {
-    cluster.answersOpenings = false;
-    cluster.script =
-        copy -> {
-          if (copy.request().hasOpenSession()) {
-            var opened = SessionOpened.newBuilder().setSession("s").setWorker("倉".repeat(40));
-            opened.addAllHeld(claimed("t").getClaims().getTasksList());
-            copy.answer(Reply.newBuilder().setSessionOpened(opened));
-          } else if (copy.write().getRequeue().hasReason()) {
-            copy.answer(Reply.newBuilder());
-          } else {
-            copy.refuse(ErrorCode.SESSION_SUPERSEDED);
-          }
-        };
-    for (int start = 0; start < 3; start++) {
-      assertThat(run()).containsExactly("picking 't': ", "SESSION_SUPERSEDED");
-    }
-    assertThat(run()).containsExactly("gave up 't'", "SESSION_SUPERSEDED");
+    assertThat(run(this::receiveWithRecurringId))
+        .containsExactly(
+            "picking 't': ", "picked 't'", "picking 't': ", "picked 't'", "SESSION_SUPERSEDED");
   }
 
   /** Returns what the robot prints before it fails. */
-  private List<String> run() throws Exception {
-    ProcessBuilder command =
-        java("-Djava.io.tmpdir=" + directory, "../examples/Robot.java", "dock", "robot");
+  private List<String> run(Consumer<Received> writes) throws Exception {
+    cluster.answersOpenings = false;
+    cluster.script = copy -> route(copy, writes);
+    ProcessBuilder command = java("../examples/Robot.java", "dock", "robot");
     command.environment().keySet().removeIf(name -> name.startsWith("VIEWQ_"));
     command.environment().put("VIEWQ_NODES", cluster.node(1).address());
     Process robot = command.start();
@@ -87,39 +71,49 @@ class RobotTest extends ScriptedTest {
     }
   }
 
-  private synchronized ClaimedTask nextToken() {
-    return ClaimedTask.newBuilder().setId("t").setAttempt(1).setToken(++restores).build();
+  private synchronized void route(Received copy, Consumer<Received> writes) {
+    Reply.Builder reply = Reply.newBuilder();
+    if (copy.request().hasOpenSession()) {
+      openings.add(copy.request().getOpenSession().getKey());
+      var opened = SessionOpened.newBuilder().setSession("s" + openings.size()).setWorker("robot");
+      copy.answer(
+          reply.setSessionOpened(
+              openings.size() > 1 ? opened.addAllHeld(heldAtReopening) : opened));
+    } else if (copy.request().hasGetWorker()) {
+      List<ClaimedTask> held = openings.size() > 1 ? heldAtReopening : heldAtRead;
+      copy.answer(reply.setWorker(WorkerInfo.newBuilder().addAllHeld(held)));
+    } else if (copy.request().hasGetQueue()) {
+      var settings = QueueSettings.newBuilder().setLeaseMs(TASK.getLeaseMs());
+      copy.answer(reply.setQueue(QueueInfo.newBuilder().setSettings(settings)));
+    } else if (copy.write().hasClaim() || copy.write().hasComplete()) {
+      writes.accept(copy);
+    } else {
+      copy.answer(reply);
+    }
   }
 
   /** Each completion is applied, and its answer lost for good. */
-  private synchronized void receiveWithRecurringId(Received copy) {
-    if (copy.request().hasGetWorker()) {
-      copy.answer(Reply.newBuilder().setWorker(WorkerInfo.getDefaultInstance()));
-    } else if (copy.write().hasClaim()) {
-      claimSeqs.add(copy.write().getSeq());
-      if (claimSeqs.size() <= 2) {
-        copy.answer(claimed("t"));
-      } else {
-        copy.refuse(ErrorCode.SESSION_SUPERSEDED);
-      }
-    } else if (copy.write().hasComplete()) {
+  private void receiveWithRecurringId(Received copy) {
+    if (copy.write().hasComplete()) {
       copy.refuse(ErrorCode.OPERATION_EXPIRED);
+      return;
+    }
+    claimSeqs.add(copy.write().getSeq());
+    if (claimSeqs.size() <= 2) {
+      copy.answer(Reply.newBuilder().setClaims(Claims.newBuilder().addTasks(TASK)));
     } else {
-      copy.answer(Reply.newBuilder());
+      copy.refuse(ErrorCode.SESSION_SUPERSEDED);
     }
   }
 
   /** The claim was applied long ago. The first completion never was, and the session expires. */
-  private synchronized void receive(Received copy) {
-    if (copy.request().hasGetWorker()) {
-      var held = WorkerInfo.newBuilder().addAllHeld(claimed("t").getClaims().getTasksList());
-      copy.answer(Reply.newBuilder().setWorker(held));
-    } else if (copy.write().hasClaim()) {
-      copy.refuse(isCompleted ? ErrorCode.SESSION_SUPERSEDED : ErrorCode.OPERATION_EXPIRED);
-    } else if (copy.write().hasComplete() && copy.write().getSeq() > 1) {
+  private void receive(Received copy) {
+    if (copy.write().hasClaim()) {
+      copy.refuse(completedToken > 0 ? ErrorCode.SESSION_SUPERSEDED : ErrorCode.OPERATION_EXPIRED);
+    } else if (copy.write().getSession().equals("s1")) {
       copy.refuse(ErrorCode.SESSION_EXPIRED);
     } else {
-      isCompleted |= copy.write().hasComplete();
+      completedToken = copy.write().getComplete().getToken();
       copy.answer(Reply.newBuilder());
     }
   }

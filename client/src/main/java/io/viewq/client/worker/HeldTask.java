@@ -1,0 +1,55 @@
+package io.viewq.client.worker;
+
+import io.viewq.protocol.wire.ClaimedTask;
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+
+/** What a worker knows of one task. Its loop writes this, and a {@link Job} reads it. */
+final class HeldTask {
+  /** Of a lease. The rest is for a clock that runs slow, and for coming to a halt. */
+  private static final double SURE_SHARE = 0.9;
+
+  final long leaseMillis;
+  final CountDownLatch woken = new CountDownLatch(1);
+  volatile long sureUntil;
+  volatile @Nullable StopReason told;
+  ClaimedTask task;
+  long renewAt;
+  long notBefore;
+
+  /** Whether a handler may have worked on it, here or before a reboot. */
+  boolean isBegun;
+
+  boolean isRunning;
+  boolean hasCall;
+  boolean isRefused;
+  @Nullable Outcome outcome;
+
+  HeldTask(ClaimedTask task, long leaseMillis) {
+    this.task = task;
+    this.leaseMillis = leaseMillis;
+  }
+
+  void tell(StopReason reason) {
+    StopReason before = told;
+    if (before == null || reason.compareTo(before) < 0) {
+      told = reason;
+    }
+    woken.countDown();
+  }
+
+  boolean isLost() {
+    return told == StopReason.LOST;
+  }
+
+  /** A lease may have begun as early as it was asked for, however late the answer came. */
+  void noteLease(long askedAt, long nextHeartbeat) {
+    sureUntil = askedAt + (long) (SURE_SHARE * (double) leaseMillis);
+    renewAt = Math.min(askedAt + leaseMillis / 3, nextHeartbeat);
+  }
+
+  boolean clashesWith(HeldTask other) {
+    return task.getId().equals(other.task.getId())
+        || (task.hasLock() && task.getLock().equals(other.task.getLock()));
+  }
+}

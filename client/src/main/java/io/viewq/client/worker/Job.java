@@ -1,0 +1,60 @@
+package io.viewq.client.worker;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.viewq.protocol.wire.ClaimedTask;
+import java.time.Duration;
+import java.util.Optional;
+
+/** One run of a handler. Any thread may use it. */
+public final class Job {
+  /** A wait does not count the time for which the device sleeps. */
+  private static final long LONGEST_NAP_MILLIS = 250;
+
+  private final HeldTask held;
+  private final LeaseClock clock;
+  private final ClaimedTask task;
+  private final boolean isResumed;
+
+  Job(HeldTask held, LeaseClock clock) {
+    this.held = held;
+    this.clock = clock;
+    this.task = held.task;
+    this.isResumed = held.isBegun;
+  }
+
+  public ClaimedTask task() {
+    return task;
+  }
+
+  /** Whether an earlier run, as before a reboot, may have done a part of the task. */
+  public boolean isResumed() {
+    return isResumed;
+  }
+
+  /** Returns the gravest reason to stop, if there is one. */
+  public Optional<StopReason> stopReason() {
+    // By the clock, since the worker's own thread may not have woken from a pause yet.
+    boolean hasLapsed = clock.now() >= held.sureUntil && !held.isLost();
+    return Optional.ofNullable(hasLapsed ? StopReason.LAPSED : held.told);
+  }
+
+  /** Throws {@link JobStoppedException} if there is a reason to stop. Call it before each move. */
+  public void check() {
+    Optional<StopReason> reason = stopReason();
+    if (reason.isPresent()) {
+      throw new JobStoppedException(reason.get());
+    }
+  }
+
+  /** Waits, but throws {@link JobStoppedException} as soon as there is a reason to stop. */
+  public void sleep(Duration time) throws InterruptedException {
+    long end = clock.now() + time.toMillis();
+    check();
+    for (long now = clock.now(); now < end; now = clock.now()) {
+      long nap = Math.min(Math.min(end, held.sureUntil) - now, LONGEST_NAP_MILLIS);
+      held.woken.await(nap, MILLISECONDS);
+      check();
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package io.viewq.client.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import io.viewq.client.Session;
+import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Complete;
+import io.viewq.protocol.wire.Requeue;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import org.jspecify.annotations.Nullable;
+
+/** What the cluster is told of the end of a handler. */
+final class Outcome {
+  static final Logger LOG = Logger.getLogger("io.viewq.client.worker");
+
+  /** Of up to 3 bytes each. A node takes 4 KiB. */
+  private static final int REASON_CHARACTERS = 1_000;
+
+  static final Outcome UNWANTED =
+      requeued("its worker stopped", Requeue.newBuilder().setCountAttempt(false));
+
+  final boolean isCrash;
+  private final @Nullable String result;
+  private final @Nullable Requeue requeue;
+
+  private Outcome(@Nullable String result, @Nullable Requeue requeue, boolean isCrash) {
+    this.result = result;
+    this.requeue = requeue;
+    this.isCrash = isCrash;
+  }
+
+  /** Runs the handler. Null means that it is to run again if the task proves to be still held. */
+  static @Nullable Outcome of(Worker.Handler handler, Job job) {
+    try {
+      String result = handler.handle(job);
+      return result == null || UTF_8.newEncoder().canEncode(result)
+          ? new Outcome(result, null, /* isCrash= */ false)
+          : refused(job.task(), "the result has half of a surrogate pair");
+    } catch (JobStoppedException stop) {
+      if (stop.reason() == StopReason.CANCELLED) {
+        return requeued("stopped on request", Requeue.newBuilder());
+      }
+      return stop.reason() == StopReason.STOPPING ? UNWANTED : null;
+    } catch (GiveBackException asked) {
+      return asked.outcome;
+    } catch (Throwable crash) {
+      LOG.log(Level.SEVERE, "The handler of task " + job.task().getId() + " failed.", crash);
+      Requeue requeue = Requeue.newBuilder().setReason(fitted(crash.toString())).build();
+      return new Outcome(null, requeue, /* isCrash= */ true);
+    }
+  }
+
+  /** The work may have been done, so a person must decide whether it is done again. */
+  static Outcome refused(ClaimedTask task, String cause) {
+    LOG.severe("The outcome of task " + task.getId() + " cannot be reported: " + cause);
+    return requeued("its outcome cannot be reported: " + cause, Requeue.newBuilder().setDead(true));
+  }
+
+  static Outcome requeued(String reason, Requeue.Builder requeue) {
+    return new Outcome(null, requeue.setReason(fitted(reason)).build(), /* isCrash= */ false);
+  }
+
+  boolean isCompletion() {
+    return requeue == null;
+  }
+
+  /** The result is what {@code next} has claimed, which only a completion makes use of. */
+  CompletableFuture<List<ClaimedTask>> send(
+      Session session, ClaimedTask task, @Nullable Claim next) {
+    if (requeue != null) {
+      Requeue whole = requeue.toBuilder().setTask(task.getId()).setToken(task.getToken()).build();
+      return session.requeue(whole).start().thenApply(changed -> Collections.emptyList());
+    }
+    Complete.Builder complete =
+        Complete.newBuilder().setTask(task.getId()).setToken(task.getToken());
+    if (result != null) {
+      complete.setResult(ByteString.copyFromUtf8(result));
+    }
+    if (next != null) {
+      complete.setNext(next);
+    }
+    return session.complete(complete.build()).start();
+  }
+
+  /** Encoding replaces half of a surrogate pair, for which the requeue would be refused. */
+  private static String fitted(String reason) {
+    String start = reason.substring(0, Math.min(reason.length(), REASON_CHARACTERS));
+    return new String(start.getBytes(UTF_8), UTF_8);
+  }
+}

@@ -1,0 +1,144 @@
+package io.viewq.client.worker;
+
+import io.viewq.client.ViewqException;
+import io.viewq.client.Zone;
+import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ClaimOrder;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Claims tasks, runs a handler for each, keeps their leases, and reports their outcomes. */
+public final class Worker {
+  /** Carries out one task, on a thread of its own. */
+  @FunctionalInterface
+  public interface Handler {
+    /** Returns the task's result as JSON text, or null. If it throws, the task is requeued. */
+    @Nullable String handle(Job job) throws Exception;
+  }
+
+  private final WorkerLoop loop;
+  private final Thread thread;
+
+  private Worker(Plan plan) {
+    loop = new WorkerLoop(plan);
+    thread = new Thread(loop::run, "viewq-worker " + plan.name);
+    thread.setDaemon(true);
+  }
+
+  /**
+   * Begins a worker's settings.
+   *
+   * @param name the device's stable name, which only one process may have at a time
+   * @param queues it claims from the first that has a task
+   */
+  public static Builder builder(Zone zone, String name, List<String> queues, Handler handler) {
+    return new Builder(zone, name, queues, handler);
+  }
+
+  /**
+   * Works until {@link #stop}. An interrupt stops it with no grace. A worker runs only once.
+   *
+   * @throws ViewqException if another process has taken its name, its token or settings are
+   *     refused, or the client was closed. Its handlers have been told that their tasks are lost.
+   */
+  public void run() throws InterruptedException {
+    thread.start();
+    try {
+      loop.returned.await();
+    } catch (InterruptedException e) {
+      stop(Duration.ZERO);
+      throw e;
+    }
+    RuntimeException failure = loop.failure;
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  /**
+   * Claims no more, gives back unstarted tasks, and after the grace tells handlers to stop. It
+   * waits up to 2 s past the grace, unless a handler calls it or it is interrupted.
+   *
+   * @return whether all handlers have ended and been reported
+   */
+  public boolean stop(Duration grace) {
+    loop.stop(grace.toMillis());
+    if (thread.getState() == Thread.State.NEW) {
+      return true;
+    }
+    try {
+      if (!loop.isInHandler()) {
+        loop.returned.await();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    return loop.hasEnded && loop.failure == null;
+  }
+
+  /** A worker's settings. */
+  public static final class Builder {
+    final Zone zone;
+    final String name;
+    final Handler handler;
+    final Claim.Builder claim = Claim.newBuilder();
+    int concurrency = 1;
+    long heartbeatMillis = 2_000;
+    int maxResumes = 3;
+
+    private Builder(Zone zone, String name, List<String> queues, Handler handler) {
+      require(
+          !name.isEmpty() && !queues.isEmpty(), "a worker needs a name, and at least one queue");
+      this.zone = zone;
+      this.name = name;
+      this.handler = handler;
+      claim.addAllQueues(queues);
+    }
+
+    /** Sets how many handlers run at once. The default is 1. */
+    public Builder concurrency(int handlers) {
+      require(handlers >= 1 && handlers <= 1_000, "concurrency is from 1 to 1000");
+      concurrency = handlers;
+      return this;
+    }
+
+    /** With {@code PRIORITY}, it claims the most urgent task of all the queues. */
+    public Builder order(ClaimOrder order) {
+      claim.setOrder(order);
+      return this;
+    }
+
+    /** Sets the lease of each claim and renewal. The default is the queue's. */
+    public Builder lease(Duration lease) {
+      require(lease.toMillis() > 0, "the lease must be at least 1 ms");
+      claim.setLeaseMs(lease.toMillis());
+      return this;
+    }
+
+    /** Sets the longest time between renewals, which bring word of a cancel or a loss: 2 s. */
+    public Builder heartbeat(Duration interval) {
+      require(interval.toMillis() > 0, "the heartbeat must be at least 1 ms");
+      heartbeatMillis = interval.toMillis();
+      return this;
+    }
+
+    /** Has a task requeued if it is still held after more restarts. The default is 3. */
+    public Builder maxResumes(int restarts) {
+      require(restarts >= 0, "maxResumes must be at least 0");
+      maxResumes = restarts;
+      return this;
+    }
+
+    /** Returns a worker that has started nothing yet. */
+    public Worker build() {
+      return new Worker(new Plan(this));
+    }
+
+    private static void require(boolean condition, String message) {
+      if (!condition) {
+        throw new IllegalArgumentException(message);
+      }
+    }
+  }
+}

@@ -1,0 +1,374 @@
+package io.viewq.client.worker;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.viewq.client.Operation;
+import io.viewq.client.Session;
+import io.viewq.client.TaskException;
+import io.viewq.client.ViewqException;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Extend;
+import io.viewq.protocol.wire.Requeue;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides all that a worker does, on one thread that never waits for a node or a handler. Those
+ * post what follows from their ends, so at most a few posts wait for each held task.
+ */
+final class WorkerLoop {
+  private static final Duration CLAIM_WAIT = Duration.ofSeconds(50);
+  private static final long NEVER = Long.MAX_VALUE / 2;
+  private static final long STOP_PATIENCE_MILLIS = 2_000;
+  private static final long RETRY_MILLIS = 250;
+
+  // After a crash. A broken device must not use up every task's attempts.
+  private static final long FIRST_REST_MILLIS = 50;
+  private static final long LONGEST_REST_MILLIS = 10_000;
+
+  /** A wait does not count the time for which the device sleeps. */
+  private static final long LONGEST_NAP_MILLIS = 1_000;
+
+  /** After these, no copy of the operation can be applied, so a read shows what it has done. */
+  private static final Set<ErrorCode> PASSING =
+      EnumSet.of(
+          ErrorCode.OPERATION_EXPIRED,
+          ErrorCode.SESSION_EXPIRED,
+          ErrorCode.OPERATION_ABORTED,
+          ErrorCode.OVERLOADED);
+
+  final CountDownLatch returned = new CountDownLatch(1);
+  volatile @Nullable RuntimeException failure;
+  volatile boolean hasEnded;
+
+  private final Plan plan;
+  private final LeaseClock clock = new LeaseClock();
+  private final BlockingQueue<Runnable> posted = new LinkedBlockingQueue<>();
+  private final ExecutorService threads = Executors.newCachedThreadPool(WorkerLoop::daemon);
+  private final Set<Thread> handlers = ConcurrentHashMap.newKeySet();
+  private final List<HeldTask> held = new ArrayList<>();
+  private @Nullable Session session;
+  private @Nullable CompletableFuture<?> claim;
+  private int calls;
+
+  /** Of what it holds. It then makes no call until it has read that. */
+  private boolean isUnsure = true;
+
+  /** Until it has seen all that was held before it began. */
+  private boolean mayInherit = true;
+
+  private boolean hasClaimed;
+  private long readAt;
+  private long claimAt;
+  private long restMillis = FIRST_REST_MILLIS;
+  private boolean isStopping;
+  private long graceEnds = NEVER;
+
+  WorkerLoop(Plan plan) {
+    this.plan = plan;
+  }
+
+  void stop(long graceMillis) {
+    long end = clock.now() + Math.min(graceMillis, NEVER);
+    posted.add(() -> stopBy(end));
+  }
+
+  boolean isInHandler() {
+    return handlers.contains(Thread.currentThread());
+  }
+
+  void run() {
+    try {
+      takePosts(0);
+      for (long now = clock.now(); step(now); now = clock.now()) {
+        takePosts(nextMoment(now) - now);
+      }
+    } catch (InterruptedException | RuntimeException | Error e) {
+      fail(e);
+    }
+    threads.shutdown();
+    hasEnded = true;
+    returned.countDown();
+  }
+
+  private void takePosts(long waitMillis) throws InterruptedException {
+    for (Runnable post = posted.poll(waitMillis, MILLISECONDS);
+        post != null;
+        post = posted.poll()) {
+      post.run();
+    }
+  }
+
+  private long nextMoment(long now) {
+    long returnsAt = graceEnds + STOP_PATIENCE_MILLIS;
+    long next = firstAfter(now, now + LONGEST_NAP_MILLIS, readAt, claimAt, graceEnds, returnsAt);
+    for (HeldTask task : held) {
+      next = firstAfter(now, next, task.renewAt, task.notBefore);
+    }
+    return next;
+  }
+
+  private static long firstAfter(long now, long... moments) {
+    return Arrays.stream(moments).filter(moment -> moment > now).min().orElse(NEVER);
+  }
+
+  /** Begins all that is due, and returns whether the worker goes on. */
+  private boolean step(long now) {
+    held.removeIf(task -> task.isLost() && !task.isRunning);
+    isUnsure |= mayInherit && held.isEmpty() && !isStopping;
+    if (claim != null && (isStopping || isUnsure)) {
+      claim.cancel(/* mayInterruptIfRunning= */ false);
+    }
+    if (now >= graceEnds) {
+      held.forEach(task -> task.tell(StopReason.STOPPING));
+    }
+    if (now >= graceEnds + STOP_PATIENCE_MILLIS) {
+      returned.countDown(); // A handler that goes on still has its lease renewed.
+    }
+    Session open = session;
+    if (failure != null || (isStopping && open == null && mayInherit && held.isEmpty())) {
+      return running() > 0;
+    }
+    if (isUnsure || open == null) {
+      if (calls == 0 && now >= readAt) {
+        readAt = now + RETRY_MILLIS;
+        call(
+            CompletableFuture.supplyAsync(() -> Holdings.read(plan, open), threads),
+            null,
+            this::takeHoldings);
+      }
+      return true;
+    }
+    for (HeldTask task : held) {
+      if (!task.hasCall && !task.isLost()) {
+        advance(open, task, now);
+      }
+    }
+    if (claim == null && now >= claimAt && room() > 0) {
+      startClaim(open, now);
+    }
+    return !isStopping || calls > 0 || running() > 0;
+  }
+
+  private long running() {
+    return held.stream().filter(task -> task.isRunning).count();
+  }
+
+  private int room() {
+    return isStopping || mayInherit ? -1 : plan.concurrency - held.size();
+  }
+
+  private void advance(Session open, HeldTask task, long now) {
+    if (isStopping && !task.isBegun) {
+      task.outcome = Outcome.UNWANTED;
+    }
+    boolean isDue = !task.isRunning && now >= task.notBefore;
+    if (isDue && task.outcome != null) {
+      report(open, task, task.outcome, now);
+    } else if (task.isRunning || !isStopping) { // A begun task waits for the next start.
+      if (isDue && mayStart(task, now)) {
+        startHandler(task);
+      }
+      if (now >= task.renewAt) {
+        renew(open, task, now);
+      }
+    }
+  }
+
+  /** The handler of a lost task may still be at the pallet that this one is for. */
+  private boolean mayStart(HeldTask task, long now) {
+    return task.sureUntil - now > task.leaseMillis / 3
+        && running() < plan.concurrency
+        && held.stream().noneMatch(other -> other.isRunning && other.clashesWith(task));
+  }
+
+  private void startHandler(HeldTask task) {
+    Job job = new Job(task, clock);
+    threads.execute(
+        () -> {
+          handlers.add(Thread.currentThread());
+          Outcome outcome = Outcome.of(plan.handler, job);
+          handlers.remove(Thread.currentThread());
+          posted.add(() -> takeOutcome(task, outcome));
+        });
+    task.isRunning = true;
+    task.isBegun = true;
+  }
+
+  private void takeOutcome(HeldTask task, @Nullable Outcome outcome) {
+    task.isRunning = false;
+    task.outcome = outcome;
+    if (outcome != null && outcome.isCompletion()) {
+      restMillis = FIRST_REST_MILLIS;
+    } else if (outcome != null && outcome.isCrash) {
+      claimAt = clock.now() + restMillis;
+      restMillis = Math.min(2 * restMillis, LONGEST_REST_MILLIS);
+    }
+  }
+
+  private void startClaim(Session open, long now) {
+    Operation<List<ClaimedTask>> operation =
+        open.claim(CLAIM_WAIT, plan.claim.toBuilder().setMax(room()).build());
+    CompletableFuture<List<ClaimedTask>> first = operation.start();
+    claim = first;
+    // A second run of a cancelled operation resolves it, and gives what it has claimed.
+    call(
+        first
+            .handle((tasks, error) -> first.isCancelled())
+            .thenCompose(isCancelled -> isCancelled ? operation.start() : first),
+        null,
+        tasks -> takeClaims(tasks, now));
+  }
+
+  private void takeClaims(List<ClaimedTask> claimed, long askedAt) {
+    for (ClaimedTask each : claimed) {
+      HeldTask task = new HeldTask(each, each.getLeaseMs());
+      task.noteLease(askedAt, clock.now() + plan.heartbeatMillis);
+      held.add(task);
+      hasClaimed = true;
+    }
+  }
+
+  private void renew(Session open, HeldTask task, long now) {
+    Extend.Builder extend =
+        Extend.newBuilder().setTask(task.task.getId()).setToken(task.task.getToken());
+    call(
+        open.extend(extend.setLeaseMs(task.leaseMillis).build()).start(),
+        task,
+        changed -> {
+          if (changed.getCancelRequested()) {
+            task.tell(StopReason.CANCELLED);
+          }
+          task.noteLease(now, clock.now() + plan.heartbeatMillis);
+        });
+  }
+
+  private void report(Session open, HeldTask task, Outcome outcome, long now) {
+    // A claim that is refused must not take a completion with it, so one has to have worked.
+    call(
+        outcome.send(open, task.task, hasClaimed && room() >= 0 ? plan.claim : null),
+        task,
+        following -> {
+          task.tell(StopReason.LOST);
+          takeClaims(following, now);
+        });
+  }
+
+  private void takeHoldings(Holdings found) {
+    // A restore ends the session, and changes the tokens.
+    Function<ClaimedTask, Object> key =
+        session == null ? task -> task.getAttempt() + " " + task.getId() : ClaimedTask::getToken;
+    session = found.session;
+    isUnsure = false;
+    readAt = 0;
+    Map<Object, HeldTask> unlisted = new HashMap<>();
+    held.stream().filter(it -> !it.isLost()).forEach(it -> unlisted.put(key.apply(it.task), it));
+    for (HeldTask listed : found.tasks) {
+      HeldTask known = unlisted.remove(key.apply(listed.task));
+      if (known != null) {
+        known.task = listed.task;
+      } else {
+        adopt(listed);
+      }
+    }
+    unlisted.values().forEach(task -> task.tell(StopReason.LOST));
+    mayInherit &= found.session.isHeldTruncated() && !found.tasks.isEmpty();
+  }
+
+  private void adopt(HeldTask task) {
+    held.add(task);
+    if (mayInherit) {
+      task.isBegun = true;
+      // The last process of this name may live, and hears that it has lost at its heartbeat.
+      task.notBefore = clock.now() + Math.min(task.task.getLeaseMs(), 2 * plan.heartbeatMillis);
+      if (task.task.getResumed() > plan.maxResumes) {
+        String reason =
+            "its worker restarted " + task.task.getResumed() + " times while holding it";
+        task.outcome = Outcome.requeued(reason, Requeue.newBuilder());
+      }
+    }
+  }
+
+  private <T> void call(CompletableFuture<T> call, @Nullable HeldTask task, Consumer<T> take) {
+    calls++;
+    if (task != null) {
+      task.hasCall = true;
+    }
+    var unused =
+        call.whenComplete(
+            (result, error) -> {
+              Runnable then =
+                  error == null ? () -> take.accept(result) : () -> takeError(error, task);
+              posted.add(() -> endCall(task, then));
+            });
+  }
+
+  private void endCall(@Nullable HeldTask task, Runnable then) {
+    calls--;
+    if (task == null) {
+      claim = null;
+    } else {
+      task.hasCall = false;
+    }
+    then.run();
+  }
+
+  private void takeError(Throwable thrown, @Nullable HeldTask task) {
+    Throwable cause = thrown.getCause();
+    Throwable error = thrown instanceof CompletionException && cause != null ? cause : thrown;
+    ErrorCode code = error instanceof ViewqException ? ((ViewqException) error).code() : null;
+    boolean isMalformed = code == ErrorCode.INVALID_REQUEST || code == ErrorCode.TOO_LARGE;
+    if (task != null && error instanceof TaskException) {
+      Outcome.LOG.warning("Task " + task.task.getId() + " has been taken from " + plan.name + ".");
+      task.tell(StopReason.LOST);
+    } else if (task != null && task.outcome != null && isMalformed && !task.isRefused) {
+      task.isRefused = true;
+      task.outcome = Outcome.refused(task.task, String.valueOf(error.getMessage()));
+    } else if (PASSING.contains(code)) {
+      isUnsure = true;
+      session = code == ErrorCode.SESSION_EXPIRED ? null : session;
+    } else {
+      fail(error);
+    }
+  }
+
+  private void fail(Throwable error) {
+    if (failure == null) {
+      failure =
+          error instanceof RuntimeException
+              ? (RuntimeException) error
+              : new IllegalStateException(error);
+    }
+    stopBy(clock.now());
+    held.forEach(task -> task.tell(StopReason.LOST));
+  }
+
+  private void stopBy(long end) {
+    isStopping = true;
+    graceEnds = Math.min(graceEnds, end);
+  }
+
+  private static Thread daemon(Runnable work) {
+    Thread thread = new Thread(work, "viewq-handler");
+    thread.setDaemon(true);
+    return thread;
+  }
+}

@@ -1,0 +1,100 @@
+"""A worker after long losses of Wi-Fi, timeouts and a restore. acceptance/ has the usual cases."""
+
+import threading
+from collections.abc import Callable
+
+import viewq
+from scripted import CLAIM, LOST, OPENED, ScriptedTest, Step, eventually, refusal
+
+TASK = CLAIM | {"lease_ms": 600_000}
+CLAIMED = Step(body={"tasks": [TASK]})
+NOTHING_HELD = Step(body={"worker": "w", "held": []})
+HOLDING = Step(body={"worker": "w", "held": [TASK]})
+TOO_LATE = refusal(410, "operation_expired")
+EXPIRED = refusal(410, "session_expired")
+SUPERSEDED = refusal(410, "session_superseded")
+
+
+def opened(*held: object, **more: object) -> Step:
+    return Step(body={"session": "t", "worker": "w", "held": held, **more})
+
+
+class WorkerTest(ScriptedTest):
+    def make(self, then: Callable[[], object] = lambda: None) -> viewq.Worker:
+        def handle(job: viewq.Job) -> object:
+            self.tokens.append(job.task.token)
+            return then()
+
+        self.tokens: list[int] = []
+        return viewq.Worker(self.zone, "w", "q", handle, lease_ms=600_000, heartbeat_s=600)
+
+    def work(self, *steps: Step) -> list[str]:
+        """Returns the verbs that it sent, until it was superseded."""
+        seen = self.play(*steps, SUPERSEDED)
+        self.assertRaisesRegex(viewq.SessionEndedError, "superseded", self.make().run)
+        return [sent.verb for sent in seen]
+
+    def test_it_goes_on_from_what_it_holds_until_another_takes_its_name(self) -> None:
+        verbs = self.work(
+            *(OPENED, LOST, TOO_LATE),  # The claim was applied long ago.
+            *(TOO_LATE, HOLDING, TOO_LATE, Step()),  # It is resolved, and the lease is extended.
+            *(LOST, EXPIRED, EXPIRED, opened(TASK), Step()),  # The completion is lost.
+        )
+
+        self.assertEqual(self.tokens, [5])
+        self.assertEqual(verbs[-4:], ["resolve", "sessions", "complete", "claim"])
+
+    def test_it_picks_once_though_a_restore_changes_the_token(self) -> None:
+        self.work(OPENED, CLAIMED, EXPIRED, opened(TASK | {"token": 6}), Step())
+
+        last = self.script.seen[-2]
+        self.assertEqual((self.tokens, last.verb, last.body["token"]), ([5], "complete", 6))
+
+    def test_it_picks_a_later_task_with_the_same_id(self) -> None:
+        later = Step(body={"worker": "w", "held": [TASK | {"token": 7}]})
+        again = Step(body={"tasks": [TASK | {"token": 6}]})
+
+        self.work(OPENED, CLAIMED, again, TOO_LATE, TOO_LATE, later, TOO_LATE, Step(), Step())
+
+        self.assertEqual(self.tokens, [5, 6, 7])
+
+    def test_it_starts_nothing_that_it_has_only_read_to_be_its_own(self) -> None:
+        verbs = self.work(OPENED, TOO_LATE, TOO_LATE, HOLDING, TOO_LATE)
+
+        self.assertEqual((self.tokens, verbs[-1]), ([], "extend"))
+
+    def test_it_claims_nothing_until_a_list_that_was_cut_is_worked_off(self) -> None:
+        overdue = TASK | {"lease_ms": 0}
+        rest = Step(body={"worker": "w", "held": [overdue | {"token": 6}]})
+
+        verbs = self.work(
+            opened(overdue, held_truncated=True), Step(), Step(), rest, Step(), Step(), NOTHING_HELD
+        )
+
+        self.assertEqual((self.tokens, verbs[-3:]), ([5, 6], ["complete", "w", "claim"]))
+        self.assertNotIn("next", self.script.seen[2].body)
+
+    def test_a_stop_gives_back_what_its_waiting_claim_turns_out_to_have_taken(self) -> None:
+        done = Step(body={"outcome": "done", "status": 200, "result": CLAIMED.body})
+        seen, worker = self.play(OPENED, Step(until_copies=99), done, Step()), self.make()
+        threading.Thread(target=worker.run).start()
+        eventually(lambda: len(seen) == 2)
+
+        self.assertTrue(worker.stop(20))
+
+        self.assertEqual((self.tokens, seen[3].verb), ([], "requeue"))
+        self.assertIs(seen[3].body["count_attempt"], False)
+
+    def test_a_handler_may_stop_its_worker(self) -> None:
+        seen = self.play(OPENED, CLAIMED, Step())
+        worker: viewq.Worker = self.make(lambda: worker.stop(600))
+
+        worker.run()
+
+        self.assertEqual(seen[-1].body, {"task": "a", "token": 5, "result": False})
+
+    def test_a_coroutine_is_refused_as_a_handler(self) -> None:
+        async def handle(_: viewq.Job) -> None:
+            pass
+
+        self.assertRaisesRegex(TypeError, "aio", viewq.Worker, self.zone, "w", "q", handle)

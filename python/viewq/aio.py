@@ -1,0 +1,212 @@
+"""The client for asyncio. Each call is the blocking client's, made on a thread.
+
+A cancelled operation is resolved, and the tasks that it has claimed are given back uncounted.
+"""
+
+import asyncio
+import contextlib
+import functools
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterator, Sequence
+from itertools import islice
+from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
+
+import viewq
+from viewq.aio_calls import Calls, on_thread, run_handler
+from viewq.outcome import Return
+
+__all__ = ["Client", "Session", "Worker", "Zone"]
+
+_B = TypeVar("_B")
+_T = TypeVar("_T")
+_P = ParamSpec("_P")
+
+_UNSEEN = Return("its claim was cancelled", is_counted=False)
+
+
+class _Wrapper(Generic[_B]):
+    def __init__(self, blocking: _B, calls: Calls) -> None:
+        self._blocking = blocking
+        self._calls = calls
+        self._turn = calls.reads
+
+    async def _call(self, work: Callable[[], _T], *, may_wait: bool = False) -> _T:
+        async with self._turn:
+            if not may_wait:
+                return await self._calls.make(work, self._undo)
+        return await self._calls.make(work, self._undo)
+
+    def _undo(self, result: object) -> None:
+        """Takes, on its thread, the result of a call whose caller has been cancelled."""
+
+
+def _awaited(
+    method: Callable[Concatenate[_B, _P], _T],
+) -> Callable[Concatenate[_Wrapper[_B], _P], Coroutine[Any, Any, _T]]:
+    @functools.wraps(method)
+    async def call(self: _Wrapper[_B], /, *args: _P.args, **options: _P.kwargs) -> _T:
+        may_wait = bool(options.get("wait_ms"))
+        return await self._call(lambda: method(self._blocking, *args, **options), may_wait=may_wait)
+
+    return call
+
+
+def _iterated(
+    method: Callable[Concatenate[_B, _P], Iterator[_T]], at_once: int = 1
+) -> Callable[Concatenate[_Wrapper[_B], _P], AsyncIterator[_T]]:
+    @functools.wraps(method)
+    async def each(
+        self: _Wrapper[_B], /, *args: _P.args, **options: _P.kwargs
+    ) -> AsyncIterator[_T]:
+        items = method(self._blocking, *args, **options)
+        while some := await self._call(lambda: list(islice(items, at_once)), may_wait=True):
+            for item in some:
+                yield item
+
+    return each
+
+
+async def _events_in(pages: AsyncIterator[viewq.EventPage]) -> AsyncIterator[viewq.Event]:
+    async for page in pages:
+        for event in page.events:
+            yield event
+
+
+class Session(_Wrapper[viewq.Session]):
+    """Like `viewq.Session`. Its operations are applied in the order in which they began to run."""
+
+    def __init__(self, blocking: viewq.Session, calls: Calls) -> None:
+        super().__init__(blocking, calls)
+        self._turn = asyncio.Semaphore()
+        self.id = blocking.id
+        self.worker = blocking.worker
+        self.held = blocking.held
+        self.is_held_truncated = blocking.is_held_truncated
+
+    enqueue = _awaited(viewq.Session.enqueue)
+    claim = _awaited(viewq.Session.claim)
+    claim_task = _awaited(viewq.Session.claim_task)
+    complete = _awaited(viewq.Session.complete)
+    requeue = _awaited(viewq.Session.requeue)
+    extend = _awaited(viewq.Session.extend)
+    cancel = _awaited(viewq.Session.cancel)
+    release = _awaited(viewq.Session.release)
+    update = _awaited(viewq.Session.update)
+    complete_all = _awaited(viewq.Session.complete_all)
+    cancel_all = _awaited(viewq.Session.cancel_all)
+    update_all = _awaited(viewq.Session.update_all)
+    release_all = _awaited(viewq.Session.release_all)
+    configure = _awaited(viewq.Session.configure)
+
+    def _undo(self, result: object) -> None:
+        unseen = result if isinstance(result, list) else []
+        while unseen and isinstance(unseen[0], viewq.Claim):
+            try:
+                with contextlib.suppress(viewq.TaskError):
+                    _UNSEEN.send(self._blocking, unseen[0])
+                del unseen[0]
+            except viewq.NoAnswerError as error:  # The client's timeout is for callers.
+                if error.code not in ("no_answer", "outcome_unknown"):
+                    raise
+
+
+class Zone(_Wrapper[viewq.Zone]):
+    """Like `viewq.Zone`."""
+
+    @property
+    def name(self) -> str:
+        return self._blocking.name
+
+    async def open_session(
+        self, worker: str | None = None, *, before_send: Callable[[str], object] = lambda _: None
+    ) -> Session:
+        """Like `viewq.Zone.open_session`. `before_send` is a plain function, run on a thread."""
+        opening = functools.partial(self._blocking.open_session, worker, before_send=before_send)
+        return Session(await self._call(opening), self._calls)
+
+    def follow(self, after: str | None = None) -> AsyncIterator[viewq.Event]:
+        """Like `viewq.Zone.follow`."""
+        return _events_in(self.follow_pages(after))
+
+    resolve = _awaited(viewq.Zone.resolve)
+    task = _awaited(viewq.Zone.task)
+    history = _awaited(viewq.Zone.history)
+    events = _awaited(viewq.Zone.events)
+    follow_pages = _iterated(viewq.Zone.follow_pages)
+    tasks = _iterated(viewq.Zone.tasks, at_once=100)
+    queue = _awaited(viewq.Zone.queue)
+    queues = _awaited(viewq.Zone.queues)
+    tag = _awaited(viewq.Zone.tag)
+    held_by = _awaited(viewq.Zone.held_by)
+    lock = _awaited(viewq.Zone.lock)
+
+
+def _made_like(make: Callable[_P, _B]) -> Callable[Concatenate[_Wrapper[_B], _P], None]:
+    def begin(self: _Wrapper[_B], /, *args: _P.args, **settings: _P.kwargs) -> None:
+        _Wrapper.__init__(self, make(*args, **settings), Calls())
+
+    return begin
+
+
+class Client(_Wrapper[viewq.Client]):
+    """Like `viewq.Client`, with the same settings, for the tasks of one event loop."""
+
+    __init__ = _made_like(viewq.Client)
+
+    def zone(self, name: str) -> Zone:
+        return Zone(self._blocking.zone(name), self._calls)
+
+    def follow(
+        self, after: str | None = None, *, zone_prefix: str = ""
+    ) -> AsyncIterator[viewq.Event]:
+        """Like `viewq.Client.follow`."""
+        return _events_in(self.follow_pages(after, zone_prefix=zone_prefix))
+
+    events = _awaited(viewq.Client.events)
+    follow_pages = _iterated(viewq.Client.follow_pages)
+
+    async def close(self) -> None:
+        """Lets cancelled claims give back their tasks, and then acts as `viewq.Client.close`."""
+        try:
+            await self._calls.settle()
+        finally:
+            await on_thread(self._blocking.close)
+
+    async def __aenter__(self) -> "Client":
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+
+class Worker:
+    """Like `viewq.Worker`, with its settings. A handler that must stop is cancelled."""
+
+    def __init__(
+        self,
+        zone: Zone,
+        name: str,
+        queues: str | Sequence[str],
+        handler: Callable[[viewq.Job], Awaitable[object]],
+        **settings: Any,
+    ) -> None:
+        self._loop: asyncio.AbstractEventLoop
+        self._blocking = viewq.Worker(
+            zone._blocking,
+            name,
+            queues,
+            lambda job: run_handler(self._loop, handler, job),
+            **settings,
+        )
+
+    async def run(self) -> None:
+        """Works until `stop`. Cancelling it stops the worker with no grace."""
+        self._loop = asyncio.get_running_loop()
+        try:
+            await on_thread(self._blocking.run)
+        except asyncio.CancelledError:
+            await self.stop()
+            raise
+
+    async def stop(self, grace_s: float = 0) -> bool:
+        """Like `viewq.Worker.stop`."""
+        return await on_thread(lambda: self._blocking.stop(grace_s))

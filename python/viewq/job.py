@@ -1,0 +1,78 @@
+"""What a worker's handler is given, and what it may raise."""
+
+import math
+import threading
+from typing import Literal
+
+from viewq import progress
+from viewq.records import Claim
+
+StopReason = Literal["lost", "lapsed", "cancelled", "stopping"]
+
+_LONGEST_NAP_S = 0.25  # A wait does not count the time for which the device sleeps.
+
+
+class JobStoppedError(Exception):
+    """The handler must stop. If it lets this pass, its worker does what `reason` calls for."""
+
+    def __init__(self, reason: StopReason) -> None:
+        super().__init__(reason)
+        self.reason = reason
+
+
+class GiveBackError(Exception):
+    """A handler raises it to requeue its task with a delay, or to give it up as dead."""
+
+    def __init__(self, reason: str, *, delay_ms: int | None = None, dead: bool = False) -> None:
+        super().__init__(reason)
+        self.reason = reason
+        self.delay_ms = delay_ms
+        self.dead = dead
+
+
+class Tenure:
+    """What a worker knows of its right to one task. Its loop writes this, and a `Job` reads it."""
+
+    def __init__(self, task: Claim, *, is_begun: bool) -> None:
+        self.task = task
+        self.is_begun = is_begun  # A handler may have worked on it, here or before a reboot.
+        self.sure_until = -math.inf
+        self.told: set[StopReason] = set()
+        self.woken = threading.Event()
+
+    def tell(self, reason: StopReason) -> None:
+        self.told.add(reason)
+        self.woken.set()
+
+
+class Job:
+    """One run of a handler. With `is_resumed`, an earlier run may have done a part of the task."""
+
+    def __init__(self, tenure: Tenure) -> None:
+        self.task = tenure.task
+        self.is_resumed = tenure.is_begun
+        self._tenure = tenure
+
+    @property
+    def stop_reason(self) -> StopReason | None:
+        """The gravest reason to stop, if there is one. Only `lapsed` can pass again."""
+        told = self._tenure.told
+        if "lost" in told:
+            return "lost"
+        # By the clock, since the worker's own thread may not have woken from a pause yet.
+        if progress.now() >= self._tenure.sure_until:
+            return "lapsed"
+        return "cancelled" if "cancelled" in told else "stopping" if "stopping" in told else None
+
+    def check(self) -> None:
+        """Raises `JobStoppedError` if there is a reason to stop. Call it before each move."""
+        if reason := self.stop_reason:
+            raise JobStoppedError(reason)
+
+    def sleep(self, seconds: float) -> None:
+        """Waits, but raises `JobStoppedError` as soon as there is a reason to stop."""
+        end = progress.now() + seconds
+        self.check()
+        while (now := progress.now()) < end:
+            self._tenure.woken.wait(min(end - now, self._tenure.sure_until - now, _LONGEST_NAP_S))
+            self.check()

@@ -1,0 +1,349 @@
+"""Decides all that a worker does, on one thread that never waits for a node or a handler."""
+
+import contextvars
+import functools
+import math
+import queue
+import threading
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import TypeVar
+
+from viewq import background, progress
+from viewq.cancelling import Scope
+from viewq.errors import AccessError, OutcomeUnknownError, TaskError, ViewqError
+from viewq.job import Job, Tenure
+from viewq.outcome import LOG, UNWANTED, Completion, Return, outcome_of, refused
+from viewq.records import Change, Claim, Order
+from viewq.session import Session
+from viewq.writer import BEYOND_RESOLVING
+from viewq.zone import Zone
+
+STOP_PATIENCE_S = 2.0
+
+_CLAIM_WAIT_MS = 50_000
+_SURE_SHARE = 0.9  # Of a lease. The rest is for a clock that runs slow, and for coming to a halt.
+_RETRY_S = 0.25
+_FIRST_REST_S = 0.05  # After a crash. A broken device must not use up every task's attempts.
+_LONGEST_REST_S = 10.0
+_LONGEST_NAP_S = 1.0  # A wait does not count the time for which the device sleeps.
+_MALFORMED = ("invalid_request", "too_large", "request_timeout")
+_FINAL = ("closed", "session_superseded", None)  # None is for an error that is no `ViewqError`.
+
+_handling_for: contextvars.ContextVar["WorkerLoop"] = contextvars.ContextVar("worker")
+
+_T = TypeVar("_T")
+
+
+@dataclass(frozen=True)
+class Plan:
+    name: str
+    queues: Sequence[str]
+    handler: Callable[[Job], object]
+    concurrency: int
+    order: Order | None
+    lease_ms: int | None
+    heartbeat_s: float
+    max_resumes: int
+
+
+class _Held(Tenure):
+    def __init__(self, task: Claim, lease_ms: int, *, is_begun: bool) -> None:
+        super().__init__(task, is_begun=is_begun)
+        self.lease_ms = lease_ms
+        self.renew_at = -math.inf
+        self.not_before = -math.inf
+        self.is_running = False
+        self.has_call = False
+        self.is_refused = False
+        self.outcome: Completion | Return | None = None
+
+
+@dataclass(frozen=True)
+class _Holdings:
+    session: Session
+    tasks: list[Claim]
+    leases_ms: dict[str, int]
+
+
+class WorkerLoop:
+    """Calls and handlers run on other threads, which post what follows from their ends."""
+
+    def __init__(self, zone: Zone, plan: Plan) -> None:
+        self.returned: queue.SimpleQueue[Exception | None] = queue.SimpleQueue()
+        self.failure: Exception | None = None
+        self.has_ended = False
+        self._zone = zone
+        self._plan = plan
+        self._posted: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
+        self._session: Session | None = None
+        self._held: list[_Held] = []
+        self._calls = 0
+        self._claim: Scope | None = None
+        self._is_unsure = True  # Of what it holds. It then makes no call until it has read that.
+        self._undecided: list[str] = []
+        self._may_inherit = True  # Until it has seen all that was held before it began.
+        self._has_claimed = False
+        self._read_at = self._claim_at = -math.inf
+        self._rest_s = _FIRST_REST_S
+        self._is_stopping = False
+        self._grace_ends = self._returns_at = math.inf
+
+    def stop(self, grace_s: float) -> None:
+        self._posted.put(functools.partial(self._stop_by, progress.now() + grace_s))
+
+    def is_in_handler(self) -> bool:
+        return _handling_for.get(None) is self
+
+    def run(self) -> None:
+        try:
+            self._take_posts(0)
+            while self._step(now := progress.now()):
+                self._take_posts(self._next_moment(now) - now)
+        except Exception as failure:  # Such as that no thread can be started.
+            self._fail(failure)
+        self.has_ended = True
+        self.returned.put(self.failure)
+
+    def _take_posts(self, wait_s: float) -> None:
+        try:
+            self._posted.get(timeout=wait_s)()
+            while True:
+                self._posted.get_nowait()()
+        except queue.Empty:
+            return
+
+    def _next_moment(self, now: float) -> float:
+        moments = [self._read_at, self._claim_at, self._grace_ends, self._returns_at]
+        moments += [moment for held in self._held for moment in (held.renew_at, held.not_before)]
+        return min(moment for moment in [*moments, now + _LONGEST_NAP_S] if moment > now)
+
+    def _step(self, now: float) -> bool:
+        """Begins all that is due, and returns whether the worker goes on."""
+        self._held = [held for held in self._held if held.is_running or "lost" not in held.told]
+        self._is_unsure |= self._may_inherit and not (self._held or self._is_stopping)
+        if self._claim is not None and (self._is_stopping or self._is_unsure):
+            self._claim.cancel()
+        if now >= self._grace_ends:
+            self._end_grace(now)
+        if self.failure is not None or (self._is_stopping and self._is_yet_to_begin()):
+            return any(held.is_running for held in self._held)
+        if self._is_unsure or (session := self._session) is None:
+            if not self._calls and now >= self._read_at:
+                self._read_at = now + _RETRY_S
+                self._call(self._read_holdings, self._take_holdings)
+            return True
+        for held in self._held:
+            if not held.has_call and "lost" not in held.told:
+                self._advance(session, held, now)
+        if self._claim is None and now >= self._claim_at and (room := self._room()) > 0:
+            self._start_claim(session, room, now)
+        return not self._is_stopping or self._calls > 0 or any(it.is_running for it in self._held)
+
+    def _end_grace(self, now: float) -> None:
+        for held in self._held:
+            held.tell("stopping")
+        if now >= self._returns_at:  # A handler that goes on still has its lease renewed.
+            self._returns_at = math.inf
+            self.returned.put(self.failure)
+
+    def _is_yet_to_begin(self) -> bool:
+        return self._session is None and self._may_inherit and not self._held
+
+    def _room(self) -> int:
+        is_closed = self._is_stopping or self._may_inherit
+        return -1 if is_closed else self._plan.concurrency - len(self._held)
+
+    def _advance(self, session: Session, held: _Held, now: float) -> None:
+        if self._is_stopping and not held.is_begun:
+            held.outcome = UNWANTED
+        is_due = not held.is_running and now >= held.not_before
+        if is_due and held.outcome is not None:
+            self._report(session, held, held.outcome, now)
+        elif held.is_running or not self._is_stopping:  # A begun task waits for the next start.
+            if is_due and self._may_start(held, now):
+                self._start_handler(held)
+            if now >= held.renew_at:
+                renew = functools.partial(session.extend, held.task, lease_ms=held.lease_ms)
+                self._call(renew, lambda change: self._take_renewal(held, change, now), held)
+
+    def _may_start(self, held: _Held, now: float) -> bool:
+        """The handler of a lost task may still be at the pallet that this one is for."""
+        running, task = [it.task for it in self._held if it.is_running], held.task
+        return (
+            held.sure_until - now > held.lease_ms / 3000
+            and len(running) < self._plan.concurrency
+            and not any(it.id == task.id or (it.lock and it.lock == task.lock) for it in running)
+        )
+
+    def _start_handler(self, held: _Held) -> None:
+        def handle(job: Job) -> None:
+            _handling_for.set(self)
+            outcome = outcome_of(self._plan.handler, job)
+            self._posted.put(lambda: self._take_outcome(held, outcome))
+
+        threading.Thread(target=handle, args=[Job(held)], daemon=True).start()
+        held.is_running = held.is_begun = True
+
+    def _take_outcome(self, held: _Held, outcome: Completion | Return | None) -> None:
+        held.is_running, held.outcome = False, outcome
+        if isinstance(outcome, Completion):
+            self._rest_s = _FIRST_REST_S
+        elif outcome is not None and outcome.is_crash:
+            self._claim_at = progress.now() + self._rest_s
+            self._rest_s = min(2 * self._rest_s, _LONGEST_REST_S)
+
+    def _start_claim(self, session: Session, most: int, now: float) -> None:
+        plan = self._plan
+        self._claim = scope = Scope()
+        claim = functools.partial(
+            session.claim,
+            *plan.queues,
+            max=most,
+            order=plan.order,
+            lease_ms=plan.lease_ms,
+            wait_ms=_CLAIM_WAIT_MS,
+        )
+        self._call(lambda: scope.run(claim), lambda tasks: self._take_claims(tasks, now))
+
+    def _take_claims(self, tasks: list[Claim], asked_at: float) -> None:
+        for task in tasks:
+            self._has_claimed = True
+            self._held.append(held := _Held(task, task.lease_ms, is_begun=False))
+            self._note_lease(held, asked_at)
+
+    def _take_renewal(self, held: _Held, change: Change, asked_at: float) -> None:
+        self._note_lease(held, asked_at)
+        if change.cancel_requested:
+            held.tell("cancelled")
+
+    def _note_lease(self, held: _Held, asked_at: float) -> None:
+        """A lease may have begun as early as it was asked for, however late the answer came."""
+        lease_s = held.lease_ms / 1000
+        held.sure_until = asked_at + _SURE_SHARE * lease_s
+        held.renew_at = min(asked_at + lease_s / 3, progress.now() + self._plan.heartbeat_s)
+
+    def _report(
+        self, session: Session, held: _Held, outcome: Completion | Return, now: float
+    ) -> None:
+        plan, task = self._plan, held.task
+        # A claim that is refused must not take a completion with it, so one has to have worked.
+        queues = plan.queues if self._has_claimed and self._room() >= 0 else ()
+
+        def send() -> list[Claim]:
+            if isinstance(outcome, Completion):
+                return session.complete(
+                    task,
+                    outcome.result,
+                    next_from=queues,
+                    next_lease_ms=plan.lease_ms,
+                    next_order=plan.order,
+                )
+            outcome.send(session, task)
+            return []
+
+        def take(following: list[Claim]) -> None:
+            held.tell("lost")
+            self._take_claims(following, now)
+
+        self._call(send, take, held, is_report=True)
+
+    def _read_holdings(self) -> _Holdings:
+        """Runs on another thread, while no other call does."""
+        zone, plan = self._zone, self._plan
+        while self._undecided:  # Or one of them could claim a task after the read.
+            try:
+                zone.resolve(self._undecided[-1])
+            except ViewqError as error:
+                if error.code not in BEYOND_RESOLVING:
+                    raise
+            self._undecided.pop()
+        session = self._session or zone.open_session(plan.name)
+        tasks = zone.held_by(plan.name) if self._session else session.held
+        queues = {task.queue for task in tasks}
+        leases_ms = {name: plan.lease_ms or zone.queue(name).lease_ms for name in queues}
+        return _Holdings(session, tasks, leases_ms)
+
+    def _take_holdings(self, found: _Holdings) -> None:
+        is_reopened, self._session = self._session is None, found.session
+        self._is_unsure, self._read_at = False, -math.inf
+
+        def key(task: Claim) -> object:  # A restore ends the session, and changes the tokens.
+            return (task.id, task.attempt) if is_reopened else task.token
+
+        unlisted = {key(held.task): held for held in self._held if "lost" not in held.told}
+        for task in found.tasks:
+            if (held := unlisted.pop(key(task), None)) is not None:
+                held.task = task
+            else:
+                self._adopt(task, found.leases_ms[task.queue])
+        for held in unlisted.values():
+            held.tell("lost")
+        self._may_inherit &= found.session.is_held_truncated and bool(found.tasks)
+
+    def _adopt(self, task: Claim, lease_ms: int) -> None:
+        self._held.append(held := _Held(task, lease_ms, is_begun=self._may_inherit))
+        if held.is_begun:
+            # The last process of this name may live, and hears that it has lost at its heartbeat.
+            held.not_before = progress.now() + min(task.lease_ms / 1000, 2 * self._plan.heartbeat_s)
+            if task.resumed > self._plan.max_resumes:
+                held.outcome = Return(f"its worker restarted {task.resumed} times while holding it")
+
+    def _call(
+        self,
+        send: Callable[[], _T],
+        take: Callable[[_T], None],
+        held: _Held | None = None,
+        *,
+        is_report: bool = False,
+    ) -> None:
+        def make() -> None:
+            try:
+                then = functools.partial(take, send())
+            except Exception as error:
+                then = functools.partial(self._take_error, error, held, is_report=is_report)
+            self._posted.put(lambda: end(then))
+
+        def end(then: Callable[[], None]) -> None:
+            self._calls -= 1
+            if held is None:
+                self._claim = None
+            else:
+                held.has_call = False
+            then()
+
+        self._calls += 1
+        if held is not None:
+            held.has_call = True
+        background.start(make)
+
+    def _take_error(self, error: Exception, held: _Held | None, *, is_report: bool) -> None:
+        code = error.code if isinstance(error, ViewqError) else None
+        is_malformed = code in _MALFORMED
+        if held is not None and isinstance(error, TaskError):
+            LOG.warning("Task %r has been taken from %r.", held.task.id, self._plan.name)
+            held.tell("lost")
+        elif held is not None and is_report and is_malformed and not held.is_refused:
+            held.is_refused, held.outcome = True, refused(held.task, error)
+        elif is_malformed or code in _FINAL or isinstance(error, AccessError):
+            self._fail(error)
+        else:
+            self._is_unsure = True
+            if isinstance(error, OutcomeUnknownError) and error.operation_id not in (
+                "",
+                *self._undecided,
+            ):
+                self._undecided.append(error.operation_id)
+            if code == "session_expired":
+                self._session = None
+
+    def _fail(self, failure: Exception) -> None:
+        self.failure = self.failure or failure
+        self._stop_by(progress.now())
+        for held in self._held:
+            held.tell("lost")
+
+    def _stop_by(self, grace_ends: float) -> None:
+        self._is_stopping = True
+        self._grace_ends = min(self._grace_ends, grace_ends)
+        self._returns_at = self._grace_ends + STOP_PATIENCE_S
