@@ -84,6 +84,13 @@ class Cluster:
                 )
         eventually(lambda: all(map(self._is_ready, self.addresses)))
 
+    def add_site(self, name: str) -> None:
+        """Gives a cluster of single replicas a site of one node, and waits until that serves."""
+        address = f"127.0.0.1:{free_ports(_PORTS_PER_NODE)}"
+        viewq("cluster", "add", address, "--site", name, "--cluster", self.directory)
+        self.addresses[f"n{len(self.addresses) + 1}"] = address
+        self.mend()
+
     def kill(self, node: str) -> None:
         process = self._processes.pop(node)
         process.kill()

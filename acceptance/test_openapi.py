@@ -236,6 +236,11 @@ class OpenApiTest(unittest.TestCase):
             for name in ("getCluster", "getOverview", "getMap"):
                 self.call(name)
             self.call("beginBackup", {"sites": True}, group=0)
+            self.call("openSession", {}, zone="wh02")
+            add = {"action": "add", "nodes": [{"address": "127.0.0.1:1100", "site": "wh03"}]}
+            self.call("changeCluster", {"change": add, "dry_run": True})
+            cluster.add_site("wh02")
+            self.call("getMap")
 
     def tour_a_revocation(self) -> None:
         with Cluster(1, "--secure") as cluster, patch.object(self, "cluster", cluster):

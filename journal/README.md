@@ -80,6 +80,7 @@ When you add an entry, list it here.
 - [Guards against operators' mistakes](operators-mistakes.md)
 - [Old files counted as permission to begin](old-files-found-nothing.md)
 - [Sites](sites.md)
+- [Adding a site to a running cluster](adding-a-site.md)
 
 ### Tools
 

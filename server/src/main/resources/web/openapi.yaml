@@ -1678,6 +1678,23 @@ components:
                   first_group: { type: integer }
                   groups: { type: integer, description: How many it has. }
                   ring: { $ref: "#/components/schemas/Nodes" }
+                  added: { type: integer, description: "The version that added it, if any did." }
+                  kept_zones: { type: object, description: The group of each zone that stayed outside. }
+            planned_sites:
+              description: Those that have been added, and have no groups yet.
+              type: array
+              items:
+                type: object
+                required: [name, version, called_off, awaited, kept_zones]
+                properties:
+                  name: { type: string }
+                  version: { type: integer }
+                  called_off: { type: boolean }
+                  awaited:
+                    description: The groups that have yet to give up its zones.
+                    type: array
+                    items: { type: integer }
+                  kept_zones: { type: object }
             groups:
               description: "By number: the shared groups, the directory, and each site's."
               type: array

@@ -1,6 +1,7 @@
 package io.viewq.cli;
 
 import static io.viewq.cli.CommandException.usage;
+import static io.viewq.server.config.ClusterConfig.DEFAULT_SITE_GROUPS;
 
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
@@ -34,8 +35,6 @@ import picocli.CommandLine.Spec;
 final class InitCommand implements Runnable {
   /** One thread ticks all of a node's replicas, and with 4,096 it has no time for requests. */
   private static final int MAX_REPLICAS_PER_NODE = 1_024;
-
-  private static final int DEFAULT_SITE_GROUPS = 8;
 
   @Spec private CommandSpec spec;
 

@@ -115,6 +115,18 @@ final class InProcessCluster implements AutoCloseable {
     return run((line + " --cluster=" + files()).split(" ", -1));
   }
 
+  /** Adds one task to the zone's queue "pick". */
+  void enqueue(String zone) {
+    succeed(viewq("enqueue %s pick 1".formatted(zone)));
+  }
+
+  /** Counts that queue's ready tasks. It asks until the node has an answer. */
+  int readyIn(String zone, int node) throws Exception {
+    String path = "/v1/zones/%s/queues/pick".formatted(zone);
+    await(() -> get(node, path).has("ready"));
+    return get(node, path).get("ready").asInt();
+  }
+
   JsonNode get(int number, String path) throws Exception {
     return send(operator().request(Address.parse(address(number)), path));
   }

@@ -57,7 +57,7 @@ class SitesTest extends InProcessClusterScenario {
   @Tag("slow")
   void aSiteRestartsChecksTokensAndFailsOverWithoutTheOthers() throws Exception {
     serve(6, "--sites=wh01,wh01,wh01,wh02,wh02,wh02", "--groups=1", "--site-groups=2");
-    ZONES.forEach(this::enqueue);
+    ZONES.forEach(cluster::enqueue);
     String stolen =
         succeed(run("token", cluster.files().toString(), "--role=admin", "--name=x")).out();
     succeed(cluster.viewq("revoke --name=x"));
@@ -74,7 +74,7 @@ class SitesTest extends InProcessClusterScenario {
       b.enqueue("pick", "2").run();
     }
 
-    assertThat(readyIn("wh02-a", 6)).isEqualTo(2);
+    assertThat(cluster.readyIn("wh02-a", 6)).isEqualTo(2);
     assertThat(cluster.statusOf(6, "/v1/zones/wh02-a/queues", stolen)).isEqualTo(401);
     assertThat(cluster.statusOf(6, "/serving", "")).isEqualTo(200);
     JsonNode found = cluster.get(6, "/v1/queues?zone_prefix=wh02-");
@@ -86,7 +86,7 @@ class SitesTest extends InProcessClusterScenario {
 
     cluster.start(1, 2, 3, 4);
     cluster.awaitReady();
-    assertThat(readyIn("wh02-b", 1)).isEqualTo(2);
+    assertThat(cluster.readyIn("wh02-b", 1)).isEqualTo(2);
     succeed(cluster.viewq("status"));
   }
 
@@ -110,13 +110,13 @@ class SitesTest extends InProcessClusterScenario {
       robot.claim("pick").run();
 
       // Each new process would hold requeues back for longer than the next takes to start.
-      for (int round = 0; round < 30 && readyIn("wh01", 1) == 0; round++) {
+      for (int round = 0; round < 30 && cluster.readyIn("wh01", 1) == 0; round++) {
         cluster.start(4, 5, 6);
         cluster.awaitReady();
         cluster.crash(4, 5, 6);
       }
 
-      assertThat(readyIn("wh01", 1)).isOne();
+      assertThat(cluster.readyIn("wh01", 1)).isOne();
     }
   }
 
@@ -125,7 +125,7 @@ class SitesTest extends InProcessClusterScenario {
   @Tag("slow")
   void aSiteThatIsRecoveredBehindACutIsNotSaidToServeUntilItDoes() throws Exception {
     serve(6, "--sites=wh01,wh01,wh01,wh02,wh02,wh02", "--groups=1", "--site-groups=1");
-    enqueue("wh02");
+    cluster.enqueue("wh02");
     cluster.crash(1, 2, 3, 4, 5, 6);
     cluster.reboot(5, 6);
     cluster.start(5, 6);
@@ -139,7 +139,7 @@ class SitesTest extends InProcessClusterScenario {
     assertThat(cluster.statusOf(5, "/serving", "")).isEqualTo(503);
     assertThat(cluster.viewq("recover --yes").out()).doesNotContain("TO-RECOVER");
     cluster.start(1, 2, 3);
-    assertThat(readyIn("wh02", 5)).isOne();
+    assertThat(cluster.readyIn("wh02", 5)).isOne();
   }
 
   @Test
@@ -158,7 +158,7 @@ class SitesTest extends InProcessClusterScenario {
   @Tag("slow")
   void nodesComeAndGoWithinTheirSite() throws Exception {
     serve(2, "--sites=wh01,wh02", "--replicas=1", "--groups=2", "--site-groups=2");
-    ZONES.forEach(this::enqueue);
+    ZONES.forEach(cluster::enqueue);
     String newcomer = cluster.address(3);
     assertThat(cluster.viewq("cluster drain n2").err()).contains("left in site wh02");
     assertThat(cluster.viewq("cluster add " + newcomer).err()).contains("wh01, wh02");
@@ -171,7 +171,7 @@ class SitesTest extends InProcessClusterScenario {
 
     await(() -> cluster.mapAt(1).find(new NodeId(2)).isEmpty());
     for (String zone : ZONES) {
-      assertThat(readyIn(zone, 3)).as(zone).isOne();
+      assertThat(cluster.readyIn(zone, 3)).as(zone).isOne();
     }
     assertThat(cluster.get(1, "/v1/zones/wh02-a").get("replicas")).hasToString("[\"n3\"]");
     assertThat(succeed(cluster.viewq("cluster show")).out()).containsPattern("n3 +\\S+ +wh02");
@@ -181,7 +181,7 @@ class SitesTest extends InProcessClusterScenario {
   @Tag("slow")
   void aBackupIsRestoredOnlyToTheSameSitesHoweverTheirNodesAreListed() throws Exception {
     serve(2, "--sites=wh01,wh02", "--replicas=1", "--groups=2", "--site-groups=3");
-    ZONES.forEach(this::enqueue);
+    ZONES.forEach(cluster::enqueue);
     String backup = scratch.resolve("backup").toString();
     JsonNode summary =
         Json.MAPPER.readTree(succeed(cluster.viewq("backup --json " + backup)).out());
@@ -214,7 +214,7 @@ class SitesTest extends InProcessClusterScenario {
 
     assertThat(succeed(cluster.viewq("resume")).out()).contains("resumed: " + ZONES.size());
     for (String zone : ZONES) {
-      assertThat(readyIn(zone, 1)).as(zone).isOne();
+      assertThat(cluster.readyIn(zone, 1)).as(zone).isOne();
     }
   }
 
@@ -222,7 +222,7 @@ class SitesTest extends InProcessClusterScenario {
   @Tag("slow")
   void aSiteThatHasLostEveryDiskBeginsAgainAndTheOthersKeepTheirTasks() throws Exception {
     serve(2, "--sites=wh01,wh02", "--replicas=1", "--groups=1", "--site-groups=2");
-    ZONES.forEach(this::enqueue);
+    ZONES.forEach(cluster::enqueue);
     cluster.crash(2);
     cluster.install(2, cluster.files());
     cluster.start(2);
@@ -231,18 +231,7 @@ class SitesTest extends InProcessClusterScenario {
     assertThat(cluster.viewq("recover --yes").err()).contains("groups 4-5", "--start-empty");
     succeed(cluster.viewq("recover --yes --start-empty"));
 
-    assertThat(readyIn("wh02-a", 2)).isZero();
-    assertThat(readyIn("wh01-a", 2)).isOne();
-  }
-
-  private void enqueue(String zone) {
-    succeed(cluster.viewq("enqueue %s pick 1".formatted(zone)));
-  }
-
-  /** Asks until the node has an answer. */
-  private int readyIn(String zone, int node) throws Exception {
-    String path = "/v1/zones/%s/queues/pick".formatted(zone);
-    await(() -> cluster.get(node, path).has("ready"));
-    return cluster.get(node, path).get("ready").asInt();
+    assertThat(cluster.readyIn("wh02-a", 2)).isZero();
+    assertThat(cluster.readyIn("wh01-a", 2)).isOne();
   }
 }

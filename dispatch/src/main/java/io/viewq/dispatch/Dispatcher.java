@@ -4,6 +4,7 @@ import io.viewq.dispatch.access.RevocationSource;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.tasks.Stranded;
 import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.dispatch.zones.ZoneSource;
 import io.viewq.group.Application;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
@@ -14,7 +15,7 @@ import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
 import io.viewq.group.Status;
 import io.viewq.group.View;
-import io.viewq.protocol.ZoneTable;
+import io.viewq.protocol.wire.Reply;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -160,12 +161,15 @@ public final class Dispatcher implements Application {
     service.setLogCrowded(logCrowded);
   }
 
-  /**
-   * Sets the table with which the group was founded, from which its state learns which zones it
-   * owns. Every replica must be given the same, before its first delivery.
-   */
-  public void setFirstZones(ZoneTable zones) {
-    state.zones().begin(zones);
+  /** Sets from where the group learns which zones it owns. Call it before the first delivery. */
+  public void setZoneSource(ZoneSource source) {
+    state.beginZones(source);
+    service.setZoneSource(source);
+  }
+
+  /** Whether the reply says that the group does not own the request's zone, and so did nothing. */
+  public static boolean isForeignZone(Reply reply) {
+    return reply.hasFailure() && reply.getFailure().equals(Refusals.FOREIGN_ZONE.getFailure());
   }
 
   /** Sets from where the group copies the revocations. Until it has, it takes no token. */

@@ -3,6 +3,7 @@ package io.viewq.dispatch;
 import io.viewq.dispatch.access.RevokedTokens;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.tasks.LogVersion;
+import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.group.Clock;
 import io.viewq.group.Group;
 import io.viewq.protocol.wire.Bearer;
@@ -62,6 +63,7 @@ final class Flights {
   private long endedTag;
   private long timerTag;
   private long revocationsTag;
+  private long zonesTag;
   private long resumedTag;
 
   /** Takes what to do with a call whose message this replica will never see delivered. */
@@ -117,6 +119,16 @@ final class Flights {
       timerTag = ++sentTag;
       group.multicast(LogMessage.encode(timer.apply(timerTag)));
     }
+  }
+
+  boolean hasZonesInFlight() {
+    return zonesTag > endedTag;
+  }
+
+  void sendZones(ZoneSet wanted, long confirmsEra) {
+    zonesTag = ++sentTag;
+    group.multicast(
+        LogMessage.encode(new Ordered.Zones(LogVersion.CURRENT, zonesTag, confirmsEra, wanted)));
   }
 
   boolean hasRevocationsInFlight() {

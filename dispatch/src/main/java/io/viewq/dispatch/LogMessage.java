@@ -8,6 +8,7 @@ import io.viewq.dispatch.tasks.Instructions;
 import io.viewq.dispatch.tasks.LogVersion;
 import io.viewq.dispatch.tasks.Novelty;
 import io.viewq.dispatch.tasks.WallClock;
+import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.Request;
@@ -31,6 +32,7 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
   private static final int ABOUT_SESSION = 4;
   private static final int LEASE_NOTICE = 5;
   private static final int REVOCATIONS = 6;
+  private static final int ZONES = 7;
 
   enum Kind {
     /** A write, a {@code resolve} or the opening of a session. */
@@ -52,6 +54,13 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
   static byte[] encode(Ordered.Revocations message) {
     RowWriter out = begin(REVOCATIONS, message.tag()).signed(message.completesEra());
     return message.change().write(out).finish();
+  }
+
+  static byte[] encode(Ordered.Zones message) {
+    return message
+        .wanted()
+        .write(begin(ZONES, message.tag()).unsigned(message.confirmsEra()))
+        .finish();
   }
 
   private static RowWriter begin(int form, long tag) {
@@ -139,6 +148,10 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
       case REVOCATIONS ->
           version.isAtLeast(LogVersion.V6)
               ? new Ordered.Revocations(version, tag, in.signed(), RevokedTokens.read(in))
+              : null;
+      case ZONES ->
+          version.isAtLeast(LogVersion.V6)
+              ? new Ordered.Zones(version, tag, in.unsigned(), ZoneSet.read(in))
               : null;
       case TIMER ->
           version.isAtLeast(LogVersion.V5)

@@ -4,6 +4,7 @@ import io.viewq.dispatch.access.RevokedTokens;
 import io.viewq.dispatch.tasks.Instruction;
 import io.viewq.dispatch.tasks.LogVersion;
 import io.viewq.dispatch.tasks.WallClock;
+import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.Request;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,9 @@ sealed interface Ordered {
   /** Adds to the {@link RevocationTable}, which is then complete in that era. */
   record Revocations(LogVersion version, long tag, long completesEra, RevokedTokens change)
       implements Ordered {}
+
+  /** Brings the {@link OwnedZones} up to a map, which is then confirmed in that era, unless 0. */
+  record Zones(LogVersion version, long tag, long confirmsEra, ZoneSet wanted) implements Ordered {}
 
   /** A {@code resolve}, or the opening of a session. */
   record AboutSession(LogVersion version, long tag, Terms terms, Request request)

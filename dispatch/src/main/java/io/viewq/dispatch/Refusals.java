@@ -63,7 +63,14 @@ final class Refusals {
       Replies.retryAfter(
           200,
           ErrorCode.NO_QUORUM,
-          "This node took the request to a group that does not own its zone. Retry the same ID on any node.");
+          "The zone is passing to a new site, which has yet to start or which this node has not heard of. Retry the same ID on any node.");
+
+  static final Reply OWNER_UNKNOWN =
+      Replies.retryAfter(
+          200,
+          ErrorCode.NO_QUORUM,
+          "The group has been recovered, and has yet to learn from the directory whether it still"
+              + " owns this zone. Retry the same ID. If this lasts, see 'viewq status'.");
 
   static final Reply STALE =
       Replies.retryAfter(

@@ -4,6 +4,7 @@ import io.viewq.dispatch.sessions.SessionTable;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.tasks.EntryLimits;
 import io.viewq.dispatch.tasks.TaskBoard;
+import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.group.Checkpoint;
 
 /**
@@ -16,9 +17,18 @@ public final class Revival {
 
   private Revival() {}
 
-  /** Takes a store that holds the backup's rows to the checkpoint of a {@link Seed}. */
-  public static void revive(Store store, Checkpoint seed, long keepFinishedMillis) {
+  /**
+   * Takes a store that holds the backup's rows to the checkpoint of a {@link Seed}.
+   *
+   * @param founded the zones with which the new cluster would found the group
+   */
+  public static void revive(
+      Store store, Checkpoint seed, ZoneSet founded, long keepFinishedMillis) {
+    OwnedZones zones = new OwnedZones();
+    zones.begin(founded, store, (_, _) -> {});
+    zones.revive(founded);
     store.write(seed, SessionTable::dropAll);
+    store.write(seed, zones::writeBack);
     // It adds nothing to the hash indexes, so its salt is never stored, and it drops no event.
     TaskBoard board =
         new TaskBoard(

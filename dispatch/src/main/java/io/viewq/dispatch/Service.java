@@ -4,6 +4,7 @@ import io.viewq.dispatch.LogMessage.Kind;
 import io.viewq.dispatch.access.RevocationSource;
 import io.viewq.dispatch.sessions.Verdict;
 import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.dispatch.zones.ZoneSource;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
 import io.viewq.group.Group;
@@ -73,6 +74,7 @@ final class Service {
   private final Pipelines pipelines = new Pipelines();
 
   private @Nullable RevocationCopier copier;
+  private @Nullable ZoneFollower zoneFollower;
   private volatile boolean awaitsRevocations;
   private boolean diskLow;
   private boolean logCrowded;
@@ -115,6 +117,10 @@ final class Service {
   void setRevocationSource(RevocationSource source) {
     copier = new RevocationCopier(state, flights, source);
     awaitsRevocations = !state.takesTokens();
+  }
+
+  void setZoneSource(ZoneSource source) {
+    zoneFollower = new ZoneFollower(state, flights, source);
   }
 
   boolean awaitsRevocations() {
@@ -184,6 +190,9 @@ final class Service {
   /** Takes note of any sender's message, which has just been applied. */
   void observe(Ordered message, int messageBytes) {
     answerSizes.delivered(message, messageBytes);
+    if (message instanceof Ordered.Zones) {
+      waiters.endWaitsIf(call -> state.zones().excludes(call.zone()));
+    }
   }
 
   /** Answers those who wait for one of this process's messages, which has just been applied. */
@@ -309,6 +318,9 @@ final class Service {
     if (copier != null) {
       copier.giveToNode();
     }
+    if (zoneFollower != null && standing.isServing() && standing.isSequencer()) {
+      zoneFollower.sendIfDue();
+    }
     if (copier != null && standing.isServing()) {
       awaitsRevocations = !state.takesTokens();
       if (standing.isSequencer()) {
@@ -359,18 +371,34 @@ final class Service {
         : !lane.isFull() && admission.hasRoomToSpareFor(request);
   }
 
-  /** A group needs only a moment to copy the revocations, unless the directory is down. */
+  /** A group needs only a moment to hear from the directory, unless that is down. */
   private void routePending(long nowMillis) {
     for (int left = pending.size(); left > 0; left--) {
       Call call = pending.remove();
-      if (!call.request().hasBearer() || state.takesTokens()) {
+      Reply doubt = doubtAbout(call.request());
+      if (doubt == null) {
         route(call, nowMillis);
       } else if (nowMillis - call.askedMillis() < REVOCATIONS_WAIT_MILLIS) {
         pending.add(call);
       } else {
-        refuse(call, Refusals.REVOCATIONS_UNKNOWN);
+        refuse(call, doubt);
       }
     }
+  }
+
+  /** A zone with queues is never given up, so a recovered group serves those without asking. */
+  private @Nullable Reply doubtAbout(Request request) {
+    if (request.hasBearer() && !state.takesTokens()) {
+      return Refusals.REVOCATIONS_UNKNOWN;
+    }
+    boolean isSettled =
+        zoneFollower == null
+            || state.zones().isConfirmedIn(state.era())
+            || request.getZone().isEmpty();
+    // A request with a token has waited for the directory anyway.
+    return isSettled || (!request.hasBearer() && state.hasQueues(request.getZone()))
+        ? null
+        : Refusals.OWNER_UNKNOWN;
   }
 
   private void route(Call call, long nowMillis) {

@@ -18,6 +18,7 @@ import io.viewq.dispatch.tasks.TaskBoard;
 import io.viewq.dispatch.tasks.WallClock;
 import io.viewq.dispatch.tasks.Wording;
 import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.dispatch.zones.ZoneSource;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Invariant;
 import io.viewq.group.View;
@@ -35,6 +36,7 @@ import io.viewq.protocol.wire.Write;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +71,7 @@ final class StateMachine {
   private final DispatchConfig config;
   private final Store store;
   private final Listener listener;
-  private final OwnedZones zones;
+  private final OwnedZones zones = new OwnedZones();
 
   private final RowWriter resultWriter = new RowWriter();
 
@@ -87,7 +89,7 @@ final class StateMachine {
     this.config = config;
     this.store = store;
     this.listener = listener;
-    this.zones = new OwnedZones(config.group());
+
     this.cacheBytes = config.cacheBytes();
     load();
   }
@@ -128,6 +130,7 @@ final class StateMachine {
     }
     return switch (message) {
       case Ordered.Operation operation -> write(operation, position);
+      case Ordered.Zones change -> zones.apply(change, position, this::zonesWithState);
       case Ordered.Revocations change -> revocations.apply(change);
       case Ordered.AboutSession about when hasExpired(about.terms()) -> new Outcome.Expired();
       case Ordered.AboutSession about ->
@@ -177,6 +180,21 @@ final class StateMachine {
 
   OwnedZones zones() {
     return zones;
+  }
+
+  void beginZones(ZoneSource source) {
+    zones.begin(source.first(), store, (owned, position) -> source.owned(position, owned));
+    board.noteSite(zones.share().site());
+  }
+
+  boolean hasQueues(String zone) {
+    return board.hasQueues(zone);
+  }
+
+  private Stream<String> zonesWithState(String prefix) {
+    return Stream.concat(
+        board.zonesWithQueues(prefix),
+        sessions.zonesWithSessions(prefix, checkpoint.elapsedMillis()).stream());
   }
 
   RevocationTable revocations() {
@@ -435,6 +453,7 @@ final class StateMachine {
     store.noteTasks(board.taskCount());
     revocations = new RevocationTable(store);
     zones.load(store);
+    board.noteSite(zones.share().site());
     checkpoint = store.checkpoint();
     writtenBack = checkpoint;
   }

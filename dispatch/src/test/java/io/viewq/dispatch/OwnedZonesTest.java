@@ -2,20 +2,69 @@ package io.viewq.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewq.protocol.ZoneTable;
+import io.viewq.dispatch.zones.Cession;
+import io.viewq.dispatch.zones.Cession.State;
+import io.viewq.dispatch.zones.ZoneSet;
+import io.viewq.dispatch.zones.ZoneSource;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Request;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The group is number 7, which these tables give to one site or the other. */
+/** The group begins with all zones, and is asked for those of the site "yard". */
 class OwnedZonesTest extends GroupScenario {
-  private static final String OTHER = "yard";
+  private static final String SITE = "yard";
+
+  private static final class Directory implements ZoneSource {
+    final Map<String, Cession> reports = new HashMap<>();
+    ZoneSet wanted = ZoneSet.ALL;
+    boolean isUp = true;
+
+    @Override
+    public ZoneSet first() {
+      return ZoneSet.ALL;
+    }
+
+    @Override
+    public ZoneSet wanted() {
+      return wanted;
+    }
+
+    @Override
+    public long ask() {
+      return 1;
+    }
+
+    @Override
+    public boolean isAnswered(long ticket) {
+      return isUp;
+    }
+
+    @Override
+    public void report(String site, Cession cession) {
+      reports.put(site, cession);
+    }
+
+    @Override
+    public void owned(long position, ZoneSet zones) {}
+  }
+
+  private final Directory directory = new Directory();
+
+  @BeforeEach
+  void followTheDirectory() {
+    group.nodes.forEach(node -> node.dispatcher.setZoneSource(directory));
+  }
 
   @Test
   void aRequestForAnotherGroupsZoneIsNeitherAppliedNorCalledExpired() {
-    a.dispatcher.setFirstZones(owning(Device.ZONE, OTHER));
+    want(new Cession(5, State.ASKED));
 
     for (Request request :
         List.of(
@@ -23,45 +72,125 @@ class OwnedZonesTest extends GroupScenario {
             Device.open("robot"),
             Device.resolve(robot.claim()),
             Device.getTask("x"))) {
-      assertThat(a.send(elsewhere(request)).error()).isEqualTo(ErrorCode.NO_QUORUM);
+      assertThat(b.send(in(SITE, request)).answer()).matches(Dispatcher::isForeignZone);
     }
-    a.send(manager.enqueue("x"));
-    assertThat(a.send(robot.claim()).taskIds()).containsExactly("x");
+    assertThat(owns(b, "yards")).isTrue();
   }
 
   @Test
-  void whatWasOrderedAllTheSameIsRefusedAtItsDelivery() {
-    a.sending = false;
-    Client late = a.send(manager.enqueue("x"));
-    List.of(a, b, c).forEach(node -> node.dispatcher.setFirstZones(owning(OTHER, Device.ZONE)));
+  void itKeepsTheZonesWithAQueueOrALiveSessionWhetherOrNotTheyAreStored() {
+    open("yard-expired");
+    a.send(in("yard-tasks", open("yard-tasks").enqueue("x")));
+    b.dispatcher.writeBack();
+    group.pass(Duration.ofHours(25).toMillis());
+    open("yard");
+    open("yards");
+    b.dispatcher.writeBack();
+    b.restart();
+    open("yard-fresh");
 
-    a.sendOutbox();
+    want(new Cession(5, State.ASKED));
 
-    assertThat(a.send(elsewhere(Device.getTask("x"))).error()).isEqualTo(ErrorCode.TASK_NOT_FOUND);
-    assertThat(late.error()).isEqualTo(ErrorCode.NO_QUORUM);
+    Set<String> kept = Set.of("yard", "yard-fresh", "yard-tasks");
+    assertThat(directory.reports).containsEntry(SITE, new Cession(5, State.MADE, kept));
+    for (FakeGroup.Node node : group.nodes) {
+      assertThat(kept).allMatch(zone -> owns(node, zone));
+      assertThat(owns(node, "yard-expired")).isFalse();
+    }
+  }
+
+  @Test
+  void anOpeningThatIsOrderedAfterTheEntryIsRefusedAtItsDelivery() {
+    b.sending = false;
+    Client late = b.send(in(SITE, Device.open("robot")));
+    want(new Cession(5, State.ASKED));
+
+    b.sendOutbox();
+    group.settle();
+
+    assertThat(late.answer()).matches(Dispatcher::isForeignZone);
+  }
+
+  @Test
+  void aReaderThatWaitsForTheZonesFirstEventIsSentOn() {
+    ReadEvents.Builder read = ReadEvents.newBuilder().setWaitMs(30_000);
+    Client reader = b.send(Request.newBuilder().setZone(SITE).setReadEvents(read).build());
+
+    want(new Cession(5, State.ASKED));
+
+    assertThat(reader.answer()).matches(Dispatcher::isForeignZone);
   }
 
   @Test
   void theStateOutranksWhatItsNodeSaysAfterARestartOrASnapshot() {
-    b.dispatcher.setFirstZones(owning(Device.ZONE, OTHER));
-    a.send(manager.enqueue("x"));
+    want(new Cession(5, State.ASKED));
     b.dispatcher.writeBack();
 
     b.restart();
-    b.dispatcher.setFirstZones(owning(OTHER, Device.ZONE));
+    b.dispatcher.setZoneSource(new Directory());
     var _ = c.rebuildFrom(b);
 
-    for (FakeGroup.Node node : List.of(b, c)) {
-      assertThat(node.send(elsewhere(Device.getTask("x"))).error()).isEqualTo(ErrorCode.NO_QUORUM);
+    assertThat(List.of(b, c)).noneMatch(node -> owns(node, SITE));
+  }
+
+  @Test
+  void onlyANewerWordTakesTheZonesBackOrGivesThemUpAgain() {
+    want(new Cession(5, State.ASKED));
+    want(new Cession(4, State.CALLED_OFF));
+    assertThat(owns(b, SITE)).isFalse();
+
+    want(new Cession(6, State.CALLED_OFF));
+    want(new Cession(5, State.ASKED));
+    open(SITE);
+    want(new Cession(7, State.ASKED));
+
+    assertThat(directory.reports).containsEntry(SITE, new Cession(7, State.MADE, Set.of(SITE)));
+  }
+
+  @Test
+  void itGivesUpNothingIfItWouldHaveToKeepTooMany() {
+    for (int number = 0; number <= Cession.MAX_KEPT; number++) {
+      open("yard-" + number);
     }
+
+    want(new Cession(5, State.ASKED));
+
+    assertThat(directory.reports).containsEntry(SITE, new Cession(5, State.DECLINED));
+    assertThat(owns(b, SITE)).isTrue();
   }
 
-  private static ZoneTable owning(String own, String foreign) {
-    return new ZoneTable(
-        6, Map.of(own, new ZoneTable.Range(7, 1), foreign, new ZoneTable.Range(8, 1)), Map.of());
+  @Test
+  void aRecoveredGroupTakesNoNewZoneUntilTheDirectoryHasAnswered() {
+    a.send(manager.enqueue("x"));
+    directory.isUp = false;
+    group.recover();
+
+    Client early = b.send(in(SITE, Device.open("robot")));
+    group.pass(2_500);
+    assertThat(early.error()).isEqualTo(ErrorCode.NO_QUORUM);
+    assertThat(b.send(robot.claim()).taskIds()).containsExactly("x");
+
+    directory.isUp = true;
+    want(new Cession(5, State.MADE, Set.of("yard-kept")));
+    assertThat(owns(b, SITE)).isFalse();
+    assertThat(List.of("yard-kept", "office")).allMatch(zone -> owns(b, zone));
   }
 
-  private static Request elsewhere(Request request) {
-    return request.toBuilder().setZone(OTHER).build();
+  private void want(Cession cession) {
+    directory.wanted = new ZoneSet("", 0, 1, Set.of(), Map.of(SITE, cession));
+    group.pass(Dispatcher.TICK_MILLIS);
+    group.pass(Dispatcher.TICK_MILLIS);
+  }
+
+  private Device open(String zone) {
+    return new Device(a.send(in(zone, Device.open("w"))).result().getSessionOpened().getSession());
+  }
+
+  private static boolean owns(FakeGroup.Node node, String zone) {
+    return node.send(in(zone, Device.getTask("none"))).error() == ErrorCode.TASK_NOT_FOUND;
+  }
+
+  private static Request in(String zone, Request request) {
+    return request.toBuilder().setZone(zone).build();
   }
 }

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -78,10 +79,12 @@ public final class ZoneTable {
   /** Takes a whole map, not an excerpt. */
   public static ZoneTable of(ClusterMap map) {
     Map<String, Range> sites = new LinkedHashMap<>();
+    Map<String, Integer> namedZones = new LinkedHashMap<>();
     for (Site site : map.getSitesList()) {
+      namedZones.putAll(site.getKeptZonesMap());
       sites.put(site.getName(), new Range(site.getFirstGroup(), site.getGroupsCount()));
     }
-    return new ZoneTable(map.getGroupsCount(), sites, Map.of());
+    return new ZoneTable(map.getGroupsCount(), sites, namedZones);
   }
 
   public int groupOf(String zone) {
@@ -95,12 +98,26 @@ public final class ZoneTable {
 
   /** Returns the group that a request is for. A search or feed that names none is for the first. */
   public int groupOf(Request request) {
-    boolean isOfAllZones = request.hasReadEvents() && request.getZone().isEmpty();
-    if (!request.hasSearch() && !isOfAllZones) {
+    OptionalInt named = groupNamedIn(request);
+    if (named.isEmpty()) {
       return groupOf(request.getZone());
     }
-    int named = isOfAllZones ? request.getReadEvents().getGroup() : request.getSearch().getGroup();
-    return hasGroup(named) ? named : 0;
+    return hasGroup(named.getAsInt()) ? named.getAsInt() : 0;
+  }
+
+  /** Whether it is part of a search or feed, for a group that is newer than this table. */
+  public boolean lacksGroupNamedIn(Request request) {
+    OptionalInt named = groupNamedIn(request);
+    return named.isPresent() && !hasGroup(named.getAsInt());
+  }
+
+  private static OptionalInt groupNamedIn(Request request) {
+    if (request.hasReadEvents() && request.getZone().isEmpty()) {
+      return OptionalInt.of(request.getReadEvents().getGroup());
+    }
+    return request.hasSearch()
+        ? OptionalInt.of(request.getSearch().getGroup())
+        : OptionalInt.empty();
   }
 
   /** Returns the groups that have zones, in ascending order. The directory is not among them. */
@@ -157,21 +174,11 @@ public final class ZoneTable {
   }
 
   private @Nullable Range siteRangeOf(String zone) {
-    if (sites.isEmpty()) {
-      return null;
-    }
-    Range exact = sites.get(zone);
-    return exact != null ? exact : enclosingSite(zone);
+    return sites.isEmpty() ? null : Zones.ofLongestSite(zone, sites::get);
   }
 
   /** Returns the groups of the longest site whose name and a dash begin the text. */
   private @Nullable Range enclosingSite(String text) {
-    for (int dash = text.lastIndexOf('-'); dash > 0; dash = text.lastIndexOf('-', dash - 1)) {
-      Range range = sites.get(text.substring(0, dash));
-      if (range != null) {
-        return range;
-      }
-    }
-    return null;
+    return siteRangeOf(text.substring(0, Math.max(0, text.lastIndexOf('-'))));
   }
 }

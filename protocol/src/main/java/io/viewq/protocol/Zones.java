@@ -2,9 +2,11 @@ package io.viewq.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.function.Function;
 import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
 
-/** The hash behind {@link ZoneTable}. Stored data depends on it, so it can never change. */
+/** The rules behind {@link ZoneTable}. Stored data depends on them, so they can never change. */
 public final class Zones {
   // A CRC is linear, so names that differ in a counter would fall into few groups without mixing.
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
@@ -16,5 +18,24 @@ public final class Zones {
     CRC32 crc = new CRC32();
     crc.update(zone.getBytes(UTF_8));
     return (int) (((crc.getValue() * GOLDEN_RATIO) >>> 32) % groups);
+  }
+
+  /** Whether the name is the site's, alone or before a dash. Every name is within the empty one. */
+  public static boolean isWithin(String name, String site) {
+    return name.startsWith(site)
+        && (site.isEmpty() || name.length() == site.length() || name.charAt(site.length()) == '-');
+  }
+
+  /**
+   * Looks up each site that the zone could be within, longest first, and returns the first find.
+   */
+  public static <T> @Nullable T ofLongestSite(String zone, Function<String, @Nullable T> bySite) {
+    for (int end = zone.length(); end > 0; end = zone.lastIndexOf('-', end - 1)) {
+      T found = bySite.apply(zone.substring(0, end));
+      if (found != null) {
+        return found;
+      }
+    }
+    return null;
   }
 }

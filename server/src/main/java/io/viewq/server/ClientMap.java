@@ -102,6 +102,7 @@ final class ClientMap {
                       .map(member -> member.node().number())
                       .toList())
               .setFirstGroup(site.firstGroup())
+              .putAllKeptZones(source.keptZonesOf(site))
               .addAllGroups(placements(source, site.firstGroup(), site.groups())));
     }
     return map.build();

@@ -32,10 +32,41 @@ record NodeAdministration(ClusterConfig cluster, Directory directory, Host host,
 
   @Override
   public CompletableFuture<Verdict> propose(Proposal proposal) {
+    if (proposal.change() instanceof Change.Add(var nodes)
+        && nodes.stream().anyMatch(node -> !node.site().isEmpty())) {
+      return directory
+          .propose(proposal.asDryRun())
+          .thenCompose(plan -> addIfOwnersAnswer(proposal, plan));
+    }
     CompletableFuture<Verdict> made = directory.propose(proposal);
     return proposal.change() instanceof Change.Revoke(var ids) && !proposal.dryRun()
         ? made.thenCompose(verdict -> confirm(ids, verdict))
         : made;
+  }
+
+  /** A new site's zones would be out of service for as long as any former owner was. */
+  private CompletableFuture<Verdict> addIfOwnersAnswer(Proposal proposal, Verdict plan) {
+    if (!(plan instanceof Verdict.Accepted(Topology map))) {
+      return CompletableFuture.completedFuture(plan);
+    }
+    List<Integer> owners =
+        map.sitesUnderWay().stream()
+            .filter(site -> site.version() > map.version())
+            .flatMap(site -> site.awaited().stream())
+            .distinct()
+            .toList();
+    return RevocationProbe.groupsOutOfReach(owners, router::submit)
+        .thenCompose(
+            silent ->
+                silent.isEmpty()
+                    ? directory.propose(proposal)
+                    : CompletableFuture.completedFuture(
+                        new Verdict.Refused(
+                            "%d of the groups that must first give up the new site's zones cannot be reached, such as group %d on %s; see 'viewq status', and run this again once they serve"
+                                .formatted(
+                                    silent.size(),
+                                    silent.getFirst(),
+                                    map.replicasOf(silent.getFirst())))));
   }
 
   /** A group that is added later copies the whole list before it takes any token. */

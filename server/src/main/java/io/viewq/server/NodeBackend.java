@@ -22,6 +22,7 @@ import io.viewq.server.host.Surroundings;
 import io.viewq.server.host.Suspicions;
 import io.viewq.server.loop.Budget;
 import io.viewq.server.loop.Scheduler;
+import io.viewq.server.relay.Rerouter;
 import io.viewq.server.relay.Router;
 import io.viewq.server.security.TokenVerifier;
 import java.util.List;
@@ -35,6 +36,7 @@ final class NodeBackend implements Backend {
   private final Surroundings node;
   private final Host host;
   private final Router router;
+  private final Rerouter rerouter;
   private final Budget searches;
   private final ClusterFeed feed;
   private final @Nullable TokenVerifier tokens;
@@ -69,6 +71,7 @@ final class NodeBackend implements Backend {
     this.relaying = relaying;
     this.host = host;
     this.router = router;
+    this.rerouter = new Rerouter(router::zones, router::submit, node.clock(), relayLoop);
 
     this.map = new ClientMap(config, directory::map, router::sequencerOf);
     this.recoveries = new Recoveries(host, directory, config.cluster().directory());
@@ -85,7 +88,7 @@ final class NodeBackend implements Backend {
     } else if (ClusterFeed.takes(request.request())) {
       feed.read(request.request(), caller);
     } else {
-      router.submit(request, caller);
+      rerouter.submit(request, caller);
     }
   }
 

@@ -5,6 +5,7 @@ import io.viewq.dispatch.access.RevocationSource;
 import io.viewq.dispatch.access.RevokedTokens;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.server.directory.Directory;
+import io.viewq.server.directory.MapQuestions;
 import io.viewq.server.security.TokenVerifier;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Proposal;
@@ -33,21 +34,17 @@ final class RevocationCheck implements RevocationSource {
 
   private static final int CHECKS_PER_CALL = 250 / PERIOD_MILLIS;
 
-  /** That of the node's own question, at its start. */
-  private static final long FIRST_TICKET = 1;
-
   private static final Logger LOG = LoggerFactory.getLogger(RevocationCheck.class);
-
-  private record Answer(long ticket, long version) {}
 
   private final Directory directory;
   private final TokenVerifier tokens;
-  private final AtomicLong lastTicket = new AtomicLong(FIRST_TICKET);
-  private final AtomicLong lastRecoveryTicket = new AtomicLong();
-  private volatile Answer answer = new Answer(0, 0);
-  private volatile long answeredTicket;
+  private final MapQuestions questions = new MapQuestions();
 
-  private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
+  /** That of the node's own question, at its start. */
+  private final long firstTicket = questions.ask();
+
+  private final AtomicLong recoveries = new AtomicLong();
+  private volatile long recoveriesServed;
   private CompletableFuture<?> givingBack = CompletableFuture.completedFuture(null);
 
   /** Drawn when a group showed what the map lacks, or else 0. */
@@ -73,34 +70,24 @@ final class RevocationCheck implements RevocationSource {
   }
 
   @Override
-  public synchronized long ask(boolean isRecovered) {
+  public long ask(boolean isRecovered) {
     if (isRecovered) {
-      lastRecoveryTicket.set(lastTicket.get() + 1); // Before the ticket can be seen.
+      recoveries.incrementAndGet(); // Before the ticket can be seen.
     }
-    return lastTicket.incrementAndGet();
+    return questions.ask();
   }
 
   @Override
   public boolean isAnswered(long ticket) {
-    return answeredTicket >= ticket;
+    return questions.isAnswered(ticket);
   }
 
   void check(Scout scout, BiConsumer<ValidRequest, Caller> router) {
     if (!directory.map().isPublished()) {
       return;
     }
-    Answer latest = answer;
-    if (directory.map().version() >= latest.version()) {
-      answeredTicket = latest.ticket();
-    }
-    long ticket = lastTicket.get();
-    if (latest.ticket() < ticket && asking.isDone()) {
-      asking =
-          directory
-              .propose(Proposal.of(new Change.Ask()))
-              .thenCompose(it -> take(ticket, it, router));
-    }
-    if (!tokens.isCurrent() && (isAnswered(FIRST_TICKET) || mayDoWithout(scout))) {
+    questions.tick(directory.map(), question -> put(question, router));
+    if (!tokens.isCurrent() && (isAnswered(firstTicket) || mayDoWithout(scout))) {
       tokens.markCurrent();
     }
     if (givingBack.isDone() && !isListFull) {
@@ -141,16 +128,21 @@ final class RevocationCheck implements RevocationSource {
     return false;
   }
 
-  private CompletableFuture<?> take(
-      long ticket, Verdict verdict, BiConsumer<ValidRequest, Caller> router) {
-    CompletableFuture<?> gathered = CompletableFuture.completedFuture(null);
-    if (!(verdict instanceof Verdict.Noted(long version))) {
-      return gathered;
-    }
-    if (lastRecoveryTicket.get() > answer.ticket()) {
-      gathered =
-          RevocationProbe.gather(tokens, directory.map().dataGroups().boxed().toList(), router);
-    }
-    return gathered.thenRun(() -> answer = new Answer(ticket, version));
+  /** For a recovered group, the answer counts only once the other groups have been read too. */
+  private CompletableFuture<Verdict> put(
+      Proposal question, BiConsumer<ValidRequest, Caller> router) {
+    long due = recoveries.get();
+    return directory
+        .propose(question)
+        .thenCompose(
+            verdict -> {
+              if (due == recoveriesServed || !(verdict instanceof Verdict.Noted)) {
+                return CompletableFuture.completedFuture(verdict);
+              }
+              recoveriesServed = due;
+              return RevocationProbe.gather(
+                      tokens, directory.map().dataGroups().boxed().toList(), router)
+                  .thenApplyAsync(_ -> verdict, directory::execute);
+            });
   }
 }

@@ -6,6 +6,7 @@ import io.viewq.simulator.check.CheckFailure;
 import io.viewq.simulator.clients.Habits;
 import io.viewq.simulator.clients.Workload;
 import io.viewq.simulator.cluster.Cluster;
+import io.viewq.simulator.cluster.EditedRegistry;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.cluster.Setup;
 import io.viewq.simulator.core.Dice;
@@ -28,6 +29,9 @@ public record Outcome(
     long simulatedMillis,
     SortedMap<String, Long> reached,
     @Nullable Throwable failure) {
+  /** The seeds from this one on draw clusters with sites. */
+  public static final long FIRST_SEED_WITH_SITES = 1_000_000_000;
+
   private static final int TRACE_LEAD_MILLIS = 3_000;
 
   /** Runs the cluster, clients and faults that the seed draws. */
@@ -35,7 +39,7 @@ public record Outcome(
     World world = new World(seed, printing);
     Throwable failure = null;
     try {
-      run(world);
+      run(world, seed >= FIRST_SEED_WITH_SITES);
     } catch (RuntimeException | Error e) {
       failure = e;
     }
@@ -43,9 +47,10 @@ public record Outcome(
     return new Outcome(seed, trace.hash(), world.scheduler().nowMillis(), trace.reached(), failure);
   }
 
-  private static void run(World world) {
+  private static void run(World world, boolean hasSites) {
     Dice dice = world.newDice();
-    Simulation simulation = new Simulation(world, Setup.draw(dice), Habits.draw(dice));
+    Setup setup = hasSites ? Setup.drawWithSites(dice) : Setup.draw(dice);
+    Simulation simulation = new Simulation(world, setup, Habits.draw(dice));
     Cluster cluster = simulation.cluster();
     Workload workload = new Workload(simulation.clients());
     Nemesis nemesis = new Nemesis(world, cluster, workload::feed);
@@ -55,7 +60,11 @@ public record Outcome(
       simulation.await("the groups are founded", 30_000, cluster::isWhole);
     }
     nemesis.start();
-    world.scheduler().runFor(nemesis.campaignMillis());
+    int millis = nemesis.campaignMillis();
+    if (cluster.registry() instanceof EditedRegistry registry) {
+      new SiteAddition(world, setup, registry, simulation.clients(), workload).schedule(millis);
+    }
+    world.scheduler().runFor(millis);
     nemesis.stop();
     workload.stop();
     simulation.finish();

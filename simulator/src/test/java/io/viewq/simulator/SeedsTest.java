@@ -14,7 +14,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 final class SeedsTest {
   static LongStream seeds() {
-    return LongStream.rangeClosed(1, 100);
+    long withSites = Outcome.FIRST_SEED_WITH_SITES;
+    return LongStream.concat(
+        LongStream.rangeClosed(1, 100), LongStream.range(withSites, withSites + 12));
   }
 
   @ParameterizedTest

@@ -49,6 +49,11 @@ record Backup(Sums sums, Manifest manifest) implements BackupSource {
   }
 
   @Override
+  public int numberOf(String site, int index) {
+    return manifest.numberOf(site, index);
+  }
+
+  @Override
   public Frozen frozen(int group) {
     return manifest.group(group);
   }

@@ -1,6 +1,7 @@
 package io.viewq.cli.backup;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -11,12 +12,16 @@ import io.viewq.server.api.SiteSummary;
 import io.viewq.server.backup.Frozen;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.Durations;
+import io.viewq.server.config.FirstSites;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -25,6 +30,7 @@ import tools.jackson.databind.JsonNode;
  * @param takenAt when it began: it holds all that had been acknowledged by then
  * @param groups all of them, in ascending order
  * @param sites in the order of their groups; empty if the cluster has none
+ * @param nodesWithoutSite how many a cluster with sites had
  */
 record Manifest(
     int version,
@@ -33,7 +39,9 @@ record Manifest(
     long keepFinishedMs,
     List<Frozen> groups,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<SiteSummary> sites) {
+        List<SiteSummary> sites,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        int nodesWithoutSite) {
   static final String FILE = "manifest.json";
 
   /** Earlier releases can read it. */
@@ -44,13 +52,27 @@ record Manifest(
 
   static Manifest of(ClusterMap map, Instant takenAt, List<Frozen> groups) {
     int version = map.getSitesCount() == 0 ? VERSION : VERSION_WITH_SITES;
+
     return new Manifest(
         version,
         map.getClusterId(),
         takenAt,
         map.getKeepFinishedMs(),
         groups,
-        SiteSummary.allIn(map));
+        SiteSummary.allIn(map),
+        countNodesWithoutSite(map));
+  }
+
+  /**
+   * If there are any, the shared groups are on no others. A site that is being added is not listed.
+   */
+  private static int countNodesWithoutSite(ClusterMap map) {
+    Set<Integer> hosts =
+        map.getGroupsList().stream().flatMap(it -> it.getReplicasList().stream()).collect(toSet());
+    boolean areApart =
+        map.getSitesList().stream()
+            .allMatch(site -> Collections.disjoint(site.getNodesList(), hosts));
+    return map.getSitesCount() > 0 && areApart ? hosts.size() : 0;
   }
 
   static Manifest read(Path directory) throws IOException {
@@ -73,7 +95,15 @@ record Manifest(
     return groups.stream().filter(it -> it.group() == number).findFirst().orElseThrow();
   }
 
-  /** Whether that cluster puts every zone in the group of the same number. */
+  int numberOf(String site, int index) {
+    return sites.stream()
+        .filter(it -> it.site().equals(site))
+        .map(it -> it.groups().get(index))
+        .findFirst()
+        .orElse(index);
+  }
+
+  /** Whether that cluster divides the zones among its groups in the same way. */
   boolean hasGroupsOf(ClusterConfig cluster) {
     return cluster.groups() == sharedGroups()
         && cluster.siteGroups() == siteGroups()
@@ -89,8 +119,9 @@ record Manifest(
         "--for-restore --groups %s --keep-finished %s"
             .formatted(sharedGroups(), Durations.format(Duration.ofMillis(keepFinishedMs)));
     String ofNodes =
-        sites.stream()
-            .flatMap(site -> site.nodes().stream().map(_ -> site.site()))
+        Stream.concat(
+                Collections.nCopies(nodesWithoutSite, FirstSites.NO_SITE).stream(),
+                sites.stream().flatMap(site -> site.nodes().stream().map(_ -> site.site())))
             .collect(joining(","));
     return sites.isEmpty()
         ? options
@@ -106,6 +137,6 @@ record Manifest(
   }
 
   private List<String> siteNames() {
-    return sites.stream().map(SiteSummary::site).toList();
+    return sites.stream().map(SiteSummary::site).sorted().toList();
   }
 }

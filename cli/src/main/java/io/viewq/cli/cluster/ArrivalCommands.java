@@ -12,6 +12,7 @@ import io.viewq.server.security.SecureDirectory;
 import io.viewq.server.security.TokenIssuer;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.MapPage;
+import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.TopologyJson;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -52,7 +53,12 @@ final class ArrivalCommands {
     }
 
     @Override
-    void follow(DirectoryClient directory, MapPage made) throws IOException {
+    void follow(DirectoryClient directory, MapPage made) throws IOException, InterruptedException {
+      writeDirectories(made);
+      output.print(Layout.of(made.map()), out -> printNextSteps(out, made));
+    }
+
+    void writeDirectories(MapPage made) throws IOException {
       for (NodeConfig node : unwritten(made)) {
         if (node.cluster().isSecure()) {
           SecureDirectory.add(files(), node, certificates.sourceForNewNode(files()));
@@ -60,10 +66,9 @@ final class ArrivalCommands {
           ClusterDirectory.add(files(), node);
         }
       }
-      output.print(Layout.of(made.map()), out -> printNextSteps(out, made));
     }
 
-    private void printNextSteps(PrintWriter out, MapPage made) {
+    void printNextSteps(PrintWriter out, MapPage made) {
       out.printf(
           "%d replicas will move. Start each new node on its own host:%n", made.map().movesLeft());
       for (Address address : addresses()) {
@@ -98,7 +103,9 @@ final class ArrivalCommands {
     }
   }
 
-  @Command(name = "add", description = "Adds nodes, and writes a directory for each.")
+  @Command(
+      name = "add",
+      description = "Adds nodes or a site, and writes a directory for each node.")
   static final class AddCommand extends ArrivalCommand {
     @Parameters(
         paramLabel = "HOST:PORT",
@@ -117,7 +124,7 @@ final class ArrivalCommands {
     @Option(
         names = "--site",
         paramLabel = "NAME",
-        description = "The site of all of them, if the cluster has sites.")
+        description = "The site of all of them. A new one gets groups of its own.")
     private String site = "";
 
     @Override
@@ -138,6 +145,34 @@ final class ArrivalCommands {
                       new Change.Newcomer(
                           addresses.get(i), racks.isEmpty() ? "" : racks.get(i), site))
               .toList());
+    }
+
+    @Override
+    void describe(PrintWriter out, Topology plan) {
+      if (plan.plannedSite(site).isPresent()) {
+        out.printf(
+            "%n%s would be a new site. Any of its zones that are in use would stay where they are.%n",
+            site);
+      }
+    }
+
+    @Override
+    void follow(DirectoryClient directory, MapPage made) throws IOException, InterruptedException {
+      if (made.map().plannedSites().stream().noneMatch(it -> it.name().equals(site))) {
+        super.follow(directory, made);
+        return;
+      }
+      NewSite added = NewSite.await(site, directory, made);
+      updateFiles(added.page());
+      added.requireNotCalledOff();
+      writeDirectories(made);
+      added.requireAllOwnersHeard();
+      output.print(
+          Layout.of(added.page().map()),
+          out -> {
+            added.print(out);
+            printNextSteps(out, made);
+          });
     }
   }
 

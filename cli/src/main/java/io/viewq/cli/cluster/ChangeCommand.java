@@ -4,7 +4,9 @@ import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.MapPage;
 import io.viewq.server.topology.Proposal;
+import io.viewq.server.topology.Topology;
 import java.io.IOException;
+import java.io.PrintWriter;
 import picocli.CommandLine.Option;
 
 /** A command that proposes one change of the cluster's nodes. */
@@ -22,6 +24,9 @@ abstract class ChangeCommand extends DirectoryCommand {
   /** Throws unless {@link #follow} could do its part for that plan. */
   void rehearse(DirectoryClient directory, MapPage plan) throws IOException, InterruptedException {}
 
+  /** Says what a dry run would do, beside moving replicas. */
+  void describe(PrintWriter out, Topology plan) {}
+
   /** Does what is left once the directory has made the change. */
   abstract void follow(DirectoryClient directory, MapPage made)
       throws IOException, InterruptedException;
@@ -34,6 +39,7 @@ abstract class ChangeCommand extends DirectoryCommand {
           Layout.of(plan.map()),
           out -> {
             MapText.nodes(out, plan.map());
+            describe(out, plan.map());
             out.printf("%n%d replicas would move. Nothing was changed.%n", plan.map().movesLeft());
           });
       return;

@@ -169,7 +169,7 @@ abstract class DirectoryCommand implements Callable<Integer> {
       Thread.sleep(POLL);
       page = directory.map(page.map().version());
     }
-    if (page.map().hasMoved()) {
+    if (page.map().differsFromFirst()) {
       updateFiles(page); // The nodes that were leaving have gone now.
     } else if (!page.map().revoked().isEmpty()) {
       updateMaps(page);

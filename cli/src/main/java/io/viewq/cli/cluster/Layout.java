@@ -7,9 +7,20 @@ import io.viewq.server.topology.Member;
 import io.viewq.server.topology.Placement;
 import io.viewq.server.topology.Topology;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
-/** Where a map has the replicas, and where it wants them. It is also what --json prints. */
-record Layout(long version, boolean settled, int movesLeft, List<Node> nodes) {
+/**
+ * Where a map has the replicas, and where it wants them. It is also what --json prints.
+ *
+ * @param keptZones the group of each zone that stays where it was before its site was added
+ */
+record Layout(
+    long version,
+    boolean settled,
+    int movesLeft,
+    List<Node> nodes,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> keptZones) {
   /**
    * One node, with its numbers of data groups.
    *
@@ -27,11 +38,14 @@ record Layout(long version, boolean settled, int movesLeft, List<Node> nodes) {
       long toSequence) {}
 
   static Layout of(Topology map) {
+    Map<String, Integer> kept = new TreeMap<>(map.keptZones());
+    map.sitesUnderWay().forEach(site -> kept.putAll(site.keptZones()));
     return new Layout(
         map.version(),
         map.isSettled(),
         map.movesLeft(),
-        map.nodes().stream().map(member -> node(map, member)).toList());
+        map.nodes().stream().map(member -> node(map, member)).toList(),
+        kept);
   }
 
   private static Node node(Topology map, Member member) {

@@ -7,6 +7,7 @@ import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
 import io.viewq.server.topology.Member;
 import io.viewq.server.topology.Placement;
+import io.viewq.server.topology.PlannedSite;
 import io.viewq.server.topology.Topology;
 import java.io.PrintWriter;
 import java.util.List;
@@ -31,7 +32,16 @@ final class MapText {
             .toList();
     return "Replicas left to move: %d. Groups that are moving: %d."
             .formatted(map.movesLeft(), underWay)
+        + map.unfinishedSites().stream().map(site -> stepOf(site, map)).collect(joining())
         + (absent.isEmpty() ? "" : " Waiting for %s to start.".formatted(list(absent)));
+  }
+
+  private static String stepOf(String site, Topology map) {
+    List<Integer> awaited = map.plannedSite(site).map(PlannedSite::awaited).orElse(List.of());
+    return awaited.isEmpty()
+        ? " The new site %s begins once all its nodes run.".formatted(site)
+        : " The new site %s waits for groups %s to give up its zones."
+            .formatted(site, list(awaited));
   }
 
   static void nodes(PrintWriter out, Topology map) {
@@ -82,10 +92,10 @@ final class MapText {
     return lineup.recruit() == null ? "copying" : "taking a seat";
   }
 
-  private static String list(List<NodeId> nodes) {
-    return nodes.stream().limit(NAMES_LISTED).map(NodeId::toString).collect(joining(", "))
-        + (nodes.size() > NAMES_LISTED
-            ? " and %d more".formatted(nodes.size() - NAMES_LISTED)
+  private static String list(List<?> names) {
+    return names.stream().limit(NAMES_LISTED).map(Object::toString).collect(joining(", "))
+        + (names.size() > NAMES_LISTED
+            ? " and %d more".formatted(names.size() - NAMES_LISTED)
             : "");
   }
 }

@@ -6,6 +6,7 @@ import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.group.NodeId;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.MapPage;
+import io.viewq.server.topology.Member;
 import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.TopologyJson;
 import java.io.IOException;
@@ -72,7 +73,7 @@ final class MoveCommands {
 
     @Override
     String achievement(Topology settled) {
-      requireNone(node -> settled.ring().contains(node));
+      requireNone(node -> settled.find(node).filter(Member::takesReplicas).isPresent());
       return "No group needs %s now.".formatted(names());
     }
   }

@@ -35,7 +35,16 @@ public final class EventCursor {
 
   /** Returns the cursor of a read of one group. It names none, so it outlasts a zone's move. */
   public static String format(Scope scope, Place place) {
-    return format(scope, new TreeMap<>(Map.of(ANY_GROUP, place)));
+    return format(scope, 0, place);
+  }
+
+  /**
+   * The same, from a group whose site has a name of that length. A zone without state passes to a
+   * new site, whose events have numbers of their own. Each such site has a longer name than the
+   * last, so the length tells whose numbers a cursor has.
+   */
+  static String format(Scope scope, int siteLength, Place place) {
+    return format(scope, new TreeMap<>(Map.of(ANY_GROUP + siteLength, place)));
   }
 
   /** Takes places by the numbers of their groups. */
@@ -56,8 +65,20 @@ public final class EventCursor {
 
   /** Returns null unless it is the cursor of a read of one group, in that scope. */
   public static @Nullable Place parseOne(Scope scope, String cursor) {
+    return parseOne(scope, 0, cursor);
+  }
+
+  /** The same, for a group whose site has a name of that length. */
+  static @Nullable Place parseOne(Scope scope, int siteLength, String cursor) {
     SortedMap<Integer, Place> places = parse(scope, cursor);
-    return places == null || places.size() != 1 ? null : places.get(ANY_GROUP);
+    if (places == null || places.size() != 1) {
+      return null;
+    }
+    int given = places.firstKey() - ANY_GROUP;
+    if (given == siteLength) {
+      return places.firstEntry().getValue();
+    }
+    return scope.isPrefix() ? null : given < siteLength ? Place.ORIGIN : Place.OF_LOST_GROUP;
   }
 
   /** Returns null unless {@link #format} made the cursor, for that scope. */

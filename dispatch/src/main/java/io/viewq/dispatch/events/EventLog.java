@@ -52,6 +52,7 @@ public final class EventLog {
   private final Block.Writer open = new Block.Writer();
   private long mark = Stretches.markOf(0, 0);
   private long end = FIRST;
+  private int siteLength;
   private long digestOfFullBlocks;
 
   // What the store has.
@@ -74,6 +75,15 @@ public final class EventLog {
     }
     writtenFirst = first();
     writtenEnd = end;
+  }
+
+  /** Takes the name of the site for which the group was founded. See {@link EventCursor#format}. */
+  public void noteSite(String site) {
+    siteLength = site.length();
+  }
+
+  int siteLength() {
+    return siteLength;
   }
 
   /** Takes the cluster and the group's era, to which the following events belong. */

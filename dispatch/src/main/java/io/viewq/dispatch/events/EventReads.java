@@ -67,7 +67,7 @@ public record EventReads(EventLog log, Change.LargeResults largeResults) {
     }
     return request.getAfter().equals(EventCursor.NOW)
         ? log.stretches().placeBefore(log.end())
-        : EventCursor.parseOne(scope, request.getAfter());
+        : EventCursor.parseOne(scope, siteLength(scope), request.getAfter());
   }
 
   /** Returns the number of the first event that it has not looked at, or else the log's end. */
@@ -91,6 +91,11 @@ public record EventReads(EventLog log, Change.LargeResults largeResults) {
   }
 
   private String cursorAt(Scope scope, long number) {
-    return EventCursor.format(scope, log.stretches().placeBefore(number));
+    return EventCursor.format(scope, siteLength(scope), log.stretches().placeBefore(number));
+  }
+
+  /** The cursor of a prefix names its groups. */
+  private int siteLength(Scope scope) {
+    return scope.isPrefix() ? 0 : log.siteLength();
   }
 }

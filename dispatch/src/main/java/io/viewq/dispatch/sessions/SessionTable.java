@@ -10,6 +10,7 @@ import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.store.Table;
 import io.viewq.dispatch.tasks.LogVersion;
 import io.viewq.protocol.wire.OpenSession;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -158,6 +159,11 @@ public final class SessionTable {
   public void abort(Session session, long seq, long nowMillis) {
     results.add(session, seq, null, nowMillis);
     sessions.markActive(session, nowMillis);
+  }
+
+  /** Returns the zones with that prefix in which any session is alive. */
+  public Set<String> zonesWithSessions(String prefix, long nowMillis) {
+    return sessions.zonesInUse(store, prefix, nowMillis);
   }
 
   /** Returns a running hash of every result that was ever stored. */

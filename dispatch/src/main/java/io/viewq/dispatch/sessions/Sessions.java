@@ -14,8 +14,12 @@ import io.viewq.dispatch.tasks.LogVersion;
 import io.viewq.protocol.wire.OpenSession;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The life of sessions: opening, supersession and expiry. */
@@ -103,6 +107,30 @@ final class Sessions {
   @Nullable Session find(String zone, String name, long nowMillis) {
     Session session = byName.get(key(zone, name));
     return session != null && !hasExpired(session, nowMillis) ? session : null;
+  }
+
+  /** Replicas sweep expired sessions at different times, so those do not count. */
+  Set<String> zonesInUse(Store store, String prefix, long nowMillis) {
+    Set<String> zones = new HashSet<>();
+    Consumer<Key> look =
+        key -> {
+          String zone = key.fields().text();
+          Session session =
+              zone.startsWith(prefix) && !zones.contains(zone) ? byName.peek(key) : null;
+          if (session != null && !hasExpired(session, nowMillis)) {
+            zones.add(zone);
+          }
+        };
+    byName.cachedKeys().forEach(look);
+    // The byte that ends a text is the highest, so the zone with just that name comes last.
+    byte[] last = Key.tagged(Tags.SESSION).text(prefix).build().bytes();
+    try (Cursor cursor =
+        store.scan(Table.ROWS, Arrays.copyOf(last, last.length - 1), key(prefix, "").bytes())) {
+      while (cursor.next()) {
+        look.accept(Key.wrap(cursor.key()));
+      }
+    }
+    return zones;
   }
 
   /** Saves a session's changes, and starts its lifetime anew. */

@@ -157,6 +157,11 @@ public final class Rows<V> {
     }
   }
 
+  /** Returns the keys that the cache knows of, but for packed rows. The store has all others. */
+  public List<Key> cachedKeys() {
+    return List.copyOf(slots.keySet());
+  }
+
   public boolean isCached(Key key) {
     return find(key) != null;
   }

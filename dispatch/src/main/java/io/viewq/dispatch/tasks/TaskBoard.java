@@ -1,5 +1,7 @@
 package io.viewq.dispatch.tasks;
 
+import static java.util.Objects.requireNonNull;
+
 import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.store.RowCache;
 import io.viewq.dispatch.store.Store;
@@ -11,6 +13,7 @@ import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.WorkerInfo;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -182,6 +185,31 @@ public final class TaskBoard {
   public long claimable(String zone, String queue) {
     TaskQueue found = tables.queues().peek(zone, queue);
     return found == null ? 0 : tables.offers().claimable(found);
+  }
+
+  public boolean hasQueues(String zone) {
+    cache.trim();
+    return tables.indexes().first(Keys.queuesOf(zone)) != null;
+  }
+
+  /** Returns the zone of each queue, for at least all zones with that prefix. */
+  public Stream<String> zonesWithQueues(String prefix) {
+    Rank last = ZoneOrder.lastWith(prefix);
+    return Stream.<@Nullable IndexEntry>iterate(
+            tables.indexes().ceiling(Keys.allQueues(), ZoneOrder.firstWith(prefix)),
+            queue -> queue != null && !last.isBefore(queue.rank()),
+            queue -> {
+              cache.trim();
+              return tables
+                  .indexes()
+                  .ceiling(Keys.allQueues(), requireNonNull(queue).rank().next());
+            })
+        .map(queue -> requireNonNull(queue).target().fields().text());
+  }
+
+  /** See {@link io.viewq.dispatch.events.EventLog#noteSite}. */
+  public void noteSite(String site) {
+    tables.events().log().noteSite(site);
   }
 
   public Stranded stranded() {

@@ -8,6 +8,9 @@ import java.util.function.Consumer;
 public interface BackupSource {
   Instant takenAt();
 
+  /** Returns the number that one of a site's groups has in the backup. The shared have no site. */
+  int numberOf(String site, int index);
+
   Frozen frozen(int group);
 
   /** Checks a group's checksum, and hands over its chunks in order. */

@@ -2,6 +2,7 @@ package io.viewq.server.backup;
 
 import io.viewq.dispatch.Revival;
 import io.viewq.dispatch.store.Store;
+import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Restore;
 import io.viewq.server.SystemClock;
@@ -10,6 +11,7 @@ import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.directory.FoundingRecord;
 import io.viewq.server.topology.Topology;
+import io.viewq.server.topology.ZoneSets;
 import io.viewq.storage.Staging;
 import io.viewq.storage.StorageConfig;
 import io.viewq.storage.identity.Owner;
@@ -64,13 +66,15 @@ public final class Restorer {
   }
 
   private Checkpoint restore(int group, Store store) throws IOException {
-    Frozen frozen = backup.frozen(group);
+    Topology map = Topology.of(cluster);
+    ZoneSet zones = ZoneSets.first(map, group);
+    // Sites that were added are numbered as they came, and a new cluster's by their names.
+    Frozen frozen = backup.frozen(backup.numberOf(zones.site(), zones.index()));
     Restore rows = store.restore(frozen.checkpoint());
-    backup.read(group, chunk -> rows.write(chunk).join());
+    backup.read(frozen.group(), chunk -> rows.write(chunk).join());
     rows.commit().join();
-    Checkpoint seed =
-        frozen.seed(backup.takenAt()).checkpointFor(Topology.of(cluster).replicasOf(group));
-    Revival.revive(store, seed, cluster.keepFinished().toMillis());
+    Checkpoint seed = frozen.seed(backup.takenAt()).checkpointFor(map.replicasOf(group));
+    Revival.revive(store, seed, zones, cluster.keepFinished().toMillis());
     return seed;
   }
 }

@@ -35,6 +35,7 @@ public record ClusterConfig(
     Origin origin) {
   public static final int MAX_GROUPS = 4096;
   public static final int MAX_NODES = 4096;
+  public static final int DEFAULT_SITE_GROUPS = 8;
 
   /** Far from where sums of times would overflow. */
   private static final int MOST_KEPT_DAYS = 36_525;
@@ -197,6 +198,11 @@ public record ClusterConfig(
   /** Returns the sites of the first nodes, or none if this node was added. */
   public FirstSites firstSites() {
     return origin instanceof Origin.Founding founding ? founding.sites() : FirstSites.NONE;
+  }
+
+  /** Returns how many groups a site gets, also if the cluster was created without any. */
+  public int groupsOfASite() {
+    return siteGroups == 0 ? DEFAULT_SITE_GROUPS : siteGroups;
   }
 
   /** Returns of how many groups one node can have replicas: the shared ones, and its site's. */

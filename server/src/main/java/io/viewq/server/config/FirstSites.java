@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.viewq.group.NodeId;
+import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -17,18 +18,23 @@ import java.util.regex.Pattern;
 public record FirstSites(List<String> ofNodes) {
   public static final FirstSites NONE = new FirstSites(List.of());
 
+  /** Stands for a node without a site, such as a cluster had before it gained its first. */
+  public static final String NO_SITE = "-";
+
   /** Zones follow the name after a dash, so one that ended in a dash would get none of its own. */
   private static final Pattern NAME =
       Pattern.compile("[\\p{L}\\p{N}]([\\p{L}\\p{N}._-]{0,46}[\\p{L}\\p{N}])?");
 
   public FirstSites {
     ofNodes = List.copyOf(ofNodes);
-    for (String name : ofNodes) {
-      if (!NAME.matcher(name).matches()) {
-        throw new ConfigException(
-            "'%s' cannot name a site; use up to 48 letters and digits, with any '.', '_' and '-' between them"
-                .formatted(name));
-      }
+    ofNodes.stream().filter(name -> !name.equals(NO_SITE)).forEach(FirstSites::requireName);
+  }
+
+  public static void requireName(String name) {
+    if (!NAME.matcher(name).matches()) {
+      throw new ConfigException(
+          "'%s' cannot name a site; use up to 48 letters and digits, with any '.', '_' and '-' between them"
+              .formatted(name));
     }
   }
 
@@ -36,9 +42,10 @@ public record FirstSites(List<String> ofNodes) {
     return ofNodes.isEmpty();
   }
 
-  /** Returns the node's site, which is empty if the cluster has none. */
+  /** Returns the node's site, which is empty if it has none. */
   public String of(NodeId node) {
-    return isEmpty() ? "" : ofNodes.get(node.number() - 1);
+    String name = isEmpty() ? NO_SITE : ofNodes.get(node.number() - 1);
+    return name.equals(NO_SITE) ? "" : name;
   }
 
   /**
@@ -46,7 +53,9 @@ public record FirstSites(List<String> ofNodes) {
    * backup fits a cluster whose nodes are listed in another.
    */
   public SortedMap<String, Long> sizes() {
-    return ofNodes.stream().collect(groupingBy(name -> name, TreeMap::new, counting()));
+    return ofNodes.stream()
+        .filter(name -> !name.equals(NO_SITE))
+        .collect(groupingBy(name -> name, TreeMap::new, counting()));
   }
 
   /** Throws unless a cluster with these settings can have these sites. */
@@ -61,6 +70,12 @@ public record FirstSites(List<String> ofNodes) {
       throw new ConfigException(
           "sites has %d entries, but needs one for each of the %d nodes"
               .formatted(ofNodes.size(), nodes));
+    }
+    int without = Collections.frequency(ofNodes, NO_SITE);
+    if (without == nodes || (without > 0 && without < replicas)) {
+      throw new ConfigException(
+          "sites has '-' for %d of %d nodes. Nodes without a site get all shared groups, so there must be none or at least %d, beside some site"
+              .formatted(without, nodes, replicas));
     }
     int most = (ClusterConfig.MAX_GROUPS - sharedGroups) / sizes().size();
     if (siteGroups < 1 || siteGroups > most) {

@@ -69,6 +69,7 @@ public final class Directory implements MapSource, AutoCloseable {
   private final FoundingPermit permit;
   private final FoundingGuard founding;
   private final Inquiries inquiries;
+  private final MapQuestions questions = new MapQuestions();
   private final Branch.End end = new ThisEnd();
   private final Set<Branch> branches = new LinkedHashSet<>();
   private final Set<Change> reporting = new HashSet<>();
@@ -146,6 +147,7 @@ public final class Directory implements MapSource, AutoCloseable {
     this.groupsWithData = groupsWithData;
     loop.every(TICK_MILLIS, () -> tick(saved));
     loop.every(REPORT_MILLIS, this::reportStart);
+    loop.every(TICK_MILLIS / 2, this::askIfDue);
     loop.every(REPORT_MILLIS, this::revokeAgain);
     loop.every(MapCache.RETRY_MILLIS, cache::renewSeed);
     loop.start();
@@ -168,6 +170,16 @@ public final class Directory implements MapSource, AutoCloseable {
   @Override
   public boolean isInTouch() {
     return isInTouch;
+  }
+
+  @Override
+  public long ask() {
+    return questions.ask();
+  }
+
+  @Override
+  public boolean isAnswered(long ticket) {
+    return questions.isAnswered(ticket);
   }
 
   /** Whether this node has a replica of the directory group that is a caught-up voter. */
@@ -281,6 +293,12 @@ public final class Directory implements MapSource, AutoCloseable {
           .forEach(Branch::close);
     }
     inquiries.tick(branches, heirs -> visitor.visitAbsent(heirs, branches));
+  }
+
+  private void askIfDue() {
+    if (map().isPublished()) {
+      questions.tick(map(), this::pass);
+    }
   }
 
   private void reportStart() {

@@ -5,6 +5,7 @@ import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.topology.Member;
+import io.viewq.server.topology.Site;
 import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.TopologyJson;
 import io.viewq.storage.WholeFile;
@@ -100,7 +101,7 @@ public final class MapCache implements Supplier<Topology> {
       return false;
     }
     Topology offered = TopologyJson.unpack(content.map(), Topology.class);
-    if (!isRecentEnough(offered)) {
+    if (losesOwnSite(offered) || !isRecentEnough(offered)) {
       return false;
     }
     Topology before = map;
@@ -184,7 +185,11 @@ public final class MapCache implements Supplier<Topology> {
       requireUnchanged(
           "site_groups",
           cluster.siteGroups(),
-          map.sites().isEmpty() ? 0 : map.sites().getFirst().groups());
+          map.sites().stream()
+              .filter(it -> it.added() == 0)
+              .mapToInt(Site::groups)
+              .findFirst()
+              .orElse(0));
       requireUnchanged("replicas", cluster.replicas(), map.groups().getFirst().target().size());
       checkAddressesOf(cluster);
     }
@@ -220,6 +225,23 @@ public final class MapCache implements Supplier<Topology> {
     }
   }
 
+  /** A directory that was recovered from old maps may lack a site that serves. That goes on. */
+  private boolean losesOwnSite(Topology offered) {
+    Site own = map.find(self).flatMap(member -> map.site(member.site())).orElse(null);
+    boolean isLost =
+        own != null
+            && offered
+                .site(own.name())
+                .filter(it -> it.added() == own.added() && it.firstGroup() == own.firstGroup())
+                .isEmpty();
+    if (isLost) {
+      LOG.error(
+          "version {} of the cluster's map lacks this node's site, so the node keeps its own. See \"Recovering from old disks\" in docs/sites.md",
+          offered.version());
+    }
+    return isLost;
+  }
+
   /** From a map from before it was added, the node would take itself for removed. */
   private boolean isRecentEnough(Topology candidate) {
     return candidate.lastNumber() >= self.number();
@@ -232,7 +254,7 @@ public final class MapCache implements Supplier<Topology> {
    */
   private boolean isSeedBehind() {
     return !seeded.revoked().equals(map.revoked())
-        || ((seeded.isPublished() || map.hasMoved())
+        || ((seeded.isPublished() || map.differsFromFirst())
             && !(seeded.groups().equals(map.groups()) && seeded.nodes().equals(map.nodes())));
   }
 

@@ -22,6 +22,12 @@ public interface MapSource {
   /** Tries once to get a report into the map, unless that is under way. */
   void report(Change.Report report);
 
+  /** Asks the directory until it answers, and returns a ticket for {@link #isAnswered}. */
+  long ask();
+
+  /** Whether {@link #map} now has all that the directory had when the ticket was drawn. */
+  boolean isAnswered(long ticket);
+
   /** Whether a call has shown that the group was founded, though no map here does. */
   boolean forbidsFounding(int group);
 

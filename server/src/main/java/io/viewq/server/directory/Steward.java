@@ -90,7 +90,9 @@ final class Steward {
             .filter(each -> each.barrier() <= passedBarrier && !settle(each, map))
             .toList();
     if (!open.isEmpty() && sinceOfferMillis() >= spacingMillis(map, open.getFirst())) {
-      offer(Editor.publish(applyAll(open, map)));
+      // A change may note the version that it will be in, so any leap comes first.
+      Topology base = map.withVersion(Math.max(map.version(), leastVersion - 1));
+      offer(Editor.publish(applyAll(open, base)));
     }
   }
 

@@ -39,6 +39,7 @@ public final class ClusterFeed {
   private final Function<String, List<Integer>> groupsWithPrefix;
   private final Set<FeedPage> pages = new LinkedHashSet<>();
   private final Map<Integer, Long> failedAtMillis = new HashMap<>();
+  private int knownGroups;
 
   /**
    * Takes what it shares with the rest of the node.
@@ -94,6 +95,11 @@ public final class ClusterFeed {
 
   /** Runs the pages' timers. */
   public void tick() {
+    int groups = pages.isEmpty() ? knownGroups : groupsWithPrefix.apply("").size();
+    if (groups != knownGroups) {
+      knownGroups = groups;
+      pages.forEach(page -> page.addNewGroups(groupsWithPrefix));
+    }
     List.copyOf(pages).forEach(FeedPage::tick);
     lateParts.dropOld();
   }

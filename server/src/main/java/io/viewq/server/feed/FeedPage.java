@@ -1,5 +1,7 @@
 package io.viewq.server.feed;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.events.EventCursor;
 import io.viewq.dispatch.events.EventRefusals;
@@ -17,8 +19,10 @@ import io.viewq.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,6 +112,18 @@ final class FeedPage {
     groups.forEach(group -> sources.add(new Source(group)));
     sources.forEach(this::takeLatePart);
     advance();
+  }
+
+  /** A page that is waiting must not miss the first events of a site that has just been added. */
+  void addNewGroups(Function<String, List<Integer>> groupsWithPrefix) {
+    Set<Integer> asked = sources.stream().map(source -> source.group).collect(toSet());
+    for (int group : groupsWithPrefix.apply(scope.name())) {
+      if (!asked.contains(group)) {
+        places.putIfAbsent(group, Place.ORIGIN);
+        pastGone.putIfAbsent(group, Place.ORIGIN);
+        sources.add(new Source(group));
+      }
+    }
   }
 
   void tick() {

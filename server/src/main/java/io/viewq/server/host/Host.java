@@ -141,7 +141,7 @@ public final class Host {
     List<Integer> seated = map.dataGroupsSeating(node.self());
     return !isRetiring
         && !isStuck()
-        && map.find(node.self()).isPresent()
+        && map.find(node.self()).filter(self -> map.plannedSite(self.site()).isEmpty()).isPresent()
         && (isInTouch || !seated.isEmpty())
         && seated.stream()
             .map(this::group)

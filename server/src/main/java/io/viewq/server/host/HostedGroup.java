@@ -66,7 +66,7 @@ public final class HostedGroup {
             clock,
             task -> execute(_ -> task.run()),
             applying.admitted());
-    dispatcher.setFirstZones(applying.zones().get());
+    dispatcher.setZoneSource(new MapZones(group, node));
     // Another site's failures must not hold up this one's requeues, though its nodes are
     // neighbours.
     HolderWaits holders = applying.holders();

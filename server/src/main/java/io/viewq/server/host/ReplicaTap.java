@@ -1,5 +1,6 @@
 package io.viewq.server.host;
 
+import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.group.Application;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Group;
@@ -31,4 +32,7 @@ public interface ReplicaTap {
 
   /** Says that the group's replica has departed, and that the host has stopped it. */
   default void evicted(int group) {}
+
+  /** See {@link io.viewq.dispatch.zones.ZoneSource#owned}. This one is for any thread. */
+  default void owns(int group, long position, ZoneSet zones) {}
 }

@@ -118,8 +118,10 @@ final class Guest implements RelayLinks.Listener {
 
   private void serve(End link, RelayFrame.Ask ask) {
     Request request = ask.request().request();
-    int group = zones.get().groupOf(request);
-    if (!(ask.insists() ? replicas.holds(group) : replicas.serves(group))) {
+    ZoneTable known = zones.get();
+    int group = known.groupOf(request);
+    if (known.lacksGroupNamedIn(request)
+        || !(ask.insists() ? replicas.holds(group) : replicas.serves(group))) {
       new RelayFrame.Decline(ask.id()).sendOn(link);
     } else if (ask.stampMillis() == RelayFrame.UNSTAMPED && Requests.isBareOpening(request)) {
       // Held up on the link for a mere moment, it could end a session that was opened after it.

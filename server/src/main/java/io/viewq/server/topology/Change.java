@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.annotation.Nulls;
+import io.viewq.dispatch.zones.Cession;
 import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
 import io.viewq.server.config.Address;
@@ -24,7 +25,7 @@ public sealed interface Change {
     }
   }
 
-  /** Gives new nodes their share of the replicas. */
+  /** Gives new nodes their share of the replicas. If their site is new, it is made. */
   @JsonTypeName("add")
   record Add(List<Newcomer> nodes) implements Change {}
 
@@ -72,4 +73,8 @@ public sealed interface Change {
   /** The newcomer of the wish with that version has long heard from no sequencer of the group. */
   @JsonTypeName("stalled")
   record Stalled(int group, long wish) implements Report {}
+
+  /** A group has logged which of a site's zones it keeps. */
+  @JsonTypeName("ceded")
+  record Ceded(int group, String site, Cession cession) implements Report {}
 }

@@ -9,6 +9,7 @@ import io.viewq.server.config.NewAddresses;
 import io.viewq.server.config.Origin;
 import io.viewq.server.topology.Member.State;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
@@ -20,9 +21,11 @@ public final class Editor {
   private static final double EVENNESS_PRICE = 1.25;
 
   private final ClusterConfig cluster;
+  private final NewSites newSites;
 
   public Editor(ClusterConfig cluster) {
     this.cluster = cluster;
+    this.newSites = new NewSites(cluster);
   }
 
   /**
@@ -33,11 +36,10 @@ public final class Editor {
   public Topology apply(Topology map, Proposal proposal) {
     Topology next =
         switch (proposal.change()) {
-          case Change.Add(var nodes) -> adapt(map, each(map, nodes, this::add));
+          case Change.Add(var nodes) -> adapt(map, each(planSites(map, nodes), nodes, this::add));
           case Change.Drain(var nodes) ->
               adapt(map, each(map, nodes, (m, n) -> retire(m, n, State.DRAINING)));
-          case Change.Remove(var nodes) ->
-              adapt(map, each(map, nodes, (m, n) -> retire(m, n, State.LEAVING)));
+          case Change.Remove(var nodes) -> remove(map, nodes);
           case Change.Undrain(var nodes) -> adapt(map, each(map, nodes, this::undrain));
           case Change.Replace(var node, var address) -> replace(map, node, address);
           case Change.Rebalance() ->
@@ -47,16 +49,17 @@ public final class Editor {
           case Change.Started(var node) -> start(map, node);
           case Change.Moved(int group, Lineup lineup) -> record(map, group, lineup);
           case Change.Stalled(int group, long wish) -> callOff(map, group, wish);
+          case Change.Ceded report -> recordCession(map, report);
         };
     if (!next.nodes().equals(map.nodes())) {
       requireMajoritiesCanRun(map, next);
     }
-    if (!proposal.force()) {
+    if (!proposal.force() && !(proposal.change() instanceof Change.Report)) {
       for (Pool pool : poolsWithOtherRings(map, next)) {
         requireRacksAsSafe(pool, map, next);
       }
     }
-    return next;
+    return newSites.advance(next);
   }
 
   /** Returns the next version of the map, in which the moves that there is room for have begun. */
@@ -71,6 +74,22 @@ public final class Editor {
       next = edit.apply(next, item);
     }
     return next;
+  }
+
+  private Topology planSites(Topology map, List<Change.Newcomer> newcomers) {
+    List<String> sites = newcomers.stream().distinct().map(Change.Newcomer::site).toList();
+    return each(
+        map, sites, (m, site) -> newSites.plan(m, site, Collections.frequency(sites, site)));
+  }
+
+  private Topology recordCession(Topology map, Change.Ceded report) {
+    return NewSites.rulesOut(map, report)
+        ? remove(map, map.membersOf(report.site()).stream().map(Member::node).toList())
+        : NewSites.record(map, report);
+  }
+
+  private Topology remove(Topology map, List<NodeId> nodes) {
+    return adapt(map, each(map, nodes, (m, node) -> retire(m, node, State.LEAVING)));
   }
 
   private Topology add(Topology map, Change.Newcomer newcomer) {
@@ -90,23 +109,17 @@ public final class Editor {
   }
 
   private static void requireSite(Topology map, Change.Newcomer newcomer) {
-    List<String> sites = map.sites().stream().map(Site::name).toList();
-    if (sites.isEmpty() && !newcomer.site().isEmpty()) {
+    if (newcomer.site().isEmpty() && map.membersOf("").isEmpty()) {
       throw new ConfigException(
-          "this cluster was created without sites, so %s cannot have one"
-              .formatted(newcomer.address()));
-    }
-    if (!sites.isEmpty() && !sites.contains(newcomer.site())) {
-      throw new ConfigException(
-          "%s needs one of the sites that this cluster was created with: %s"
-              .formatted(newcomer.address(), String.join(", ", sites)));
+          "%s needs a site, like all other nodes: %s"
+              .formatted(newcomer.address(), NewSites.describeSites(map)));
     }
   }
 
   private Topology putOnRings(Topology map, Member member) {
     return each(
         map.with(member),
-        Pool.of(member),
+        Pool.of(map, member),
         (m, pool) -> pool.withRing(m, ringOf(m, pool).with(pool.asSeen(member)).names()));
   }
 
@@ -129,7 +142,7 @@ public final class Editor {
         nodes -> nodes.stream().map(each -> each.equals(node) ? heir.node() : each).toList();
     return each(
             without.with(heir),
-            Pool.of(old),
+            Pool.of(map, old),
             (m, pool) -> pool.withRing(m, inherit.apply(pool.names(m))))
         .withGroups(map.groups().stream().map(g -> g.towards(inherit.apply(g.target()))).toList());
   }
@@ -198,7 +211,7 @@ public final class Editor {
       return map;
     }
     Member member = map.member(node);
-    Topology without = each(map, Pool.of(member), (m, pool) -> takeOffRing(m, pool, node));
+    Topology without = each(map, Pool.of(map, member), (m, pool) -> takeOffRing(m, pool, node));
     if (member.state() == State.LEAVING && state != State.LEAVING) {
       admit(
           map,
@@ -227,6 +240,11 @@ public final class Editor {
     Member member = map.member(node);
     if (member.takesReplicas()) {
       return map;
+    }
+    String site = member.site();
+    if (!site.isEmpty() && map.site(site).isEmpty() && map.plannedSite(site).isEmpty()) {
+      throw new ConfigException(
+          "the site of %s, %s, has been called off; add it anew".formatted(node, site));
     }
     admit(map.with(member.in(State.LEAVING)), member.address(), member.rack(), member.site());
     return putOnRings(map, member.in(State.JOINING));

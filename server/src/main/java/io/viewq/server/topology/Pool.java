@@ -7,12 +7,16 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * One ring of a map, with the groups that are placed on it. Each site is a pool. The shared pool
  * has all nodes, the shared groups and the directory, and treats each site as one rack, so that its
  * groups' replicas are spread over the sites.
+ *
+ * <p>If some nodes have no site, as in a cluster that was created without any, the shared pool has
+ * only those. Its zones are then one warehouse's, whose writes must not begin to wait for another.
  *
  * @param site empty for the shared pool
  */
@@ -25,8 +29,18 @@ record Pool(String site) {
   }
 
   /** Returns the pools on whose rings the node belongs, its site's first. */
-  static List<Pool> of(Member member) {
-    return Stream.of(new Pool(member.site()), SHARED).distinct().toList();
+  static List<Pool> of(Topology map, Member member) {
+    List<Pool> pools = new ArrayList<>();
+    map.site(member.site()).ifPresent(site -> pools.add(new Pool(site.name())));
+    if (takesSharedGroupsAmong(map.nodes()).test(member)) {
+      pools.add(SHARED);
+    }
+    return pools;
+  }
+
+  static Predicate<Member> takesSharedGroupsAmong(List<Member> nodes) {
+    boolean allHaveSites = nodes.stream().noneMatch(node -> node.site().isEmpty());
+    return member -> allHaveSites || member.site().isEmpty();
   }
 
   boolean isShared() {
@@ -59,12 +73,7 @@ record Pool(String site) {
   }
 
   Topology withRing(Topology map, List<NodeId> ring) {
-    return isShared()
-        ? map.withRing(ring)
-        : map.withSites(
-            map.sites().stream()
-                .map(it -> it.name().equals(site) ? it.withRing(ring) : it)
-                .toList());
+    return isShared() ? map.withRing(ring) : map.with(siteIn(map).withRing(ring));
   }
 
   Topology withGroups(Topology map, List<Placement> groups) {
@@ -82,6 +91,6 @@ record Pool(String site) {
   }
 
   private Site siteIn(Topology map) {
-    return map.sites().stream().filter(it -> it.name().equals(site)).findFirst().orElseThrow();
+    return map.site(site).orElseThrow();
   }
 }

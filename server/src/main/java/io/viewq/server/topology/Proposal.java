@@ -28,6 +28,10 @@ public record Proposal(
     return new Proposal(change, /* dryRun= */ false, /* force= */ false);
   }
 
+  public Proposal asDryRun() {
+    return new Proposal(change, /* dryRun= */ true, force, token);
+  }
+
   public Proposal by(String tokenId) {
     return new Proposal(change, dryRun, force, tokenId);
   }

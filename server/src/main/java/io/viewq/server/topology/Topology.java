@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.ZoneTable;
+import io.viewq.protocol.Zones;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.Origin;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -26,10 +28,12 @@ import java.util.stream.Stream;
  *     that has been added and has not yet heard from the cluster
  * @param nodes in ascending order
  * @param lastNumber the highest that a node has ever had. None is used twice
- * @param ring all nodes that take replicas, in the order that {@link Ring} explains
+ * @param ring the nodes that take replicas of the shared groups, in the order that {@link Ring}
+ *     explains
  * @param groups by number: the shared ones, then the directory, which keeps this map, then each
  *     site's
  * @param sites in the order of their groups
+ * @param plannedSites those that have been added, and have no groups
  * @param revoked the ids of the tokens that are no longer accepted, in ascending order
  */
 public record Topology(
@@ -40,12 +44,15 @@ public record Topology(
     List<Placement> groups,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Site> sites,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<PlannedSite> plannedSites,
     List<String> revoked) {
   public Topology {
     nodes = nodes.stream().sorted(comparing(Member::node)).toList();
     ring = List.copyOf(ring);
     groups = List.copyOf(groups);
     sites = List.copyOf(sites);
+    plannedSites = List.copyOf(plannedSites);
     revoked = revoked.stream().distinct().sorted().toList();
   }
 
@@ -57,7 +64,7 @@ public record Topology(
       List<NodeId> ring,
       List<Placement> groups,
       List<String> revoked) {
-    this(version, nodes, lastNumber, ring, groups, List.of(), revoked);
+    this(version, nodes, lastNumber, ring, groups, List.of(), List.of(), revoked);
   }
 
   /** Returns the map that a node's configuration amounts to. Stored data depends on this. */
@@ -74,7 +81,12 @@ public record Topology(
       return new Topology(0, nodes, lastNumber, List.of(), List.of(), List.of());
     }
     Ring shared =
-        new Ring(nodes.stream().map(Pool.SHARED::asSeen).toList(), cluster.replicas())
+        new Ring(
+                nodes.stream()
+                    .filter(Pool.takesSharedGroupsAmong(nodes))
+                    .map(Pool.SHARED::asSeen)
+                    .toList(),
+                cluster.replicas())
             .interleaved();
     List<Placement> groups =
         new ArrayList<>(Planner.found(shared, cluster.groups(), /* endsWithDirectory= */ true));
@@ -82,10 +94,10 @@ public record Topology(
     for (String name : cluster.firstSites().sizes().keySet()) {
       List<Member> own = nodes.stream().filter(member -> member.site().equals(name)).toList();
       Ring ring = new Ring(own, cluster.replicas()).interleaved();
-      sites.add(new Site(name, groups.size(), cluster.siteGroups(), ring.names()));
+      sites.add(new Site(name, groups.size(), cluster.siteGroups(), ring.names(), 0, Map.of()));
       groups.addAll(Planner.found(ring, cluster.siteGroups(), /* endsWithDirectory= */ false));
     }
-    return new Topology(1, nodes, lastNumber, shared.names(), groups, sites, List.of());
+    return new Topology(1, nodes, lastNumber, shared.names(), groups, sites, List.of(), List.of());
   }
 
   /** Returns the directory's number, or -1 if the map has not been heard yet. */
@@ -102,7 +114,54 @@ public record Topology(
   public ZoneTable zones() {
     Map<String, ZoneTable.Range> ranges = new LinkedHashMap<>();
     sites.forEach(it -> ranges.put(it.name(), new ZoneTable.Range(it.firstGroup(), it.groups())));
-    return new ZoneTable(directory(), ranges, Map.of());
+    return new ZoneTable(directory(), ranges, keptZones());
+  }
+
+  /** Returns the group of each zone that is not in the site that its name belongs to. */
+  public Map<String, Integer> keptZones() {
+    Map<String, Integer> kept = new TreeMap<>();
+    sites.forEach(site -> kept.putAll(keptZonesOf(site)));
+    return kept;
+  }
+
+  /** Leaves out those that a site with a longer name has come for since. Its own list decides. */
+  public Map<String, Integer> keptZonesOf(Site site) {
+    Map<String, Integer> kept = new TreeMap<>(site.keptZones());
+    kept.keySet()
+        .removeIf(
+            zone ->
+                !site.name()
+                    .equals(
+                        Zones.ofLongestSite(
+                            zone, name -> site(name).map(Site::name).orElse(null))));
+    return kept;
+  }
+
+  public Optional<Site> site(String name) {
+    return sites.stream().filter(site -> site.name().equals(name)).findFirst();
+  }
+
+  /** Returns the name of the group's site, which is empty for a shared group. */
+  public String siteOf(int group) {
+    return sites.reversed().stream()
+        .filter(site -> site.firstGroup() <= group)
+        .map(Site::name)
+        .findFirst()
+        .orElse("");
+  }
+
+  /** Returns the planned sites that have not been called off. */
+  public List<PlannedSite> sitesUnderWay() {
+    return plannedSites.stream().filter(site -> !site.calledOff()).toList();
+  }
+
+  /** Returns one of the {@link #sitesUnderWay}. */
+  public Optional<PlannedSite> plannedSite(String name) {
+    return sitesUnderWay().stream().filter(site -> site.name().equals(name)).findFirst();
+  }
+
+  List<Member> membersOf(String site) {
+    return nodes.stream().filter(member -> member.site().equals(site)).toList();
   }
 
   /** Whether the directory made this version, as against a node's configuration implying it. */
@@ -124,9 +183,9 @@ public record Topology(
     return nodes.stream().filter(member -> member.node().equals(node)).findFirst();
   }
 
-  /** Returns the group's replicas, or none if the map has not been heard yet. */
+  /** Returns the group's replicas, or none if this map does not have the group. */
   public List<NodeId> replicasOf(int group) {
-    return groups.isEmpty() ? List.of() : group(group).replicas();
+    return group < 0 || group >= groups.size() ? List.of() : group(group).replicas();
   }
 
   public List<NodeId> directoryReplicas() {
@@ -187,9 +246,25 @@ public record Topology(
     return groups.stream().anyMatch(Placement::hasSetOut);
   }
 
+  /** Whether the first nodes' configuration would mislead about where groups or zones are. */
+  public boolean differsFromFirst() {
+    return hasMoved() || !plannedSites.isEmpty() || sites.stream().anyMatch(it -> it.added() > 0);
+  }
+
+  /** Returns the sites that have been added, and whose groups have not all been founded. */
+  public List<String> unfinishedSites() {
+    Stream<Site> unfounded =
+        sites.stream()
+            .filter(site -> site.added() > 0)
+            .filter(
+                site -> !new Pool(site.name()).groups(this).stream().allMatch(Placement::founded));
+    return Stream.concat(unfounded.map(Site::name), sitesUnderWay().stream().map(PlannedSite::name))
+        .toList();
+  }
+
   /** Whether every group is where it should be. */
   public boolean isSettled() {
-    return groups.stream().allMatch(Placement::hasArrived);
+    return groups.stream().allMatch(Placement::hasArrived) && unfinishedSites().isEmpty();
   }
 
   /** Whether, once all moves are over, every group keeps a majority when a whole rack fails. */
@@ -205,13 +280,20 @@ public record Topology(
   }
 
   public Topology withVersion(long newVersion) {
-    return new Topology(newVersion, nodes, lastNumber, ring, groups, sites, revoked);
+    return new Topology(newVersion, nodes, lastNumber, ring, groups, sites, plannedSites, revoked);
   }
 
   Topology withNodes(List<Member> newNodes) {
     int highest = newNodes.stream().mapToInt(member -> member.node().number()).max().orElse(0);
     return new Topology(
-        version, newNodes, Math.max(lastNumber, highest), ring, groups, sites, revoked);
+        version,
+        newNodes,
+        Math.max(lastNumber, highest),
+        ring,
+        groups,
+        sites,
+        plannedSites,
+        revoked);
   }
 
   /** Adds the member, or replaces the one of that name. */
@@ -221,19 +303,33 @@ public record Topology(
   }
 
   Topology withRing(List<NodeId> newRing) {
-    return new Topology(version, nodes, lastNumber, newRing, groups, sites, revoked);
+    return new Topology(version, nodes, lastNumber, newRing, groups, sites, plannedSites, revoked);
   }
 
   Topology withGroups(List<Placement> newGroups) {
-    return new Topology(version, nodes, lastNumber, ring, newGroups, sites, revoked);
+    return new Topology(version, nodes, lastNumber, ring, newGroups, sites, plannedSites, revoked);
   }
 
-  Topology withSites(List<Site> newSites) {
-    return new Topology(version, nodes, lastNumber, ring, groups, newSites, revoked);
+  /** Puts the site in the place of the one of that name, or else last. It is no longer planned. */
+  Topology with(Site site) {
+    List<Site> all = new ArrayList<>(sites);
+    site(site.name()).ifPresentOrElse(old -> all.set(all.indexOf(old), site), () -> all.add(site));
+    return new Topology(
+        version, nodes, lastNumber, ring, groups, all, plannedBut(site.name()).toList(), revoked);
+  }
+
+  /** Adds the planned site, or replaces the one of that name. */
+  Topology with(PlannedSite site) {
+    List<PlannedSite> all = Stream.concat(plannedBut(site.name()), Stream.of(site)).toList();
+    return new Topology(version, nodes, lastNumber, ring, groups, sites, all, revoked);
+  }
+
+  private Stream<PlannedSite> plannedBut(String name) {
+    return plannedSites.stream().filter(site -> !site.name().equals(name));
   }
 
   public Topology withRevoked(List<String> ids) {
-    return new Topology(version, nodes, lastNumber, ring, groups, sites, ids);
+    return new Topology(version, nodes, lastNumber, ring, groups, sites, plannedSites, ids);
   }
 
   Member member(NodeId node) {

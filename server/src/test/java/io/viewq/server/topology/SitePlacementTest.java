@@ -63,10 +63,10 @@ class SitePlacementTest {
   }
 
   @Test
-  void aClusterWithoutSitesTakesNoNodeWithOneAndItsMapDoesNotMentionThem() {
+  void aClusterWithoutSitesTakesNoLoneNodeWithOneAndItsMapDoesNotMentionThem() {
     Rehearsal plain = new Rehearsal("...", 2, 3);
 
-    assertThatThrownBy(() -> plain.make(add("a"))).hasMessageContaining("without sites");
+    assertThatThrownBy(() -> plain.make(add("a"))).hasMessageContaining("needs 3 nodes at once");
     assertThat(TopologyJson.MAPPER.writeValueAsString(plain.map)).doesNotContain("site");
   }
 

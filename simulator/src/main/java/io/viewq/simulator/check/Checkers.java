@@ -36,6 +36,7 @@ public final class Checkers implements Observer {
             new LateCopyChecker(history),
             new OpeningChecker(history),
             new EventChecker(history),
+            new OwnerChecker(history, setup.allZones()),
             new ConvergenceChecker(history));
   }
 

@@ -20,7 +20,8 @@ public final class Audit {
 
   public static void begin(Clients clients) {
     Setup setup = clients.cluster.setup();
-    for (String zone : setup.zones()) {
+    clients.settlers.forEach(Settler::audit);
+    for (String zone : setup.allZones()) {
       for (Request.Builder read : reads()) {
         Request request = read.setZone(zone).build();
         clients.replicasOf(zone).forEach(node -> clients.call(request, node));

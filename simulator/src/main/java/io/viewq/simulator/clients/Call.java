@@ -69,7 +69,7 @@ public final class Call {
     resolving = true;
     if (operation.request().hasOpenSession() && !isDecided()) {
       isGivenUp = true;
-      clients.noteGivenUp();
+      clients.noteEnded();
       if (clients.dice.chance(PROXY_RATE)) {
         Runnable deliver = () -> clients.send(operation, anyNode(), false, _ -> {});
         clients.world.scheduler().afterMillis(clients.dice.spread(1, PROXY_MILLIS), deliver);

@@ -3,7 +3,6 @@ package io.viewq.simulator.clients;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.NodeId;
-import io.viewq.protocol.Zones;
 import io.viewq.protocol.wire.Request;
 import io.viewq.simulator.cluster.Cluster;
 import io.viewq.simulator.core.Dice;
@@ -12,6 +11,7 @@ import io.viewq.simulator.observe.Attempt;
 import io.viewq.simulator.observe.Observation.Answered;
 import io.viewq.simulator.observe.Observation.Requested;
 import io.viewq.simulator.observe.Operation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -23,6 +23,7 @@ public final class Clients {
   final World world;
   final Cluster cluster;
   final Dice dice;
+  final List<Settler> settlers = new ArrayList<>();
   private Habits habits;
   private int operations;
   private int attempts;
@@ -49,7 +50,17 @@ public final class Clients {
     return undecided;
   }
 
-  void noteGivenUp() {
+  /** Has a client begin to use a zone whose group may be about to change. */
+  public Settler settle(String zone) {
+    settlers.add(new Settler(this, zone));
+    return settlers.getLast();
+  }
+
+  void noteBegun() {
+    undecided++;
+  }
+
+  void noteEnded() {
     undecided--;
   }
 
@@ -68,7 +79,7 @@ public final class Clients {
   }
 
   private int groupOf(String zone) {
-    return Zones.groupOf(zone, cluster.setup().groups());
+    return cluster.registry().groupOf(zone);
   }
 
   List<NodeId> replicasOf(String zone) {
@@ -103,7 +114,7 @@ public final class Clients {
     }
   }
 
-  private static ValidRequest validate(Request request) {
+  static ValidRequest validate(Request request) {
     try {
       return ValidRequest.of(request);
     } catch (InvalidRequestException e) {

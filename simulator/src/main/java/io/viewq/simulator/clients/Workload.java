@@ -41,7 +41,14 @@ public final class Workload {
   }
 
   public void start() {
-    List<String> zones = clients.cluster.setup().zones();
+    start(clients.cluster.setup().zones());
+  }
+
+  /** Gives these zones as many devices again, unless it has been stopped. */
+  public void start(List<String> zones) {
+    if (stopped) {
+      return;
+    }
     List<Commands> commands = zones.stream().map(_ -> new Commands(dice.fork())).toList();
     for (int i = 0; i < zones.size(); i++) {
       feeders.add(new Feeder(clients, zones.get(i), commands.get(i)));

@@ -4,6 +4,7 @@ import io.viewq.group.NodeId;
 import io.viewq.group.Status;
 import io.viewq.group.View;
 import io.viewq.server.config.ClusterConfig;
+import io.viewq.simulator.core.Dice;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.observe.Narrator;
 import io.viewq.simulator.observe.ReplicaId;
@@ -27,7 +28,10 @@ public final class Cluster {
     this.setup = setup;
     config = setup.config();
     network = new Network(this);
-    registry = new Registry(setup, config, world);
+    registry =
+        setup.sites().isEmpty()
+            ? new WishedRegistry(setup, config, world)
+            : new EditedRegistry(setup, config, world);
     nodes = setup.nodes().stream().map(id -> new Node(this, id)).toList();
   }
 
@@ -48,6 +52,10 @@ public final class Cluster {
     return registry.of(group).lineup().replicas().stream().sorted().toList();
   }
 
+  public int anyGroup(Dice dice) {
+    return registry.groups().get(dice.between(0, registry.groups().size() - 1));
+  }
+
   public List<Node> nodes() {
     return nodes;
   }
@@ -65,12 +73,7 @@ public final class Cluster {
 
   /** Whether each group is where it is wanted and nowhere else, all ready in one full view. */
   public boolean isWhole() {
-    for (int group = 0; group < setup.groups(); group++) {
-      if (!isWhole(group)) {
-        return false;
-      }
-    }
-    return true;
+    return registry.groups().stream().allMatch(this::isWhole) && registry.isAtRest();
   }
 
   private boolean isWhole(int group) {
@@ -86,7 +89,7 @@ public final class Cluster {
   /** Returns a line for each replica, saying where it stands. */
   public String describe() {
     StringBuilder text = new StringBuilder();
-    for (int group = 0; group < setup.groups(); group++) {
+    for (int group : registry.groups()) {
       text.append("\n  ").append(registry.of(group));
       for (Node node : nodes) {
         text.append(

@@ -12,6 +12,7 @@ import io.viewq.group.View;
 import io.viewq.group.detector.Pace;
 import io.viewq.group.flush.Consent;
 import io.viewq.group.log.Mark;
+import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.topology.Topology;
 import io.viewq.simulator.core.Dice;
 import io.viewq.simulator.core.World;
@@ -42,6 +43,7 @@ public final class Node {
   public record Machine(Image image, Testimony witnessed) {}
 
   final Cluster cluster;
+  final ClusterConfig config;
   final World world;
   final Dice dice;
   final NodeClock clock;
@@ -81,8 +83,9 @@ public final class Node {
     dice = world.newDice();
     clock = new NodeClock(world.scheduler(), dice);
     disk = new SimulatedDisk(dice.fork().generator());
-    stores = new Stores(cluster.setup().groups());
-    map = cluster.registry().firstMap();
+    stores = new Stores(cluster.setup().groupLimit());
+    config = cluster.setup().configOf(id, cluster.config);
+    map = cluster.registry().firstMap(config);
   }
 
   public NodeId id() {
@@ -116,6 +119,11 @@ public final class Node {
   /** Returns what the node last heard from the registry. */
   public Assignment assignment(int group) {
     return map.group(group).assignment();
+  }
+
+  /** Whether it has heard all that the registry has to say of the group. */
+  public boolean isUpToDateOn(int group) {
+    return group < map.groups().size() && assignment(group).equals(cluster.registry().of(group));
   }
 
   public SimulatedDisk disk() {
@@ -154,7 +162,7 @@ public final class Node {
 
   /** Tells the replicas here of a pace that no failure detector has found. */
   public void misjudge(NodeId node, Pace pace) {
-    for (int group = 0; group < cluster.setup().groups(); group++) {
+    for (int group : cluster.registry().groups()) {
       observed(group).ifPresent(it -> it.replica().setPace(node, pace));
     }
   }
@@ -342,7 +350,7 @@ public final class Node {
   private void empty() {
     disk.wipe();
     stores.putBack(List.of());
-    map = cluster.registry().firstMap();
+    map = cluster.registry().firstMap(config);
     swapped = true;
   }
 
@@ -405,9 +413,13 @@ public final class Node {
     List<Assignment> merged =
         IntStream.range(0, news.size()).mapToObj(it -> known.get(it).merge(news.get(it))).toList();
     if (!merged.equals(known)) {
-      map = Registry.mapAfter(map, merged);
-      withProcess(running -> running.host.follow(map));
+      follow(WishedRegistry.mapAfter(map, merged));
     }
+  }
+
+  void follow(Topology newer) {
+    map = newer;
+    withProcess(running -> running.host.follow(map));
   }
 
   Topology map() {

@@ -4,10 +4,13 @@ import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.holders.HolderWaits;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.NodeId;
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
 import io.viewq.server.relay.Replicas;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.observe.Observation.ReplicaAnswered;
+import io.viewq.simulator.observe.Observation.Wrote;
 import io.viewq.simulator.observe.ReplicaId;
 
 /** Reports each answer where a replica gives it, whichever node the client has asked. */
@@ -20,7 +23,8 @@ record ObservedAnswers(Node node, Replicas replicas) implements Replicas {
   @Override
   public void submit(int group, ValidRequest request, Caller caller) {
     ReplicaId replica = new ReplicaId(node.id(), group);
-    replicas.submit(group, request, new ObservedCaller(node.world, replica, caller));
+    replicas.submit(
+        group, request, new ObservedCaller(node.world, replica, request.request(), caller));
   }
 
   @Override
@@ -53,10 +57,14 @@ record ObservedAnswers(Node node, Replicas replicas) implements Replicas {
     return replicas.holderWaits();
   }
 
-  private record ObservedCaller(World world, ReplicaId replica, Caller caller) implements Caller {
+  private record ObservedCaller(World world, ReplicaId replica, Request request, Caller caller)
+      implements Caller {
     @Override
     public void reply(Reply reply) {
       world.report(new ReplicaAnswered(replica, reply.getPosition()));
+      if (reply.getPosition() > 0 && Requests.mayChangeState(request)) {
+        world.report(new Wrote(replica, request.getZone()));
+      }
       caller.reply(reply);
     }
 

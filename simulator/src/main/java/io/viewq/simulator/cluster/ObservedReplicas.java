@@ -2,6 +2,7 @@ package io.viewq.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.group.Application;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Group;
@@ -9,6 +10,8 @@ import io.viewq.group.GroupConfig;
 import io.viewq.group.local.Environment;
 import io.viewq.group.replica.Replica;
 import io.viewq.server.host.ReplicaTap;
+import io.viewq.simulator.observe.Observation.Owns;
+import io.viewq.simulator.observe.ReplicaId;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -47,6 +50,11 @@ final class ObservedReplicas implements ReplicaTap {
   @Override
   public void evicted(int group) {
     requireNonNull(running.remove(group)).evicted();
+  }
+
+  @Override
+  public void owns(int group, long position, ZoneSet zones) {
+    process.node.world.report(new Owns(new ReplicaId(process.node.id(), group), position, zones));
   }
 
   void stop() {

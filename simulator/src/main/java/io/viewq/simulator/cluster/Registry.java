@@ -1,74 +1,35 @@
 package io.viewq.simulator.cluster;
 
 import io.viewq.group.Assignment;
-import io.viewq.group.Lineup;
-import io.viewq.group.NodeId;
 import io.viewq.server.config.ClusterConfig;
-import io.viewq.server.topology.Member;
-import io.viewq.server.topology.Placement;
+import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Topology;
-import io.viewq.simulator.core.World;
-import io.viewq.simulator.observe.Observation.Wished;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 
 /**
  * The hosts' record of where each group lives and should. It stands in for the directory: it never
  * forgets, but a node may be unable to reach it, or act on its old word.
  */
-public final class Registry {
-  private final World world;
-  private final List<Assignment> assignments;
+public abstract sealed class Registry permits WishedRegistry, EditedRegistry {
+  public abstract Assignment of(int group);
 
-  private final Topology firstMap;
+  /** Returns the groups that have zones, in ascending order. */
+  public abstract List<Integer> groups();
 
-  Registry(Setup setup, ClusterConfig config, World world) {
-    this.world = world;
-    assignments = new ArrayList<>(setup.foundingAssignments());
-    List<Member> members =
-        setup.nodes().stream()
-            .map(node -> new Member(node, config.addressOf(node), "", "", Member.State.ACTIVE))
-            .toList();
-    firstMap = mapOf(1, members, assignments);
-  }
+  public abstract int groupOf(String zone);
 
-  public Assignment of(int group) {
-    return assignments.get(group);
-  }
+  /** Whether it is going to ask for nothing beyond what {@link #of} shows. */
+  abstract boolean isAtRest();
 
-  /** Asks a group to move to these nodes, which are in order of preference. */
-  public void wish(int group, List<NodeId> replicas) {
-    assignments.set(group, of(group).wishing(replicas));
-    world.report(new Wished(group, of(group).wish()));
-    world.trace().print("all", () -> "WISHES for group %d: %s".formatted(group, of(group).wish()));
-  }
+  /** Returns the version that a node's map needs in order to have all the sites. */
+  abstract long version();
 
-  void record(int group, Lineup lineup) {
-    assignments.set(group, of(group).recording(lineup));
-  }
+  abstract void take(Change.Report report);
 
-  List<Assignment> all() {
-    return List.copyOf(assignments);
-  }
+  /** Returns the map that a node with an empty disk and those settings has. */
+  abstract Topology firstMap(ClusterConfig config);
 
-  Topology firstMap() {
-    return firstMap;
-  }
-
-  /** Returns the map that follows another, and has these assignments. */
-  static Topology mapAfter(Topology last, List<Assignment> assignments) {
-    return mapOf(last.version() + 1, last.nodes(), assignments);
-  }
-
-  /** A map's last group is the directory. It is put on a node that does not exist. */
-  private static Topology mapOf(long version, List<Member> nodes, List<Assignment> assignments) {
-    Assignment directory = Assignment.founding(List.of(new NodeId(nodes.size() + 1)));
-    List<Placement> groups =
-        Stream.concat(assignments.stream(), Stream.of(directory))
-            .map(it -> new Placement(it, it.wish().replicas(), /* founded= */ false))
-            .toList();
-    List<NodeId> ring = nodes.stream().map(Member::node).toList();
-    return new Topology(version, nodes, nodes.size(), ring, groups, List.of());
-  }
+  /** Returns what tells a node, at any later time, how things stand now. */
+  abstract Consumer<Node> news();
 }

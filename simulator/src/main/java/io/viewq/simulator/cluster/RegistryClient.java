@@ -1,12 +1,16 @@
 package io.viewq.simulator.cluster;
 
-import io.viewq.group.Assignment;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.viewq.server.directory.MapQuestions;
 import io.viewq.server.directory.MapSource;
 import io.viewq.server.directory.Register;
 import io.viewq.server.topology.Change;
+import io.viewq.server.topology.Member;
 import io.viewq.server.topology.Topology;
-import java.util.List;
+import io.viewq.server.topology.Verdict;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * A process's dealings with the {@link Registry}, whose news comes late and out of order. It never
@@ -18,6 +22,7 @@ final class RegistryClient implements MapSource {
   private final SimulatedProcess process;
   private final Node node;
   private final Registry registry;
+  private final MapQuestions questions = new MapQuestions();
 
   RegistryClient(SimulatedProcess process) {
     this.process = process;
@@ -33,8 +38,12 @@ final class RegistryClient implements MapSource {
 
   private void poll() {
     if (node.reachesRegistry()) {
-      List<Assignment> news = registry.all();
-      Runnable hear = () -> process.ifAlive(() -> node.learn(news));
+      if (map().find(node.id()).filter(self -> self.state() == Member.State.JOINING).isPresent()) {
+        report(new Change.Started(node.id()));
+      }
+      questions.tick(map(), _ -> completedFuture(new Verdict.Noted(registry.version())));
+      Consumer<Node> news = registry.news();
+      Runnable hear = () -> process.ifAlive(() -> news.accept(node));
       node.world.scheduler().afterMillis(node.dice.spread(1, 5 * POLL_MILLIS), hear);
     }
   }
@@ -46,7 +55,7 @@ final class RegistryClient implements MapSource {
 
   @Override
   public Topology firstMap() {
-    return registry.firstMap();
+    return registry.firstMap(node.config);
   }
 
   @Override
@@ -55,9 +64,19 @@ final class RegistryClient implements MapSource {
   }
 
   @Override
+  public long ask() {
+    return questions.ask();
+  }
+
+  @Override
+  public boolean isAnswered(long ticket) {
+    return questions.isAnswered(ticket);
+  }
+
+  @Override
   public void report(Change.Report report) {
-    if (node.reachesRegistry() && report instanceof Change.Moved moved) {
-      registry.record(moved.group(), moved.lineup());
+    if (node.reachesRegistry()) {
+      registry.take(report);
     }
   }
 

@@ -7,11 +7,15 @@ import io.viewq.group.Tuning;
 import io.viewq.protocol.Zones;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.FirstSites;
+import io.viewq.server.config.Origin;
 import io.viewq.server.config.Protection;
 import io.viewq.simulator.core.Dice;
 import io.viewq.storage.log.LogLimits;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -27,6 +31,8 @@ import java.util.stream.Stream;
  * @param placement if not empty, the nodes of each group instead, from which it never moves
  * @param isRelayed whether requests go through each node's router, as on a real node. If not, each
  *     goes to the replica on its node even while that is not serving, which is harder on replicas
+ * @param sites if it has any, {@code groups} counts the shared ones, and the directory's rules
+ *     place all
  */
 public record Setup(
     int size,
@@ -41,7 +47,8 @@ public record Setup(
     int linkMicros,
     int syncMicros,
     List<List<NodeId>> placement,
-    boolean isRelayed) {
+    boolean isRelayed,
+    Sites sites) {
 
   private static final long CLUSTER_ID = 0x5EED;
 
@@ -72,7 +79,8 @@ public record Setup(
         linkMicros,
         syncMicros,
         List.of(),
-        /* isRelayed= */ false);
+        /* isRelayed= */ false,
+        Sites.NONE);
   }
 
   /** Returns one group on quick, even hardware, with a log that a few hundred writes outgrow. */
@@ -107,7 +115,35 @@ public record Setup(
         dice.spread(50, 5_000),
         dice.spread(100, 10_000),
         List.of(),
-        /* isRelayed= */ dice.chance(0.5));
+        /* isRelayed= */ dice.chance(0.5),
+        Sites.NONE);
+  }
+
+  /** Draws a cluster with sites. Their groups have three replicas, to keep the nodes few. */
+  public static Setup drawWithSites(Dice dice) {
+    return draw(dice).with(3, Sites.draw(dice));
+  }
+
+  public Setup with(Sites newSites) {
+    return with(size, newSites);
+  }
+
+  private Setup with(int replicas, Sites newSites) {
+    return new Setup(
+        replicas,
+        replicas * (newSites.all().size() - 1),
+        groups,
+        tuning,
+        logLimits,
+        retryWindowMillis,
+        entryLimits,
+        cacheBytes,
+        saveMillis,
+        linkMicros,
+        syncMicros,
+        List.of(),
+        /* isRelayed= */ true,
+        newSites);
   }
 
   public Setup with(Tuning changed) {
@@ -142,7 +178,8 @@ public record Setup(
         linkMicros,
         syncMicros,
         newPlacement,
-        relayed);
+        relayed,
+        sites);
   }
 
   public int majority() {
@@ -153,16 +190,58 @@ public record Setup(
     return IntStream.rangeClosed(1, size + spares).mapToObj(NodeId::new).toList();
   }
 
-  /** Returns the settings that all nodes share. Nothing dials their addresses. */
+  public List<NodeId> nodesOf(String site) {
+    int first = sites.all().indexOf(site) * size;
+    return nodes().subList(first, first + size);
+  }
+
+  /** Nothing dials it. */
+  static Address addressOf(NodeId node) {
+    return new Address(node.toString(), 7400);
+  }
+
+  /** Returns the settings of the first nodes. */
   ClusterConfig config() {
+    List<String> ofNodes =
+        sites.first().stream()
+            .flatMap(
+                site ->
+                    Collections.nCopies(size, site.isEmpty() ? FirstSites.NO_SITE : site).stream())
+            .toList();
+    return config(
+        sites.isEmpty() ? nodes() : nodes().subList(0, ofNodes.size()),
+        new Origin.Founding(
+            List.of(),
+            sites.groups() == 0 ? FirstSites.NONE : new FirstSites(ofNodes),
+            /* restored= */ false,
+            /* createdSecond= */ 0,
+            /* mayHaveServed= */ false));
+  }
+
+  /** Takes what {@link #config()} returned. */
+  ClusterConfig configOf(NodeId node, ClusterConfig first) {
+    return node.number() <= first.nodes().size()
+        ? first
+        : config(nodes(), new Origin.Added(nodes(), Optional.empty()));
+  }
+
+  private ClusterConfig config(List<NodeId> listed, Origin origin) {
     return new ClusterConfig(
         CLUSTER_ID,
-        nodes().stream().map(node -> new Address(node.toString(), 7400)).toList(),
+        listed.stream().map(Setup::addressOf).toList(),
         groups,
+        sites.groups(),
         size,
         Duration.ofMillis(retryWindowMillis),
         KEEP_FINISHED,
-        Protection.INSECURE);
+        ClusterConfig.impliedKeepEvents(KEEP_FINISHED),
+        Protection.INSECURE,
+        origin);
+  }
+
+  /** Returns a number above that of every group that the run can come to have. */
+  int groupLimit() {
+    return sites.isEmpty() ? groups : groups + 1 + sites.all().size() * config().groupsOfASite();
   }
 
   boolean isPlaced() {
@@ -181,9 +260,21 @@ public record Setup(
     return IntStream.range(0, size).mapToObj(i -> new NodeId((group + i) % size + 1)).toList();
   }
 
-  /** Returns one zone of each group. */
+  /** Returns one zone of each shared group, and one of each first site. */
   public List<String> zones() {
-    return IntStream.range(0, groups).mapToObj(this::zoneIn).toList();
+    return Stream.concat(
+            IntStream.range(0, groups).mapToObj(this::zoneIn),
+            sites.first().stream().filter(site -> !site.isEmpty()))
+        .toList();
+  }
+
+  /** Returns some that no client uses before the added site has its groups. */
+  public List<String> zonesOfAddedSite() {
+    return sites.isEmpty() ? List.of() : List.of(sites.added(), sites.added() + "-dock");
+  }
+
+  public List<String> allZones() {
+    return Stream.concat(zones().stream(), zonesOfAddedSite().stream()).toList();
   }
 
   private String zoneIn(int group) {

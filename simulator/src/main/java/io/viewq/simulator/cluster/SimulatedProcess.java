@@ -14,6 +14,7 @@ import io.viewq.server.host.HostTuning;
 import io.viewq.server.host.HostedReplicas;
 import io.viewq.server.host.Surroundings;
 import io.viewq.server.relay.Replicas;
+import io.viewq.server.relay.Rerouter;
 import io.viewq.server.relay.Router;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -40,6 +41,7 @@ final class SimulatedProcess {
   final SimulatedRelayLinks relayLinks;
   private final Replicas own;
   private final @Nullable Router router;
+  private final @Nullable Rerouter rerouter;
   private final List<Lane> lanes = new ArrayList<>();
   private final Intake intake;
   private boolean alive;
@@ -59,7 +61,7 @@ final class SimulatedProcess {
     peers = new SimulatedPeers(this);
     replicas = new ObservedReplicas(this);
     RegistryClient maps = new RegistryClient(this);
-    NodeConfig config = new NodeConfig(node.id(), node.cluster.config);
+    NodeConfig config = new NodeConfig(node.id(), node.config);
     host =
         new Host(
             new Surroundings(
@@ -79,6 +81,10 @@ final class SimulatedProcess {
     own = new ObservedAnswers(node, new HostedReplicas(host));
     relayLinks = new SimulatedRelayLinks(node, newCpuLane());
     router = node.cluster.setup().isRelayed() ? startRouter(config) : null;
+    rerouter =
+        router == null || node.cluster.setup().sites().isEmpty()
+            ? null
+            : new Rerouter(router::zones, router::submit, node.clock, relayLinks.lane);
     intake = host.holderWaits().newIntake();
     clients.every(Intake.PERIOD_MILLIS, this::noteAllRead);
     maps.start();
@@ -141,7 +147,9 @@ final class SimulatedProcess {
   /** For the clients' lane. See {@link Node#submit}. */
   void submit(int group, ValidRequest request, Caller caller) {
 
-    if (router != null) {
+    if (rerouter != null) {
+      rerouter.submit(request, intake.watch(request.request(), caller));
+    } else if (router != null) {
       router.submit(request, intake.watch(request.request(), caller));
     } else if (own.holds(group)) {
       own.submit(group, request, intake.watch(request.request(), caller));

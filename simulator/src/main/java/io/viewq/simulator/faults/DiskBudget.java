@@ -11,7 +11,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,7 +106,7 @@ final class DiskBudget implements Observer {
 
   private void review(NodeId id) {
     Node node = cluster.node(id);
-    if (IntStream.range(0, cluster.setup().groups()).allMatch(it -> hasRecovered(node, it))) {
+    if (cluster.registry().groups().stream().allMatch(it -> hasRecovered(node, it))) {
       forgetful.remove(id);
       withdrawn.remove(id);
       returning.remove(id);
@@ -122,6 +121,6 @@ final class DiskBudget implements Observer {
     Assignment assignment = cluster.registry().of(group);
     return assignment.names(node.id())
         ? node.status(group).ready()
-        : node.isRunning() && node.assignment(group).equals(assignment) && !node.holds(group);
+        : node.isRunning() && node.isUpToDateOn(group) && !node.holds(group);
   }
 }

@@ -79,6 +79,9 @@ public final class Nemesis {
     cluster.network().setWeather(climate);
     cluster.nodes().forEach(node -> node.onExit(() -> afterAWhile(node::start)));
     relocations.start();
+    if (!cluster.setup().sites().isEmpty()) {
+      new SiteFaults(world, campaign, cluster, partitions, this::strike).start();
+    }
     takeImage();
     injectNext();
   }
@@ -113,7 +116,7 @@ public final class Nemesis {
 
   private Node victim() {
     Node any = dice.pick(cluster.nodes());
-    int group = dice.between(0, cluster.setup().groups() - 1);
+    int group = cluster.anyGroup(dice);
     return dice.chance(0.35) ? cluster.sequencer(group).orElse(any) : any;
   }
 

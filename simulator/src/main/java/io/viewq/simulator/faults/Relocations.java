@@ -5,6 +5,7 @@ import io.viewq.group.View;
 import io.viewq.group.View.Cause;
 import io.viewq.simulator.cluster.Cluster;
 import io.viewq.simulator.cluster.Node;
+import io.viewq.simulator.cluster.WishedRegistry;
 import io.viewq.simulator.core.Dice;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.observe.Observation;
@@ -47,23 +48,23 @@ final class Relocations implements Observer {
   }
 
   void start() {
-    if (cluster.setup().spares() > 0) {
+    if (cluster.setup().spares() > 0 && cluster.registry() instanceof WishedRegistry registry) {
       world.watch(this);
-      wishLater();
+      wishLater(registry);
     }
   }
 
-  private void wishLater() {
+  private void wishLater(WishedRegistry registry) {
     campaign.after(
         dice.between(0, 2 * gapMillis),
         () -> {
-          int group = dice.between(0, cluster.setup().groups() - 1);
+          int group = cluster.anyGroup(dice);
           world.trace().fault("all", "move");
-          cluster.registry().wish(group, drawWish(group));
+          registry.wish(group, drawWish(group));
           if (dice.chance(outageRate)) {
             cutFromRegistry(dice.pick(dice.spread(1, cluster.nodes().size() + 1), cluster.nodes()));
           }
-          wishLater();
+          wishLater(registry);
         });
   }
 

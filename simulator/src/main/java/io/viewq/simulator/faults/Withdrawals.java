@@ -29,7 +29,7 @@ final class Withdrawals {
   }
 
   void begin(Node node) {
-    int group = dice.between(0, cluster.setup().groups() - 1);
+    int group = cluster.anyGroup(dice);
     runShort(node, group);
     dice.pick(dice.between(0, cluster.nodes().size()), cluster.nodes())
         .forEach(other -> runShort(other, group));

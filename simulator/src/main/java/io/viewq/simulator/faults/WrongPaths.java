@@ -1,11 +1,11 @@
 package io.viewq.simulator.faults;
 
 import io.viewq.simulator.cluster.Cluster;
+import io.viewq.simulator.cluster.EditedRegistry;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.core.Dice;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** An operator who starts nodes on another data path, and later on the first again. */
 final class WrongPaths {
@@ -65,7 +65,10 @@ final class WrongPaths {
 
   /** Before that, either path would be the right one. */
   private boolean areAllGroupsFounded() {
-    return IntStream.range(0, cluster.setup().groups())
-        .allMatch(group -> cluster.nodes().stream().anyMatch(node -> node.hasSeenFounded(group)));
+    boolean mayGainGroups = cluster.registry() instanceof EditedRegistry it && !it.isSiteOpen();
+    return !mayGainGroups
+        && cluster.registry().groups().stream()
+            .allMatch(
+                group -> cluster.nodes().stream().anyMatch(node -> node.hasSeenFounded(group)));
   }
 }

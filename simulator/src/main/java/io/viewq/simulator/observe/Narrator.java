@@ -11,6 +11,7 @@ import io.viewq.simulator.observe.Observation.Answered;
 import io.viewq.simulator.observe.Observation.Delivered;
 import io.viewq.simulator.observe.Observation.Departed;
 import io.viewq.simulator.observe.Observation.Installing;
+import io.viewq.simulator.observe.Observation.Owns;
 import io.viewq.simulator.observe.Observation.Requested;
 import io.viewq.simulator.observe.Observation.Started;
 import io.viewq.simulator.observe.Observation.StatusChanged;
@@ -54,6 +55,8 @@ public final class Narrator implements Observer {
       }
       case StatusChanged(var replica, var status) ->
           trace.print(replica, () -> "STATUS " + describe(status));
+      case Owns(var replica, long position, var zones) when zones.involvesSites() ->
+          trace.print(replica, () -> "OWNS at position %d: %s".formatted(position, zones));
       case Requested(var attempt) -> trace.print("client", () -> "asks " + attempt);
       case Answered answered -> narrate(answered);
       default -> {}

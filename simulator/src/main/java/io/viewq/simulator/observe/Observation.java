@@ -1,5 +1,6 @@
 package io.viewq.simulator.observe;
 
+import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Epoch;
 import io.viewq.group.Incarnation;
@@ -97,6 +98,12 @@ public sealed interface Observation {
 
   /** A replica answered a request, which another node may have passed to it. */
   record ReplicaAnswered(ReplicaId replica, long position) implements Observation {}
+
+  /** A replica owns these zones at that position, at which it starts or has just changed them. */
+  record Owns(ReplicaId replica, long position, ZoneSet zones) implements Observation {}
+
+  /** A replica gave the result of a write or an opening in that zone. */
+  record Wrote(ReplicaId replica, String zone) implements Observation {}
 
   /** A node replied. The reply may yet be lost on its way. */
   record Answered(Attempt attempt, Reply reply) implements Observation {

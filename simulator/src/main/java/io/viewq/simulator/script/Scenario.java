@@ -10,12 +10,15 @@ import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.simulator.Simulation;
 import io.viewq.simulator.clients.Call;
+import io.viewq.simulator.clients.Clients;
 import io.viewq.simulator.clients.Habits;
 import io.viewq.simulator.cluster.Cluster;
+import io.viewq.simulator.cluster.EditedRegistry;
 import io.viewq.simulator.cluster.Interception;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.cluster.Packet;
 import io.viewq.simulator.cluster.Setup;
+import io.viewq.simulator.cluster.WishedRegistry;
 import io.viewq.simulator.core.Trace;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.observe.Observation;
@@ -190,7 +193,22 @@ public final class Scenario {
 
   /** Wishes the group onto these nodes, in order of preference. */
   public void wish(NodeId... replicas) {
-    cluster.registry().wish(0, List.of(replicas));
+    ((WishedRegistry) cluster.registry()).wish(0, List.of(replicas));
+  }
+
+  /** Returns the registry of a setup with sites. */
+  public EditedRegistry sites() {
+    return (EditedRegistry) cluster.registry();
+  }
+
+  /** Returns the cluster, for a story of several groups. */
+  public Cluster cluster() {
+    return cluster;
+  }
+
+  /** Returns the clients, for a story of several zones. */
+  public Clients clients() {
+    return simulation.clients();
   }
 
   /** Runs until the registry shows that the group has arrived where it is wanted. */

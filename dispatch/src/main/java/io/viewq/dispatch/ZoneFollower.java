@@ -1,0 +1,62 @@
+package io.viewq.dispatch;
+
+import io.viewq.dispatch.zones.Cession;
+import io.viewq.dispatch.zones.ZoneSet;
+import io.viewq.dispatch.zones.ZoneSource;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * While this replica is the sequencer, logs what the map asks of the group's {@link OwnedZones},
+ * and tells the directory what has come of it.
+ */
+final class ZoneFollower {
+  private final StateMachine state;
+  private final Flights flights;
+  private final ZoneSource source;
+
+  /** The map's and the group's shares when they were last found to agree. */
+  private @Nullable ZoneSet agreedWanted;
+
+  private @Nullable ZoneSet agreedOwn;
+  private long askedEra;
+  private long ticket;
+
+  ZoneFollower(StateMachine state, Flights flights, ZoneSource source) {
+    this.state = state;
+    this.flights = flights;
+    this.source = source;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Both shares keep one object until they change.
+  void sendIfDue() {
+    if (flights.hasZonesInFlight()) {
+      return;
+    }
+    // The answer is read first, since the map must be as new as that.
+    boolean confirms = !state.zones().isConfirmedIn(state.era()) && isAnsweredInThisEra();
+    ZoneSet wanted = source.wanted();
+    ZoneSet own = state.zones().share();
+    if (!confirms && wanted == agreedWanted && own == agreedOwn) {
+      return;
+    }
+    if (confirms || own.isBehind(wanted)) {
+      flights.sendZones(wanted, confirms ? askedEra : 0);
+      return;
+    }
+    Map<String, Cession> news = own.unreported(wanted);
+    news.forEach(source::report);
+    if (news.isEmpty()) {
+      agreedWanted = wanted;
+      agreedOwn = own;
+    }
+  }
+
+  private boolean isAnsweredInThisEra() {
+    if (askedEra != state.era()) {
+      askedEra = state.era();
+      ticket = source.ask();
+    }
+    return source.isAnswered(ticket);
+  }
+}

@@ -1,0 +1,158 @@
+package io.viewq.dispatch.zones;
+
+import io.viewq.dispatch.store.RowReader;
+import io.viewq.dispatch.store.RowWriter;
+import io.viewq.dispatch.zones.Cession.State;
+import io.viewq.protocol.Zones;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The zones that one group owns. It names no group, so it stays true in a restored cluster that
+ * numbers them differently.
+ *
+ * @param site whose zones are hashed over {@code count} groups, of which this is the one at {@code
+ *     index}. It is empty for the shared groups, which begin with all zones
+ * @param keptByOthers the site's zones that stayed with their former owners
+ * @param cessions by the names of the sites that have taken zones from this one
+ */
+public record ZoneSet(
+    String site, int index, int count, Set<String> keptByOthers, Map<String, Cession> cessions) {
+  public static final ZoneSet ALL = new ZoneSet("", 0, 1, Set.of(), Map.of());
+
+  /** Their order is part of the stored format. */
+  private static final List<State> STATES =
+      List.of(State.ASKED, State.MADE, State.DECLINED, State.CALLED_OFF);
+
+  /** Names are sorted, so that all replicas store the same bytes. */
+  public ZoneSet {
+    keptByOthers = Collections.unmodifiableSet(new TreeSet<>(keptByOthers));
+    cessions = Collections.unmodifiableMap(new TreeMap<>(cessions));
+  }
+
+  /** Whether any site has a bearing on it. If not, the hash alone settles a zone's group. */
+  public boolean involvesSites() {
+    return !site.isEmpty() || !cessions.isEmpty();
+  }
+
+  public boolean owns(String zone) {
+    if (!Zones.isWithin(zone, site)
+        || Zones.groupOf(zone, count) != index
+        || keptByOthers.contains(zone)) {
+      return false;
+    }
+    Cession cession = Zones.ofLongestSite(zone, this::madeTo);
+    return cession == null || cession.kept().contains(zone);
+  }
+
+  /** Whether {@link #following} that share would change this one. */
+  public boolean isBehind(ZoneSet wanted) {
+    return !following(wanted, _ -> Stream.empty()).equals(this);
+  }
+
+  /**
+   * Returns this share with all that is newer in the one that a map asks for.
+   *
+   * @param zonesWithState lists those whose names begin with a prefix, perhaps more than once
+   */
+  public ZoneSet following(ZoneSet wanted, Function<String, Stream<String>> zonesWithState) {
+    Map<String, Cession> next = new TreeMap<>(cessions);
+    wanted.cessions.forEach(
+        (name, word) -> {
+          Cession own = cessions.get(name);
+          if (own == null || own.version() < word.version()) {
+
+            next.put(
+                name,
+                word.state() == State.ASKED
+                    ? cede(name, word.version(), zonesWithState.apply(name))
+                    : word);
+          } else if (own.version() == word.version() && word.state() == State.MADE) {
+            // A restored cluster's map begins without the kept zones, and learns them from here.
+            Set<String> kept = word.version() == 0 ? union(own.kept(), word.kept()) : word.kept();
+            next.put(name, new Cession(word.version(), State.MADE, kept));
+          }
+        });
+    return new ZoneSet(site, index, count, union(keptByOthers, wanted.keptByOthers), next);
+  }
+
+  /** Returns the cessions of which the map that asks for that share has yet to hear. */
+  public Map<String, Cession> unreported(ZoneSet wanted) {
+    Map<String, Cession> news = new TreeMap<>();
+    cessions.forEach(
+        (name, own) -> {
+          Cession word = wanted.cessions.get(name);
+          if (word != null
+              && word.version() == own.version()
+              && (word.state() == State.ASKED || !word.kept().containsAll(own.kept()))) {
+            news.put(name, own);
+          }
+        });
+    return news;
+  }
+
+  public RowWriter write(RowWriter out) {
+    write(keptByOthers, out.text(site).unsigned(index).unsigned(count)).unsigned(cessions.size());
+    cessions.forEach(
+        (name, it) ->
+            write(
+                it.kept(),
+                out.text(name).unsigned(it.version()).unsigned(STATES.indexOf(it.state()))));
+    return out;
+  }
+
+  public static ZoneSet read(RowReader in) {
+    return new ZoneSet(
+        in.text(), in.unsignedInt(), in.unsignedInt(), readNames(in), readCessions(in));
+  }
+
+  private Cession cede(String name, long version, Stream<String> zonesWithState) {
+    Set<String> kept =
+        zonesWithState
+            .filter(zone -> Zones.isWithin(zone, name) && owns(zone))
+            .distinct()
+            .limit(Cession.MAX_KEPT + 1)
+            .collect(Collectors.toSet());
+    return kept.size() > Cession.MAX_KEPT
+        ? new Cession(version, State.DECLINED)
+        : new Cession(version, State.MADE, kept);
+  }
+
+  private @Nullable Cession madeTo(String name) {
+    Cession cession = cessions.get(name);
+    return cession != null && cession.state() == State.MADE ? cession : null;
+  }
+
+  private static Set<String> union(Set<String> some, Set<String> others) {
+    return Stream.concat(some.stream(), others.stream()).collect(Collectors.toSet());
+  }
+
+  private static RowWriter write(Set<String> names, RowWriter out) {
+    out.unsigned(names.size());
+    names.forEach(out::text);
+    return out;
+  }
+
+  private static Set<String> readNames(RowReader in) {
+    return Set.copyOf(in.list(RowReader::text));
+  }
+
+  private static Map<String, Cession> readCessions(RowReader in) {
+    Map<String, Cession> cessions = new TreeMap<>();
+
+    for (int left = in.unsignedInt(); left > 0; left--) {
+      cessions.put(
+          in.text(),
+          new Cession(in.unsigned(), STATES.get(in.upTo(STATES.size() - 1)), readNames(in)));
+    }
+    return cessions;
+  }
+}

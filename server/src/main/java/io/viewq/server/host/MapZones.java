@@ -1,0 +1,59 @@
+package io.viewq.server.host;
+
+import io.viewq.dispatch.zones.Cession;
+import io.viewq.dispatch.zones.ZoneSet;
+import io.viewq.dispatch.zones.ZoneSource;
+import io.viewq.server.directory.MapSource;
+import io.viewq.server.topology.Change;
+import io.viewq.server.topology.Topology;
+import io.viewq.server.topology.ZoneSets;
+
+/** What the node's newest map says of one group's zones. */
+final class MapZones implements ZoneSource {
+  private final int group;
+  private final MapSource maps;
+  private final ReplicaTap tap;
+  private long version = -1;
+  private ZoneSet wanted = ZoneSet.ALL;
+
+  MapZones(int group, Surroundings node) {
+    this.group = group;
+    this.maps = node.directory();
+    this.tap = node.tap();
+  }
+
+  @Override
+  public ZoneSet first() {
+    return ZoneSets.first(maps.map(), group);
+  }
+
+  @Override
+  public ZoneSet wanted() {
+    Topology map = maps.map();
+    if (map.version() != version) {
+      version = map.version();
+      wanted = ZoneSets.wanted(map, group);
+    }
+    return wanted;
+  }
+
+  @Override
+  public long ask() {
+    return maps.ask();
+  }
+
+  @Override
+  public boolean isAnswered(long ticket) {
+    return maps.isAnswered(ticket);
+  }
+
+  @Override
+  public void report(String site, Cession cession) {
+    maps.report(new Change.Ceded(group, site, cession));
+  }
+
+  @Override
+  public void owned(long position, ZoneSet zones) {
+    tap.owns(group, position, zones);
+  }
+}

@@ -1,0 +1,27 @@
+package io.viewq.server.topology;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * A site that has been added to a running cluster, and has no groups yet. See {@link NewSites}.
+ *
+ * @param version that of the map which added it, or which called it off
+ * @param calledOff whether its nodes have been removed again. It stays in the map, since a group
+ *     that is down must still learn that it has its zones back
+ * @param awaited the former owners of its zones that have yet to say which of them they keep
+ * @param keptZones the group of each zone that the others have kept
+ */
+public record PlannedSite(
+    String name,
+    long version,
+    boolean calledOff,
+    List<Integer> awaited,
+    Map<String, Integer> keptZones) {
+  public PlannedSite {
+    awaited = List.copyOf(awaited);
+    keptZones = Collections.unmodifiableMap(new TreeMap<>(keptZones));
+  }
+}

@@ -1,0 +1,74 @@
+package io.viewq.server.topology;
+
+import io.viewq.dispatch.zones.Cession;
+import io.viewq.dispatch.zones.Cession.State;
+import io.viewq.dispatch.zones.ZoneSet;
+import io.viewq.protocol.Zones;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Reads from a map which zones one of its data groups is to own. */
+public final class ZoneSets {
+  private ZoneSets() {}
+
+  /**
+   * Returns those with which the group was founded. Every map that has the group gives the same,
+   * since a replica that replays the log from its start must begin as the first ones did.
+   */
+  public static ZoneSet first(Topology map, int group) {
+    Site home = homeOf(map, group);
+    Map<String, Cession> cessions = new HashMap<>();
+    for (Site site : map.sites()) {
+      if (takesFrom(site.name(), home) && site.added() <= home.added()) {
+        cessions.put(site.name(), new Cession(site.added(), State.MADE));
+      }
+    }
+    return of(home, group, home.added() == 0 ? Set.of() : home.keptZones().keySet(), cessions);
+  }
+
+  /** Returns those that the map asks for now. */
+  public static ZoneSet wanted(Topology map, int group) {
+    Site home = homeOf(map, group);
+    Map<String, Cession> cessions = new HashMap<>();
+    for (Site site : map.sites()) {
+      cessions.put(
+          site.name(), new Cession(site.added(), State.MADE, keptBy(group, site.keptZones())));
+    }
+    for (PlannedSite site : map.plannedSites()) {
+      State state =
+          site.calledOff()
+              ? State.CALLED_OFF
+              : site.awaited().contains(group) ? State.ASKED : State.MADE;
+      cessions.put(
+          site.name(), new Cession(site.version(), state, keptBy(group, site.keptZones())));
+    }
+    cessions.keySet().removeIf(site -> !takesFrom(site, home));
+    return of(home, group, home.keptZones().keySet(), cessions);
+  }
+
+  private static ZoneSet of(
+      Site home, int group, Set<String> keptByOthers, Map<String, Cession> cessions) {
+    return new ZoneSet(
+        home.name(), group - home.firstGroup(), home.groups(), keptByOthers, cessions);
+  }
+
+  /** The shared groups are like those of a site without a name. */
+  private static Site homeOf(Topology map, int group) {
+    return map.site(map.siteOf(group))
+        .orElseGet(() -> new Site("", 0, map.directory(), List.of(), 0, Map.of()));
+  }
+
+  private static boolean takesFrom(String site, Site home) {
+    return !site.equals(home.name()) && Zones.isWithin(site, home.name());
+  }
+
+  private static Set<String> keptBy(int group, Map<String, Integer> keptZones) {
+    return keptZones.entrySet().stream()
+        .filter(zone -> zone.getValue() == group)
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+}

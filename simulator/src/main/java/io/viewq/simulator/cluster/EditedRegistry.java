@@ -1,0 +1,138 @@
+package io.viewq.simulator.cluster;
+
+import io.viewq.group.Assignment;
+import io.viewq.group.NodeId;
+import io.viewq.protocol.ZoneTable;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.topology.Change;
+import io.viewq.server.topology.Editor;
+import io.viewq.server.topology.Placement;
+import io.viewq.server.topology.Proposal;
+import io.viewq.server.topology.Topology;
+import io.viewq.simulator.core.World;
+import io.viewq.simulator.observe.Observation.Wished;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The registry of a cluster with sites. The directory's own {@link Editor} makes its maps. */
+public final class EditedRegistry extends Registry {
+  private final Setup setup;
+  private final World world;
+  private final Editor editor;
+  private Topology map;
+  private ZoneTable zones;
+
+  EditedRegistry(Setup setup, ClusterConfig config, World world) {
+    this.setup = setup;
+    this.world = world;
+    editor = new Editor(config);
+    map = Topology.of(config);
+    zones = map.zones();
+  }
+
+  public Topology map() {
+    return map;
+  }
+
+  /** Does what {@code viewq cluster add} does for the {@linkplain Sites#added added site}. */
+  public void addSite() {
+    String site = setup.sites().added();
+    change(
+        new Change.Add(
+            setup.nodesOf(site).stream()
+                .map(node -> new Change.Newcomer(Setup.addressOf(node), "", site))
+                .toList()));
+  }
+
+  /** Removes that site's nodes again, unless it has its groups by now. */
+  public void callSiteOff() {
+    if (map.plannedSite(setup.sites().added()).isPresent()) {
+      world.trace().reach("site called off");
+      change(new Change.Remove(setup.nodesOf(setup.sites().added())));
+    }
+  }
+
+  /** Whether that site has its groups. */
+  public boolean isSiteOpen() {
+    return map.site(setup.sites().added()).isPresent();
+  }
+
+  @Override
+  public Assignment of(int group) {
+    return map.group(group).assignment();
+  }
+
+  @Override
+  public List<Integer> groups() {
+    return zones.groups();
+  }
+
+  @Override
+  public int groupOf(String zone) {
+    return zones.groupOf(zone);
+  }
+
+  @Override
+  boolean isAtRest() {
+    return map.sitesUnderWay().isEmpty()
+        && groups().stream().map(map::group).allMatch(Placement::hasArrived);
+  }
+
+  @Override
+  long version() {
+    return map.version();
+  }
+
+  @Override
+  void take(Change.Report report) {
+    change(report);
+  }
+
+  @Override
+  Topology firstMap(ClusterConfig config) {
+    return withoutDirectory(Topology.of(config));
+  }
+
+  @Override
+  Consumer<Node> news() {
+    Topology present = map;
+    return node -> {
+      // As on a real node, a map from before it was added is passed over.
+      if (present.version() > node.map().version() && present.lastNumber() >= node.id().number()) {
+        node.follow(withoutDirectory(present));
+      }
+    };
+  }
+
+  private void change(Change change) {
+    Topology edited =
+        editor.apply(map, new Proposal(change, /* dryRun= */ false, /* force= */ true));
+    if (!edited.equals(map)) {
+      map = Editor.publish(edited);
+      zones = map.zones();
+      world.trace().print("all", () -> "MAP %d after %s".formatted(map.version(), change));
+      groups().forEach(group -> world.report(new Wished(group, of(group).wish())));
+    }
+  }
+
+  private Topology withoutDirectory(Topology real) {
+    if (real.groups().isEmpty()) {
+      return real;
+    }
+    List<Placement> groups = new ArrayList<>(real.groups());
+    List<NodeId> nowhere = List.of(new NodeId(setup.nodes().size() + 1));
+    groups.set(
+        real.directory(),
+        new Placement(Assignment.founding(nowhere), nowhere, /* founded= */ true));
+    return new Topology(
+        real.version(),
+        real.nodes(),
+        real.lastNumber(),
+        real.ring(),
+        groups,
+        real.sites(),
+        real.plannedSites(),
+        real.revoked());
+  }
+}

@@ -1,0 +1,59 @@
+package io.viewq.simulator.check;
+
+import static io.viewq.simulator.check.Forgery.A;
+import static io.viewq.simulator.check.Forgery.B;
+
+import io.viewq.dispatch.zones.Cession;
+import io.viewq.dispatch.zones.ZoneSet;
+import io.viewq.group.NodeId;
+import io.viewq.simulator.observe.Observation.Owns;
+import io.viewq.simulator.observe.Observation.Wrote;
+import io.viewq.simulator.observe.ReplicaId;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class OwnerCheckerTest {
+  private static final ReplicaId HEIR = new ReplicaId(new NodeId(4), 2);
+  private static final ZoneSet YARD = new ZoneSet("yard", 0, 1, Set.of(), Map.of());
+  private static final ZoneSet ALL_BUT_YARD =
+      new ZoneSet("", 0, 1, Set.of(), Map.of("yard", new Cession(3, Cession.State.MADE)));
+
+  private final Forgery run = new Forgery(history -> new OwnerChecker(history, List.of("yard")));
+
+  @BeforeEach
+  void begin() {
+    run.see(new Owns(A, 0, ZoneSet.ALL));
+  }
+
+  @Test
+  void theOldOwnerLetsGoFirst() {
+    run.assertBreaks("two owners", () -> run.see(new Owns(HEIR, 0, YARD)));
+  }
+
+  @Test
+  void someGroupTakesOver() {
+    run.see(new Owns(A, 5, ALL_BUT_YARD));
+    run.assertBreaks("no owner", run::finish);
+  }
+
+  @Test
+  void replicasAgreeAtEachPosition() {
+    run.see(new Owns(A, 5, ALL_BUT_YARD));
+    run.assertBreaks("different zones", () -> run.see(new Owns(B, 4, ALL_BUT_YARD)));
+  }
+
+  @Test
+  void aZoneWithStateStays() {
+    run.see(new Wrote(A, "yard-a"));
+    run.assertBreaks("zone with state", () -> run.see(new Owns(A, 5, ALL_BUT_YARD)));
+  }
+
+  @Test
+  void onlyOneGroupWritesToAZone() {
+    run.see(new Wrote(A, "yard-a"));
+    run.assertBreaks("two groups wrote", () -> run.see(new Wrote(HEIR, "yard-a")));
+  }
+}
