@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -45,6 +46,7 @@ public final class Dispatcher implements Application {
   private final Standing standing;
   private final StateMachine state;
   private final Service service;
+  private final SlicedWriteBack writeBack;
   private final Attester attester;
   private final BulkPace bulkPace;
   private final Clock clock;
@@ -87,6 +89,7 @@ public final class Dispatcher implements Application {
     this.state = new StateMachine(config, store, waiters);
     this.service = new Service(state, waiters, standing, memory, group, clock, this::drainAgain);
 
+    this.writeBack = new SlicedWriteBack(state);
     this.attester = new Attester(state, group, clock);
     this.reportedPosition = state.checkpoint().position();
   }
@@ -113,7 +116,14 @@ public final class Dispatcher implements Application {
       group.applied(checkpoint);
     }
     service.drain();
-    if (service.hasReadsToAnswer()) {
+    if (writeBack.isUnderWay()) {
+      if (standing.isRestoring() || standing.hasDeparted()) {
+        writeBack.end();
+      } else {
+        writeBack.step();
+      }
+    }
+    if (service.hasReadsToAnswer() || writeBack.isUnderWay()) {
       drainAgain();
     }
   }
@@ -197,9 +207,14 @@ public final class Dispatcher implements Application {
    */
   public Checkpoint writeBack() {
     if (!standing.isRestoring()) {
-      state.writeBack();
+      writeBack.finish();
     }
     return state.writtenBack();
+  }
+
+  /** The same in slices, between which the group serves. It ends on the dispatcher's thread. */
+  public void writeBackInSlices(Consumer<Checkpoint> done) {
+    writeBack.begin(done);
   }
 
   /** Returns the group's overdue and dead tasks, as far as this replica has applied. */
@@ -249,7 +264,9 @@ public final class Dispatcher implements Application {
       }
     }
     if (state.needsWriteBack() || service.needsWriteBackForDisk()) {
-      state.writeBack();
+      writeBack.finish();
+    } else if (state.needsWriteBackSoon()) {
+      writeBack.begin();
     }
     service.endEntry(hasDeferred, hasTimer);
   }

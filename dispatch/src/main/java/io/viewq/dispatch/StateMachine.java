@@ -414,6 +414,18 @@ final class StateMachine {
     return sessions.needsWriteBack() || board.needsWriteBack();
   }
 
+  boolean needsWriteBackSoon() {
+    return sessions.needsWriteBackSoon() || board.needsWriteBackSoon();
+  }
+
+  /**
+   * Encodes rows of about that much heap for the next write-back, and returns whether any may be
+   * left.
+   */
+  boolean draft(long budgetBytes) {
+    return sessions.draft(board.draft(budgetBytes)) <= 0;
+  }
+
   /** Brings the store up to the checkpoint. Tasks and results must get there in one step. */
   void writeBack() {
     if (checkpoint.equals(writtenBack)) {

@@ -187,6 +187,16 @@ public final class SessionTable {
     return cache.needsWriteBack();
   }
 
+  /** See {@link RowCache#needsWriteBackSoon}. */
+  public boolean needsWriteBackSoon() {
+    return cache.needsWriteBackSoon();
+  }
+
+  /** See {@link RowCache#draft}. */
+  public long draft(long budgetBytes) {
+    return cache.draft(budgetBytes);
+  }
+
   /** Whether enough results have piled up to go to the store ahead of the next write-back. */
   public boolean needsSpill() {
     return log.needsSpill();

@@ -2,6 +2,7 @@ package io.viewq.dispatch.store;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,12 @@ public final class RowCache {
   final Ring clean = new Ring();
 
   final Ring dirty = new Ring();
+
+  /** Unwritten rows that have not changed since they were {@linkplain #draft drafted}. */
+  private Ring drafted = new Ring();
+
+  /** Those that were drafted, and are now written. Each {@link #trim} files one as clean. */
+  private Ring written = new Ring();
 
   /** The deletions that a {@link #spill} leaves for the write-back. */
   final Ring doomed = new Ring();
@@ -61,14 +68,38 @@ public final class RowCache {
 
   /** Whether unwritten rows, which cannot be dropped, take too much of the budget. */
   public boolean needsWriteBack() {
-    return unwrittenBytes() > capacityBytes / 4 * 3
-        || dirty.bytes + doomed.bytes > MAX_DIRTY_BYTES
-        || packedBytes > MAX_PACKED_BYTES;
+    return isFullerThan(/* eighths= */ 8);
+  }
+
+  /** Whether it is time to {@link #draft}, so that the write-back comes before it is needed. */
+  public boolean needsWriteBackSoon() {
+    return isFullerThan(/* eighths= */ 7);
+  }
+
+  private boolean isFullerThan(int eighths) {
+    long unwrittenBytes = unwrittenBytes();
+    return unwrittenBytes > capacityBytes / 32 * 3 * eighths
+        || unwrittenBytes - packedBytes > MAX_DIRTY_BYTES / 8 * eighths
+        || packedBytes > MAX_PACKED_BYTES / 8 * eighths;
+  }
+
+  /**
+   * Encodes the oldest unwritten rows ahead of the write-back, which then need not visit them
+   * unless they change again. Returns how much of the budget, in bytes of heap, is left or
+   * overdrawn.
+   */
+  public long draft(long budgetBytes) {
+    long endBytes = dirty.bytes - budgetBytes;
+    for (Slot<?> slot; dirty.bytes > endBytes && (slot = dirty.oldest()) != null; ) {
+      slot.draft();
+      slot.moveTo(drafted);
+    }
+    return dirty.bytes - endBytes;
   }
 
   /** Returns by how much the rows that {@link #spill} would take exceed the budget. */
   public long overrunBytes() {
-    return dirty.bytes + packedBytes - Math.min(capacityBytes, MAX_DIRTY_BYTES);
+    return dirty.bytes + drafted.bytes + packedBytes - Math.min(capacityBytes, MAX_DIRTY_BYTES);
   }
 
   public Store store() {
@@ -80,7 +111,7 @@ public final class RowCache {
   }
 
   public long unwrittenBytes() {
-    return dirty.bytes + doomed.bytes + packedBytes;
+    return dirty.bytes + drafted.bytes + doomed.bytes + packedBytes;
   }
 
   /**
@@ -89,9 +120,14 @@ public final class RowCache {
    * neighbours that are not in the processor's cache.
    */
   public void trim() {
-    while (clean.bytes + unwrittenBytes() > capacityBytes) {
+    if (written.bytes > 0) {
+      fileOldestWritten();
+    }
+    while (clean.bytes + written.bytes + unwrittenBytes() > capacityBytes) {
       Slot<?> oldest = clean.oldest();
-      if (oldest == null) {
+      if (oldest == null && written.bytes > 0) {
+        fileOldestWritten();
+      } else if (oldest == null) {
         return;
       } else if (oldest.wasRead) {
         oldest.wasRead = false;
@@ -110,7 +146,13 @@ public final class RowCache {
 
   /** The same, but for the deletions of {@linkplain Rows#discardLarge large rows}. */
   public void spill(Changes changes) {
-    kinds.forEach(rows -> rows.writePacked(changes));
+    kinds.forEach(rows -> rows.writeEncoded(changes));
+    while (written.bytes > 0) {
+      fileOldestWritten();
+    }
+    Ring empty = written;
+    written = drafted;
+    drafted = empty;
     packedBytes = 0;
     writeAll(dirty, changes);
   }
@@ -118,13 +160,22 @@ public final class RowCache {
   private void writeAll(Ring ring, Changes changes) {
     for (Slot<?> slot = ring.oldest(); slot != null; slot = ring.oldest()) {
       slot.write(changes);
-      if (slot.isCold) {
-        slot.evict();
-      } else {
-        slot.moveTo(clean);
-      }
+      fileAsWritten(slot);
     }
     trim();
+  }
+
+  private void fileOldestWritten() {
+    fileAsWritten(Objects.requireNonNull(written.oldest()));
+  }
+
+  private void fileAsWritten(Slot<?> slot) {
+    slot.stored = slot.row != null;
+    if (slot.isCold) {
+      slot.evict();
+    } else {
+      slot.moveTo(clean);
+    }
   }
 
   private <V> Rows<V> add(Table table, RowCodec<V> codec, @Nullable Key census) {

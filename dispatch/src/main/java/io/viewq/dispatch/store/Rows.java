@@ -22,6 +22,11 @@ public final class Rows<V> {
   private final Map<Key, Slot<V>> slots = new HashMap<>();
   private PackedRows packed = new PackedRows();
 
+  /** See {@link RowCache#draft}. No look-up needs them, since their slots stay until written. */
+  private Map<Key, Changes.Row> drafted = new HashMap<>();
+
+  private long draftedBytes;
+
   Rows(RowCache cache, Table table, RowCodec<V> codec, Census census) {
     this.cache = cache;
     this.table = table;
@@ -104,6 +109,8 @@ public final class Rows<V> {
     if (slot != null) {
       drop(slot);
     }
+    Changes.Row outdated = drafted.isEmpty() ? null : drafted.remove(key);
+    draftedBytes -= outdated == null ? 0 : outdated.sizeBytes();
     census.uncached++;
     codec.write(row, cache.out);
     cache.packedBytes += packed.add(key, cache.out);
@@ -176,22 +183,33 @@ public final class Rows<V> {
     return count * weightOf(key, row) > cache.capacityBytes();
   }
 
-  /** Must come before the slots are written, which override packed rows. */
-  void writePacked(Changes changes) {
+  /** Drafted rows override packed ones, and the slots that are written next override both. */
+  void writeEncoded(Changes changes) {
     if (packed.sizeBytes() > 0) {
       changes.putAll(table, packed);
       packed = new PackedRows();
+    }
+    if (!drafted.isEmpty()) {
+      changes.addAll(table, drafted, draftedBytes);
+      drafted = new HashMap<>();
+      draftedBytes = 0;
     }
     census.writeBack(changes);
   }
 
   void write(Slot<V> slot, Changes changes) {
-    if (slot.row == null) {
-      changes.delete(table, slot.key.bytes());
-    } else {
-      changes.put(table, slot.key.bytes(), codec.encode(slot.row, cache.out));
-    }
-    slot.stored = slot.row != null;
+    changes.add(table, encode(slot));
+  }
+
+  void draft(Slot<V> slot) {
+    Changes.Row row = encode(slot);
+    Changes.Row former = drafted.put(slot.key, row);
+    draftedBytes += row.sizeBytes() - (former == null ? 0 : former.sizeBytes());
+    slot.stored = true; // So that a deletion before the write-back is written too.
+  }
+
+  private Changes.Row encode(Slot<V> slot) {
+    return new Changes.Row(slot.key, slot.row == null ? null : codec.encode(slot.row, cache.out));
   }
 
   void evict(Slot<V> slot) {

@@ -57,6 +57,10 @@ final class Slot<V> extends Ring.Link {
     rows.write(this, changes);
   }
 
+  void draft() {
+    rows.draft(this);
+  }
+
   void evict() {
     rows.evict(this);
   }

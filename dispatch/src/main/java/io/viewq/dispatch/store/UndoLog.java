@@ -69,12 +69,12 @@ public final class UndoLog {
         new Changes() {
           @Override
           public void put(Table table, byte[] key, byte[] value) {
-            replace(new Row(table, key, value));
+            replace(new UndoLog.Row(table, key, value));
           }
 
           @Override
           public void delete(Table table, byte[] key) {
-            replace(new Row(table, key, null));
+            replace(new UndoLog.Row(table, key, null));
           }
 
           @Override

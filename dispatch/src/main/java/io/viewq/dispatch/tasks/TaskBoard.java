@@ -347,6 +347,16 @@ public final class TaskBoard {
     return cache.needsWriteBack() || !undo.isEmpty();
   }
 
+  /** See {@link RowCache#needsWriteBackSoon}. */
+  public boolean needsWriteBackSoon() {
+    return cache.needsWriteBackSoon();
+  }
+
+  /** See {@link RowCache#draft}. */
+  public long draft(long budgetBytes) {
+    return cache.draft(budgetBytes);
+  }
+
   /** Returns the size of the changes that the store does not have yet. */
   public long unwrittenBytes() {
     return cache.unwrittenBytes();

@@ -3,6 +3,9 @@ package io.viewq.dispatch.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.Checkpoint;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class RowCacheTest {
@@ -105,6 +108,42 @@ class RowCacheTest {
     assertThat(rows.get(key(1))).isNull();
     assertThat(rows.get(key(2))).isEqualTo("b");
     assertThat(rows.get(key(3))).isEqualTo("a");
+  }
+
+  @Test
+  void whateverFollowsADraftTheStoreEndsUpWithTheLastChanges() {
+    SplittableRandom random = new SplittableRandom(1);
+    Map<Integer, String> model = new HashMap<>();
+    for (int step = 0; step < 50_000; step++) {
+      int number = random.nextInt(6);
+      Key key = key(number);
+      String row = "row " + step;
+      int change = random.nextInt(12);
+      switch (change) {
+        case 0 -> rows.put(key, row);
+        case 1 -> rows.putAway(key, row);
+        case 2 -> rows.pack(key, row);
+        case 3 -> rows.delete(key);
+        case 4 -> rows.discard(key);
+        case 5 -> rows.discardLarge(key);
+        case 6 -> assertThat(rows.get(key)).isEqualTo(model.get(number));
+        case 7 -> {
+          if (model.putIfAbsent(number, row) == null && rows.get(key) == null) {
+            rows.create(key, row);
+          }
+        }
+        case 8 -> {
+          writeBack();
+          assertThat(new RowCache(store, 0).rows(Table.ROWS, codec).get(key(number)))
+              .isEqualTo(model.get(number));
+        }
+        default -> cache.draft(random.nextInt(3 * ROW_BYTES));
+      }
+      if (change <= 5) {
+        model.put(number, change <= 2 ? row : null);
+      }
+      cache.trim();
+    }
   }
 
   @Test

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Brings the store up to date, so that the log can be trimmed and a restart has little to replay.
  *
  * <p>A round has each changed group write back its cache, then makes the store durable once, and
- * only then tells the replicas. Groups take turns, so that an apply thread is never held up for
- * more than one group's write. All methods are for the ordering thread.
+ * only then tells the replicas. Groups take turns, so that only one at a time has its rows on the
+ * heap twice. All methods are for the ordering thread.
  */
 final class Checkpointer {
   /** How often the host calls {@link #tick}; also the rest between two groups' turns. */
@@ -76,10 +76,9 @@ final class Checkpointer {
       HostedGroup group = remaining.poll();
       if (group != null) {
         group.execute(
-            dispatcher -> {
-              Checkpoint checkpoint = dispatcher.writeBack();
-              loop.execute(() -> wrote(group, checkpoint));
-            });
+            dispatcher ->
+                dispatcher.writeBackInSlices(
+                    checkpoint -> loop.execute(() -> wrote(group, checkpoint))));
       } else if (written.isEmpty()) {
         finish(null);
       } else {

@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
  * Once it is full, another thread may add it to a batch.
  */
 final class PendingWrite implements Changes {
-  /** What the write leaves under a key. Without a value, it is a deletion. */
-  record Row(Key key, byte @Nullable [] value) {}
-
   /** Changes to one table, which override those of earlier steps. */
   private sealed interface Step {}
 
@@ -45,7 +42,7 @@ final class PendingWrite implements Changes {
 
   @Override
   public void put(Table table, byte[] key, byte[] value) {
-    note(table, new Row(Key.wrap(key), value));
+    add(table, new Row(Key.wrap(key), value));
   }
 
   @Override
@@ -55,8 +52,14 @@ final class PendingWrite implements Changes {
   }
 
   @Override
+  public void addAll(Table table, Map<Key, Row> rows, long bytes) {
+    stepsOf(table).add(new Rows(rows));
+    count(table, bytes);
+  }
+
+  @Override
   public void delete(Table table, byte[] key) {
-    note(table, new Row(Key.wrap(key), null));
+    add(table, new Row(Key.wrap(key), null));
   }
 
   @Override
@@ -95,13 +98,14 @@ final class PendingWrite implements Changes {
     steps.forEach((table, all) -> all.forEach(step -> add(batch, space, table, step)));
   }
 
-  private void note(Table table, Row row) {
+  @Override
+  public void add(Table table, Row row) {
     List<Step> soFar = stepsOf(table);
     if (soFar.isEmpty() || !(soFar.getLast() instanceof Rows)) {
       soFar.add(new Rows(new HashMap<>()));
     }
     ((Rows) soFar.getLast()).byKey().put(row.key(), row);
-    count(table, row.key().length() + (row.value() == null ? 0 : row.value().length));
+    count(table, row.sizeBytes());
   }
 
   private void count(Table table, long bytes) {

@@ -57,7 +57,7 @@ final class RocksStore implements Store {
 
   @Override
   public byte @Nullable [] get(Table table, byte[] key) {
-    PendingWrite.Row row = pending.isEmpty() ? null : pendingRow(table, Key.wrap(key));
+    Changes.Row row = pending.isEmpty() ? null : pendingRow(table, Key.wrap(key));
     return row != null ? row.value() : database.get(table, head.space().qualify(key));
   }
 
@@ -65,7 +65,7 @@ final class RocksStore implements Store {
   public boolean lacksAll(Table table, List<Key> keys) {
     List<byte[]> unknown = new ArrayList<>(keys.size());
     for (Key key : keys) {
-      PendingWrite.Row row = pendingRow(table, key);
+      Changes.Row row = pendingRow(table, key);
       if (row == null) {
         unknown.add(head.space().qualify(key.bytes()));
       } else if (row.value() != null) {
@@ -89,9 +89,9 @@ final class RocksStore implements Store {
         .fetch(table, keys.stream().map(key -> space.qualify(key.bytes())).toList());
   }
 
-  private PendingWrite.@Nullable Row pendingRow(Table table, Key key) {
+  private Changes.@Nullable Row pendingRow(Table table, Key key) {
     for (PendingWrite write : pending) {
-      PendingWrite.Row row = write.get(table, key);
+      Changes.Row row = write.get(table, key);
       if (row != null) {
         return row;
       }

@@ -143,7 +143,7 @@ final class BenchNode implements AutoCloseable {
   /** Says what held up a group the longest since the last call. */
   String takeLongestStalls() {
     String stalls =
-        "longest write-back: %.1f ms of CPU; longest delivery: %.1f ms"
+        "longest slice of a write-back: %.1f ms of CPU; longest delivery: %.1f ms"
             .formatted(longestWriteBackNanos / 1e6, longestDeliveryNanos.getThenReset() / 1e6);
     longestWriteBackNanos = 0;
     return stalls;
@@ -161,9 +161,13 @@ final class BenchNode implements AutoCloseable {
   private void checkpoint() {
     flushed.join();
     for (Replica replica : replicas) {
-      long startNanos = Meter.threadNanos();
-      replica.dispatcher.writeBack();
-      longestWriteBackNanos = Math.max(longestWriteBackNanos, Meter.threadNanos() - startNanos);
+      CompletableFuture<Checkpoint> written = new CompletableFuture<>();
+      replica.dispatcher.writeBackInSlices(written::complete);
+      while (!written.isDone()) {
+        long startNanos = Meter.threadNanos();
+        replica.dispatcher.drain();
+        longestWriteBackNanos = Math.max(longestWriteBackNanos, Meter.threadNanos() - startNanos);
+      }
     }
     flushed = stores.flush();
     stores.reclaim(Reclaimer.Need.NONE, diskBytes - stores.usage().fileBytes());
