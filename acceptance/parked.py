@@ -15,7 +15,7 @@ import viewq
 from cluster import Cluster
 
 ZONE = "parked"
-PARKING_S = 1.5
+PARKING_S = 2
 SETTLING_S = 4
 
 
@@ -30,7 +30,7 @@ def park(node: str, queue: str, kind: str) -> float:
         return time.monotonic()
 
 
-def trial(cluster: Cluster) -> dict[str, float]:
+def trial(cluster: Cluster, *, is_idle: bool) -> dict[str, float]:
     victim, queue = cluster.sequencer_of(ZONE), str(uuid.uuid4())
     nodes = list(cluster.addresses.values())
     healthy = next(node for node in nodes if node != cluster.addresses[victim])
@@ -40,7 +40,10 @@ def trial(cluster: Cluster) -> dict[str, float]:
             kind: [pool.submit(park, node, queue, kind) for node in nodes]
             for kind in ("claim", "events")
         }
-        time.sleep(PARKING_S + random.random() / 2)  # At any moment between two pings.
+        time.sleep(PARKING_S)
+        if not is_idle:
+            office.enqueue("other", viewq.NewTask(0))
+        time.sleep(0.2 + random.random() / 2)  # At any moment between two pings.
         cluster.silence(victim)
         frozen = time.monotonic()
         office.enqueue(queue, *[viewq.NewTask(0)] * len(nodes))
@@ -54,9 +57,10 @@ def trial(cluster: Cluster) -> dict[str, float]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--trials", type=int, default=10)
-    count = parser.parse_args().trials
+    parser.add_argument("--idle", action="store_true", help="write nothing just before the freeze")
+    arguments = parser.parse_args()
     with Cluster(5) as cluster:
-        trials = [trial(cluster) for _ in range(count)]
+        trials = [trial(cluster, is_idle=arguments.idle) for _ in range(arguments.trials)]
     for kind in trials[0]:
         ms = [round(waits[kind] * 1000) for waits in trials]
         print(f"{kind}: median {statistics.median(ms)} ms of {ms}")
