@@ -35,7 +35,6 @@ public final class Robot {
       System.out.printf("stopped '%s': %s%n", id, stop.reason()); // Here it would brake.
       throw stop;
     }
-    System.out.printf("picked '%s'%n", id);
     return "{\"picked\": true}";
   }
 
@@ -46,7 +45,10 @@ public final class Robot {
     }
     try (ViewqClient client = connect(System.getenv())) {
       Zone zone = client.zone(arguments[0]);
-      Worker worker = Worker.builder(zone, arguments[1], List.of("pick"), Robot::pick).build();
+      Worker worker =
+          Worker.builder(zone, arguments[1], List.of("pick"), Robot::pick)
+              .onCompleted(task -> System.out.printf("completed '%s'%n", task.getId()))
+              .build();
       Runtime.getRuntime().addShutdownHook(new Thread(() -> worker.stop(Duration.ofSeconds(5))));
       worker.run();
     } catch (ViewqException e) {

@@ -26,8 +26,11 @@ def pick(job: viewq.Job) -> object:
     except viewq.JobStoppedError as stop:
         print(f"stopped {job.task.id!r}: {stop.reason}", flush=True)  # Here it would brake.
         raise
-    print(f"picked {job.task.id!r}", flush=True)
     return {"picked": True}
+
+
+def announce(task: viewq.Claim) -> None:
+    print(f"completed {task.id!r}", flush=True)
 
 
 def connect() -> viewq.Client:
@@ -46,7 +49,8 @@ def main() -> None:
     parser.add_argument("queues", nargs="*", default=["pick"])
     arguments = parser.parse_args()
     with connect() as client, contextlib.suppress(KeyboardInterrupt):
-        worker = viewq.Worker(client.zone(arguments.zone), arguments.worker, arguments.queues, pick)
+        zone = client.zone(arguments.zone)
+        worker = viewq.Worker(zone, arguments.worker, arguments.queues, pick, on_completed=announce)
         signal.signal(signal.SIGTERM, lambda *_: worker.stop(grace_s=5))
         try:
             worker.run()

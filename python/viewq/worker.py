@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Sequence
 
 from viewq.job import Job
-from viewq.records import Order
+from viewq.records import Claim, Order
 from viewq.worker_loop import STOP_PATIENCE_S, Plan, WorkerLoop
 from viewq.zone import Zone
 
@@ -31,6 +31,7 @@ class Worker:
         lease_ms: int | None = None,
         heartbeat_s: float = 2.0,
         max_resumes: int = 3,
+        on_completed: Callable[[Claim], object] = lambda _: None,
     ) -> None:
         """Starts nothing yet.
 
@@ -44,6 +45,7 @@ class Worker:
             lease_ms: of each claim and renewal. The default is the queue's.
             heartbeat_s: the longest time between renewals, which bring word of a cancel or a loss.
             max_resumes: a task that is still held after more restarts is requeued.
+            on_completed: hears that the cluster has confirmed a completion. It must be quick.
         """
         names = (queues,) if isinstance(queues, str) else tuple(queues)
         if not name or not names:
@@ -56,7 +58,17 @@ class Worker:
             raise TypeError(
                 "The handler must be a plain function. For async, use viewq.aio.Worker."
             )
-        plan = Plan(name, names, handler, concurrency, order, lease_ms, heartbeat_s, max_resumes)
+        plan = Plan(
+            name,
+            names,
+            handler,
+            concurrency,
+            order,
+            lease_ms,
+            heartbeat_s,
+            max_resumes,
+            on_completed,
+        )
         self._loop = WorkerLoop(zone, plan)
         self._thread = threading.Thread(target=self._loop.run, name=f"viewq {name}", daemon=True)
 

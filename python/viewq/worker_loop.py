@@ -45,6 +45,7 @@ class Plan:
     lease_ms: int | None
     heartbeat_s: float
     max_resumes: int
+    on_completed: Callable[[Claim], object]
 
 
 class _Held(Tenure):
@@ -245,6 +246,11 @@ class WorkerLoop:
         def take(following: list[Claim]) -> None:
             held.tell("lost")
             self._take_claims(following, now)
+            if isinstance(outcome, Completion):
+                try:
+                    plan.on_completed(task)
+                except Exception:
+                    LOG.exception("on_completed failed for task %r.", task.id)
 
         self._call(send, take, held, is_report=True)
 

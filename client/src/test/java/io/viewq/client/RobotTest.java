@@ -31,7 +31,7 @@ class RobotTest extends ScriptedTest {
   @Test
   void goesOnFromWhatItHoldsUntilAnotherTakesItsName() throws Exception {
     assertThat(run(this::receive))
-        .containsExactly("picking 't': ", "picked 't'", "SESSION_SUPERSEDED");
+        .containsExactly("picking 't': ", "completed 't'", "SESSION_SUPERSEDED");
     assertThat(completedToken).isEqualTo(5);
   }
 
@@ -40,7 +40,7 @@ class RobotTest extends ScriptedTest {
     heldAtReopening = List.of(TASK.toBuilder().setToken(6).build());
 
     assertThat(run(this::receive))
-        .containsExactly("picking 't': ", "picked 't'", "SESSION_SUPERSEDED");
+        .containsExactly("picking 't': ", "completed 't'", "SESSION_SUPERSEDED");
     assertThat(completedToken).isEqualTo(6);
   }
 
@@ -49,8 +49,7 @@ class RobotTest extends ScriptedTest {
     heldAtRead = List.of();
 
     assertThat(run(this::receiveWithRecurringId))
-        .containsExactly(
-            "picking 't': ", "picked 't'", "picking 't': ", "picked 't'", "SESSION_SUPERSEDED");
+        .containsExactly("picking 't': ", "picking 't': ", "SESSION_SUPERSEDED");
   }
 
   /** Returns what the robot prints before it fails. */

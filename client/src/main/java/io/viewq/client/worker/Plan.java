@@ -2,6 +2,8 @@ package io.viewq.client.worker;
 
 import io.viewq.client.Zone;
 import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ClaimedTask;
+import java.util.function.Consumer;
 
 /** A worker's settings, as they were when it was built. */
 final class Plan {
@@ -12,6 +14,7 @@ final class Plan {
   final int concurrency;
   final long heartbeatMillis;
   final int maxResumes;
+  final Consumer<ClaimedTask> onCompleted;
 
   Plan(Worker.Builder builder) {
     zone = builder.zone;
@@ -21,5 +24,6 @@ final class Plan {
     concurrency = builder.concurrency;
     heartbeatMillis = builder.heartbeatMillis;
     maxResumes = builder.maxResumes;
+    onCompleted = builder.onCompleted;
   }
 }

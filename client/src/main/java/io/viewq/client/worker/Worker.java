@@ -4,8 +4,10 @@ import io.viewq.client.ViewqException;
 import io.viewq.client.Zone;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimOrder;
+import io.viewq.protocol.wire.ClaimedTask;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Claims tasks, runs a handler for each, keeps their leases, and reports their outcomes. */
@@ -86,6 +88,7 @@ public final class Worker {
     int concurrency = 1;
     long heartbeatMillis = 2_000;
     int maxResumes = 3;
+    Consumer<ClaimedTask> onCompleted = task -> {};
 
     private Builder(Zone zone, String name, List<String> queues, Handler handler) {
       require(
@@ -127,6 +130,12 @@ public final class Worker {
     public Builder maxResumes(int restarts) {
       require(restarts >= 0, "maxResumes must be at least 0");
       maxResumes = restarts;
+      return this;
+    }
+
+    /** Sets who hears that the cluster has confirmed a completion. It must be quick. */
+    public Builder onCompleted(Consumer<ClaimedTask> listener) {
+      onCompleted = listener;
       return this;
     }
 

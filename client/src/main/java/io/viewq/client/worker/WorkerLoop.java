@@ -28,6 +28,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.logging.Level;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -269,7 +270,18 @@ final class WorkerLoop {
         following -> {
           task.tell(StopReason.LOST);
           takeClaims(following, now);
+          if (outcome.isCompletion()) {
+            announce(task.task);
+          }
         });
+  }
+
+  private void announce(ClaimedTask completed) {
+    try {
+      plan.onCompleted.accept(completed);
+    } catch (RuntimeException e) {
+      Outcome.LOG.log(Level.SEVERE, "onCompleted failed for task " + completed.getId() + ".", e);
+    }
   }
 
   private void takeHoldings(Holdings found) {
