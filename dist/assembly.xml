@@ -49,6 +49,7 @@
         <include>group/src/test/java/io/viewq/group/example/ReplicatedCounter.java</include>
         <include>journal/**</include>
         <include>monitoring/alerts.yml</include>
+        <include>monitoring/grafana.json</include>
         <include>protocol/src/main/protobuf/viewq.proto</include>
         <include>python/pyproject.toml</include>
         <include>python/viewq/*.py</include>

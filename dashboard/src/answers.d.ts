@@ -64,17 +64,25 @@ interface ViewEvent {
   partial: boolean;
 }
 
-interface Queue {
-  zone: string;
-  queue: string;
-  paused: boolean;
+interface Counts {
   ready: number;
   delayed: number;
+  blocked?: number;
   claimed: number;
   overdue: number;
   dead: number;
   completed: number;
+  cancelled: number;
+}
+
+interface Queue extends Counts {
+  zone: string;
+  queue: string;
+  paused: boolean;
   oldest_ready_ms?: number;
+  crash_looping?: number;
+  /** Set by the page, on a row that it could not read again. */
+  isOld?: boolean;
 }
 
 interface Task {
@@ -87,6 +95,10 @@ interface Task {
   cancel_requested?: boolean;
   holder?: string;
   lock?: string;
+  tag?: string;
+  resumed?: number;
+  crash_looping?: boolean;
+  waiting_for?: string[];
   reason?: string;
   payload?: unknown;
   result?: unknown;
@@ -94,6 +106,8 @@ interface Task {
   claimed_at?: string;
   due_at?: string;
   finished_at?: string;
+  /** As in a queue. */
+  isOld?: boolean;
 }
 
 interface TaskEvent {

@@ -52,9 +52,16 @@ export function zonePath(zone, ...segments) {
   return `v1/zones/${names.map(encodeURIComponent).join("/")}`;
 }
 
-/** @template T @param {string} path @returns {Promise<T>} */
-export async function get(path) {
-  return send(path, {});
+let nodeTimeMs = Number.NaN;
+
+/** Returns the node's clock as of its last answer, since the browser's may be wrong. */
+export function lastNodeTimeMs() {
+  return nodeTimeMs;
+}
+
+/** @template T @param {string} path @param {HeadersInit} [headers] @returns {Promise<T>} */
+export async function get(path, headers) {
+  return send(path, { headers });
 }
 
 /** Like `get`, but payloads keep their digits. @template T @param {string} path */
@@ -92,6 +99,7 @@ async function send(path, request, reviver) {
   }
   const body = parsed(text, reviver);
   if (response.ok && body) {
+    nodeTimeMs = Date.parse(response.headers.get("Date") ?? "") || nodeTimeMs;
     return body;
   }
   // A gateway's error may be JSON too, but has none of the API's codes.

@@ -6,7 +6,7 @@ import { printable, time } from "./format.js";
 const MAX_JSON_CHARS = 2_000;
 
 /** @typedef {Node | string | false | undefined} Child */
-/** @typedef {"good" | "fair" | "poor" | "bad" | ""} Tone */
+/** @typedef {"good" | "fair" | "poor" | "bad" | "busy" | ""} Tone */
 
 /**
  * @template T
@@ -119,6 +119,13 @@ export function table(columns, rows) {
 /** @param {Tone} tone @param {string} text */
 export function badge(tone, text) {
   return el("span", { className: `badge ${tone}` }, text);
+}
+
+/** Marks a row that the last refresh could not confirm. @param {boolean} [isOld] */
+export function oldMark(isOld) {
+  return (
+    isOld && el("span", { className: "badge old", title: "It could not be read again." }, "old")
+  );
 }
 
 /** Shows the whole of a name that a user chose, which must not reorder or hide the text around it.

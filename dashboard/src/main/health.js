@@ -5,7 +5,7 @@ import { counted } from "./format.js";
 /** @typedef {{tone: import("./dom.js").Tone, text: string}} Condition */
 
 /** Lower is worse. */
-export const RANK = { bad: 0, poor: 1, fair: 2, "": 3, good: 4 };
+export const RANK = { bad: 0, poor: 1, fair: 2, "": 3, busy: 3, good: 4 };
 
 /** @param {GroupHealth} group @returns {Condition} */
 export function conditionOfGroup(group) {

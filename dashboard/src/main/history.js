@@ -46,17 +46,29 @@ async function open({ zone, id }) {
   );
 }
 
+/** Names the tasks that a blocked one waits for. @param {Task} task */
+export function awaited({ waiting_for = [] }) {
+  return el(
+    "span",
+    { className: "wrapped" },
+    ...waiting_for.flatMap((id, index) => [index > 0 && ", ", userText(id)]),
+  );
+}
+
 /** @param {string} what @param {unknown} error */
 function unknown(what, error) {
   return note("problem", `${what} is not known. ${printable(messageOf(error))}`);
 }
 
 /** @param {Task} task */
-function summary({ state = "", holder, enqueued_at, claimed_at, due_at, finished_at }) {
+function summary(task) {
+  const { state = "", holder, tag, enqueued_at, claimed_at, due_at, finished_at } = task;
   /** @type {[string, import("./dom.js").Child][]} */
   const facts = [
     ["State", badge(TONES[state] ?? "", state)],
     ["Holder", userText(holder)],
+    ["Wave", userText(tag)],
+    ["Waits for", state === "blocked" && awaited(task)],
     ["Enqueued", moment(enqueued_at)],
     ["Last claimed", moment(claimed_at)],
     [state === "delayed" ? "Delayed until" : "End of lease", moment(due_at)],

@@ -2,7 +2,7 @@
 
 import { ApiError, getExactly, messageOf, zonePath } from "./api.js";
 import { counted, printable, readingsOf } from "./format.js";
-import { keyOf } from "./steady-rows.js";
+import { distinct } from "./steady-rows.js";
 import { sweep } from "./sweep.js";
 
 const MAX_TASKS = 1_000;
@@ -115,11 +115,6 @@ function tasksAndLocks(zone, name) {
       task ? [{ ...task, zone }] : [],
     ),
   ];
-}
-
-/** Keeps the last reading of each task. @param {Task[]} tasks */
-function distinct(tasks) {
-  return [...new Map(tasks.map((task) => [keyOf(task), task])).values()];
 }
 
 /** Adds the payloads and results of the first few, which a search leaves out. @param {Task[]} tasks */

@@ -1,13 +1,16 @@
 import { noteReading } from "./age.js";
 import { get, messageOf } from "./api.js";
+import { afterEachWrite } from "./confirm.js";
 import { byId, fill } from "./dom.js";
 import { time } from "./format.js";
+import { showGlance } from "./glance.js";
 import { showGroups } from "./groups.js";
 import { showNodes } from "./nodes.js";
 import { poll } from "./poll.js";
+import { enableProgress } from "./progress.js";
 import { showRates } from "./rates.js";
 import { enableRelease } from "./release.js";
-import { enableSearch, searchAgain } from "./search.js";
+import { enableSearch } from "./search.js";
 import { isSignedOut, signIn } from "./sign-in.js";
 import { showTimeline } from "./timeline.js";
 import { showVerdict, verdictOn } from "./verdict.js";
@@ -21,15 +24,12 @@ const WORK_REST_PER_GROUP_MS = 40;
 const bearer = await signIn();
 let groupCount = 0;
 let seenAtMs = Date.now();
-let hurryWork = () => {};
 
 byId("board").hidden = false;
 enableSearch(bearer);
+enableProgress(bearer);
 if (bearer.may.includes("supervise")) {
-  enableRelease(() => {
-    hurryWork();
-    searchAgain();
-  });
+  enableRelease();
 }
 if (bearer.may.includes("monitor")) {
   poll(refreshCluster);
@@ -44,16 +44,21 @@ if (bearer.may.includes("monitor")) {
   });
 }
 if (bearer.may.includes("search")) {
-  hurryWork = poll(async () => {
+  showGlance([], "looking…");
+  const hurry = poll(async () => {
     const beganAtMs = Date.now();
-    await refreshWork();
+    const isRead = await refreshWork();
     const restMs = Math.max(WORK_REST_MS, groupCount * WORK_REST_PER_GROUP_MS);
-    noteReading("stranded-age", beganAtMs, restMs);
-    noteReading("queues-age", beganAtMs, restMs);
+    if (isRead) {
+      noteReading("stranded-age", beganAtMs, restMs);
+      noteReading("queues-age", beganAtMs, restMs);
+    }
     return restMs;
   });
+  afterEachWrite(hurry);
 } else {
   byId("work").remove();
+  byId("glance").remove();
 }
 
 async function refreshCluster() {

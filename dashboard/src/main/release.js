@@ -1,20 +1,20 @@
-// The Release buttons, and the dialog that says what a release will do and what it did.
+// The Release buttons, and what their dialog says that a release will do.
 
-import { armLater, guarded, uncover } from "./aim.js";
-import { byId, el, fill, note, userText } from "./dom.js";
+import { guarded } from "./aim.js";
+import { confirm } from "./confirm.js";
+import { el, note, userText } from "./dom.js";
 import { releaser } from "./releaser.js";
 import { keyOf } from "./steady-rows.js";
 
 const RELEASABLE = ["claimed", "overdue", "dead"];
 
-/** @type {(() => void) | undefined} */
-let afterRelease;
+let isEnabled = false;
 /** @type {Queue[]} */
 let pausedQueues = [];
 
-/** Until this is called there are no buttons. @param {() => void} refresh */
-export function enableRelease(refresh) {
-  afterRelease = refresh;
+/** Until this is called there are no buttons. */
+export function enableRelease() {
+  isEnabled = true;
 }
 
 /** @param {Queue[]} queues */
@@ -25,77 +25,28 @@ export function notePaused(queues) {
 /** @param {Task} task */
 export function releaseButton(task) {
   return (
-    afterRelease !== undefined &&
+    isEnabled &&
     RELEASABLE.includes(task.state ?? "") &&
-    guarded(el("button", { type: "button", onclick: () => confirm(task) }, "Release"), keyOf(task))
+    guarded(el("button", { type: "button", onclick: () => ask(task) }, "Release"), keyOf(task))
   );
 }
 
-/**
- * @param {Task} task
- * @param {import("./releaser.js").Outcome} [failure] the last, which a second tap may close unseen
- * @param {string} typedReason
- */
-function confirm(task, failure, typedReason = "") {
-  const dialog = /** @type {HTMLDialogElement} */ (byId("dialog"));
-  const reason = el("input", {
-    placeholder: "Reason (optional)",
-    ariaLabel: "Reason",
-    maxLength: 1_000,
-    value: typedReason,
-  });
-  const status = el("div", { role: "alert" }, failure && note("problem", failure.text));
-  const verb = task.cancel_requested ? "Release and cancel" : "Release";
-  const go = el("button", { type: "button", className: "primary" }, verb);
-  const release = releaser(task);
-  const dismiss = () => {
-    dialog.close();
-    uncover();
-    if (failure) {
-      announce(task, failure);
-    }
-  };
-  go.onclick = async () => {
-    failure = undefined;
-    go.disabled = reason.disabled = true;
-    fill(status, note("quiet", "Releasing… Closing this does not stop it."));
-    const outcome = await release(reason.value);
-    afterRelease?.();
-    // By now the dialog may be closed, or about another task.
-    if (!dialog.open || !dialog.contains(go)) {
-      announce(task, outcome);
-    } else if (outcome.kind === "cancel_requested") {
-      confirm({ ...task, cancel_requested: true }, outcome, reason.value);
-    } else if (outcome.kind === "done") {
-      dismiss();
-      announce(task, outcome);
-    } else {
-      failure = outcome;
-      fill(status, note("problem", outcome.text, outcome.mayRetry && " Trying again is safe."));
-      fill(go, outcome.mayRetry ? "Try again" : verb);
-      go.disabled = !outcome.mayRetry; // Hidden, it would let Close move under the finger.
-    }
-  };
-  const close = el("button", { type: "button", onclick: dismiss }, "Close");
-  fill(
-    dialog,
-    el("h2", {}, el("span", {}, "Release ", ...nameOf(task), "?")),
-    ...consequences(task),
-    task.reason && note("quiet", "Last given back because: ", userText(task.reason)),
+/** @param {Task} task @param {import("./write-once.js").Outcome} [failure] */
+function ask(task, failure, reason = "") {
+  confirm({
+    verb: "Release",
+    subject: () => [userText(task.id), " in ", userText(task.zone)],
+    consequences: [
+      ...consequences(task),
+      task.reason && note("quiet", "Last given back because: ", userText(task.reason)),
+    ],
+    button: task.cancel_requested ? "Release and cancel" : "Release",
+    progress: "Releasing",
+    write: releaser(task),
     reason,
-    status,
-    el("footer", {}, close, go),
-  );
-  dialog.oncancel = dismiss;
-  armLater(go, dialog);
-  if (!dialog.open) {
-    dialog.showModal();
-  }
-}
-
-/** @param {Task} task */
-function nameOf({ id, zone }) {
-  return [userText(id), " in ", userText(zone)];
+    failure,
+    askAgain: (refusal, typed) => ask({ ...task, cancel_requested: true }, refusal, typed),
+  });
 }
 
 /** @param {Task} task */
@@ -124,17 +75,4 @@ function consequences({ zone, queue, state, holder, lock, attempt, cancel_reques
       : el("p", {}, "The task becomes ready for another device.", pause),
     lock !== undefined && el("p", {}, "Its lock ", userText(lock), " becomes free at once."),
   ];
-}
-
-/** Says how a release ended, once its dialog is closed. @param {Task} task @param {import("./releaser.js").Outcome} outcome */
-function announce(task, { kind, text }) {
-  const notice = el(
-    "div",
-    { className: `notice ${kind === "done" ? "good" : "bad"}` },
-    el("span", {}, el("b", {}, ...nameOf(task), ": "), text),
-  );
-  notice.append(el("button", { type: "button", onclick: () => notice.remove() }, "Dismiss"));
-  // They cover the top of the page, so a success gives way to the next outcome.
-  byId("notices").querySelector(".good")?.remove();
-  byId("notices").append(notice);
 }

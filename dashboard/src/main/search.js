@@ -1,11 +1,14 @@
 // Shows the tasks that go by a name, and keeps them up to date until the search is closed.
 
 import { noteReading } from "./age.js";
+import { afterEachWrite } from "./confirm.js";
 import { byId, el, fill, inputById, jsonText, note, show, userText } from "./dom.js";
 import { folded, number, printable } from "./format.js";
+import { followLinks, goTo, linkTo } from "./links.js";
 import { lookUp, withContents } from "./look-up.js";
 import { poll } from "./poll.js";
-import { arrange, forgetRows } from "./steady-rows.js";
+import { arrange, forgetRows, keyOf } from "./steady-rows.js";
+import { withOld } from "./sweep.js";
 import { taskTable } from "./tasks.js";
 
 const MAX_ROWS = 100;
@@ -29,12 +32,20 @@ export function enableSearch(bearer) {
   form.hidden = false;
   form.onsubmit = (event) => {
     event.preventDefault();
-    begin(bearer, inputById("search-name").value, inputById("search-zone").value);
+    goTo({ find: inputById("search-name").value, zone: inputById("search-zone").value });
   };
-  byId("found-close").onclick = () => {
+  byId("found-close").onclick = () => goTo({});
+  afterEachWrite(() => hurry());
+  followLinks((wanted) => {
     current.abort();
-    byId("found").hidden = true;
-  };
+    const [name, zone] = [wanted.get("find"), wanted.get("zone") ?? ""];
+    byId("found").hidden = !name;
+    if (name) {
+      inputById("search-name").value = name;
+      inputById("search-zone").value = zone;
+      begin(bearer, name, zone);
+    }
+  });
 }
 
 /** @param {string[]} names may repeat */
@@ -43,19 +54,17 @@ export function offerZones(names) {
   show("zones", zones, () => zones.map((value) => el("option", { value })));
 }
 
-export function searchAgain() {
-  hurry();
-}
-
 /** @param {Bearer} bearer @param {string} name @param {string} zone */
 function begin(bearer, name, zone) {
-  current.abort();
   current = new AbortController();
   const abandoned = current.signal;
   byId("found").hidden = false;
   byId("found-age").hidden = true;
   fill(byId("found-name"), userText(name.trim()));
+  byId("found-link").setAttribute("href", linkTo({ find: name, zone }));
   forgetRows("found-tasks");
+  /** @type {Task[]} */
+  let known = [];
   show("found-tasks", "looking", () => [note("empty", "Looking…")]);
   hurry = poll(async () => {
     const beganAtMs = Date.now();
@@ -63,7 +72,8 @@ function begin(bearer, name, zone) {
     const restMs = restAfter(findings, Date.now() - beganAtMs);
     const content = await contentOf(findings, zone, bearer.zone_prefix);
     if (!abandoned.aborted) {
-      const rows = arrange("found-tasks", content.rows);
+      known = withOld(content.rows, findings.gap ? known : [], keyOf).slice(0, MAX_ROWS);
+      const rows = arrange("found-tasks", known);
       show("found-tasks", [content, rows], () => render(content, rows));
       byId("found-age").hidden = false;
       noteReading("found-age", beganAtMs, restMs);
@@ -102,14 +112,14 @@ async function contentOf({ tasks, gap, none, limit }, zone, prefix) {
 
 /** @param {Awaited<ReturnType<typeof contentOf>>} content
  * @param {ReturnType<typeof arrange>} rows */
-function render({ unlisted, elsewhere, gap, none, limit }, rows) {
+function render({ rows: fresh, unlisted, elsewhere, gap, none, limit }, rows) {
   if (rows.length === 0) {
     return gap
       ? [note("problem", `Not known. ${printable(gap)}`)]
       : [note("empty", none), limit && note("problem", limit)];
   }
   return [
-    gap && note("problem", `Incomplete. ${printable(gap)}`),
+    gap && note("problem", `${fresh.length > 0 ? "Incomplete" : "Not known"}. ${printable(gap)}`),
     elsewhere > 0 && note("problem", `Found ${number(elsewhere)} outside the zone that you named.`),
     taskTable(rows, gap !== "", COLUMNS),
     limit && note("quiet", limit),

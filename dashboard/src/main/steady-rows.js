@@ -12,6 +12,11 @@ export function keyOf({ zone, id }) {
   return JSON.stringify([zone, id]);
 }
 
+/** Keeps the last reading of each task. @param {Task[]} tasks */
+export function distinct(tasks) {
+  return [...new Map(tasks.map((task) => [keyOf(task), task])).values()];
+}
+
 /** @param {Task | Gap} row @returns {row is Gap} */
 export function isGap(row) {
   return "gapPx" in row;

@@ -3,6 +3,7 @@
 import { get } from "./api.js";
 
 const MAX_PAGE_SIZE = 1_000;
+const MAX_OLD_ROWS = 5_000;
 
 /**
  * @template T
@@ -34,4 +35,15 @@ export async function sweep(kind, query, most, enough) {
     items: swept.items.slice(0, most),
     isCut: swept.isCut || swept.items.length > most,
   };
+}
+
+/**
+ * Adds those of the earlier rows that an incomplete reading lacks, marked as old.
+ * @template {{isOld?: boolean}} T @param {T[]} fresh @param {T[]} earlier @param {(row: T) => string} keyOf
+ * @returns {T[]}
+ */
+export function withOld(fresh, earlier, keyOf) {
+  const seen = new Set(fresh.map(keyOf));
+  const missing = earlier.filter((row) => !seen.has(keyOf(row))).slice(-MAX_OLD_ROWS);
+  return [...fresh, ...missing.map((row) => ({ ...row, isOld: true }))];
 }

@@ -1,7 +1,21 @@
-import { badge, el, moment, table, userText } from "./dom.js";
-import { historyButton, TONES } from "./history.js";
+import { lastNodeTimeMs } from "./api.js";
+import { badge, el, moment, oldMark, table, userText } from "./dom.js";
+import { duration } from "./format.js";
+import { awaited, historyButton, TONES } from "./history.js";
 import { releaseButton } from "./release.js";
 import { isGap } from "./steady-rows.js";
+import { setLink } from "./task-set.js";
+
+const TICK_MS = 1_000;
+
+// The text changes in place, so that a row need not be drawn anew under a finger.
+setInterval(() => {
+  /** @type {NodeListOf<HTMLElement>} */
+  const ages = document.querySelectorAll("[data-since]");
+  for (const { firstChild, dataset } of ages) {
+    /** @type {Text} */ (firstChild).data = ageOf(dataset.since ?? "");
+  }
+}, TICK_MS);
 
 /**
  * @param {(Task | import("./steady-rows.js").Gap)[]} rows
@@ -16,10 +30,22 @@ export function taskTable(rows, isPartial, extraColumns = []) {
     { title: "Task", cell: ({ id }) => userText(id) },
     { title: "Holder", cell: ({ holder }) => userText(holder) },
     { title: "Lock", cell: ({ lock }) => userText(lock) },
-    { title: "Reason", cell: ({ reason }) => userText(reason) },
+    {
+      title: "Reason",
+      cell: (task) =>
+        task.state === "blocked" ? ["waits for ", awaited(task)] : userText(task.reason),
+    },
+    {
+      title: "Wave",
+      cell: ({ zone, tag }) => tag !== undefined && setLink({ zone, kind: "tag", name: tag }),
+    },
     ...extraColumns,
     { title: "Time", cell: latestTime },
-    { title: "", isNumber: true, cell: (task) => [historyButton(task), " ", releaseButton(task)] },
+    {
+      title: "",
+      isNumber: true,
+      cell: (task) => [historyButton(task), " ", !task.isOld && releaseButton(task)],
+    },
   ];
   const absence = isPartial ? "Not known: this list is incomplete." : "A task has left this list.";
   return table(
@@ -47,13 +73,31 @@ function latestTime({ state = "", enqueued_at, claimed_at, due_at, finished_at }
     cancelled: ["finished", finished_at],
   };
   const [label, at] = times[state] ?? ["enqueued", enqueued_at];
-  return at === undefined ? [] : [el("small", {}, label), " ", moment(at)];
+  if (at === undefined) {
+    return [];
+  }
+  return [state === "overdue" && overdueFor(at), el("small", {}, label), " ", moment(at)];
+}
+
+/** @param {string} dueAt */
+function overdueFor(dueAt) {
+  const age = el("b", { className: "overdue-for" }, ageOf(dueAt));
+  age.dataset.since = dueAt;
+  return age;
+}
+
+/** @param {string} at */
+function ageOf(at) {
+  const ageMs = lastNodeTimeMs() - Date.parse(at);
+  return Number.isNaN(ageMs) ? " " : `${duration(Math.max(0, ageMs))} `;
 }
 
 /** A task without a state is one that its worker holds. @param {Task} task */
-function badges({ state = "held", holder, cancel_requested }) {
+function badges({ state = "held", holder, cancel_requested, crash_looping, resumed, isOld }) {
   return [
     badge(TONES[state] ?? "", state),
+    oldMark(isOld),
+    crash_looping && el("div", {}, badge("bad", `crash loop: resumed ${resumed} times`)),
     cancel_requested && holder !== undefined && el("div", {}, badge("fair", "cancel requested")),
   ];
 }

@@ -4,7 +4,7 @@ import { el, show } from "./dom.js";
 import { counted, number } from "./format.js";
 import { conditionOfGroup, conditionOfNode, RANK, siteOfGroup } from "./health.js";
 
-/** @typedef {{tone: import("./dom.js").Tone, headline: string, detail: string}} Verdict */
+/** @typedef {{tone: import("./dom.js").Tone, headline: string, detail: string, advice?: string}} Verdict */
 
 const MAX_NAMED = 5;
 
@@ -31,7 +31,29 @@ export function verdictOn({ groups, directory, nodes, sites = [] }) {
       ...troubles,
       ...doubt,
     ].join(" "),
+    advice: adviceOn(groups, nodes),
   };
+}
+
+/** Says what an outage means on the floor. @param {GroupHealth[]} groups @param {NodeHealth[]} nodes */
+function adviceOn(groups, nodes) {
+  const waiting = groups.filter(({ state }) => state === "waiting");
+  if (waiting.length === 0) {
+    return undefined;
+  }
+  const needed = new Set(waiting.flatMap((group) => group.not_ready).map(({ node }) => node));
+  const absent = nodes
+    .filter(({ node, problem }) => problem && needed.has(node))
+    .map(({ node }) => node);
+  const remedy =
+    absent.length > 0
+      ? `Have ${listed(absent)} started or reconnected`
+      : "Have the network between the nodes checked";
+  return (
+    `Devices in ${waiting.length === groups.length ? "all" : "some"} zones are being refused. ` +
+    "They keep the tasks that they hold, and retry by themselves, so do not hand their work out again. " +
+    `${remedy}: service then resumes by itself. The command viewq status says what each group waits for.`
+  );
 }
 
 /** Says which sites an outage spares. @param {GroupHealth[]} groups @param {Site[]} sites */
@@ -112,9 +134,15 @@ function verdictOnGroups(groups) {
 
 /** @param {Verdict} verdict */
 export function showVerdict(verdict) {
-  const { tone, headline, detail } = verdict;
+  const { tone, headline, detail, advice } = verdict;
   document.title = RANK[tone] < RANK[""] ? `(!) viewq: ${headline}` : "viewq";
   show("verdict", verdict, () => [
-    el("div", { className: `verdict ${tone}` }, el("strong", {}, headline), detail),
+    el(
+      "div",
+      { className: `verdict ${tone}` },
+      el("strong", {}, headline),
+      detail,
+      advice && el("p", {}, advice),
+    ),
   ]);
 }

@@ -1,17 +1,18 @@
 // Gathers the queues and the stranded tasks, which only groups that serve can tell.
 
 import { messageOf } from "./api.js";
-import { badge, note, show } from "./dom.js";
 import { counted, number } from "./format.js";
+import { showGlance } from "./glance.js";
 import { showQueues } from "./queues.js";
 import { notePaused } from "./release.js";
 import { offerZones } from "./search.js";
-import { arrange } from "./steady-rows.js";
-import { sweep } from "./sweep.js";
-import { taskTable } from "./tasks.js";
+import { distinct, keyOf } from "./steady-rows.js";
+import { showStranded } from "./stranded.js";
+import { sweep, withOld } from "./sweep.js";
+import { keyOfQueue, noteWaits } from "./trends.js";
 
 const MAX_QUEUES = 5_000;
-const MAX_TASKS_IN_A_STATE = 200;
+const MAX_TASKS_IN_A_STATE = 1_000;
 const MAX_SWEEP_MS = 8_000;
 
 /**
@@ -19,28 +20,49 @@ const MAX_SWEEP_MS = 8_000;
  * @typedef {import("./sweep.js").Swept<T>} Swept
  */
 
+/** @type {Queue[]} */
+let queues = [];
+/** @type {Task[]} */
+let tasks = [];
+
+/** Returns whether the node answered. Rows that could not be read again stay, marked as old. */
 export async function refreshWork() {
   try {
     /** @type {Swept<Queue>} */
-    const queues = await briefSweep("queues", {}, MAX_QUEUES);
-    showQueues(queues.items, gapsIn([queues], "queues"));
-    showCounts(queues.items, queues.isCut || queues.unavailable > 0);
-    notePaused(queues.items);
-    offerZones(queues.items.map(({ zone }) => zone));
-    showStranded([await stranded("overdue", queues), await stranded("dead", queues)]);
+    const counts = await briefSweep("queues", {}, MAX_QUEUES);
+    noteWaits(counts.items);
+    queues = withOld(counts.items, counts.unavailable > 0 ? queues : [], keyOfQueue);
+    showQueues(queues, gapsIn([counts], "queues"));
+    showGlance(queues, counts.isCut || counts.unavailable > 0 ? "incomplete" : "");
+    notePaused(queues);
+    offerZones(queues.map(({ zone }) => zone));
+    const sweeps = [
+      await stranded("overdue", counts),
+      await stranded("dead", counts),
+      await stranded("crash_looping", counts),
+    ];
+    const isPartial = sweeps.some((swept) => swept.unavailable > 0);
+    tasks = withOld(
+      distinct(sweeps.flatMap((swept) => swept.items)),
+      isPartial ? tasks : [],
+      keyOf,
+    );
+    showStranded(tasks, gapsIn(sweeps, "tasks"));
+    return true;
   } catch (error) {
-    showQueues([], messageOf(error));
-    showCounts([], true);
-    showStranded([], messageOf(error));
+    showQueues(withOld([], queues, keyOfQueue), messageOf(error));
+    showGlance(queues, "old");
+    showStranded(withOld([], tasks, keyOf), messageOf(error));
+    return false;
   }
 }
 
 /**
  * Spares the groups a search where the counts have shown that it would find nothing.
- * @param {"overdue" | "dead"} state @param {Swept<Queue>} queues @returns {Promise<Swept<Task>>}
+ * @param {"overdue" | "dead" | "crash_looping"} state @param {Swept<Queue>} queues @returns {Promise<Swept<Task>>}
  */
 async function stranded(state, queues) {
-  return queues.isCut || queues.items.some((queue) => queue[state] > 0)
+  return queues.isCut || queues.items.some((queue) => queue[state])
     ? briefSweep("tasks", { state }, MAX_TASKS_IN_A_STATE)
     : { ...queues, items: [] };
 }
@@ -62,30 +84,4 @@ function gapsIn(sweeps, things) {
   return sweeps.some((swept) => swept.isCut)
     ? `Only the first ${number(found)} were fetched. The command line lists all ${things}.`
     : "";
-}
-
-/** @param {Queue[]} queues @param {boolean} isPartial */
-function showCounts(queues, isPartial) {
-  const atLeast = isPartial ? "at least " : "";
-  const overdue = queues.reduce((sum, queue) => sum + queue.overdue, 0);
-  const dead = queues.reduce((sum, queue) => sum + queue.dead, 0);
-  show("stranded-counts", [overdue, dead, isPartial], () => [
-    overdue > 0 && badge("poor", `${atLeast}${number(overdue)} overdue`),
-    " ",
-    dead > 0 && badge("bad", `${atLeast}${number(dead)} dead`),
-  ]);
-}
-
-/** @param {Swept<Task>[]} sweeps */
-function showStranded(sweeps, gaps = gapsIn(sweeps, "tasks")) {
-  const tasks = arrange(
-    "stranded",
-    sweeps.flatMap((swept) => swept.items),
-  );
-  show("stranded", [tasks, gaps], () => [
-    gaps && note("problem", gaps),
-    tasks.length > 0
-      ? taskTable(tasks, gaps !== "")
-      : !gaps && note("empty", "No task is overdue or dead."),
-  ]);
 }

@@ -104,11 +104,16 @@ test("the longest wait can be brought to the top, past 100 deeper queues", async
     }
     await route.fulfill({ json: answer });
   });
-  await sees(page, "#queues", "none of them deeper");
+  await sees(page, "#queues-pages", /1–50 of 10\d/);
   assert.doesNotMatch(await page.locator("#queues").innerText(), /forgotten/);
 
   await page.getByLabel("Order of queues").selectOption("Longest wait first");
   await sees(page, "#queues tbody tr:first-child", /forgotten 13 h/);
-  await sees(page, "#queues", "none of them waiting longer");
+  await page.getByLabel("Order of queues").selectOption("Deepest first");
+  for (const place of ["51–100", "101–"]) {
+    await page.locator("#queues-pages").getByRole("button", { name: "Next" }).click();
+    await sees(page, "#queues-pages", place);
+  }
+  await sees(page, "#queues tr", "forgotten");
   await page.unrouteAll({ behavior: "ignoreErrors" });
 });

@@ -101,7 +101,7 @@ test("a hidden tab asks for nothing", async (t) => {
 
 test("a list of queues that was cut does not claim to have the deepest", async (t) => {
   const page = await openDashboard(t);
-  const counts = { ready: 1, delayed: 0, claimed: 0, overdue: 0, dead: 0 };
+  const counts = { ready: 1, delayed: 0, blocked: 0, claimed: 0, overdue: 0, dead: 0 };
   const queues = Array.from({ length: 1_000 }, (_, at) => ({
     zone: "z",
     queue: `q${at}`,
@@ -120,12 +120,12 @@ test("a list is said to be cut only if a task is missing", async (t) => {
     cluster.run("enqueue", "many", "pick", ...Array(count).fill("0"));
     cluster.run("claim", "many", "pick", "--max", String(count), "--lease", "1ms");
   };
-  strand(200);
+  strand(1_000);
   const page = await openDashboard(t);
   await page.goto(cluster.url(1));
 
-  await page.locator("#stranded tbody tr").nth(199).waitFor();
+  await sees(page, "#stranded-pages", "1–50 of 1,000");
   assert.equal(await page.locator("#stranded .problem").count(), 0);
   strand(1);
-  await sees(page, "#stranded", "Only the first 200");
+  await sees(page, "#stranded", "Only the first 1,000");
 });

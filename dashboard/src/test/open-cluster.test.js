@@ -178,6 +178,7 @@ test("failures count down to a lost quorum, which the page survives", async (t) 
 
   await cluster.kill(3);
   await sees(page, "#verdict", /16 of 16 groups not serving.*The directory is not serving/);
+  await sees(page, "#verdict", /Devices in all zones are being refused.*Have n3, n4, n5 started/);
   await page.reload();
   await sees(page, "#group", /Group 0: not serving.*waiting for/);
   await sees(page, "#stranded", "could not answer");

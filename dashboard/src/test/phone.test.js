@@ -151,6 +151,8 @@ test("a task whose group does not answer is not said to have left the list", asy
   });
 
   await releaseButton(page, "silent-2").waitFor({ state: "detached" });
-  assert.match(await page.locator("#stranded .gap").innerText(), /Not known/);
+  await sees(page, "#stranded tr:has(.old)", "silent-2");
+  await sees(page, "#stranded .problem", "1 group could not answer");
+  assert.doesNotMatch(await page.locator("#stranded").innerText(), /has left/);
   await page.unrouteAll({ behavior: "ignoreErrors" });
 });

@@ -42,7 +42,9 @@ test("a read-only token sees every node and zone, and no Release", async (t) => 
   await sees(page, "#verdict", "3 of 3 nodes ready");
   await sees(page, "#stranded tr", "wh07-dock");
   await sees(page, "#stranded tr", "wh08-dock");
-  assert.equal(await page.getByRole("button", { name: "Release" }).count(), 0);
+  await page.locator("#queues").getByRole("link").first().click();
+  await sees(page, "#progress", "1 dead");
+  assert.equal(await page.getByRole("button", { name: /Release|Recall|Redrive/ }).count(), 0);
 
   await page.reload();
   await page.getByRole("button", { name: "Sign out" }).click();

@@ -1,0 +1,63 @@
+// The dashboard's writes. Like any client's, each keeps one operation ID through all its tries.
+
+import { ApiError, messageOf, post, zonePath } from "./api.js";
+
+/**
+ * @typedef {object} Outcome
+ * @property {"done" | "refused" | "unsure" | "changed"} kind the last means that it was refused,
+ *   and that the user must be asked again
+ * @property {string} text
+ * @property {boolean} [mayRetry]
+ */
+
+/** A write that happens at most once, however often it is sent. */
+export class WriteOnce {
+  /** @type {string | undefined} */
+  #operationId;
+  #mayBeApplied = false;
+
+  /** @param {string} zone @param {string} verb */
+  constructor(zone, verb) {
+    this.zone = zone;
+    this.verb = verb;
+  }
+
+  /**
+   * @template {object} T
+   * @param {object} body @param {keyof T} field one that every result has @returns {Promise<T>}
+   */
+  async send(body, field) {
+    this.#operationId ??= await newOperationId(this.zone);
+    try {
+      /** @type {T} */
+      const result = await post(zonePath(this.zone, this.verb), this.#operationId, body);
+      if (result[field] === undefined) {
+        throw new ApiError(0, "The answer was not a node's.");
+      }
+      return result;
+    } catch (error) {
+      // A browser repeats a POST by itself if its connection breaks, so this may answer a second copy.
+      this.#mayBeApplied ||= !(error instanceof ApiError && error.isRefusal) || error.isPassing;
+      throw error;
+    }
+  }
+
+  /**
+   * Describes an error that is not the operation's own result.
+   * @param {unknown} error @param {string} doubt @param {string} denial @returns {Outcome}
+   */
+  failed(error, doubt, denial) {
+    const mayRetry = error instanceof ApiError && error.isPassing;
+    return this.#mayBeApplied
+      ? { kind: "unsure", text: `${messageOf(error)} ${doubt}`, mayRetry }
+      : { kind: "refused", text: `${messageOf(error)} ${denial}`, mayRetry };
+  }
+}
+
+/** @param {string} zone */
+async function newOperationId(zone) {
+  const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  /** @type {{session: string}} */
+  const { session } = await post(zonePath(zone, "sessions"), key, {});
+  return `${session}:1`;
+}

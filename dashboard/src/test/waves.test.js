@@ -1,0 +1,199 @@
+// Waves, changes in bulk, long lists and links, on a phone and on a tablet.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { find, launch, openTab, photograph, sees } from "./browser.js";
+import { Cluster } from "./cluster.js";
+import { press } from "./supervising.js";
+
+/** @typedef {import("playwright-core").Page} Page */
+
+const DEVICES = {
+  phone: { viewport: { width: 390, height: 664 }, hasTouch: true, isMobile: true },
+  tablet: { viewport: { width: 820, height: 1100 }, hasTouch: true, isMobile: true },
+};
+
+const browser = await launch();
+const cluster = new Cluster(1, "--groups", "2");
+before(() => cluster.mend());
+after(() => Promise.all([browser.close(), cluster.close()]));
+
+/** @param {import("node:test").TestContext} t @param {(page: Page) => Promise<unknown>} [prepare] */
+async function open(t, link = "", device = DEVICES.tablet, prepare) {
+  const page = await openTab(t, browser, cluster.url(1), device);
+  await prepare?.(page);
+  await page.goto(cluster.url(1) + link);
+  return page;
+}
+
+/** @param {string} zone @param {number} count @param {string[]} options */
+function enqueue(zone, count, ...options) {
+  cluster.run("enqueue", zone, "pick", ...Array(count).fill("0"), ...options);
+}
+
+/** @param {Page} page @param {string} name */
+function tap(page, name) {
+  return page.getByRole("button", { name }).tap();
+}
+
+for (const [zone, device] of Object.entries(DEVICES)) {
+  test(`a wave is followed and recalled on a ${zone}`, async (t) => {
+    const tag = "<b>wave</b> 7/#&";
+    enqueue(zone, 300, "--tag", tag);
+    enqueue(zone, 5);
+    const { tasks } = cluster.run("claim", zone, "pick", "--max", "78");
+    const done = tasks
+      .slice(3)
+      .flatMap((/** @type {{id: string, token: number}} */ it) => [it.id, String(it.token)]);
+    cluster.run("complete", zone, ...done);
+    const page = await open(t, "", device);
+
+    await page.getByLabel("The wave's zone").fill(zone);
+    await page.getByLabel("The wave's tag").fill(`${tag} `);
+    await tap(page, "Show");
+    await sees(page, "#progress", /25% finished: 75 of 300 tasks75 completed3 claimed222 ready/);
+    assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= screen.width));
+    await photograph(page, `wave-${zone}`);
+
+    await tap(page, "Recall all");
+    await sees(page, "dialog", `Recall wave ${tag} in ${zone}?222 tasks will be cancelled`);
+    await sees(page, "dialog", "Devices hold 3 more tasks");
+    await photograph(page, `recall-${zone}`);
+    await press(page, "Recall 225 tasks");
+
+    await sees(page, "#notices", "222 tasks cancelled, and 3 held");
+    await sees(page, "#progress", "99% finished");
+    assert.equal(cluster.run("queues", zone, "pick").ready, 5);
+  });
+}
+
+test("a recall whose answer is lost spares the tasks that came after it", async (t) => {
+  enqueue("lost", 4, "--tag", "w");
+  const page = await open(t, "#zone=lost&tag=w");
+  const slow = { status: 504, json: { error: { code: "outcome_unknown", message: "Not yet." } } };
+  await page.route("**/cancel", (route) => route.fulfill(slow), { times: 1 });
+  await page.route("**/cancel", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await tap(page, "Recall all");
+  await press(page, "Recall 4 tasks");
+  await sees(page, "dialog", "It may have begun");
+
+  enqueue("lost", 2, "--tag", "w");
+  await press(page, "Try again");
+
+  await sees(page, "#notices", "4 tasks cancelled");
+  assert.equal(cluster.run("tag", "lost", "w").ready, 2);
+});
+
+test("dead work shows at a glance, has pages and a filter, and is redriven", async (t) => {
+  cluster.run("configure", "dead", "pick", "--max-attempts", "1", "--on-overdue", "requeue");
+  enqueue("dead", 119);
+  enqueue("dead", 1, "--id", "Needle");
+  cluster.run("claim", "dead", "pick", "--max", "120", "--lease", "1ms");
+  cluster.run("configure", "resting", "pack", "--paused", "true");
+  const page = await open(t);
+
+  await tap(page, "Paused queues 1");
+  assert.deepEqual(await page.locator("#queues tbody a").allInnerTexts(), ["pack"]);
+  await tap(page, "Dead tasks 120");
+  await sees(page, "#stranded-pages", "1–50 of 120");
+  await tap(page, "Next");
+  await sees(page, "#stranded-pages", "51–100 of 120");
+  await page.getByLabel("Filter tasks").fill("needle");
+  await sees(page, "#stranded tbody", /^deaddeadNeedleIts lease ran out on its last attempt/);
+  assert.equal(await page.locator("#stranded tbody tr").count(), 1);
+
+  await page.getByLabel("Order of queues").selectOption("Deepest first");
+  await page.locator("#queues tr", { hasText: "deadpick" }).getByRole("link").tap();
+  await page.getByLabel("State of tasks").selectOption("Dead tasks");
+  for (const place of ["Page 2", "Page 3"]) {
+    await page.locator("#progress").getByRole("button", { name: "Next" }).tap();
+    await sees(page, "#progress-pages", place);
+  }
+  await sees(page, "#progress-tasks tr:last-child", "Needle");
+  await photograph(page, "queue-tablet");
+  await tap(page, "Redrive the dead");
+  await page.getByLabel("Reason").fill("scanner mended");
+  await press(page, "Redrive 120 tasks");
+
+  await sees(page, "#glance", "Dead tasks0");
+  const { state, reason } = cluster.run("task", "dead", "Needle");
+  assert.deepEqual({ state, reason }, { state: "ready", reason: "scanner mended" });
+});
+
+test("tasks that fall overdue while the dialog is open are asked about", async (t) => {
+  cluster.strand("more", "a", "robot-a", "pallet-a");
+  const page = await open(t, "#zone=more&queue=pick");
+  await tap(page, "Take back the overdue");
+  await sees(page, "dialog", "carrying out 1 overdue task.");
+
+  cluster.strand("more", "b", "robot-b", "pallet-b");
+  await sees(page, "#progress-counts", "2 overdue");
+  await press(page, "Release 1 task");
+
+  await sees(page, "dialog", "Nothing was changed");
+  assert.equal(cluster.run("queues", "more", "pick").overdue, 2);
+  await press(page, "Release 2 tasks");
+  await sees(page, "#notices", "2 overdue tasks released");
+});
+
+test("a search has a link, and says what a blocked task waits for", async (t) => {
+  enqueue("steps", 1, "--id", "pack 9/#&");
+  const page = await open(t);
+  await find(page, "pack 9/#&");
+  const link = await page.locator("#found-link").getAttribute("href");
+  assert.equal(page.url(), cluster.url(1) + link);
+
+  const other = await open(t, link ?? "", DEVICES.phone, (tab) =>
+    tab.route("**/v1/tasks?name=*", async (route) => {
+      const answer = await (await route.fetch()).json();
+      for (const task of answer.tasks) {
+        Object.assign(task, { state: "blocked", waiting_for: ["pick-9"] });
+      }
+      await route.fulfill({ json: answer });
+    }),
+  );
+
+  await sees(other, "#found tr", /blocked.*pack 9.*waits for pick-9/);
+  await other.unrouteAll({ behavior: "ignoreErrors" });
+  await page.goBack();
+  await page.locator("#found").waitFor({ state: "hidden" });
+});
+
+test("a failed refresh keeps the rows, marked as old", async (t) => {
+  cluster.strand("kept", "order-k");
+  const page = await open(t, "#find=order-k", DEVICES.phone);
+  const panels = ["#queues", "#stranded", "#found"];
+  await Promise.all(panels.map((panel) => sees(page, `${panel} tr:not(:has(.old))`, "kept")));
+
+  await page.route(/v1\/(queues|tasks)\?/, (route) => route.abort());
+
+  await Promise.all(panels.map((panel) => sees(page, `${panel} tr:has(.old)`, "kept")));
+  await sees(page, "#glance", /Overdue tasks\d+ old/);
+  assert.equal(await page.getByRole("button", { name: "Release" }).count(), 0);
+  await photograph(page, "old-rows");
+  await page.unrouteAll();
+  await page.locator(".old").first().waitFor({ state: "detached" });
+});
+
+test("a wait's trend and a task's time overdue do not go by the browser's date", async (t) => {
+  enqueue("trend", 1);
+  cluster.strand("trend", "order-t");
+  const time = Date.now() + 30 * 86_400_000;
+  const page = await open(t, "", DEVICES.tablet, (tab) => tab.clock.install({ time }));
+
+  await sees(page, "#stranded tr", /order-t.*\d (s|min) since/);
+  await sees(page, "#queues tr", /trendpick.*rising/);
+});
+
+test("a task that crashes its device is listed though its lease runs", async (t) => {
+  cluster.run("configure", "crash", "pick", "--max-attempts", "1");
+  enqueue("crash", 1, "--id", "poison");
+  for (const _ of [0, 1, 2]) {
+    cluster.run("claim", "crash", "pick", "--worker", "robot-c");
+  }
+  const page = await open(t);
+
+  await tap(page, "Crash loops 1");
+
+  await sees(page, "#stranded tbody", /^claimedcrash loop: resumed 2 timescrashpoisonrobot-c/);
+});
