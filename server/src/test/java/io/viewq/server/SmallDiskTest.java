@@ -71,7 +71,7 @@ class SmallDiskTest {
       Runtime.getRuntime().halt(0);
     }
 
-    private static void halt(Throwable failure) {
+    static void halt(Throwable failure) {
       failure.printStackTrace();
       Runtime.getRuntime().halt(1);
     }
@@ -207,6 +207,11 @@ class SmallDiskTest {
   @Test
   void aCheckupFindsThatTheDiskIsLow() throws Exception {
     runWithSmallDisk(FillingChild.class);
+  }
+
+  @Test
+  void aFullDiskDrainsByARecallAndByWorkWhileItsEventsAreKept() throws Exception {
+    runWithSmallDisk(FullDiskDrain.class);
   }
 
   private void runWithSmallDisk(Class<?> program, String... arguments) throws Exception {
