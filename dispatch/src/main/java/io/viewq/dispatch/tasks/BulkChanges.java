@@ -1,6 +1,5 @@
 package io.viewq.dispatch.tasks;
 
-import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.TaskState;
@@ -111,15 +110,16 @@ record BulkChanges(Tables tables, Lifecycle lifecycle, long nowMillis) {
     BulkWalk walk = new BulkWalk(tables, operation);
     while (tables.budget().takeStep()) {
       tables.room().make();
-      Key key = walk.next();
-      if (key == null) {
+      IndexEntry next = walk.next();
+      if (next == null) {
+        tables.runs().endWalk();
         tables.bulk().remove(operation);
         if (!tables.bulk().sparedBy(operation).isEmpty()) {
           tables.jobs().add(new IndexRemoval(operation.spared));
         }
         return true;
       }
-      Task task = Linked.row(tables.find(key), key);
+      Task task = tables.runs().rowOf(next);
       if (operation.isPending(task)) {
         change(operation, task);
       }

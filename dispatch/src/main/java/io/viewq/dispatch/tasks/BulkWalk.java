@@ -25,7 +25,7 @@ record BulkWalk(Tables tables, BulkOperation operation) {
    * <p>Where tasks are in the order of their arrival, it passes all new ones at once. So a producer
    * cannot keep the operation from ending.
    */
-  @Nullable Key next() {
+  @Nullable IndexEntry next() {
     TaskQueue queue =
         operation.queue == null ? null : tables.queues().find(operation.zone, operation.queue);
     IndexEntry entry = null;
@@ -48,7 +48,7 @@ record BulkWalk(Tables tables, BulkOperation operation) {
         isAmongNew || !concerns(state)
             ? Rank.after(rank.value()).inQueue(rank.queue())
             : rank.next();
-    return entry.target();
+    return entry;
   }
 
   private @Nullable IndexEntry nextIn(TaskQueue queue) {

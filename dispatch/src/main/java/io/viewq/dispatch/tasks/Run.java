@@ -138,6 +138,17 @@ final class Run {
     return task;
   }
 
+  /** Returns those of the slots whose tasks have the ticket. */
+  long withTicket(long among, long ticket) {
+    for (long left = among; left != 0; left &= left - 1) {
+      long own = slots[Long.numberOfTrailingZeros(left) * FIELDS + TICKET];
+      if (own >= ticket) {
+        return own == ticket ? Long.lowestOneBit(left) : 0;
+      }
+    }
+    return 0;
+  }
+
   /** Returns those of the slots whose tasks have the id. */
   long withId(long among, String id) {
     return matching(among, id, false);

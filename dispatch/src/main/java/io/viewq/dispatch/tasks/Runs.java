@@ -3,7 +3,9 @@ package io.viewq.dispatch.tasks;
 import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.store.Key;
 import io.viewq.protocol.wire.TaskState;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,7 @@ final class Runs {
   private static final int QUEUE_SHARE = 128;
   private static final int CACHE_SHARE = 4;
 
+  private static final int MOST_WALKED_RUNS = 16;
   private static final int REMEMBERED_PRIORITIES = 1 << 11;
 
   /** Some slots of a run, whose tasks are still there. */
@@ -56,6 +59,9 @@ final class Runs {
 
   /** Listings and bulk cancellations name one task of a run after another. */
   private @Nullable Run lastFound;
+
+  /** A tag's tasks come by ticket, and so from the runs of all their priorities in turn. */
+  private final Deque<Run> walked = new ArrayDeque<>();
 
   Runs(RunRows rows, Indexes indexes, LiveTasks live, Queues queues) {
     this.rows = rows;
@@ -148,6 +154,33 @@ final class Runs {
   @Nullable Task takeOut(Key task) {
     Slots slots = slotsOf(task, 0);
     return slots == null ? null : takeOutAndShrink(slots);
+  }
+
+  /**
+   * Returns the row of a task that a walk over many has reached, wherever the task was. Finding and
+   * reading its run anew for each task would take longer than all the rest of its change.
+   */
+  Task rowOf(IndexEntry entry) {
+    for (Run run : walked) {
+      long slot = run.withTicket(run.all(), entry.rank().ticket());
+      if (slot != 0 && rows.isLive(run.number) && (rows.present(run) & slot) != 0) {
+        return takeOutAndShrink(new Slots(run, slot));
+      }
+    }
+    Task task = live.find(entry.target());
+    if (task != null) {
+      return task;
+    }
+    Slots slots = Linked.row(slotsOf(entry.target(), 0), entry.target());
+    if (walked.size() == MOST_WALKED_RUNS) {
+      walked.removeLast();
+    }
+    walked.addFirst(slots.run());
+    return takeOutAndShrink(slots);
+  }
+
+  void endWalk() {
+    walked.clear();
   }
 
   /**
@@ -277,6 +310,9 @@ final class Runs {
     Task task = takeOut(queue, slots);
     if (rows.isLive(run.number) && rows.shrinkIfSparse(queue, run)) {
       lastFound = null; // Its slots may now be others.
+      if (walked.removeIf(it -> it.number == run.number)) {
+        walked.addFirst(rows.peek(run.key));
+      }
     }
     return task;
   }

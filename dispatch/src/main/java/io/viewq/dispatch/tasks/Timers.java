@@ -17,6 +17,9 @@ final class Timers {
    */
   static final int ALARMS_PER_RUN = 1_000;
 
+  /** A step can take 20 microseconds, and every claim of the group waits for the whole run. */
+  private static final int STEPS_PER_RUN = 512;
+
   private final Tables tables;
 
   private final Lifecycle lifecycle;
@@ -91,7 +94,7 @@ final class Timers {
 
   /** Returns whether any is left. */
   private boolean advanceJobs(int mostSteps, long nowMillis) {
-    tables.budget().allowSteps(mostSteps);
+    tables.budget().allowSteps(Math.min(mostSteps, STEPS_PER_RUN));
     tables.jobs().advance(tables, lifecycle, nowMillis);
     return !tables.jobs().isEmpty();
   }
