@@ -318,14 +318,7 @@ final class History implements Observer {
   /** Returns the tasks whose hold an unknown write may have ended or changed. */
   Set<TaskName> uncertainTasks() {
     Set<TaskName> tasks = new HashSet<>();
-    for (Request request : unknownWrites()) {
-      TaskName.heldIn(request).ifPresent(tasks::add);
-      request
-          .getWrite()
-          .getComplete()
-          .getTasksList()
-          .forEach(task -> tasks.add(new TaskName(request.getZone(), task.getTask())));
-    }
+    unknownWrites().forEach(request -> tasks.addAll(TaskName.allHeldIn(request)));
     return tasks;
   }
 }

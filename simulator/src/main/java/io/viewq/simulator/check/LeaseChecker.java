@@ -67,7 +67,7 @@ final class LeaseChecker extends Checker {
       case Delivered delivered -> noteDelivery(delivered.replica(), delivered.after());
       case ViewDelivered delivered -> noteDelivery(delivered.replica(), delivered.after());
       case Requested(var attempt) ->
-          TaskName.heldIn(attempt.operation().request()).ifPresent(touched::add);
+          touched.addAll(TaskName.allHeldIn(attempt.operation().request()));
       case Answered answered ->
           answered.result().ifPresent(reply -> check(answered.attempt().operation(), reply));
       default -> {}

@@ -1,8 +1,10 @@
 package io.viewq.simulator.check;
 
+import io.viewq.protocol.wire.Completion;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
 import io.viewq.simulator.observe.Operation;
+import java.util.List;
 import java.util.Optional;
 
 /** A task's id, which is unique only in its zone. */
@@ -23,6 +25,14 @@ record TaskName(String zone, String id) {
           default -> Optional.empty();
         };
     return id.map(task -> new TaskName(request.getZone(), task));
+  }
+
+  /** The same, with all those of a completion of many. */
+  static List<TaskName> allHeldIn(Request request) {
+    List<Completion> many = request.getWrite().getComplete().getTasksList();
+    return many.isEmpty()
+        ? heldIn(request).stream().toList()
+        : many.stream().map(it -> new TaskName(request.getZone(), it.getTask())).toList();
   }
 
   @Override
