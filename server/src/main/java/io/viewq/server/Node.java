@@ -26,6 +26,7 @@ import io.viewq.server.host.HostedReplicas;
 import io.viewq.server.host.ReplicaTap;
 import io.viewq.server.host.Surroundings;
 import io.viewq.server.loop.IoLoop;
+import io.viewq.server.loop.ReadInterval;
 import io.viewq.server.loop.Threads;
 import io.viewq.server.peer.Identity;
 import io.viewq.server.peer.PeerPort;
@@ -47,6 +48,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -192,7 +194,9 @@ public final class Node implements AutoCloseable {
     backend = new NodeBackend(host, router, surroundings, directory, tokens, relaying, relay);
 
     closers.push(PeerPort.open(identity, this::acceptorFor, failed)::close);
-    EventLoopGroup loops = Threads.startLoops("client", sizing.clientThreads());
+    ReadInterval interval = new ReadInterval(host::requests, InstantSource.system());
+    EventLoopGroup loops =
+        Threads.startPacedLoops("client", sizing.clientThreads(), interval::nanosToNextRead);
     closers.push(() -> loops.shutdownGracefully(0, 0, MILLISECONDS).awaitUninterruptibly());
     Address address = config.address();
     String listenHost = config.local(address.port()).getHostString();

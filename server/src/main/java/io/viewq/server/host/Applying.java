@@ -8,6 +8,7 @@ import io.viewq.server.loop.Alarms;
 import io.viewq.server.loop.Budget;
 import io.viewq.server.loop.Workers;
 import io.viewq.server.topology.KnownZones;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * What a node's dispatchers share.
@@ -15,6 +16,7 @@ import io.viewq.server.topology.KnownZones;
  * @param waiting bounds the requests that no dispatcher has seen yet
  * @param admitted bounds those that the dispatchers have under way
  * @param deadlines has a thread that no disk can block; see {@link WatchedRequest}
+ * @param requests counts those that have been offered
  */
 record Applying(
     Workers workers,
@@ -22,7 +24,8 @@ record Applying(
     RequestMemory admitted,
     Alarms deadlines,
     HolderWaits holders,
-    KnownZones zones) {
+    KnownZones zones,
+    LongAdder requests) {
   Applying(HostThreads threads, MemoryPlan memory, int groups, KnownZones zones, Clock clock) {
     this(
         threads.appliers(),
@@ -33,6 +36,7 @@ record Applying(
             memory.largeInFlightBytes()),
         threads.deadlines(),
         new HolderWaits(clock, zones),
-        zones);
+        zones,
+        new LongAdder());
   }
 }

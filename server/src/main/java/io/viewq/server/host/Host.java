@@ -118,6 +118,11 @@ public final class Host {
     ordering.loop().every(Mover.PERIOD_MILLIS, tenants::passWaitsOn);
   }
 
+  /** Counts the requests that have come for this node's replicas. */
+  public long requests() {
+    return applying.requests().sum();
+  }
+
   public HolderWaits holderWaits() {
     return applying.holders();
   }

@@ -16,6 +16,7 @@ import io.viewq.server.loop.Budget;
 import io.viewq.server.loop.Strand;
 import io.viewq.server.loop.Workers.Haste;
 import io.viewq.server.topology.SiteNodes;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -28,6 +29,7 @@ public final class HostedGroup {
   private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
 
   private final Budget waiting;
+  private final LongAdder requests;
   private final Alarms deadlines;
   private final Clock clock;
   private final Strand strand;
@@ -53,6 +55,7 @@ public final class HostedGroup {
     this.clock = node.clock();
     this.deadlines = applying.deadlines();
     this.waiting = applying.waiting();
+    this.requests = applying.requests();
     this.strand = new Strand(applying.workers(), this::endTurn);
     this.toReplica = new ToReplica(thread.loop());
     this.standing = new Standing(clock);
@@ -135,6 +138,7 @@ public final class HostedGroup {
 
   /** Queues a request, or returns false if the apply threads are too far behind. For any thread. */
   public boolean offer(ValidRequest request, Caller caller) {
+    requests.increment();
     int bytes = Requests.decodedBytes(request.request()) + REQUEST_OVERHEAD_BYTES;
     if (!waiting.tryTake(bytes)) {
       return false;

@@ -28,6 +28,7 @@ public final class IoLoop implements Scheduler, AutoCloseable {
   private final Consumer<Throwable> failed;
   private final Thread thread;
   private final ManualIoEventLoop netty;
+  private final Runnable wakeup;
   private final Agenda work = new Agenda();
   private final Agenda output = new Agenda();
   private final Queue<Runnable> forNextPass = new ConcurrentLinkedQueue<>();
@@ -46,6 +47,7 @@ public final class IoLoop implements Scheduler, AutoCloseable {
             return forNextPass.isEmpty();
           }
         };
+    wakeup = netty::wakeup;
   }
 
   @Override
@@ -93,7 +95,7 @@ public final class IoLoop implements Scheduler, AutoCloseable {
 
   @Override
   public void wake() {
-    netty.wakeup();
+    Wakeups.request(wakeup);
   }
 
   @Override
@@ -127,6 +129,7 @@ public final class IoLoop implements Scheduler, AutoCloseable {
   }
 
   private void run() {
+    Wakeups wakeups = Wakeups.ofThisThread();
     while (!netty.isShuttingDown()) {
       for (Runnable task = forNextPass.poll(); task != null; task = forNextPass.poll()) {
         task.run();
@@ -134,7 +137,9 @@ public final class IoLoop implements Scheduler, AutoCloseable {
       work.run();
       afterWork.run();
       output.run();
+      wakeups.flush();
       passes.step();
+
       netty.run(UNTIL_WOKEN, TASK_NANOS);
     }
     while (!netty.isTerminated()) {

@@ -29,6 +29,7 @@ public final class WorkerThreads implements Workers, AutoCloseable {
   }
 
   private final List<Worker> workers = new ArrayList<>();
+  private final Runnable wakeup = this::wakeIfNeeded;
 
   // These are guarded by this object's lock. A strand has one turn in them at most.
   private final Line urgent = new Line();
@@ -65,7 +66,6 @@ public final class WorkerThreads implements Workers, AutoCloseable {
 
   @Override
   public void schedule(Strand strand, Haste haste) {
-    Worker helper;
     synchronized (this) {
       long nowNanos = System.nanoTime();
       Haste earlier = strand.wanted;
@@ -78,7 +78,14 @@ public final class WorkerThreads implements Workers, AutoCloseable {
           enqueue(strand, haste, nowNanos);
         }
       }
-      helper = takeHelper(nowNanos);
+    }
+    Wakeups.request(wakeup);
+  }
+
+  private void wakeIfNeeded() {
+    Worker helper;
+    synchronized (this) {
+      helper = takeHelper(System.nanoTime());
     }
     wake(helper);
   }
@@ -178,9 +185,15 @@ public final class WorkerThreads implements Workers, AutoCloseable {
     }
 
     private void run() {
+      Wakeups wakeups = Wakeups.ofThisThread();
       Turn turn = null;
       while (!isClosed) {
         turn = next(this, turn);
+        if (turn == null || turn.haste != Haste.URGENT) {
+          wakeups.flush();
+        } else {
+          wakeups.flushIfDue();
+        }
         if (turn != null) {
           turn.strand.takeTurn(turn.haste, progress);
         }

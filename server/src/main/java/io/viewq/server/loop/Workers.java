@@ -1,6 +1,5 @@
 package io.viewq.server.loop;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
@@ -14,7 +13,7 @@ public interface Workers {
   enum Haste {
     /** Nobody is waiting for it. */
     LEISURELY(MILLISECONDS.toNanos(20)),
-    URGENT(MICROSECONDS.toNanos(250));
+    URGENT(MILLISECONDS.toNanos(1));
 
     final long patienceNanos;
 

@@ -68,6 +68,19 @@ final class WorkerThreadsTest {
   }
 
   @Test
+  void aWakeupThatATurnAsksForComesAfterThatTurn() {
+    List<String> steps = new ArrayList<>();
+    CompletableFuture<List<String>> woken = new CompletableFuture<>();
+    Strand strand = new Strand(workers, () -> steps.add("end of turn"));
+    strand.addEvent(() -> Wakeups.request(() -> woken.complete(List.copyOf(steps))));
+    strand.askForTurn(Haste.URGENT);
+
+    workers.start();
+
+    assertThat(woken.join()).containsExactly("end of turn");
+  }
+
+  @Test
   void aStrandThatBlocksHoldsUpNoOther() throws InterruptedException {
     workers.start();
     CompletableFuture<Void> blocked = new CompletableFuture<>();

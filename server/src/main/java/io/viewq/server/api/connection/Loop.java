@@ -5,11 +5,13 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.util.concurrent.AbstractEventExecutor;
 import io.netty.util.concurrent.EventExecutor;
 import io.viewq.dispatch.holders.Intake;
 import io.viewq.group.Clock;
 import io.viewq.server.loop.Budget;
 import io.viewq.server.loop.ReplyBacklog;
+import io.viewq.server.loop.Wakeups;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -61,6 +63,7 @@ public final class Loop {
   private final AtomicReference<@Nullable Exchange> newestReply = new AtomicReference<>();
 
   private final AtomicLong postedBytes = new AtomicLong();
+  private final Runnable wakeup = this::wakeForReplies;
 
   Loop(
       EventExecutor thread,
@@ -166,7 +169,22 @@ public final class Loop {
       exchange.link = older;
     } while (!newestReply.compareAndSet(older, exchange));
     if (older == null) {
-      execute(this::deliverReplies);
+      enqueue(this::deliverReplies);
+    }
+    Wakeups.request(wakeup);
+  }
+
+  private void enqueue(Runnable task) {
+    try {
+      ((AbstractEventExecutor) thread).lazyExecute(task);
+    } catch (RejectedExecutionException e) {
+      emptied.complete(null);
+    }
+  }
+
+  private void wakeForReplies() {
+    if (newestReply.get() != null) {
+      execute(() -> {});
     }
   }
 

@@ -1,0 +1,58 @@
+package io.viewq.server.loop;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.function.LongSupplier;
+
+/**
+ * How often a node reads its clients' sockets: at once while requests are few, and every one or two
+ * milliseconds when they are many. What is read together stays together through every thread, link
+ * and sync, so a request waits once and all of its steps are batched.
+ *
+ * <p>Reads fall on multiples of the interval by the wall clock, so that a node's loops read
+ * together. So do nodes whose clocks agree, which then share their syncs. Nothing else depends on
+ * that clock. Any thread may call it.
+ */
+public final class ReadInterval {
+  private static final int SAMPLE_MILLIS = 100;
+
+  /** The interval is a millisecond for each so many requests a second. */
+  static final int REQUESTS_PER_STEP = 1_500;
+
+  static final int LONGEST_MILLIS = 2;
+
+  private record Sample(long atMillis, long requests, long intervalNanos) {}
+
+  private final LongSupplier requests;
+  private final InstantSource clock;
+  private volatile Sample last = new Sample(0, 0, 0);
+
+  /** Takes what counts the node's requests. */
+  public ReadInterval(LongSupplier requests, InstantSource clock) {
+    this.requests = requests;
+    this.clock = clock;
+  }
+
+  @SuppressWarnings("JavaInstantGetSecondsGetNano") // Each interval divides a second.
+  public long nanosToNextRead() {
+    Instant now = clock.instant();
+    long intervalNanos = sampleAt(now.toEpochMilli()).intervalNanos;
+    return intervalNanos == 0 ? 0 : intervalNanos - now.getNano() % intervalNanos;
+  }
+
+  private Sample sampleAt(long nowMillis) {
+    Sample before = last;
+    long millis = Math.abs(nowMillis - before.atMillis);
+    if (millis < SAMPLE_MILLIS) {
+      return before;
+    }
+    long count = requests.getAsLong();
+    long steps = (count - before.requests) * 1_000 / millis / REQUESTS_PER_STEP;
+    Sample next =
+        new Sample(nowMillis, count, MILLISECONDS.toNanos(Math.min(steps, LONGEST_MILLIS)));
+    last = next;
+    return next;
+  }
+}
