@@ -4,11 +4,10 @@ import io.viewq.group.AwakeClock;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.FailureDetector;
 import io.viewq.group.detector.Pace;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * The failure detector's present verdicts on the nodes that it watches, this one included.
@@ -22,7 +21,7 @@ public final class Suspicions {
   private static final long SLOW_MILLIS = 10_000;
 
   private final AwakeClock awake;
-  private final Set<NodeId> trusted = new HashSet<>();
+  private final BitSet trusted = new BitSet();
   private final Map<NodeId, String> reasons = new HashMap<>();
   private final Map<NodeId, Long> stuckSince = new HashMap<>();
   private final Map<NodeId, Long> stuckUntil = new HashMap<>();
@@ -30,11 +29,11 @@ public final class Suspicions {
 
   Suspicions(NodeId self, AwakeClock awake) {
     this.awake = awake;
-    trusted.add(self);
+    trusted.set(self.number());
   }
 
   public void suspect(NodeId node, String why) {
-    trusted.remove(node);
+    trusted.clear(node.number());
     reasons.put(node, why);
     stuckSince.remove(node);
     stuckUntil.remove(node);
@@ -42,13 +41,13 @@ public final class Suspicions {
 
   /** Suspects a node that is still in contact. */
   public void stuck(NodeId node) {
-    trusted.remove(node);
+    trusted.clear(node.number());
     reasons.put(node, FailureDetector.STUCK);
     stuckSince.putIfAbsent(node, awake.now());
   }
 
   public void trust(NodeId node) {
-    trusted.add(node);
+    trusted.set(node.number());
     reasons.remove(node);
     if (stuckSince.remove(node) != null) {
       stuckUntil.put(node, awake.now());
@@ -64,7 +63,7 @@ public final class Suspicions {
   }
 
   public boolean trusts(NodeId node) {
-    return trusted.contains(node);
+    return trusted.get(node.number());
   }
 
   /** Whether the two nodes hear each other, and so have compared their milestones. */

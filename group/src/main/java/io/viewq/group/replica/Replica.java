@@ -42,6 +42,7 @@ import io.viewq.group.transfer.SnapshotDonor;
 import io.viewq.group.transfer.SnapshotReceiver;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +63,7 @@ public final class Replica implements Group {
   private final Application application;
   private final Outbox outbox;
   private final Barriers barriers;
+  private final Consumer<Message.BarrierReply> ownBarrier;
   private final Deliverer deliverer;
   private final Search search;
   private final SnapshotDonor donor;
@@ -73,6 +75,8 @@ public final class Replica implements Group {
 
   private CompletableFuture<Void> foundingRecorded = CompletableFuture.completedFuture(null);
   private long unnotedBytes;
+  private @Nullable Route route;
+  private @Nullable Phase routedPhase;
 
   /**
    * Recovers from the journal. The application hears nothing before the first {@link #drain}. Every
@@ -88,6 +92,7 @@ public final class Replica implements Group {
     crossCheck = new CrossCheck(local);
     outbox = new Outbox(local);
     barriers = new Barriers(local, application);
+    ownBarrier = barriers::onReply;
     deliverer = new Deliverer(local, application, outbox, saved);
     search = new Search(local);
     donor = new SnapshotDonor(local, application);
@@ -224,7 +229,7 @@ public final class Replica implements Group {
     do {
       sendToSequencer();
       switch (phase) {
-        case Sequencing(Sequencer sequencer) -> sequencer.step(barriers::onReply);
+        case Sequencing(Sequencer sequencer) -> sequencer.step(ownBarrier);
         case Following(Follower follower) ->
             follower.step(
                 allegiance.isWilling() && reporter.status().ready(), receiver.snapshotIndex());
@@ -249,7 +254,10 @@ public final class Replica implements Group {
   }
 
   private void sendToSequencer() {
-    Route route = route();
+    if (route == null || !isRouteCurrent(route)) {
+      route = findRoute();
+      routedPhase = allegiance.phase();
+    }
     if (route == null) {
       outbox.interrupt();
       barriers.interrupt();
@@ -259,8 +267,15 @@ public final class Replica implements Group {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality") // Equal ones only have the route found again.
+  private boolean isRouteCurrent(Route known) {
+    return routedPhase == allegiance.phase()
+        && known.view() == local.log().lastView()
+        && known.view().epoch().equals(local.state().promised());
+  }
+
   /** A member may send once its own log holds a view of the present epoch that includes it. */
-  private @Nullable Route route() {
+  private @Nullable Route findRoute() {
     View view = local.log().lastView();
     if (view == null
         || !view.epoch().equals(local.state().promised())

@@ -31,6 +31,9 @@ final class Membership {
 
   /** Returns a view to follow the stable one, if any is called for and could become stable. */
   Optional<View> propose(View current, OptionalLong outageMillis) {
+    if (outageMillis.isEmpty() && !moves.isWanted(current) && !needsOtherMembers(current)) {
+      return Optional.empty();
+    }
     Stream<Change> opening =
         outageMillis.isPresent()
             ? opening(current, outageMillis.getAsLong()).stream()
@@ -43,6 +46,16 @@ final class Membership {
     return firstOf(opening, current, quorums::canServeSlowly)
         .or(() -> firstOf(Stream.concat(joins, removals), current, quorums::canServe))
         .or(() -> firstOf(moves.steps(current), current, quorums::canMoveTo));
+  }
+
+  private boolean needsOtherMembers(View current) {
+    for (NodeId node : current.lineup().replicas()) {
+      Progress replica = replicas.of(node);
+      if (mustGo(replica, current) || (!replica.votesIn(current) && mayJoin(replica, current))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private Optional<View> firstOf(Stream<Change> changes, View current, Predicate<View> isViable) {

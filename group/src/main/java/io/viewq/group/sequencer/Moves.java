@@ -34,6 +34,12 @@ final class Moves {
     this.replicas = replicas;
   }
 
+  /** Whether a move is under way or wished for. If not, there are no {@link #steps}. */
+  boolean isWanted(View current) {
+    return !current.lineup().isSettled()
+        || local.whereabouts().assignment().wish().version() > current.lineup().wish().version();
+  }
+
   /** Returns the steps that might follow a stable view, the best first. */
   Stream<Change> steps(View current) {
     Lineup lineup = current.lineup();

@@ -9,6 +9,7 @@ import io.viewq.group.local.Silence;
 import io.viewq.group.message.Message;
 import io.viewq.group.message.Report;
 import io.viewq.group.message.Standing;
+import org.jspecify.annotations.Nullable;
 
 /** What the sequencer knows of one replica in its epoch, itself included. */
 final class Progress {
@@ -35,6 +36,10 @@ final class Progress {
   private long absentAt = Integer.MIN_VALUE;
   private boolean inStep;
   private boolean wasInStep;
+
+  // The last answer of votesIn, which each acknowledgement asks of every replica.
+  private @Nullable View judgedView;
+  private boolean votes;
 
   Progress(Local local, NodeId node) {
     this.local = local;
@@ -66,8 +71,13 @@ final class Progress {
   }
 
   void introduce(Report report) {
-    incarnation = report.incarnation();
-    standing = report.standing();
+    become(report.incarnation(), report.standing());
+  }
+
+  private void become(Incarnation incarnation, Standing standing) {
+    this.incarnation = incarnation;
+    this.standing = standing;
+    judgedView = null;
   }
 
   /** Takes an acknowledgement, and returns false if it is from the replica's earlier self. */
@@ -76,13 +86,12 @@ final class Progress {
       if (ack.round() < round) {
         return false;
       }
-      incarnation = ack.incarnation();
-      standing = ack.standing();
+      become(ack.incarnation(), ack.standing());
       match = 0;
       inStep = false;
     }
-    if (ack.standing() == Standing.VOTER) {
-      standing = Standing.VOTER;
+    if (ack.standing() == Standing.VOTER && !isVoter()) {
+      become(incarnation, Standing.VOTER);
     }
     silence.restart();
     if (ack.match() > match) {
@@ -136,8 +145,13 @@ final class Progress {
   }
 
   /** Whether its word counts towards a majority of that view. Every member has a seat. */
+  @SuppressWarnings("ReferenceEquality") // An equal view only has it worked out again.
   boolean votesIn(View view) {
-    return isVoter() && isAdmittedIn(view.roster()) && view.members().contains(node);
+    if (view != judgedView) {
+      judgedView = view;
+      votes = isVoter() && isAdmittedIn(view.roster()) && view.members().contains(node);
+    }
+    return votes;
   }
 
   boolean isResponsive() {

@@ -117,8 +117,11 @@ final class Quorums {
    */
   long reserveMatch() {
     View view = latestView();
-    ToLongFunction<Progress> match =
-        replica -> replica.votesIn(view) && replica.isInStep() ? replica.match() : 0;
+    long[] match = scratch();
+    for (int i = 0; i < match.length; i++) {
+      Progress replica = replicas.get(i);
+      match[i] = replica.votesIn(view) && replica.isInStep() ? replica.match() : 0;
+    }
     int reserve = view.lineup().majority() + 1;
     return ranked(reserve + 1, match) == 0 ? 0 : ranked(reserve, match);
   }
@@ -150,24 +153,35 @@ final class Quorums {
   private long reachedByVoters(View view, ToLongFunction<Progress> value) {
     Roster latestRoster = latestView().roster();
     boolean isPast = view.index() < latestView().index();
-    return ranked(
-        view.lineup().majority(),
-        replica ->
-            replica.votesIn(view) && (!isPast || replica.isAdmittedIn(latestRoster))
-                ? value.applyAsLong(replica)
-                : 0);
+    long[] values = scratch();
+    for (int i = 0; i < values.length; i++) {
+      Progress replica = replicas.get(i);
+      boolean counts = replica.votesIn(view) && (!isPast || replica.isAdmittedIn(latestRoster));
+      values[i] = counts ? value.applyAsLong(replica) : 0;
+    }
+    return ranked(view.lineup().majority(), values);
   }
 
   /** Returns the highest value that at least {@code count} replicas have reached. */
   private long ranked(int count, ToLongFunction<Progress> value) {
+    long[] values = scratch();
+    for (int i = 0; i < values.length; i++) {
+      values[i] = value.applyAsLong(replicas.get(i));
+    }
+    return ranked(count, values);
+  }
+
+  private static long ranked(int count, long[] values) {
+    Arrays.sort(values);
+    return count > values.length ? 0 : values[values.length - count];
+  }
+
+  /** Returns room for one value of each replica. */
+  private long[] scratch() {
     if (scratch.length != replicas.size()) {
       scratch = new long[replicas.size()];
     }
-    for (int i = 0; i < scratch.length; i++) {
-      scratch[i] = value.applyAsLong(replicas.get(i));
-    }
-    Arrays.sort(scratch);
-    return count > scratch.length ? 0 : scratch[scratch.length - count];
+    return scratch;
   }
 
   private View latestView() {

@@ -37,6 +37,7 @@ public final class Sequencer {
   private final ServiceWatch service;
 
   private View view;
+  private long confirmedRound;
   private long ableAt;
   private long votersSufficedAt;
 
@@ -149,9 +150,12 @@ public final class Sequencer {
     replicas
         .own()
         .update(new Message.Ack(epoch, rounds.current(), incarnation, standing, log.synced(), 0));
-    log.stabilize(quorums.stableIndex());
-
-    long confirmedRound = quorums.confirmedRound();
+    if (log.stable() < log.last()) {
+      log.stabilize(quorums.stableIndex());
+    }
+    if (confirmedRound < rounds.current()) {
+      confirmedRound = quorums.confirmedRound();
+    }
     service.update(confirmedRound);
     if (rounds.hasBarriers()) {
       rounds.answerBarriers(

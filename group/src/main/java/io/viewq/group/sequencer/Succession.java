@@ -77,6 +77,10 @@ final class Succession {
         return;
       }
     }
+    if (view.lineup().replicas().getFirst().equals(local.self())) {
+      preferred = null;
+      return;
+    }
     // An heir that reaches fewer replicas would cut some off, so it does not get the role back.
     Stream<Progress> ahead =
         replicas
