@@ -63,6 +63,11 @@ final class Admission {
     return !ownWaits.isCrowded() && !shared.waits.isCrowded();
   }
 
+  /** Whether every call that was admitted is over. */
+  boolean isEmpty() {
+    return heapBytes == 0;
+  }
+
   void take(Request request) {
     int heap = heapBytesOf(request);
     heapBytes += heap;

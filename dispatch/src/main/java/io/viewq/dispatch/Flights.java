@@ -43,7 +43,13 @@ final class Flights {
       long seq,
       long after,
       boolean afterApplied,
-      long fingerprint) {}
+      long fingerprint) {
+    /** The operation ID tells nearly all apart, and hashing a bearer takes longer than the rest. */
+    @Override
+    public int hashCode() {
+      return 31 * session.hashCode() + Long.hashCode(seq);
+    }
+  }
 
   private record Flight(
       long tag, long sentMillis, int work, long diskBytes, @Nullable Copy copy, List<Call> calls) {}

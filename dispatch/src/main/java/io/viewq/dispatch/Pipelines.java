@@ -100,6 +100,10 @@ final class Pipelines {
     }
   }
 
+  boolean hasStalled() {
+    return !stalled.isEmpty();
+  }
+
   /** Removes the hopeless among the held calls, and hands over those that follow ended ones. */
   void sweep(Predicate<Call> isHopeless, Consumer<Call> removed, Consumer<Call> send) {
     for (Pipeline pipeline : List.copyOf(stalled)) {

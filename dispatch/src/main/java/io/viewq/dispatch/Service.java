@@ -72,6 +72,7 @@ final class Service {
   private final FairQueue queue = new FairQueue();
   private final DeferredCalls deferred = new DeferredCalls();
   private final Pipelines pipelines = new Pipelines();
+  private final Consumer<Call> sendAgain = this::sendAgain;
 
   private @Nullable RevocationCopier copier;
   private @Nullable ZoneFollower zoneFollower;
@@ -288,7 +289,7 @@ final class Service {
     tick();
   }
 
-  void tick() {
+  private void expireCalls() {
     long nowMillis = clock.monotonicMillis();
     waiters.expire(nowMillis);
     boolean out = standing.isOut();
@@ -313,6 +314,12 @@ final class Service {
     if (!admission.hasRoomToWait() && nowMillis >= nextPurgeMillis) {
       nextPurgeMillis = nowMillis + PURGE_INTERVAL_MILLIS;
       waiters.endWaitsIf(Call::isAbandoned);
+    }
+  }
+
+  void tick() {
+    if (!admission.isEmpty() || pipelines.hasStalled()) {
+      expireCalls();
     }
     timekeeper.sendIfDueBy(standing.groupMillis());
     if (copier != null) {
@@ -339,9 +346,11 @@ final class Service {
     long nowMillis = clock.monotonicMillis();
     largeCalls.endPauses(nowMillis);
     if (standing.isServing()) {
-      deferred.releaseIfRested(nowMillis, this::sendAgain);
+      deferred.releaseIfRested(nowMillis, sendAgain);
       // Parked claims go first, as they have waited longer than any that is pending.
-      waiters.wake(state::claimable, call -> queue.add(call, nowMillis));
+      if (waiters.hasPromisingQueues()) {
+        waiters.wake(state::claimable, call -> queue.add(call, nowMillis));
+      }
       sendQueued(nowMillis);
       waiters.moveUnparkedTo(pending);
       routePending(nowMillis);

@@ -92,6 +92,11 @@ final class Waiters implements StateMachine.Listener {
     }
   }
 
+  /** Whether {@link #wake} has anything to look at. */
+  boolean hasPromisingQueues() {
+    return !promising.isEmpty();
+  }
+
   boolean hasAny() {
     return !waitEnds.isEmpty() || !unparked.isEmpty() || readers.hasAny() || !results.isEmpty();
   }

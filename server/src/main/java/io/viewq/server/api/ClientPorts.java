@@ -16,6 +16,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.viewq.group.Clock;
 import io.viewq.protocol.Framing;
 import io.viewq.server.SystemClock;
+import io.viewq.server.api.binary.Descriptions;
 import io.viewq.server.api.binary.NativeConnection;
 import io.viewq.server.api.binary.Throttles;
 import io.viewq.server.api.binary.Watchers;
@@ -123,6 +124,7 @@ public final class ClientPorts implements AutoCloseable {
     TokenVerifier tokens = secured == null ? null : secured.security().tokens();
     Map<Loop, Throttles> throttles = new ConcurrentHashMap<>();
     Map<Loop, Watchers> watchers = new ConcurrentHashMap<>();
+    Descriptions descriptions = new Descriptions(backend::mapVersion, backend::clusterMap);
     try {
       ports.listen(
           httpAddress,
@@ -138,6 +140,7 @@ public final class ClientPorts implements AutoCloseable {
                   new Gate(tokens),
                   throttles.computeIfAbsent(loop, _ -> new Throttles()),
                   watchers.computeIfAbsent(loop, _ -> Watchers.start(backend, loop::execute)),
+                  descriptions,
                   backend),
           NativeConnection.plainTextRefusal());
       ports.beginAccepting(tokens);

@@ -24,6 +24,7 @@ final class ReplicaHost {
   private final Replica replica;
   private final Group input;
   private volatile Assignment assignment;
+  private volatile boolean isLeaving;
 
   ReplicaHost(
       int group,
@@ -33,7 +34,7 @@ final class ReplicaHost {
       Application application) {
     this.group = group;
     this.self = node.self();
-    this.assignment = assignment;
+    setAssignment(assignment);
     this.loop = thread.loop();
     this.drain = loop.work().item(() -> peek().drain());
     Environment environment =
@@ -68,11 +69,16 @@ final class ReplicaHost {
 
   /** Whether the group is moving away from this node. For any thread. */
   boolean isLeaving() {
-    return !assignment.wish().wants(self);
+    return isLeaving;
+  }
+
+  private void setAssignment(Assignment newest) {
+    assignment = newest;
+    isLeaving = !newest.wish().wants(self);
   }
 
   void assign(Assignment newest) {
-    assignment = newest;
+    setAssignment(newest);
     touch().assign(newest);
   }
 

@@ -12,6 +12,31 @@ import java.util.function.Consumer;
  * Only what a client waits for wakes that thread. All methods are for the dispatcher's turns.
  */
 final class ToReplica implements Group {
+  // Not lambdas: under the node's compiler flags, making one is a call into the JVM.
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Multicast(byte[] message) implements Consumer<Group> {
+    @Override
+    public void accept(Group to) {
+      to.multicast(message);
+    }
+  }
+
+  private record Applied(Checkpoint checkpoint) implements Consumer<Group> {
+    @Override
+    public void accept(Group to) {
+      to.applied(checkpoint);
+    }
+  }
+
+  private record Batch(List<Consumer<Group>> calls, ReplicaHost replica) implements Runnable {
+    @Override
+    public void run() {
+      for (Consumer<Group> call : calls) {
+        call.accept(replica.input());
+      }
+    }
+  }
+
   private final Scheduler ordering;
   private List<Consumer<Group>> calls = new ArrayList<>();
   private boolean isAwaited;
@@ -22,7 +47,7 @@ final class ToReplica implements Group {
 
   @Override
   public void multicast(byte[] message) {
-    calls.add(to -> to.multicast(message));
+    calls.add(new Multicast(message));
     isAwaited = true;
   }
 
@@ -34,7 +59,7 @@ final class ToReplica implements Group {
 
   @Override
   public void applied(Checkpoint checkpoint) {
-    calls.add(to -> to.applied(checkpoint));
+    calls.add(new Applied(checkpoint));
   }
 
   @Override
@@ -51,9 +76,8 @@ final class ToReplica implements Group {
     if (calls.isEmpty()) {
       return;
     }
-    List<Consumer<Group>> batch = calls;
+    ordering.inNextPass(new Batch(calls, replica));
     calls = new ArrayList<>();
-    ordering.inNextPass(() -> batch.forEach(call -> call.accept(replica.input())));
     if (isAwaited) {
       isAwaited = false;
       ordering.wake();

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * keeps deadlines too, but only from when it sees a request, and not while a full or stalled disk
  * blocks its thread. Any thread may call it.
  */
-final class WatchedRequest implements Caller {
+final class WatchedRequest implements Caller, Runnable {
   /** As in a dispatcher's own queue. */
   private static final long QUEUED_MILLIS = 3_000;
 
@@ -52,7 +52,7 @@ final class WatchedRequest implements Caller {
   static WatchedRequest begin(Request request, Caller caller, Alarms alarms, long nowMillis) {
     WatchedRequest watched = new WatchedRequest(request, caller, nowMillis);
     long limitMillis = Requests.waitMillis(request) + PATIENCE_MILLIS;
-    watched.deadline = alarms.set(limitMillis, watched::expire);
+    watched.deadline = alarms.set(limitMillis, watched);
     return watched;
   }
 
@@ -106,7 +106,9 @@ final class WatchedRequest implements Caller {
     return present != null && present.hasRoomFor(replyBytes);
   }
 
-  private void expire() {
+  /** Runs at the deadline. */
+  @Override
+  public void run() {
     Caller released;
     Reply answer;
     synchronized (this) {

@@ -3,6 +3,8 @@ package io.viewq.server.loop;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.util.HashedWheelTimer;
+import io.netty.util.Timeout;
+import io.netty.util.TimerTask;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.function.Consumer;
 
@@ -27,7 +29,7 @@ public final class AlarmThread implements Alarms, AutoCloseable {
 
   @Override
   public Alarm set(long delayMillis, Runnable task) {
-    return wheel.newTimeout(_ -> run(task), delayMillis, MILLISECONDS)::cancel;
+    return new WheelAlarm(delayMillis, task);
   }
 
   @Override
@@ -35,12 +37,28 @@ public final class AlarmThread implements Alarms, AutoCloseable {
     var _ = wheel.stop();
   }
 
-  /** The wheel would only log a task's failure. */
-  private void run(Runnable task) {
-    try {
-      task.run();
-    } catch (RuntimeException | Error e) {
-      failed.accept(e);
+  private final class WheelAlarm implements Alarm, TimerTask {
+    private final Runnable task;
+    private final Timeout timeout;
+
+    WheelAlarm(long delayMillis, Runnable task) {
+      this.task = task;
+      this.timeout = wheel.newTimeout(this, delayMillis, MILLISECONDS);
+    }
+
+    @Override
+    public void cancel() {
+      timeout.cancel();
+    }
+
+    /** The wheel would only log a task's failure. */
+    @Override
+    public void run(Timeout expired) {
+      try {
+        task.run();
+      } catch (RuntimeException | Error e) {
+        failed.accept(e);
+      }
     }
   }
 }

@@ -8,10 +8,37 @@ import io.viewq.protocol.wire.DescribeCluster;
 import io.viewq.protocol.wire.Excerpt;
 import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.Reply;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** Cuts the map down to what a client asks for. A large cluster's has tens of kilobytes. */
-final class Descriptions {
-  private Descriptions() {}
+public final class Descriptions {
+  private final LongSupplier version;
+  private final Supplier<ClusterMap> map;
+
+  /** The last answer that the map is unchanged. Clients ping so, thousands of times a second. */
+  private volatile Reply unchanged = Reply.getDefaultInstance();
+
+  public Descriptions(LongSupplier version, Supplier<ClusterMap> map) {
+    this.version = version;
+    this.map = map;
+  }
+
+  /** For any thread. */
+  Reply answer(DescribeCluster question) {
+    long known = question.getKnownVersion();
+    if (known == 0 || known != version.getAsLong()) {
+      return answer(question, map.get());
+    }
+    Reply reply = unchanged;
+    if (reply.getCluster().getVersion() != known) {
+      reply = answer(question, map.get());
+      if (reply.getCluster().getVersion() == known) {
+        unchanged = reply;
+      }
+    }
+    return reply;
+  }
 
   static Reply answer(DescribeCluster question, ClusterMap map) {
     return Reply.newBuilder().setCluster(partOf(map, question)).build();

@@ -66,6 +66,7 @@ public final class NativeConnection extends Connection {
 
   private final Throttles throttles;
   private final Watchers watchers;
+  private final Descriptions descriptions;
   private final long number;
 
   private int requestsInFlight;
@@ -81,10 +82,12 @@ public final class NativeConnection extends Connection {
       Gate gate,
       Throttles throttles,
       Watchers watchers,
+      Descriptions descriptions,
       Backend backend) {
     super(channel, loop, Port.NATIVE, gate);
     this.throttles = throttles;
     this.watchers = watchers;
+    this.descriptions = descriptions;
     this.number = throttles.enrol();
     this.backend = backend;
   }
@@ -294,8 +297,7 @@ public final class NativeConnection extends Connection {
         if (request.getDescribeCluster().getWatchedNode() > 0) {
           watchers.add(this, request.getDescribeCluster().getWatchedNode());
         }
-        track(exchange)
-            .reply(Descriptions.answer(request.getDescribeCluster(), backend.clusterMap()));
+        track(exchange).reply(descriptions.answer(request.getDescribeCluster()));
       } else {
         backend.submit(gate().permit(valid), loop().intake().watch(request, track(exchange)));
       }

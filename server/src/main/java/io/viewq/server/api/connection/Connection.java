@@ -22,6 +22,7 @@ import io.viewq.server.security.Tls;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -85,6 +86,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   /** How many of the {@link #sweepsAwaitingInput} found that more had come. */
   private int sweepsWithInput;
 
+  private boolean isPaused;
   private boolean hasNewInput;
   private boolean hasNewReplies;
   private boolean isStranger;
@@ -291,20 +293,21 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   /** Does all that can be done now: takes requests, sends replies, and closes if it is time. */
   final void proceed() {
     hasNewReplies = false;
-    guarded(
-        () -> {
-          takeRequests();
-          if (!hasPartialRequest()) {
-            inputDate.noteEmptied();
-          }
-          noteStranger();
-          outbox.send();
-          countMemory();
-          closeIfDone();
-          if (!closed && hasDeadline()) {
-            loop.watch(this);
-          }
-        });
+    guarded(Connection::advance);
+  }
+
+  private void advance() {
+    takeRequests();
+    if (!hasPartialRequest()) {
+      inputDate.noteEmptied();
+    }
+    noteStranger();
+    outbox.send();
+    countMemory();
+    closeIfDone();
+    if (!closed && hasDeadline()) {
+      loop.watch(this);
+    }
   }
 
   final boolean hasDeadline() {
@@ -401,8 +404,11 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
       discardInput();
     }
     boolean isBackedUp = isBackedUp();
-    boolean wasBackedUp = !channel.config().isAutoRead();
-    channel.config().setAutoRead(!isBackedUp);
+    boolean wasBackedUp = isPaused;
+    if (isBackedUp != isPaused) {
+      isPaused = isBackedUp;
+      channel.config().setAutoRead(!isBackedUp);
+    }
     if (isBackedUp) {
       inputDate.noteLeftUnread();
     } else if (wasBackedUp) {
@@ -551,11 +557,15 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
 
   /** Runs a step unless the connection is closed. Its failure must not touch other connections. */
   private void guarded(Runnable step) {
+    guarded(_ -> step.run());
+  }
+
+  private void guarded(Consumer<Connection> step) {
     if (closed) {
       return;
     }
     try {
-      step.run();
+      step.accept(this);
     } catch (RuntimeException | Error e) {
       fail(e);
     }

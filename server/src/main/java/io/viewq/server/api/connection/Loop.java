@@ -63,6 +63,7 @@ public final class Loop {
   private final AtomicReference<@Nullable Exchange> newestReply = new AtomicReference<>();
 
   private final AtomicLong postedBytes = new AtomicLong();
+  private final Runnable delivery = this::deliverReplies;
   private final Runnable wakeup = this::wakeForReplies;
 
   Loop(
@@ -169,7 +170,7 @@ public final class Loop {
       exchange.link = older;
     } while (!newestReply.compareAndSet(older, exchange));
     if (older == null) {
-      enqueue(this::deliverReplies);
+      enqueue(delivery);
     }
     Wakeups.request(wakeup);
   }

@@ -14,6 +14,20 @@ class DescriptionsTest {
   private static final ClusterMap MAP = mapOf(1_000, 640);
 
   @Test
+  void theAnswerThatNothingHasChangedLastsOnlyAsLongAsItsVersion() {
+    ClusterMap.Builder map = MAP.toBuilder().setVersion(1);
+    Descriptions descriptions = new Descriptions(map::getVersion, map::build);
+    DescribeCluster first = DescribeCluster.newBuilder().setKnownVersion(1).build();
+    DescribeCluster second = DescribeCluster.newBuilder().setKnownVersion(2).build();
+    assertThat(descriptions.answer(first).getCluster().getGroupsList()).isEmpty();
+
+    map.setVersion(2);
+
+    assertThat(descriptions.answer(first).getCluster()).isEqualTo(map.build());
+    assertThat(descriptions.answer(second)).isEqualTo(Descriptions.answer(second, map.build()));
+  }
+
+  @Test
   void anExcerptHasOneGroupAndItsNodes() {
     int group = Zones.groupOf("dock", 640);
     ClusterMap excerpt = answer(DescribeCluster.newBuilder().setOnlyZone("dock"));
