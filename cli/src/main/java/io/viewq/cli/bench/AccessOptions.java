@@ -1,7 +1,6 @@
 package io.viewq.cli.bench;
 
 import io.viewq.fleet.link.Access;
-import io.viewq.fleet.load.Profile;
 import io.viewq.fleet.load.Workload;
 import java.util.Optional;
 import picocli.CommandLine.Option;
@@ -59,7 +58,7 @@ final class AccessOptions {
     boolean limited = nodesAreLocal && !http;
     Access access =
         access(devices, limited ? Math.clamp(Access.socketsPerProcess(), 1, devices) : devices);
-    if (http && access.connections() < devices && workload.profile() == Profile.WAREHOUSE) {
+    if (http && access.connections() < devices && workload.profile().isWarehouse()) {
       throw new IllegalArgumentException(
           "a long poll takes up its HTTP connection, so the warehouse's devices cannot share them");
     }

@@ -12,6 +12,7 @@ import io.viewq.fleet.load.Verdict;
 import io.viewq.fleet.measure.Figures;
 import io.viewq.fleet.measure.Loading;
 import io.viewq.fleet.measure.Measurement;
+import io.viewq.fleet.stage.EventFollower;
 import io.viewq.fleet.stage.Venue;
 import io.viewq.server.config.Durations;
 import java.io.IOException;
@@ -32,7 +33,14 @@ record Run(Plan plan, Venue venue, PrintWriter progress) {
             ? new InProcess(Duration.ZERO)
             : new Drivers()) {
       Order order = venue.order(venue.nodes(), plan.workload(), plan.access(), plan.rate());
-      return measure(workforce, workforce.prepare(order, progress::println));
+      Loading loading = workforce.prepare(order, progress::println);
+      EventFollower follower =
+          plan.workload().profile() == Profile.FLOOR ? new EventFollower(venue) : null;
+      Report report = measure(workforce, loading);
+      if (follower != null) {
+        follower.stop();
+      }
+      return report;
     }
   }
 

@@ -6,7 +6,6 @@ import io.viewq.fleet.cluster.Launcher;
 import io.viewq.fleet.cluster.LocalCluster;
 import io.viewq.fleet.cluster.Ports;
 import io.viewq.fleet.cluster.PrivateNetwork;
-import io.viewq.fleet.load.Profile;
 import io.viewq.fleet.load.Workload;
 import io.viewq.fleet.scenario.Scenario;
 import io.viewq.fleet.stage.Setup;
@@ -106,7 +105,7 @@ final class TemporaryOptions {
   }
 
   LocalCluster.Shape shape(Workload workload) {
-    boolean byDefault = workload.profile() == Profile.WAREHOUSE && !insecure;
+    boolean byDefault = workload.profile().isWarehouse() && !insecure;
     return shape(
         LocalCluster.Shape.DEFAULT.groups(),
         secure || byDefault,

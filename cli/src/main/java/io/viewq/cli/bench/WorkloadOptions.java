@@ -22,7 +22,8 @@ final class WorkloadOptions {
       description = {
         "simple, or warehouse, which is the default in a scenario and with --keep.",
         "The warehouse has 40000 devices with a connection each, TLS, 200 million tasks, priorities,"
-            + " pallets, long polls, cancels, updates and look-ups."
+            + " pallets, long polls, cancels, updates and look-ups.",
+        "floor is the warehouse with tags, renewals and a reader of all events."
       })
   private Optional<Profile> profile = Optional.empty();
 
@@ -101,8 +102,11 @@ final class WorkloadOptions {
 
   Workload workload(@Nullable Scenario scenario, boolean clusterIsKept) {
     Profile chosen =
-        profile.orElse(scenario != null || clusterIsKept ? Profile.WAREHOUSE : Profile.SIMPLE);
-    boolean isWarehouse = chosen == Profile.WAREHOUSE;
+        profile.orElse(
+            scenario != null
+                ? scenario.profile()
+                : clusterIsKept ? Profile.WAREHOUSE : Profile.SIMPLE);
+    boolean isWarehouse = chosen.isWarehouse();
     int count =
         devices.orElse(isWarehouse || scenario != null ? Setup.FULL_DEVICES : DEFAULT_DEVICES);
     return new Workload(

@@ -123,6 +123,7 @@ final class Narrator {
                   ? "completing task " + task.id()
                   : "completing a task and claiming its next";
           case Operation.Requeue(Grant task) -> "requeueing task " + task.id();
+          case Operation.Extend(Grant task) -> "extending task " + task.id();
           case Operation.ById named -> "asking for task " + named.id();
         };
     return "Device %d, in zone %s, was %s.".formatted(exchange.device(), exchange.zone(), what);

@@ -125,7 +125,7 @@ public final class Ledger {
       sent.claimable = queue(claim.queues().getFirst()).claimable();
     }
     switch (operation) {
-      case Operation.Enqueue _, Operation.Claim _ -> {}
+      case Operation.Enqueue _, Operation.Claim _, Operation.Extend _ -> {}
       case Operation.Complete(Grant task, _) -> {
         release(task, sent).completed();
         cancelRequested.remove(task.id());
@@ -161,6 +161,8 @@ public final class Ledger {
       queue(queue).enqueued(added.getFirst().id(), added.size());
     } else if (sent.operation instanceof Operation.Requeue(Grant task)) {
       requeued(task, sent, answer);
+    } else if (sent.operation instanceof Operation.Extend) {
+      check(answer.state() == State.HELD, Kind.WRONG_STATE, sent, answer);
     }
     if (answer.tasks().isEmpty()) {
       long overlapping = sentCount - sent.answeredBefore;

@@ -96,6 +96,7 @@ final class HttpLink implements Link {
       case Operation.Complete(Grant task, var next) ->
           next == null ? encode(task) : encode(task).set("next", encode(next));
       case Operation.Requeue(Grant task) -> encode(task);
+      case Operation.Extend(Grant task) -> encode(task);
       case Operation.Update(_, String id, long priority) ->
           JSON.createObjectNode().put("task", id).put("priority", priority);
       case Operation.ById named -> JSON.createObjectNode().put("task", named.id());
@@ -122,7 +123,7 @@ final class HttpLink implements Link {
           case Operation.Enqueue enqueue -> created(tasks) == enqueue.tasks().size();
           case Operation.Claim _ -> true;
           case Operation.Complete _ -> body.required("state").stringValue().equals("completed");
-          case Operation.Requeue _, Operation.ById _ -> !body.has("error");
+          case Operation.Requeue _, Operation.Extend _, Operation.ById _ -> !body.has("error");
         };
     return new Answer(
         body.required("position").longValue(),

@@ -10,6 +10,7 @@ import io.viewq.protocol.wire.Claims;
 import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.Reply;
@@ -40,6 +41,8 @@ final class NativeLink implements Link {
           case Operation.Requeue(Grant task) ->
               session.requeue(
                   Requeue.newBuilder().setTask(task.id()).setToken(task.token()).build());
+          case Operation.Extend(Grant task) ->
+              session.extend(Extend.newBuilder().setTask(task.id()).setToken(task.token()).build());
           case Operation.Cancel(_, String id) -> session.cancel(id);
           case Operation.Update(_, String id, long priority) ->
               session.update(Update.newBuilder().setTask(id).setPriority(priority).build());
@@ -93,7 +96,7 @@ final class NativeLink implements Link {
           case Operation.Enqueue enqueue -> created(reply) == enqueue.tasks().size();
           case Operation.Claim _ -> reply.hasClaims();
           case Operation.Complete _ -> reply.hasCompleted();
-          case Operation.Requeue _, Operation.ById _ -> !reply.hasFailure();
+          case Operation.Requeue _, Operation.Extend _, Operation.ById _ -> !reply.hasFailure();
         };
     return new Answer(
         reply.getPosition(),

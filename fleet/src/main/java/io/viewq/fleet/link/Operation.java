@@ -12,6 +12,7 @@ public sealed interface Operation {
     CLAIM,
     COMPLETE,
     REQUEUE,
+    EXTEND,
     CANCEL,
     UPDATE,
     LOOK_UP,
@@ -38,6 +39,8 @@ public sealed interface Operation {
 
   record Requeue(Grant task) implements Operation {}
 
+  record Extend(Grant task) implements Operation {}
+
   /** Names a task that the sender does not hold, and that may be in any state by now. */
   sealed interface ById extends Operation {
     String queue();
@@ -57,6 +60,7 @@ public sealed interface Operation {
       case Claim claim -> claim.parked() ? Verb.WAKE_UP : Verb.CLAIM;
       case Complete _ -> Verb.COMPLETE;
       case Requeue _ -> Verb.REQUEUE;
+      case Extend _ -> Verb.EXTEND;
       case Cancel _ -> Verb.CANCEL;
       case Update _ -> Verb.UPDATE;
       case LookUp _ -> Verb.LOOK_UP;
@@ -68,7 +72,7 @@ public sealed interface Operation {
     return switch (this) {
       case Claim claim -> claim;
       case Complete complete -> complete.next();
-      case Enqueue _, Requeue _, ById _ -> null;
+      case Enqueue _, Requeue _, Extend _, ById _ -> null;
     };
   }
 }

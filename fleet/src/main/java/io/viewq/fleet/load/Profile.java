@@ -5,9 +5,11 @@ import java.util.Locale;
 /** The kinds of load: what the tasks are like, and what devices do besides working them off. */
 public enum Profile {
   /** One priority, numbered ids and a few locks. Devices only enqueue, claim and finish. */
-  SIMPLE(1, 0, 0, 0, 0),
+  SIMPLE(1, 0, 0, 0, 0, 0),
   /** A site at its peak. Its locks are pallets. */
-  WAREHOUSE(5, 0.5, 0.5, 0.1, 0.02);
+  WAREHOUSE(5, 0.5, 0.5, 0.1, 0.02, 0),
+  /** The same with tags, renewals and one reader of all events. */
+  FLOOR(5, 0.5, 0.5, 0.1, 0.02, 0.25);
 
   final int priorities;
 
@@ -20,6 +22,9 @@ public enum Profile {
   /** Of the operations: cancels, updates and look-ups. */
   final double byIdShare;
 
+  /** Of a holder's operations. */
+  final double renewalShare;
+
   private final double parkedShare;
 
   Profile(
@@ -27,12 +32,18 @@ public enum Profile {
       double uuidShare,
       double longPollShare,
       double parkedShare,
-      double byIdShare) {
+      double byIdShare,
+      double renewalShare) {
     this.priorities = priorities;
     this.uuidShare = uuidShare;
     this.longPollShare = longPollShare;
     this.parkedShare = parkedShare;
     this.byIdShare = byIdShare;
+    this.renewalShare = renewalShare;
+  }
+
+  public boolean isWarehouse() {
+    return this != SIMPLE;
   }
 
   /** Returns how many of a zone's devices work through the backlog. The others are parked. */

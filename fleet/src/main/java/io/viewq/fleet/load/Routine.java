@@ -93,13 +93,16 @@ final class Routine {
         }
       }
       case Operation.Cancel(String queue, _) -> queueToRefill = cancelled ? queue : null;
-      case Operation.Update _, Operation.LookUp _ -> {}
+      case Operation.Extend _, Operation.Update _, Operation.LookUp _ -> {}
     }
   }
 
   private Operation work() {
     if (held == null) {
       return filledQueue == null ? enqueue() : claim(filledQueue);
+    }
+    if (happens(workload.profile().renewalShare)) {
+      return new Operation.Extend(held);
     }
     if (filledQueue != null) {
       return new Operation.Complete(held, new Operation.Claim(filledQueue));

@@ -224,7 +224,7 @@ final class Site {
               new Catalog.Pool(
                   run + slice + share.zone() + "-",
                   1 + (int) (LOCKS_PER_HOLDER * locked * share.devices()));
-          case WAREHOUSE -> new Catalog.Pallets();
+          case WAREHOUSE, FLOOR -> new Catalog.Pallets();
         };
     String prefix = requireNonNullElse(workload.backlogName(), run) + slice + "q";
     List<String> queues = IntStream.range(0, workload.queues()).mapToObj(i -> prefix + i).toList();

@@ -28,7 +28,7 @@ public record Figures(
       long count, double p50Millis, double p99Millis, double p999Millis, double longestMillis) {
     private static final int SIGNIFICANT_DIGITS = 3;
 
-    static Histogram histogram() {
+    public static Histogram histogram() {
       return new Histogram(SIGNIFICANT_DIGITS);
     }
 

@@ -2,6 +2,7 @@ package io.viewq.fleet.scenario;
 
 import io.viewq.fleet.cluster.LocalCluster;
 import io.viewq.fleet.link.Access;
+import io.viewq.fleet.load.Profile;
 import io.viewq.fleet.load.Workload;
 import io.viewq.fleet.stage.Script;
 import io.viewq.fleet.stage.Setup;
@@ -42,6 +43,7 @@ public enum Scenario {
   WAVE(new Wave(), 3, "1s"),
   RECALL(new Recall(), 3, "1s"),
   COMING_DUE(new ComingDue(), 3, "30s"),
+  FEED(new Feed(), 3, "10s"),
   HTTP(new HttpPeak(), 3, "20s"),
   STEADY(Steady.IN_ONE_ROOM, 1, "20m"),
   STEADY_APART(Steady.FAR_APART, 1, "20m"),
@@ -77,6 +79,11 @@ public enum Scenario {
     return duration;
   }
 
+  /** Returns the default load. */
+  public Profile profile() {
+    return this == FEED ? Profile.FLOOR : Profile.WAREHOUSE;
+  }
+
   /** Returns the default number of groups. */
   public int groups() {
     return this == KILLED_MANY_GROUPS ? 640 : LocalCluster.Shape.DEFAULT.groups();
@@ -86,7 +93,7 @@ public enum Scenario {
   public int fewestNodes() {
     return switch (this) {
       case TWO_SILENT, SUCCESSOR_KILLED, REBUILD -> 5;
-      case DEDUP_GROWTH, OVERLOAD, WAVE, RECALL, COMING_DUE, HTTP, STEADY, PAUSES -> 1;
+      case DEDUP_GROWTH, OVERLOAD, WAVE, RECALL, COMING_DUE, FEED, HTTP, STEADY, PAUSES -> 1;
       default -> 3;
     };
   }

@@ -11,6 +11,7 @@ import io.viewq.fleet.cluster.PrivateNetwork;
 import io.viewq.fleet.driver.Drivers;
 import io.viewq.fleet.link.Access;
 import io.viewq.fleet.link.Credentials;
+import io.viewq.fleet.load.Profile;
 import io.viewq.fleet.load.Verdict;
 import io.viewq.fleet.load.Workload;
 import io.viewq.fleet.measure.Figures.Waits;
@@ -32,6 +33,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** A cluster with a fleet at work on it, for the length of one scenario. One thread directs it. */
 public final class Stage {
@@ -59,6 +61,7 @@ public final class Stage {
   private final List<Long> trialsMillis = new ArrayList<>();
   private Loading loading = Loading.NONE;
   private List<Meter> meters = List.of();
+  private @Nullable EventFollower follower;
   private long warmMillis;
   private long connections;
 
@@ -76,6 +79,9 @@ public final class Stage {
     try (Drivers drivers = stage.drivers) {
       try {
         script.play(stage);
+        if (stage.follower != null) {
+          stage.follower.stop();
+        }
       } catch (FleetException e) {
         stage.complaints.add("the scenario broke off: " + e.getMessage());
       }
@@ -104,6 +110,14 @@ public final class Stage {
     return requireNonNull(venue.network());
   }
 
+  /** Returns the one reader of new events, which starts when it is first needed. */
+  public EventFollower follower() throws IOException, InterruptedException {
+    if (follower == null) {
+      follower = new EventFollower(venue);
+    }
+    return follower;
+  }
+
   public Groups groups() {
     return new Groups(cluster(), setup.workload());
   }
@@ -119,6 +133,9 @@ public final class Stage {
       awaitSettled();
     }
     loading = drivers.prepare(venue.order(nodes, workload, access, setup.rate()), progress);
+    if (workload.profile() == Profile.FLOOR) {
+      follower();
+    }
     drivers.begin(recorder);
     drivers.awaitAnswers(System.nanoTime(), SETTLE_LIMIT);
     progress.accept("Warming up for " + Durations.format(setup.warmup()));

@@ -159,6 +159,7 @@ final class ModelCluster implements Connector {
           claim(zone, claim);
         }
       }
+      case Operation.Extend _ -> state = State.HELD;
       case Operation.ById named -> {
         return applyById(zone, named);
       }

@@ -1,0 +1,93 @@
+package io.viewq.fleet.stage;
+
+import io.viewq.fleet.FleetException;
+import io.viewq.fleet.link.Credentials;
+import io.viewq.server.config.Address;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Reads the events of all zones over HTTP, in pages of the default size, and checks their order.
+ */
+public final class EventReader implements AutoCloseable {
+  private static final JsonMapper JSON = new JsonMapper();
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
+
+  /** As much of an event as the bench looks at. */
+  public record Event(String zone, String task, long position) {}
+
+  /** What one request gave. */
+  public record Page(List<Event> events, String next, boolean more) {}
+
+  private final List<Address> nodes;
+  private final Credentials credentials;
+  private final HttpClient http;
+  private final Map<String, Object> question = new HashMap<>();
+  private final Map<String, Long> positionsByZone = new HashMap<>();
+  private int node;
+
+  /** Begins with the oldest event that is kept. */
+  public EventReader(List<Address> nodes, Credentials credentials) {
+    this.nodes = nodes;
+    this.credentials = credentials;
+    http = credentials.httpClient();
+  }
+
+  void skipToPresent() throws IOException, InterruptedException {
+    question.put("after", "now");
+    next(Duration.ZERO);
+  }
+
+  /** Asks one node after another until it has the next page. */
+  public Page next(Duration wait) throws IOException, InterruptedException {
+    question.put("wait_ms", wait.toMillis());
+    Optional<HttpResponse<byte[]>> answer = ask(wait);
+    while (answer.isEmpty()) {
+      node = (node + 1) % nodes.size();
+      Thread.sleep(RETRY_PAUSE);
+      answer = ask(wait);
+    }
+    if (answer.get().statusCode() != 200) {
+      throw new FleetException(
+          "the reader of events got " + new String(answer.get().body(), StandardCharsets.UTF_8));
+    }
+    Page page = JSON.readValue(answer.get().body(), Page.class);
+    for (Event event : page.events()) {
+      if (positionsByZone.merge(event.zone(), event.position(), Math::max) > event.position()) {
+        throw new FleetException("the reader of events got " + event + " after a later one");
+      }
+    }
+    question.put("after", page.next());
+    return page;
+  }
+
+  @Override
+  public void close() {
+    http.shutdownNow();
+  }
+
+  private Optional<HttpResponse<byte[]>> ask(Duration wait) throws InterruptedException {
+    HttpRequest request =
+        credentials
+            .request(nodes.get(node), "/v1/events")
+            .POST(HttpRequest.BodyPublishers.ofByteArray(JSON.writeValueAsBytes(question)))
+            .timeout(PATIENCE.plus(wait))
+            .build();
+    try {
+      return Optional.of(http.send(request, HttpResponse.BodyHandlers.ofByteArray()))
+          .filter(answer -> answer.statusCode() != 429 && answer.statusCode() < 500);
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+  }
+}
