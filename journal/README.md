@@ -14,6 +14,7 @@ When you add an entry, list it here.
 - [Where acknowledgements go](acknowledgements.md)
 - [Noticing that a node has failed](noticing-failure.md)
 - [Leaving a sequencer that is late or slow](early-takeover.md)
+- [Scenarios for untidy failures](failover-scenarios.md)
 - [One judge of slow links, which compares them](comparing-links.md)
 - [Why a cluster's first failover took three seconds](first-failover.md)
 - [The Java client: order, hedging and giving up](client-failover.md)

@@ -62,6 +62,12 @@ Each client now has an order of its own for the nodes, and its standby is the fi
 that one at a random moment, once 20 s have passed since it last failed, and lets the other lapse. Preferring the successor would save a hop in
 a single failure, and lose every connection in that double one.
 
+## A node that has lost its role
+
+A client that learns of a new sequencer dials it at a random moment in the next 20 s, and meanwhile kept the node that had last served it. If that was the former sequencer, which had lost its role for being slow, the device
+stayed slow too. From 5 s after the fault, p99 was 11.3 times normal in `lossy`, and 8.0 in `slow-cpu`, with 2,000 devices. Only `distant` passed, probably since there every answer is late enough for a hedge to win.
+The former sequencer now comes last among the connected nodes. After a plain handover that costs nothing: the standby is as near to the new sequencer.
+
 ## A node that leaves
 
 A client replaces a lost connection at a random moment in the next 20 s. In a rolling restart the next node stopped sooner than that,

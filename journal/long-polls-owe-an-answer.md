@@ -51,8 +51,9 @@ A hedge that dialled a node chose again when it came to send, and took the silen
 A client with one connection dials after five hedge delays without a pong, and no longer nine. [Four had once been too few](client-failover.md#when-to-dial) for 17,000 clients in a stall. Five was chosen
 so that such a client is answered within 250 ms, and has not been tried at that size.
 
-## Open
+## Polls that were given up
 
 A Java device that had given up seven long polls amid short faults took 13 to over 16 s to leave connections that a NAT had forgotten, in four runs of four, and its abandoned
-claim took a task meanwhile. Other devices took under 4 s, and with 0.2.0 all took 12 s or more. The suspect is `Courier.onAnswer`, which gives `HedgeDelay` the age of
-a claim that has turned into a `resolve`, counted from the claim's start.
+claim took a task meanwhile. Other devices took under 4 s, and with 0.2.0 all took 12 s or more. The cause was `Courier.onAnswer`, which gave `HedgeDelay` the age of
+a claim that has turned into a `resolve`, counted from the claim's start. Each such answer nearly doubled the hedge delay, up to its 2 s, and a client dials only after several of those.
+A call that was given up is now no sample. `FailoverTest.longPollsThatWereGivenUpDoNotSlowTheNextHedge` failed without that; the run with the NAT was not repeated.

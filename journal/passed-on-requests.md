@@ -12,6 +12,12 @@ The first was found by a model testing overload, and the others by reading the c
 No least bandwidth had to be chosen for the stopped clock. A link that is silent for a second is closed, and the other node
 [answers in time](blocked-apply-thread.md) whatever has reached it.
 
+## A node that is only doubted
+
+After [early takeover](early-takeover.md) a group had a new sequencer in tens of milliseconds, but a request that had been passed to the old one waited for the suspicion, at 200. If its link was still being dialled, it waited for that to fail.
+In its first round a request now passes over doubted nodes, and is taken back from one within the router's 20 ms sweep. Closing the link, as a suspicion does, would have been less code, but a doubt is often wrong, and would then cost a handshake and every large transfer.
+The second round ignores doubts, so a request comes to rest even if all replicas are doubted. Only `RouterTest` shows this: with five nodes the bench passes next to nothing on.
+
 ## Cost
 
 Another 1/32 of the heap may hold waiting claims. A small request behind a large one on a slow link is answered late instead of with 504.
