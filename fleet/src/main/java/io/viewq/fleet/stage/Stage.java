@@ -242,7 +242,7 @@ public final class Stage {
     }
   }
 
-  public static <T> T await(String what, Future<T> result)
+  public static <T extends @Nullable Object> T await(String what, Future<T> result)
       throws IOException, InterruptedException {
     try {
       return result.get(SETTLE_LIMIT.toSeconds(), SECONDS);
