@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * task takes no memory, and a later run can check what an earlier one enqueued.
  */
 public final class Catalog {
+  /** In each queue. A zone's queues share their tags. */
+  private static final int TASKS_PER_WAVE = 1_000;
+
   /** The most tasks that are on one pallet. */
   static final int LARGEST_PALLET = 4;
 
@@ -53,7 +56,12 @@ public final class Catalog {
    * @param uuidShare the share of ids that are UUIDs; the others are numbered
    */
   public record Contents(
-      int payloadBytes, int priorities, double uuidShare, double lockedShare, Locks locks) {}
+      int payloadBytes,
+      int priorities,
+      double uuidShare,
+      double lockedShare,
+      Locks locks,
+      boolean hasTags) {}
 
   /** The independent random choices that are made for each number. */
   private enum Choice {
@@ -95,15 +103,19 @@ public final class Catalog {
     SplittableRandom random = random(number.packed(), Choice.CONTENTS);
     String id = id(number);
     byte[] payload = payload(random, contents.payloadBytes());
+    String tag =
+        contents.hasTags()
+            ? "wave-" + number.series() + "-" + number.index() / TASKS_PER_WAVE
+            : null;
     if (hasPallets()) {
       long place = number.index() % LARGEST_PALLET;
       SplittableRandom shared = random(number.packed() - place, Choice.PALLET);
       if (shared.nextDouble() < onSharedPallets() * LARGEST_PALLET / MEAN_SHARED_PALLET
           && place < shared.nextInt(2, LARGEST_PALLET + 1)) {
-        return new NewTask(id, payload, shared.nextInt(contents.priorities()), pallet(shared));
+        return new NewTask(id, payload, shared.nextInt(contents.priorities()), pallet(shared), tag);
       }
     }
-    return new NewTask(id, payload, random.nextInt(contents.priorities()), lock(random));
+    return new NewTask(id, payload, random.nextInt(contents.priorities()), lock(random), tag);
   }
 
   /** Every update of a task gives it this, so its priority shows whether it has had one. */

@@ -109,6 +109,9 @@ final class HttpLink implements Link {
     if (task.priority() != 0) {
       body.put("priority", task.priority());
     }
+    if (task.tag() != null) {
+      body.put("tag", task.tag());
+    }
     return task.lock() == null ? body : body.put("lock", task.lock());
   }
 

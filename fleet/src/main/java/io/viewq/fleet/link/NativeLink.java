@@ -78,6 +78,9 @@ final class NativeLink implements Link {
             .setId(task.id())
             .setPriority(task.priority())
             .setPayload(ByteString.copyFrom(task.payload()));
+    if (task.tag() != null) {
+      message.setTag(task.tag());
+    }
     return (task.lock() == null ? message : message.setLock(task.lock())).build();
   }
 

@@ -20,7 +20,8 @@ public sealed interface Operation {
     WAKE_UP
   }
 
-  record NewTask(String id, byte[] payload, long priority, @Nullable String lock) {}
+  record NewTask(
+      String id, byte[] payload, long priority, @Nullable String lock, @Nullable String tag) {}
 
   record Enqueue(String queue, List<NewTask> tasks) implements Operation {}
 

@@ -239,7 +239,12 @@ final class Site {
   private Catalog.Contents contents(double locked, Catalog.Locks locks) {
     Profile profile = workload.profile();
     return new Catalog.Contents(
-        workload.payloadBytes(), profile.priorities, profile.uuidShare, locked, locks);
+        workload.payloadBytes(),
+        profile.priorities,
+        profile.uuidShare,
+        locked,
+        locks,
+        profile == Profile.FLOOR);
   }
 
   /**

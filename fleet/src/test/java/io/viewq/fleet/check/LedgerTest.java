@@ -185,7 +185,8 @@ class LedgerTest {
 
   private static Ledger ledger(Violations violations) {
     Ledger ledger = new Ledger("z", Instant.EPOCH, /* finishedAreKept= */ true, violations);
-    ledger.addQueue("q", new Catalog.Contents(20, 1, 0, 1, new Catalog.Pool("lock-", 1)));
+    ledger.addQueue(
+        "q", new Catalog.Contents(20, 1, 0, 1, new Catalog.Pool("lock-", 1), /* hasTags= */ false));
     return ledger;
   }
 
