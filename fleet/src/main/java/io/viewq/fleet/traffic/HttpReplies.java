@@ -19,10 +19,12 @@ import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.QueueList;
 import io.viewq.protocol.wire.QueueSettings;
+import io.viewq.protocol.wire.Recalled;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolved;
 import io.viewq.protocol.wire.SessionOpened;
+import io.viewq.protocol.wire.TagInfo;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskPage;
 import io.viewq.protocol.wire.TaskState;
@@ -65,6 +67,7 @@ public final class HttpReplies {
         reply.setLock(lock);
       }
       case READ_EVENTS -> reply.setEvents(events(body));
+      case GET_TAG -> reply.setTag(tag(body));
       case GET_QUEUE -> reply.setQueue(queue(body));
       case LIST_QUEUES ->
           reply.setQueues(
@@ -126,6 +129,7 @@ public final class HttpReplies {
             .setAttempt(json.required("attempt").intValue());
     json.optional("worker").ifPresent(it -> event.setWorker(it.stringValue()));
     json.optional("by").ifPresent(it -> event.setBy(it.stringValue()));
+    json.optional("tag").ifPresent(it -> event.setTag(it.stringValue()));
     json.optional("lock").ifPresent(it -> event.setLock(it.stringValue()));
     json.optional("reason").ifPresent(it -> event.setReason(it.stringValue()));
     json.optional("result")
@@ -153,6 +157,15 @@ public final class HttpReplies {
     } else if (body.path("tasks").path(0).has("created")) {
       reply.setEnqueued(
           Enqueued.newBuilder().addAllTasks(list(body, "tasks", HttpReplies::enqueued)));
+    } else if (body.has("cancelled")) {
+      reply.setRecalled(
+          Recalled.newBuilder()
+              .setCancelled(number(body, "cancelled"))
+              .setCancelRequested(number(body, "cancel_requested")));
+    } else if (body.has("updated")) {
+      reply.setUpdated(number(body, "updated"));
+    } else if (body.has("released")) {
+      reply.setReleased(number(body, "released"));
     } else if (!body.has("state")) {
       reply.setClaims(claims(body));
     } else if (state(body) == COMPLETED) {
@@ -190,6 +203,7 @@ public final class HttpReplies {
             .setToken(number(task, "token"))
             .setLeaseMs(number(task, "lease_ms"));
     task.optional("lock").ifPresent(lock -> claim.setLock(lock.stringValue()));
+    task.optional("tag").ifPresent(tag -> claim.setTag(tag.stringValue()));
     task.optional("resumed").ifPresent(count -> claim.setResumed(count.intValue()));
     task.optional("enqueued_at")
         .ifPresent(time -> claim.setEnqueuedAtMs(Instant.parse(time.stringValue()).toEpochMilli()));
@@ -225,6 +239,20 @@ public final class HttpReplies {
         .setCompleted(number(queue, "completed"))
         .setCancelled(number(queue, "cancelled"))
         .setSettings(settings(queue))
+        .build();
+  }
+
+  private static TagInfo tag(JsonNode tag) {
+    return TagInfo.newBuilder()
+        .setTag(string(tag, "tag"))
+        .setReady(number(tag, "ready"))
+        .setDelayed(number(tag, "delayed"))
+        .setBlocked(number(tag, "blocked"))
+        .setClaimed(number(tag, "claimed"))
+        .setOverdue(number(tag, "overdue"))
+        .setDead(number(tag, "dead"))
+        .setCompleted(number(tag, "completed"))
+        .setCancelled(number(tag, "cancelled"))
         .build();
   }
 

@@ -17,6 +17,7 @@ import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Requeue;
 import io.viewq.protocol.wire.Resolve;
 import io.viewq.protocol.wire.Update;
+import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.Write;
 import io.viewq.server.config.Address;
 import java.net.URI;
@@ -52,6 +53,7 @@ public final class HttpRequests {
         yield post(zone + "resolve", resolve.getSession() + ":" + resolve.getSeq(), new Body());
       }
       case GET_TASK -> at(zone + "tasks/" + escape(request.getGetTask().getTask()));
+      case GET_TAG -> at(zone + "tags/" + escape(request.getGetTag().getTag()));
       case GET_QUEUE -> at(zone + "queues/" + escape(request.getGetQueue().getQueue()));
       case LIST_QUEUES -> at(zone + "queues");
       case LIST_TASKS -> at(zone + listing(request.getListTasks()));
@@ -122,16 +124,17 @@ public final class HttpRequests {
             .put("token", extend.getToken())
             .putIf(extend.hasLeaseMs(), "lease_ms", extend.getLeaseMs());
       }
-      case CANCEL -> about(write.getCancel().getTask());
+      case CANCEL -> about(write.getCancel().getTask(), write.getCancel().getWhere());
       case RELEASE ->
-          about(write.getRelease().getTask())
+          about(write.getRelease().getTask(), write.getRelease().getWhere())
+              .putIf(write.getRelease().hasState(), "state", word(write.getRelease().getState()))
               .putIf(
                   write.getRelease().hasExpect(),
                   "expect",
                   body(write.getRelease().getExpect()).fields);
       case UPDATE -> {
         Update update = write.getUpdate();
-        yield about(update.getTask())
+        yield about(update.getTask(), update.getWhere())
             .putIf(update.hasPriority(), "priority", update.getPriority())
             .putIf(update.hasQueue(), "queue", update.getQueue());
       }
@@ -146,6 +149,7 @@ public final class HttpRequests {
         .put("payload", raw(task.getPayload()))
         .put("priority", task.getPriority())
         .put("delay_ms", task.getDelayMs())
+        .putIf(task.hasTag(), "tag", task.getTag())
         .putIf(task.hasLock(), "lock", task.getLock())
         .putIf(task.hasReplyTo(), "reply_to", task.getReplyTo());
   }
@@ -174,6 +178,10 @@ public final class HttpRequests {
         .putIf(configure.hasBackoffMs(), "backoff_ms", configure.getBackoffMs())
         .putIf(configure.hasMaxBackoffMs(), "max_backoff_ms", configure.getMaxBackoffMs())
         .putIf(configure.hasOnOverdue(), "on_overdue", word(configure.getOnOverdue()));
+  }
+
+  private static Body about(String task, Where where) {
+    return where.hasTag() ? new Body().put("where", Map.of("tag", where.getTag())) : about(task);
   }
 
   private static Body about(String task) {

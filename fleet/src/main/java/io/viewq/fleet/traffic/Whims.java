@@ -12,6 +12,7 @@ import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.GetQueue;
+import io.viewq.protocol.wire.GetTag;
 import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.GetWorker;
 import io.viewq.protocol.wire.ListQueues;
@@ -24,6 +25,7 @@ import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Requeue;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Update;
+import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.Write;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -36,6 +38,7 @@ final class Whims {
   private static final int MAX_HELD = 6;
   private static final int FULL_BACKLOG = 120;
   private static final int LOCKS = 40;
+  private static final int IDS_PER_WAVE = 40;
 
   private final Site site;
   private final SplittableRandom dice;
@@ -51,6 +54,9 @@ final class Whims {
     if (!held.isEmpty() && (roll < 42 || held.size() >= MAX_HELD)) {
       return workOn(held.remove(dice.nextInt(held.size())));
     }
+    if (roll >= 98) {
+      return actOnWave();
+    }
     if (roll >= 86) {
       return meddleWith(site.anyRecent(dice));
     }
@@ -62,7 +68,8 @@ final class Whims {
 
   Request read(String worker) {
     Request.Builder request = site.request();
-    switch (dice.nextInt(8)) {
+    switch (dice.nextInt(9)) {
+      case 8 -> request.setGetTag(GetTag.newBuilder().setTag(recentWave()));
       case 0, 1 -> request.setGetTask(GetTask.newBuilder().setTask(site.anyRecent(dice).getId()));
       case 2 -> request.setGetTask(GetTask.newBuilder().setTask(anyEarlierId(any(Site.QUEUES))));
       case 3 -> request.setGetQueue(GetQueue.newBuilder().setQueue(any(Site.QUEUES)));
@@ -163,6 +170,20 @@ final class Whims {
     };
   }
 
+  private Write.Builder actOnWave() {
+    Where where = Where.newBuilder().setTag(recentWave()).build();
+    Write.Builder write = Write.newBuilder();
+    return switch (dice.nextInt(3)) {
+      case 0 -> write.setCancel(Cancel.newBuilder().setWhere(where));
+      case 1 -> write.setUpdate(Update.newBuilder().setWhere(where).setPriority(priority()));
+      default -> write.setRelease(Release.newBuilder().setWhere(where).setState(TaskState.DEAD));
+    };
+  }
+
+  private String recentWave() {
+    return "wave " + (site.lastTaskNumber.get() / IDS_PER_WAVE - dice.nextInt(3));
+  }
+
   private Release.Builder release(ClaimedTask task) {
     Release.Builder release = Release.newBuilder().setTask(task.getId());
     Expected.Builder expected = Expected.newBuilder();
@@ -187,7 +208,12 @@ final class Whims {
       if (oneIn(3)) {
         task.setLock("pallet-" + dice.nextInt(LOCKS));
       }
-      enqueue.addTasks(!queue.equals(Site.FLASH) && oneIn(5) ? task.setReplyTo(Site.DONE) : task);
+      if (!queue.equals(Site.FLASH) && oneIn(5)) {
+        task.setReplyTo(Site.DONE);
+      } else if (!queue.equals(Site.FLASH) && oneIn(2)) {
+        task.setTag(recentWave());
+      }
+      enqueue.addTasks(task);
       if (oneIn(30)) {
         enqueue.addTasks(task);
       }

@@ -26,10 +26,13 @@ import io.viewq.protocol.wire.Claims;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.protocol.wire.Recalled;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolved;
 import io.viewq.protocol.wire.TaskPage;
+import io.viewq.protocol.wire.Where;
+import io.viewq.protocol.wire.Write;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,6 +57,26 @@ class AuditTest {
           s.claim("a", grant("t", 1));
           s.complete("a", "t", lie ? 2 : 1);
         });
+  }
+
+  @Test
+  void catchesARecallThatMiscountsOrSparesATask() throws IOException {
+    for (boolean miscounts : new boolean[] {true, false}) {
+      assertCaught(
+          Rule.RESULT,
+          (s, lie) -> {
+            s.enqueue(task("t").setTag("wave"));
+            s.write(
+                "a",
+                Write.newBuilder()
+                    .setCancel(Cancel.newBuilder().setWhere(Where.newBuilder().setTag("wave"))),
+                Reply.newBuilder()
+                    .setRecalled(Recalled.newBuilder().setCancelled(lie && miscounts ? 0 : 1)));
+            if (lie && !miscounts) {
+              s.claim("b", grant("t", 1).setTag("wave"));
+            }
+          });
+    }
   }
 
   @Test

@@ -12,10 +12,12 @@ import io.viewq.fleet.history.Text;
 import io.viewq.protocol.wire.Event.Kind;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.TaskState;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
@@ -47,6 +49,7 @@ final class Board {
   private final Map<String, Queue> queues = new TreeMap<>();
   private final Map<String, Task> lockHolders = new HashMap<>();
   private final Map<String, Set<Task>> heldByWorker = new HashMap<>();
+  private final Map<String, List<Task>> byTag = new HashMap<>();
   private final Map<Long, Span> holdEndsByToken = new HashMap<>();
   private final PriorityQueue<Timer> notYetDue =
       new PriorityQueue<>(Comparator.comparingLong(timer -> timer.earliestNanos));
@@ -93,6 +96,10 @@ final class Board {
     return heldByWorker.computeIfAbsent(worker, _ -> new LinkedHashSet<>());
   }
 
+  List<Task> tagged(String tag) {
+    return byTag.computeIfAbsent(tag, _ -> new ArrayList<>());
+  }
+
   Span endOfHold(long token) {
     return holdEndsByToken.getOrDefault(token, Span.NEVER);
   }
@@ -100,6 +107,9 @@ final class Board {
   void add(String id, String queue, NewTask given) {
     Task task = new Task(id, queue(queue), given);
     tasks.put(id, task);
+    if (task.tag != null) {
+      tagged(task.tag).add(task);
+    }
     events.add(Kind.ENQUEUED, task);
     move(task, given.getDelayMs() > 0 ? DELAYED : READY, given.getDelayMs());
   }

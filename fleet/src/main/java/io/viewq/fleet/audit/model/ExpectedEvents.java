@@ -4,12 +4,14 @@ import io.viewq.fleet.history.Text;
 import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.Event.Kind;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What a zone's feed must hold. The events of writes are known exactly. Of the leases, the model
@@ -26,6 +28,7 @@ final class ExpectedEvents {
   private final List<Expected> ofWrites = new ArrayList<>();
   private final Map<String, List<Long>> leaseStartsByTask = new HashMap<>();
   private final Map<String, Integer> endedLeasesByTask = new HashMap<>();
+  private final Set<Long> unorderedPositions = new HashSet<>();
   private long position;
   private String writer = "";
 
@@ -46,7 +49,15 @@ final class ExpectedEvents {
     if (Task.isHeld(task.state)) {
       event.setWorker(task.holder);
     }
+    if (task.tag != null) {
+      event.setTag(task.tag);
+    }
     ofWrites.add(new Expected(task, event.build()));
+  }
+
+  /** Says that the present write's events have no order among them. */
+  void allowAnyOrder() {
+    unorderedPositions.add(position);
   }
 
   void leaseBegan(Task task) {
@@ -59,20 +70,14 @@ final class ExpectedEvents {
 
   /** Checks a feed that was read to its end after the zone's last step. */
   void check(List<Event> feed) {
-    Iterator<Expected> expected = ofWrites.iterator();
+    checkWrites(ordered(feed.stream().filter(Event::hasBy)));
     Set<String> held = new HashSet<>();
     Map<String, Set<Long>> endedLeases = new HashMap<>();
     long lastPosition = 0;
     for (Event event : feed) {
       require(event.getPosition() >= lastPosition, "a later position came before", event);
       lastPosition = event.getPosition();
-      if (event.hasBy()) {
-        require(expected.hasNext(), "no write made", event);
-        Event next = expected.next().event();
-        if (!next.equals(gist(event))) {
-          throw objection("expected " + Text.of(next) + ", not", event);
-        }
-      } else {
+      if (!event.hasBy()) {
         require(held.contains(event.getTask()), "nobody held the task of", event);
         Set<Long> ended = endedLeases.computeIfAbsent(event.getTask(), _ -> new HashSet<>());
         require(ended.add(leaseBefore(event)), "the lease had ended before", event);
@@ -83,15 +88,36 @@ final class ExpectedEvents {
         default -> held.remove(event.getTask());
       }
     }
-    if (expected.hasNext()) {
-      throw objection("the feed lacks", expected.next().event());
-    }
+
     endedLeasesByTask.forEach(
         (task, count) -> {
           if (endedLeases.getOrDefault(task, Set.of()).size() < count) {
             throw new Objection(Rule.EVENTS, "the feed lacks the end of a lease of " + task);
           }
         });
+  }
+
+  private void checkWrites(List<Event> read) {
+    Iterator<Event> expected = ordered(ofWrites.stream().map(Expected::event)).iterator();
+    for (Event event : read) {
+      require(expected.hasNext(), "no write made", event);
+      Event next = expected.next();
+      if (!next.equals(gist(event))) {
+        throw objection("expected " + Text.of(next) + ", not", event);
+      }
+    }
+    if (expected.hasNext()) {
+      throw objection("the feed lacks", expected.next());
+    }
+  }
+
+  private List<Event> ordered(Stream<Event> events) {
+    return events
+        .sorted(
+            Comparator.comparingLong(Event::getPosition)
+                .thenComparing(
+                    it -> unorderedPositions.contains(it.getPosition()) ? it.getTask() : ""))
+        .toList();
   }
 
   /** Returns the number of the lease, among its task's, that a timer's event ended. */

@@ -47,6 +47,7 @@ final class Reads {
     switch (request.getKindCase()) {
       case GET_TASK -> task(request.getGetTask().getTask(), reply.getTask());
       case GET_QUEUE -> counts(board.queue(request.getGetQueue().getQueue()), reply.getQueue());
+      case GET_TAG -> new Waves(board).checkCounts(request.getGetTag().getTag(), reply.getTag());
       case LIST_QUEUES -> queues(reply.getQueues().getQueuesList());
       case LIST_TASKS -> page(request.getListTasks(), reply.getTasks());
       case GET_WORKER -> held(request.getGetWorker().getWorker(), reply.getWorker().getHeldList());

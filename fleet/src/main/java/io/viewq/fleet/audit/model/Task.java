@@ -34,6 +34,7 @@ final class Task {
 
   final @Nullable String lock;
   final @Nullable String replyTo;
+  final @Nullable String tag;
   String id;
   ByteString payload;
   Queue queue;
@@ -60,6 +61,7 @@ final class Task {
     payload = given.getPayload();
     priority = given.getPriority();
     lock = given.hasLock() ? given.getLock() : null;
+    tag = given.hasTag() ? given.getTag() : null;
     replyTo = given.hasReplyTo() ? given.getReplyTo() : null;
   }
 
@@ -69,6 +71,11 @@ final class Task {
 
   static boolean isFinished(TaskState state) {
     return state == COMPLETED || state == CANCELLED;
+  }
+
+  void forgetAttempts() {
+    attempt = 0;
+    uncountedAttempts = 0;
   }
 
   boolean isDue() {
@@ -130,6 +137,9 @@ final class Task {
             .setAttempt(attempt)
             .setToken(token)
             .setLeaseMs(leaseMillis);
+    if (tag != null) {
+      claim.setTag(tag);
+    }
     return (lock == null ? claim : claim.setLock(lock)).build();
   }
 

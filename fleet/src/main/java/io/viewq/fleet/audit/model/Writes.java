@@ -35,9 +35,11 @@ import java.util.Optional;
 final class Writes {
   private final Board board;
   private final Claiming claiming;
+  private final Waves waves;
 
   Writes(Board board) {
     this.board = board;
+    waves = new Waves(board);
     claiming = new Claiming(board);
   }
 
@@ -52,7 +54,19 @@ final class Writes {
         claiming.fromQueues(
             write.getClaim(), worker, reply.getClaims().getTasksList(), /* freedLock= */ null);
       }
-      default -> onTask(write, worker, reply);
+      default -> onTaskOrWave(write, worker, reply);
+    }
+  }
+
+  private void onTaskOrWave(Write write, String worker, Reply reply) {
+    if (write.getCancel().hasWhere()) {
+      waves.recall(write.getCancel().getWhere().getTag(), reply);
+    } else if (write.getUpdate().hasWhere()) {
+      waves.reprioritize(write.getUpdate(), reply);
+    } else if (write.getRelease().hasWhere()) {
+      waves.releaseDead(write.getRelease().getWhere().getTag(), reply);
+    } else {
+      onTask(write, worker, reply);
     }
   }
 
@@ -190,8 +204,7 @@ final class Writes {
   private void change(Write write, Task task, String worker, Reply reply) {
     TaskState state = reply.getChanged().getState();
     if (write.hasRelease() && task.state == DEAD) {
-      task.attempt = 0;
-      task.uncountedAttempts = 0;
+      task.forgetAttempts();
     }
     eventOf(write, task, state).ifPresent(kind -> board.events.add(kind, task));
     switch (write.getCommandCase()) {
