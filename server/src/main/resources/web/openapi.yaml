@@ -1518,7 +1518,7 @@ components:
         tag: { type: string }
         reason: { type: string }
         result: { $ref: "#/components/schemas/Payload" }
-    EventLimit: { type: integer, minimum: 1, maximum: 10000, default: 1000 }
+    EventLimit: { type: integer, minimum: 1, maximum: 10000, description: "By default 1,000 for one zone, and 10,000 for all." }
     EventPage:
       type: object
       required: [events, next, more]

@@ -89,7 +89,8 @@ final class FeedPage {
     this.request = request;
     this.caller = caller;
     this.scope = Scope.of(request);
-    this.limit = read.hasLimit() ? read.getLimit() : Limits.DEFAULT_EVENTS_PER_PAGE;
+    // A page costs a few round trips in every group, however few events it has.
+    this.limit = read.hasLimit() ? read.getLimit() : Limits.EVENTS_PER_PAGE;
     this.waitEndMillis = feed.clock.monotonicMillis() + read.getWaitMs();
     this.gathered = new Gathered(feed.memory);
   }
