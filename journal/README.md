@@ -57,6 +57,7 @@ When you add an entry, list it here.
 ### Speed and overload
 
 - [Thread layout](threads.md)
+- [Reading clients in rounds](read-rounds.md)
 - [The apply path](apply-path.md)
 - [One heap for all groups](memory.md)
 - [The garbage collector](garbage-collector.md)

@@ -29,3 +29,19 @@ A replica is quiet once it has been ready for 100 ms with nothing appended, noth
 
 The profile is now flat. The node wakes about 900 times a second (ordering 320, the detector 250, the collector's director 100, and about 50 each for the directory, the relay, the clients and the appliers), and each wake-up
 runs on cold caches. Reaching 0.05 needs fewer of those: one roll call for all groups that two nodes share, and threads that sleep until they have work.
+
+## After heartbeats every 10 ms
+
+One run with TLS, at a load average of 70 and with a profiler on one node, gave 0.19 cores a node. So the target is further off, and the detector alone now exceeds it.
+
+| thread | thousandths of a core | wake-ups a second |
+|---|---|---|
+| Ordering | 73 | 325 |
+| Detector | 54 | 468 |
+| Relay | 14 | 126 |
+| Apply | 11 | 26 |
+| Directory | 10 | 99 |
+| Clients and accepting | 9 | 69 |
+
+The profile is still flat. Of the node's samples, the replicas' ticks have 7%, the detector's 5%, `OverflowGuard` 3.5% (it asks every group's store a question every 10 ms) and `Mover` 3% (it rebuilds each group's list of peers).
+Trimming those would not reach 0.05. It takes a state of the whole node: once no group has had an entry for 2 s, when no sequencer is doubted anyway, heartbeats and all ticks could run at a fifth of their rate. That has not been built.

@@ -1,5 +1,7 @@
 # Thread layout
 
+Pacing was taken up again, in another form, in [reading clients in rounds](read-rounds.md).
+
 ## Problem
 
 At 30,000 operations a second a node took three cores, mostly for system calls and wake-ups on tiny
