@@ -152,13 +152,13 @@ class ClusterFeedTest {
 
   @Test
   void oneBusyGroupFillsThePageAndDoesNotCrowdOutADistantOne() {
-    a.add(5_000, 0);
+    a.add(50_000, 0);
     pass(1);
     c.add(2, 0);
     c.delayMillis = 200;
     EventPage page = page(ReadEvents.newBuilder());
 
-    assertThat(page.getEventsList()).hasSize(1_000).endsWith(c.events.toArray(Event[]::new));
+    assertThat(page.getEventsList()).hasSize(10_000).endsWith(c.events.toArray(Event[]::new));
     assertThat(page.getMore()).isTrue();
   }
 

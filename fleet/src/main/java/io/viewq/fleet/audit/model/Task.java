@@ -130,6 +130,7 @@ final class Task {
         shown.toBuilder()
             .clearLock()
             .clearResumed()
+            .clearTag()
             .setId(id)
             .setQueue(queue.name)
             .setPayload(payload)
