@@ -21,7 +21,7 @@ public final class BulkPace {
   static final long NOTICE_MILLIS = 10;
 
   /** The room of a delivered batch, which is kept from the next. */
-  private record Pause(int work, long endMillis) {}
+  private record Pause(int work, boolean isShared, long endMillis) {}
 
   /** Counts {@linkplain Call#work work}, not bytes. It is the lock of its accounts. */
   final MemoryPool inFlight = new MemoryPool(WORK_IN_FLIGHT);
@@ -31,14 +31,21 @@ public final class BulkPace {
   private final DelayTarget target = new DelayTarget();
   private volatile long behindUntilMillis = Long.MIN_VALUE;
   private volatile boolean isNeighbourBehind;
+  private volatile boolean isOtherSiteBehind;
 
   /** Whether this node asks its neighbours to pause. */
   public boolean isBehind(long nowMillis) {
     return nowMillis < behindUntilMillis;
   }
 
+  /** Takes whether any neighbour in this node's own site is behind. */
   public void setNeighbourBehind(boolean isNeighbourBehind) {
     this.isNeighbourBehind = isNeighbourBehind;
+  }
+
+  /** Takes the same of those in other sites, which have replicas of the shared groups only. */
+  public void setOtherSiteBehind(boolean isOtherSiteBehind) {
+    this.isOtherSiteBehind = isOtherSiteBehind;
   }
 
   /** Notes that a replica here has come to a large entry, that long after it was ordered. */
@@ -53,11 +60,11 @@ public final class BulkPace {
   }
 
   /** Notes that one of this node's batches has been delivered, before it gives back its room. */
-  void delivered(int work, long nowMillis) {
-    if (mustPause(nowMillis)) {
+  void delivered(int work, boolean isShared, long nowMillis) {
+    if (mustPause(isShared, nowMillis)) {
       synchronized (inFlight) {
         paused.take(work);
-        pauses.add(new Pause(work, nowMillis + LONGEST_PAUSE_MILLIS));
+        pauses.add(new Pause(work, isShared, nowMillis + LONGEST_PAUSE_MILLIS));
       }
     }
   }
@@ -68,13 +75,14 @@ public final class BulkPace {
     }
     synchronized (inFlight) {
       while (!pauses.isEmpty()
-          && (pauses.element().endMillis() <= nowMillis || !mustPause(nowMillis))) {
+          && (pauses.element().endMillis() <= nowMillis
+              || !mustPause(pauses.element().isShared(), nowMillis))) {
         paused.giveBack(pauses.remove().work());
       }
     }
   }
 
-  private boolean mustPause(long nowMillis) {
-    return isNeighbourBehind || isBehind(nowMillis);
+  private boolean mustPause(boolean isShared, long nowMillis) {
+    return isNeighbourBehind || (isShared && isOtherSiteBehind) || isBehind(nowMillis);
   }
 }

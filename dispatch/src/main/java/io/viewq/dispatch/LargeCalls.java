@@ -16,13 +16,15 @@ import org.jspecify.annotations.Nullable;
 final class LargeCalls {
   private final AnswerSizes answerSizes;
   private final BulkPace pace;
+  private final OwnedZones zones;
   private final PoolQueue batches;
   private final PoolQueue bytes;
 
   /** Takes a way to have the dispatcher drained, from any thread. */
-  LargeCalls(AnswerSizes answerSizes, RequestMemory memory, Runnable wake) {
+  LargeCalls(OwnedZones zones, AnswerSizes answerSizes, RequestMemory memory, Runnable wake) {
     this.answerSizes = answerSizes;
     this.pace = memory.bulkPace();
+    this.zones = zones;
     this.batches = new PoolQueue(pace.inFlight, call -> call.isBatch() ? call.work() : 0, wake);
     this.bytes = new PoolQueue(memory.largeInFlight, this::bytesOf, wake);
   }
@@ -58,7 +60,7 @@ final class LargeCalls {
   /** Like {@link #end}, for a call that every replica now has to apply. */
   void delivered(Call call, long nowMillis) {
     if (call.isBatch()) {
-      pace.delivered(call.work(), nowMillis);
+      pace.delivered(call.work(), zones.share().site().isEmpty(), nowMillis);
     }
     end(call);
   }

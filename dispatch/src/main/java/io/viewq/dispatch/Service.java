@@ -95,7 +95,7 @@ final class Service {
       Runnable wake) {
     this.admission = new Admission(memory);
     this.answerSizes = new AnswerSizes(state);
-    this.largeCalls = new LargeCalls(answerSizes, memory, wake);
+    this.largeCalls = new LargeCalls(state.zones(), answerSizes, memory, wake);
     this.allotment = new Allotment(memory.busyReplicas);
 
     this.disk = new DiskGate(state);

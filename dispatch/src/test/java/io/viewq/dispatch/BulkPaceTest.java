@@ -3,12 +3,17 @@ package io.viewq.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Request;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Two groups on one node, which has room in flight for four full batches. */
 final class BulkPaceTest {
@@ -64,6 +69,18 @@ final class BulkPaceTest {
     second.pass(BulkPace.LONGEST_PAUSE_MILLIS);
     assertThat(other.result().hasEnqueued()).isTrue();
     assertThat(answered(load)).isEqualTo(7);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', 4", "freezer, 10"})
+  void aNodeOfAnotherSiteSlowsOnlyTheSharedGroups(String site, int answeredAtOnce) {
+    FakeZoneSource zones = new FakeZoneSource();
+    zones.first = new ZoneSet(site, 0, 1, Set.of(), Map.of());
+    second.nodes.forEach(node -> node.dispatcher.setZoneSource(zones));
+
+    memory.bulkPace().setOtherSiteBehind(true);
+
+    assertThat(answered(load(10))).isEqualTo(answeredAtOnce);
   }
 
   @Test

@@ -5,12 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewq.dispatch.zones.Cession;
 import io.viewq.dispatch.zones.Cession.State;
 import io.viewq.dispatch.zones.ZoneSet;
-import io.viewq.dispatch.zones.ZoneSource;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Request;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,41 +19,7 @@ import org.junit.jupiter.api.Test;
 class OwnedZonesTest extends GroupScenario {
   private static final String SITE = "yard";
 
-  private static final class Directory implements ZoneSource {
-    final Map<String, Cession> reports = new HashMap<>();
-    ZoneSet wanted = ZoneSet.ALL;
-    boolean isUp = true;
-
-    @Override
-    public ZoneSet first() {
-      return ZoneSet.ALL;
-    }
-
-    @Override
-    public ZoneSet wanted() {
-      return wanted;
-    }
-
-    @Override
-    public long ask() {
-      return 1;
-    }
-
-    @Override
-    public boolean isAnswered(long ticket) {
-      return isUp;
-    }
-
-    @Override
-    public void report(String site, Cession cession) {
-      reports.put(site, cession);
-    }
-
-    @Override
-    public void owned(long position, ZoneSet zones) {}
-  }
-
-  private final Directory directory = new Directory();
+  private final FakeZoneSource directory = new FakeZoneSource();
 
   @BeforeEach
   void followTheDirectory() {
@@ -127,7 +91,7 @@ class OwnedZonesTest extends GroupScenario {
     b.dispatcher.writeBack();
 
     b.restart();
-    b.dispatcher.setZoneSource(new Directory());
+    b.dispatcher.setZoneSource(new FakeZoneSource());
     var _ = c.rebuildFrom(b);
 
     assertThat(List.of(b, c)).noneMatch(node -> owns(node, SITE));

@@ -139,10 +139,7 @@ public final class FaultsCommand implements Callable<Integer> {
       try (ViewqClient client = running.client()) {
         map = ClusterOptions.reach(client);
       }
-      if (map.getSitesCount() > 0) {
-        throw usage(
-            "the checks follow the shared groups only, so they cannot judge a cluster with sites");
-      }
+
       Credentials credentials = running.credentials();
       return execute(plan, run -> run.against(map, credentials));
     }

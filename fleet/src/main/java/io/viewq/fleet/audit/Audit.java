@@ -40,7 +40,7 @@ public final class Audit {
     }
     Map<Integer, List<Replica>> reports =
         history.notes(Replica.class).stream().collect(groupingBy(Replica::group));
-    for (int group = 0; group <= history.setup().directory(); group++) {
+    for (int group = 0; group <= history.setup().lastGroup(); group++) {
       new ReplicaAudit(group, history.setup().replicas(), findings)
           .check(reports.getOrDefault(group, List.of()), settledNanos);
     }

@@ -215,7 +215,8 @@ public final class DirectoryClient implements AutoCloseable {
         statuses.add(lastStatus);
       }
       // A machine that is off says nothing of the directory, so its first turn does not count.
-      if (wasOutOfReach && !excused.get(current)) {
+      // Once the directory has answered, the silent ones are likely those of the lacking groups.
+      if (wasOutOfReach && !excused.get(current) && unconfirmed.isEmpty()) {
         excused.set(current);
         deadline = deadline.plus(Duration.between(asked, Instant.now())).plus(PAUSE);
       }

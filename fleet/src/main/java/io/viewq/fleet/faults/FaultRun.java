@@ -19,6 +19,7 @@ import io.viewq.fleet.history.Text;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.fleet.traffic.Traffic;
 import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.protocol.wire.Site;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.Protection;
@@ -77,7 +78,9 @@ public final class FaultRun {
         new Setup(
             cluster.getGroupsCount(),
             cluster.getGroups(0).getReplicasCount(),
-            cluster.getRetryWindowMs());
+            cluster.getRetryWindowMs(),
+            cluster.getSitesList().stream().map(Site::getName).toList(),
+            cluster.getSitesCount() == 0 ? 0 : cluster.getSites(0).getGroupsCount());
     try (Recorder recorder = new Recorder(directory.resolve(RECORD), setup)) {
       record(nodes, credentials, setup, recorder, (_, _) -> Thread.sleep(plan.duration()));
     }
@@ -170,7 +173,7 @@ public final class FaultRun {
     Duration window = Duration.ofMillis(setup.retryWindowMillis());
     try (Traffic traffic = new Traffic(nodes, credentials, window, recorder)) {
       say(recorder, "the load starts");
-      traffic.start(plan.load(), dice.split());
+      traffic.start(plan.load(), setup.sites(), dice.split());
       weather.last(recorder.nowNanos() + plan.duration().toNanos(), watcher);
       say(recorder, "deciding all operations, and reading the final state");
       require(traffic.finish(RECOVERY_LIMIT), "some requests were never answered");

@@ -92,7 +92,7 @@ final class Watcher {
    */
   void awaitAgreement(Setup setup, Duration limit) throws InterruptedException {
     long deadlineNanos = recorder.nowNanos() + limit.toNanos();
-    Set<Integer> open = new HashSet<>(IntStream.rangeClosed(0, setup.directory()).boxed().toList());
+    Set<Integer> open = new HashSet<>(IntStream.rangeClosed(0, setup.lastGroup()).boxed().toList());
     while (!open.isEmpty() && recorder.nowNanos() < deadlineNanos) {
       survey(open::contains).stream()
           .collect(groupingBy(Replica::group))

@@ -1,18 +1,48 @@
 package io.viewq.fleet.history;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.viewq.protocol.Replies;
+import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** One item of a record. Times are on the recorder's monotonic clock, from the start of the run. */
 public sealed interface Entry {
-  /** The cluster's settings; the first entry. */
-  record Setup(int groups, int replicas, long retryWindowMillis) implements Entry {
-    /** Returns the number of the group that keeps the cluster's map. */
-    public int directory() {
-      return groups;
+  /**
+   * The cluster's settings; the first entry.
+   *
+   * @param groups how many are shared
+   * @param sites in the order of their groups, of which each has {@code siteGroups}
+   */
+  record Setup(
+      int groups,
+      int replicas,
+      long retryWindowMillis,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> sites,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) int siteGroups)
+      implements Entry {
+    /** Describes a cluster without sites. */
+    public Setup(int groups, int replicas, long retryWindowMillis) {
+      this(groups, replicas, retryWindowMillis, List.of(), 0);
+    }
+
+    /** Returns the highest number of any group. The directory's follows the shared ones'. */
+    public int lastGroup() {
+      return groups + sites.size() * siteGroups;
+    }
+
+    /** A run's zones are new, so no group has kept any of them from before its site was added. */
+    ZoneTable zones() {
+      Map<String, ZoneTable.Range> ranges = new HashMap<>();
+      for (String site : sites) {
+        ranges.put(site, new ZoneTable.Range(groups + 1 + ranges.size() * siteGroups, siteGroups));
+      }
+      return new ZoneTable(groups, ranges, Map.of());
     }
   }
 

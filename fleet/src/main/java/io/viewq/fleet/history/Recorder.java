@@ -2,7 +2,7 @@ package io.viewq.fleet.history;
 
 import io.viewq.fleet.history.Entry.Exchange;
 import io.viewq.fleet.history.Entry.Setup;
-import io.viewq.protocol.Zones;
+import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.Reply;
@@ -20,13 +20,13 @@ import java.util.stream.Collectors;
 public final class Recorder implements AutoCloseable {
   private final long startNanos = System.nanoTime();
   private final DataOutputStream out;
-  private final int groups;
+  private final ZoneTable zones;
 
   public Recorder(Path file, Setup setup) throws IOException {
     out =
         new DataOutputStream(
             new BufferedOutputStream(Files.newOutputStream(file), History.BUFFER_BYTES));
-    groups = setup.groups();
+    zones = setup.zones();
     out.writeLong(History.FORMAT);
     add(setup);
   }
@@ -39,7 +39,7 @@ public final class Recorder implements AutoCloseable {
     try {
       if (entry instanceof Exchange exchange) {
         for (Exchange part : byZone(exchange)) {
-          append(Zones.groupOf(part.request().getZone(), groups), History.encode(part));
+          append(zones.groupOf(part.request().getZone()), History.encode(part));
         }
       } else {
         append(-1 - History.NOTES.indexOf(entry.getClass()), History.JSON.writeValueAsBytes(entry));

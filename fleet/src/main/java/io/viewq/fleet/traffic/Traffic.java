@@ -58,16 +58,23 @@ public final class Traffic implements AutoCloseable {
     retrier = new Retrier(wire, crew, retryWindow);
   }
 
-  /** Starts the devices, in zones that the cluster has never seen. */
-  public void start(Load load, SplittableRandom dice) {
+  /**
+   * Starts the devices, in zones that the cluster has never seen. Those are spread over the shared
+   * groups and the cluster's sites of these names.
+   */
+  public void start(Load load, List<String> siteNames, SplittableRandom dice) {
     String prefix =
         "faults-" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX) + "-";
+    List<String> prefixes =
+        Stream.concat(siteNames.stream().map(name -> name + "-" + prefix), Stream.of(prefix))
+            .limit(load.zones())
+            .toList();
     List<ViewqClient> clients = Stream.generate(wire::newClient).limit(JAVA_CLIENTS).toList();
     Device.Tools tools = new Device.Tools(wire, crew, retrier);
     Duration perRequest = Duration.ofSeconds(load.devices()).dividedBy(load.rate());
     double harmonic = IntStream.rangeClosed(1, load.zones()).mapToDouble(rank -> 1.0 / rank).sum();
     for (int rank = 1; rank <= load.zones(); rank++) {
-      Site site = new Site(prefix + rank);
+      Site site = new Site(prefixes.get((rank - 1) % prefixes.size()) + rank);
       sites.add(site);
       Request ofZone = site.request().setReadEvents(ReadEvents.getDefaultInstance()).build();
       readers.add(
@@ -83,10 +90,12 @@ public final class Traffic implements AutoCloseable {
             devices.forEach(device -> crew.start(() -> device.run(perRequest)));
           });
     }
-    Request ofAll =
-        Request.newBuilder().setReadEvents(ReadEvents.newBuilder().setZonePrefix(prefix)).build();
-    readers.add(new FeedReader(wire, wire.newClient(), ofAll, dice.split()));
-    readers.add(new FeedReader(wire, null, ofAll, dice.split()));
+    for (String each : prefixes) {
+      Request ofAll =
+          Request.newBuilder().setReadEvents(ReadEvents.newBuilder().setZonePrefix(each)).build();
+      readers.add(new FeedReader(wire, wire.newClient(), ofAll, dice.split()));
+      readers.add(new FeedReader(wire, null, ofAll, dice.split()));
+    }
     readers.forEach(reader -> crew.start(() -> reader.follow(crew)));
   }
 

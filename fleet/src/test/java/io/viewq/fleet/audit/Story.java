@@ -169,7 +169,7 @@ final class Story {
   }
 
   void reportDirectory(int reporter, String digest) {
-    entries.add(new Replica(++nowNanos, reporter, SETUP.directory(), 7, digest, List.of()));
+    entries.add(new Replica(++nowNanos, reporter, SETUP.lastGroup(), 7, digest, List.of()));
   }
 
   /** Ends the run properly, with replicas that agree. */

@@ -92,6 +92,39 @@ class DirectoryClientTest {
   }
 
   @Test
+  @Tag("slow")
+  void anUnconfirmedRevocationDoesNotWaitForEachNodeOfASilentSite() throws Exception {
+    InetAddress loopback = InetAddress.ofLiteral("127.0.0.1");
+    HttpServer live = HttpServer.create(new InetSocketAddress(loopback, 0), 0);
+    AtomicInteger tries = new AtomicInteger();
+    live.createContext(
+        "/",
+        call -> {
+          try (call) {
+            tries.incrementAndGet();
+            call.sendResponseHeaders(503, 0);
+            call.getResponseBody()
+                .write("{\"error\":{\"message\":\"revocation_unconfirmed\"}}".getBytes(UTF_8));
+          }
+        });
+    live.start();
+    try (ServerSocket silent = new ServerSocket(0, 1, loopback);
+        DirectoryClient client =
+            new DirectoryClient(
+                List.of(
+                    new Address("127.0.0.1", live.getAddress().getPort()),
+                    new Address("127.0.0.1", silent.getLocalPort())),
+                Credentials.NONE,
+                Duration.ofSeconds(4))) {
+      assertThatThrownBy(() -> client.propose(Proposal.of(new Change.Revoke(List.of()))))
+          .isInstanceOf(DirectoryClient.Unconfirmed.class);
+      assertThat(tries).hasValue(1);
+    } finally {
+      live.stop(0);
+    }
+  }
+
+  @Test
   void aRequestThatNoNodeKnowsIsNotBlamedOnTheDirectory() throws Exception {
     HttpServer node =
         HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);

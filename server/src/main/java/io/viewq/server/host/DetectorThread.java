@@ -10,10 +10,13 @@ import io.viewq.group.detector.Pace;
 import io.viewq.group.detector.StallWatch;
 import io.viewq.server.loop.Scheduler;
 import io.viewq.server.peer.Peers;
+import io.viewq.server.topology.Member;
+import io.viewq.server.topology.SiteNodes;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +28,7 @@ final class DetectorThread {
   private final OrderingThread ordering;
   private final List<StallWatch> watches;
   private final BulkPace bulkPace;
+  private @Nullable SiteNodes ownSite;
   private final Scheduler loop;
   private final Peers.Heartbeats links;
   private final FailureDetector detector;
@@ -91,7 +95,17 @@ final class DetectorThread {
             node.log().isCrowded(),
             node.storage().space().shortage(),
             bulkPace.isBehind(node.clock().monotonicMillis())));
-    bulkPace.setNeighbourBehind(ordering.suspicions().isAnyBehind());
+    bulkPace.setNeighbourBehind(ordering.suspicions().isAnyBehind(this::isInOwnSite));
+    bulkPace.setOtherSiteBehind(ordering.suspicions().isAnyBehind(peer -> !isInOwnSite(peer)));
+  }
+
+  /** A node that has a neighbour has a map, and so knows its own site. */
+  private boolean isInOwnSite(NodeId peer) {
+    if (ownSite == null) {
+      String site = node.directory().map().find(node.self()).map(Member::site).orElse("");
+      ownSite = new SiteNodes(site, node.directory()::map);
+    }
+    return ownSite.test(peer);
   }
 
   private final class Input implements Peers.HeartbeatListener {

@@ -161,9 +161,14 @@ public final class Suspicions {
     return subjects.values().stream().anyMatch(it -> trouble.test(it.health));
   }
 
-  /** Whether a trusted neighbour is behind. For any thread. */
-  boolean isAnyBehind() {
-    return subjects.values().stream().anyMatch(it -> !it.isSuspected && it.health.behind());
+  /** Whether one of those neighbours is trusted and behind. For any thread. */
+  boolean isAnyBehind(Predicate<NodeId> counts) {
+    return subjects.entrySet().stream()
+        .anyMatch(
+            it ->
+                !it.getValue().isSuspected
+                    && it.getValue().health.behind()
+                    && counts.test(it.getKey()));
   }
 
   void setHealth(NodeId node, Health health) {

@@ -50,13 +50,13 @@ class HealthTest {
       suspicions.setNeighbours(Set.of(peer), Set.of(peer));
       suspicions.linkOpened(peer);
       suspicions.acquit(peer);
-      assertThat(suspicions.isAnyBehind()).isFalse();
+      assertThat(suspicions.isAnyBehind(_ -> true)).isFalse();
 
       suspicions.setHealth(peer, new Health(false, false, false, 0, /* behind= */ true));
-      assertThat(suspicions.isAnyBehind()).isTrue();
+      assertThat(suspicions.isAnyBehind(_ -> true)).isTrue();
 
       suspicions.accuse(peer, "went silent");
-      assertThat(suspicions.isAnyBehind()).isFalse();
+      assertThat(suspicions.isAnyBehind(_ -> true)).isFalse();
     }
     assertThat(failures).isEmpty();
   }

@@ -1,0 +1,44 @@
+package io.viewq.dispatch;
+
+
+import io.viewq.dispatch.zones.Cession;
+import io.viewq.dispatch.zones.ZoneSet;
+import io.viewq.dispatch.zones.ZoneSource;
+import java.util.HashMap;
+import java.util.Map;
+
+/** What a test has the map say of a group's zones. */
+final class FakeZoneSource implements ZoneSource {
+  final Map<String, Cession> reports = new HashMap<>();
+  ZoneSet first = ZoneSet.ALL;
+  ZoneSet wanted = ZoneSet.ALL;
+  boolean isUp = true;
+
+  @Override
+  public ZoneSet first() {
+    return first;
+  }
+
+  @Override
+  public ZoneSet wanted() {
+    return wanted;
+  }
+
+  @Override
+  public long ask() {
+    return 1;
+  }
+
+  @Override
+  public boolean isAnswered(long ticket) {
+    return isUp;
+  }
+
+  @Override
+  public void report(String site, Cession cession) {
+    reports.put(site, cession);
+  }
+
+  @Override
+  public void owned(long position, ZoneSet zones) {}
+}
