@@ -58,11 +58,27 @@ No robot got an error in 330,000 operations, every count was right, and each of 
 A third run, at a load of 90 to 120, cut `wh02`'s link in each direction alone, lost 30% of its packets, and broke it for 2 s in every 3.5. No robot at any site waited over 120 ms or got an error, against 110 ms
 before the first fault. A bulk load over a narrow link has not been tried.
 
+A fourth run had nine nodes without TLS, the same 40 ms, a retry window of 15 s, four robots at each site, and a load of 31 to 35. The cut lasted about 40 s.
+
+| p99 / longest wait (ms) | `wh02` | `wh01` | `wh03` |
+|---|---|---|---|
+| Before the cut | 9 / 14 | 9 / 19 | 9 / 23 |
+| First 20 s of the cut | 10 / 21 | 9 / 23 | 9 / 28 |
+| The busiest node of `wh02` killed | 10 / 17 | 9 / 22 | 9 / 16 |
+| All three restarted | 21 / 5,006 | 14 / 27 | 14 / 30 |
+| The link returns | 14 / 50 | 11 / 28 | 12 / 19 |
+
+There was no error in 84,000 operations, and head office's 733 enqueues made 733 tasks and events. In the last two rows the other sites' p99 is 1.2 to 1.6 times the usual.
+They share their cores with three starting JVMs there, so only separate machines can say whether anything crosses the link.
+
+## Two couplings that were mended later
+
+- **`BulkPace` paused a node's large enqueues while any neighbour was behind**, and the shared groups make neighbours of all sites. To ignore other sites altogether would leave the shared groups' loads unpaced.
+  So a node now keeps two flags, and a site's groups go by their own site's.
+- **`revoke` took 32 to 50 s to name a site that was cut off.** The command excuses one timeout of 5 s for each silent node, since that says nothing of the directory. Once the directory has answered, it excuses none.
+
 ## What remains
 
-- **New sites and moves of zones.** `ZoneTable` has named zones and `OwnedZones` stores them, but nothing sets any: they need a field in `Topology` and `ClusterMap`, and a log entry that changes a group's row.
-  `Topology.directory` is derived from the first site, so a cluster without sites needs it as a field before it can gain a group. `OwnedZones` has no row there either, and the entry must write one.
-- Once ownership can change, a refused request must be passed to the new owner with its operation ID, and `isDecided`, `isDone` and `wouldFindNothing` must check it too. Today the check at submission covers them.
-- The simulator has no sites, and `viewq faults` refuses a cluster that has them, since its checks file operations under the hash's group.
-- `BulkPace` pauses a node's large enqueues while any neighbour is behind, whatever its site.
+- Moves of zones, for which there is a [design](splits.md). Sites can be [added](adding-a-site.md), which also replaced the table in `OwnedZones`.
+- `viewq faults` checks a running cluster with sites, but its own temporary cluster has none, and it cannot follow a site that is added during the run.
 - A restore cannot replace one site, and a backup needs all of them.
