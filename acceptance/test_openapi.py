@@ -72,6 +72,7 @@ class OpenApiTest(unittest.TestCase):
         self.tour_a_lost_task()
         self.tour_a_crash_loop()
         self.tour_waves()
+        self.tour_steps()
         self.tour_reads()
         self.tour_events()
         self.tour_inspection()
@@ -163,6 +164,14 @@ class OpenApiTest(unittest.TestCase):
         self.assertEqual((recalled["cancelled"], recalled["cancel_requested"]), (1, 1))
         self.assertEqual(self.call("getTag", tag="wave")["claimed"], 1)
         self.assertEqual(self.call("getTask", id="wave-3")["tag"], "wave")
+
+    def tour_steps(self) -> None:
+        pack = {"id": "pack", "payload": 1, "after": ["pick"]}
+        refusal = self.call("enqueue", {"queue": "job", "tasks": [pack]})["error"]
+        self.assertEqual((refusal["code"], refusal["task"]), ("task_not_found", "pick"))
+        self.call("enqueue", {"queue": "job", "tasks": [{"id": "pick", "payload": 1}, pack]})
+        (task,) = self.call("listTasks", queue="job", state="blocked")["tasks"]
+        self.assertEqual(task["waiting_for"], ["pick"])
 
     def tour_reads(self) -> None:
         for task in "abcz":

@@ -35,7 +35,7 @@ class QueueMetricsTest(unittest.TestCase):
             tasks = [viewq.NewTask(n) for n in range(3)]
             session.enqueue('pick "a\\b"', *tasks, viewq.NewTask(0, delay_ms=3_600_000))
             session.claim('pick "a\\b"', lease_ms=3_600_000)
-        counts = {"ready": 2, "delayed": 1, "claimed": 1, "overdue": 0, "dead": 0}
+        counts = {"ready": 2, "delayed": 1, "blocked": 0, "claimed": 1, "overdue": 0, "dead": 0}
         expected = sorted(
             (rf'queue="pick \"a\\b\"",state="{state}",zone="{zone}"', count)
             for zone in ZONES

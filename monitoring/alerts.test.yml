@@ -412,6 +412,8 @@ tests:
         values: 15x9 61x30
       - series: 'viewq_group_requeue_delay_seconds{job="viewq", instance="n2", group="0"}'
         values: 600x40
+      - series: 'viewq_queue_crash_looping_tasks{job="viewq", instance="n1", zone="z", queue="q"}'
+        values: _x10 1x30
     alert_rule_test:
       - { alertname: ViewqRequeuesDelayed, eval_time: 9m }
       - alertname: ViewqRequeuesDelayed
@@ -427,6 +429,13 @@ tests:
           - exp_labels: { job: viewq, severity: info }
             exp_annotations:
               summary: "2 task(s) are overdue, and keep their locks."
+      - { alertname: ViewqTasksCrashLooping, eval_time: 9m }
+      - alertname: ViewqTasksCrashLooping
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { job: viewq, severity: warning }
+            exp_annotations:
+              summary: "1 task(s) are held by a device that keeps restarting."
       - { alertname: ViewqTasksDead, eval_time: 9m }
       - alertname: ViewqTasksDead
         eval_time: 12m

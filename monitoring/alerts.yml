@@ -168,6 +168,14 @@ groups:
         annotations:
           summary: "Group {{ $labels.group }} requeues no task, since a node refuses or delays holders."
 
+      - alert: ViewqTasksCrashLooping
+        expr: |
+          sum by (job) (max by (job, zone, queue) (viewq_queue_crash_looping_tasks)) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} task(s) are held by a device that keeps restarting."
+
       - alert: ViewqTasksDead
         expr: |
           sum by (job) (max by (job, group) (viewq_group_dead_tasks and viewq_group_ready == 1)) > 0

@@ -551,7 +551,7 @@ paths:
         - name: state
           in: query
           required: true
-          schema: { enum: [ready, delayed, claimed, overdue, dead] }
+          schema: { enum: [ready, delayed, blocked, claimed, overdue, dead] }
         - name: order
           in: query
           description: >-
@@ -1381,7 +1381,7 @@ components:
     Next: { type: string, description: Pass it as `after`. The last page has none. }
     Nodes: { type: array, items: { type: string, examples: [n1] } }
     Groups: { type: array, items: { type: integer } }
-    State: { enum: [ready, delayed, claimed, overdue, dead, completed, cancelled] }
+    State: { enum: [ready, delayed, blocked, claimed, overdue, dead, completed, cancelled] }
     Cause:
       enum:
         [failover, handover, cold_start, full_roster, recovered, founded, resumed, joined, removed,
@@ -1418,6 +1418,11 @@ components:
           $ref: "#/components/schemas/Name"
           description: Of a zone's tasks with one lock, at most one is held at a time.
         tag: { $ref: "#/components/schemas/Name", description: "Such as its wave's. See `where`." }
+        after:
+          description: It is blocked until these tasks are completed, and cancelled if one of them is.
+          type: array
+          maxItems: 100
+          items: { $ref: "#/components/schemas/TaskId" }
         reply_to:
           $ref: "#/components/schemas/Name"
           description: The queue that gets `{task, state, worker?, result?}` for its outcome.
@@ -1489,6 +1494,7 @@ components:
         holder: { type: string }
         result: { $ref: "#/components/schemas/Payload" }
         reason: { type: string, description: That of the last `requeue` or `release`. }
+        waiting_for: { type: array, items: { type: string }, description: "If it is blocked, what is left of its `after`." }
         resumed: { type: integer, minimum: 1, description: How many sessions its holder has opened while holding it. }
         crash_looping: { const: true, description: "`resumed` has passed its queue's `max_attempts`." }
         episode: { type: integer, minimum: 1, description: "For a held or dead task, in a search or with the header `Viewq-Episodes: true`. Each claim, and each death, has another." }
@@ -1508,7 +1514,7 @@ components:
         task: { type: string }
         queue: { type: string }
         event:
-          enum: [enqueued, claimed, requeued, overdue, released, updated, cancel_requested, dead, cancelled, completed]
+          enum: [enqueued, claimed, requeued, overdue, released, updated, unblocked, cancel_requested, dead, cancelled, completed]
         at: { $ref: "#/components/schemas/Time" }
         position: { $ref: "#/components/schemas/Count", description: That of the operation or timer. One can make many events. }
         attempt: { type: integer, minimum: 0 }
@@ -1541,6 +1547,7 @@ components:
         dead: { $ref: "#/components/schemas/Count" }
         completed: { $ref: "#/components/schemas/Count", description: Since its creation. }
         cancelled: { $ref: "#/components/schemas/Count", description: Since its creation. }
+        blocked: { $ref: "#/components/schemas/Count" }
         crash_looping: { type: integer, minimum: 1, description: How many of its held tasks have that flag. }
         oldest_ready_ms: { $ref: "#/components/schemas/Count", description: "For how long its oldest ready task has been ready, if it has any. With over 100 priorities, a lower bound." }
     InZone:

@@ -1,5 +1,6 @@
 package io.viewq.cli;
 
+import static io.viewq.protocol.wire.TaskState.BLOCKED;
 import static io.viewq.protocol.wire.TaskState.CLAIMED;
 import static io.viewq.protocol.wire.TaskState.DEAD;
 import static io.viewq.protocol.wire.TaskState.DELAYED;
@@ -108,7 +109,7 @@ public final class Viewq {
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(Path.class, text -> Path.of(new NotEmpty().convert(text)))
-        .registerConverter(TaskState.class, oneOf(READY, DELAYED, CLAIMED, OVERDUE, DEAD))
+        .registerConverter(TaskState.class, oneOf(READY, DELAYED, BLOCKED, CLAIMED, OVERDUE, DEAD))
         .registerConverter(ClaimOrder.class, oneOf(ClaimOrder.QUEUES, ClaimOrder.PRIORITY))
         .registerConverter(OnOverdue.class, oneOf(OnOverdue.HOLD, OnOverdue.REQUEUE))
         .registerConverter(Scenario.class, converter(Scenario::named))

@@ -54,6 +54,9 @@ final class SampleClient implements AutoCloseable {
         for (String later : List.of("backoff_ms", "max_backoff_ms", "resumed", "blocked")) {
           rest.findParents(later).forEach(parent -> ((ObjectNode) parent).remove(later));
         }
+        if (rest.has("may")) {
+          rest.remove("queues");
+        }
         // They gave no times.
         for (String time :
             List.of("enqueued_at", "claimed_at", "finished_at", "due_at", "oldest_ready_ms")) {

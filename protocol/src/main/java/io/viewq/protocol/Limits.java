@@ -11,6 +11,7 @@ public final class Limits {
   public static final int DEFAULT_EVENTS_PER_PAGE = 1_000;
   public static final int HISTORY_EVENTS = 100;
   public static final int QUEUES_PER_CLAIM = 32;
+  public static final int AWAITED_TASKS = 100;
   public static final int QUEUES_PER_TOKEN = 100;
   public static final int WAIT_MILLIS = 60_000;
   public static final int JSON_DEPTH = 64;

@@ -7,6 +7,7 @@ import static java.util.function.Predicate.not;
 import com.google.protobuf.ByteString;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.protocol.wire.NewTask;
+import io.viewq.server.api.http.TaskLine;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumMap;
@@ -118,6 +119,13 @@ final class Columns {
     Optional.ofNullable(cell(Field.LOCK, cells)).ifPresent(task::setLock);
     Optional.ofNullable(cell(Field.REPLY_TO, cells)).ifPresent(task::setReplyTo);
     Optional.ofNullable(cell(Field.TAG, cells)).ifPresent(task::setTag);
+    String after = cell(Field.AFTER, cells);
+    if (after != null) {
+      task.addAllAfter(
+          after.strip().matches("(?s)\\[\\s*[\"\\]].*")
+              ? TaskLine.readAfter(after)
+              : List.of(after));
+    }
     return new Source.Parsed(
         cell(Field.ZONE, cells),
         cell(Field.QUEUE, cells),

@@ -18,6 +18,7 @@ enum Field {
   DELAY_MS("delay.*|.+delay(ms)?"),
   LOCK("lock(ed|ing|id|key|name|no|nr)|(pallet|bin|task|resource)lock.*|mutex|sperre|verrou"),
   TAG("(task|wave)tag"),
+  AFTER("after(ids?|tasks?)|dependson|waits?for|predecessors?"),
   REPLY_TO("reply.*|respon(d|se)(to|queue)");
 
   private static final Pattern BETWEEN_WORDS =
@@ -50,6 +51,10 @@ enum Field {
 
   /** Returns whether the heading, or a word of it, is this field's name, misspelt or reworded. */
   private boolean resembles(String heading) {
+    if (this == AFTER) {
+      // It is an ordinary word in a heading, such as Ship after.
+      return variants.matcher(Spelling.letters(heading)).matches();
+    }
     List<String> words =
         Stream.concat(Stream.of(heading), BETWEEN_WORDS.splitAsStream(Spelling.visible(heading)))
             .map(Spelling::letters)

@@ -85,6 +85,8 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Mixin private Output output;
 
+  private final AfterCheck after = new AfterCheck();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     MadeUpIds ids = new MadeUpIds(label);
@@ -98,6 +100,9 @@ public final class ImportCommand implements Callable<Integer> {
       List<ViewqClient> clients = Stream.generate(cluster::client).limit(CLIENTS).toList();
       try {
         Summary.Counts counts = check(bytes, ids, spool);
+        BadRows unknown = new BadRows();
+        after.checkOutside(clients.getFirst(), timeout, unknown);
+        refuse(unknown);
         Tally.Totals totals = send(clients, ids, spool, counts.valid());
         print(new Result(totals, counts), describe(totals));
         return reportLeftOut(totals).number();
@@ -124,17 +129,24 @@ public final class ImportCommand implements Callable<Integer> {
           new Intake(source, values, input.defaults(), ids, spool)
               .readAll(rows -> bar.show(rows, InputOptions.shareRead(bytes)));
     }
-    long bad = contents.bad().count();
-    if (bad > 0) {
-      contents.bad().complaints().forEach(this::note);
-      throw usage(
-          "%d %s bad, so nothing was imported".formatted(bad, bad == 1 ? "row is" : "rows are"));
+    if (spool.hasSteps()) {
+      after.checkOrder(spool, contents.bad());
     }
+    refuse(contents.bad());
     source.checkDestinations(contents.named());
     source.notes().forEach(this::note);
     values.changes().forEach(this::note);
     contents.counts().print(output.progress());
     return contents.counts();
+  }
+
+  private void refuse(BadRows rows) {
+    long bad = rows.count();
+    if (bad > 0) {
+      rows.complaints().forEach(this::note);
+      throw usage(
+          "%d %s bad, so nothing was imported".formatted(bad, bad == 1 ? "row is" : "rows are"));
+    }
   }
 
   private Tally.Totals send(List<ViewqClient> clients, MadeUpIds ids, Spool spool, long rows)

@@ -186,7 +186,7 @@ final class Intake {
     clashes.addTag(good.destination().zone(), good.task(), good.line());
     wholeColumns.add(good.task(), good.line());
     try {
-      spool.add(good.destination(), good.encoded());
+      spool.add(good.destination(), good.task(), good.encoded());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -126,6 +126,11 @@ final class Values {
       Optional.ofNullable(name(Field.TAG, task.getTag()))
           .ifPresentOrElse(task::setTag, task::clearTag);
     }
+    List<String> after = List.copyOf(task.getAfterList());
+    task.clearAfter();
+    for (String id : after) {
+      Optional.ofNullable(name(Field.AFTER, id)).ifPresent(task::addAfter);
+    }
     if (task.hasReplyTo()) {
       Optional.ofNullable(name(Field.REPLY_TO, task.getReplyTo()))
           .ifPresentOrElse(task::setReplyTo, task::clearReplyTo);

@@ -15,6 +15,7 @@ import io.viewq.protocol.wire.Write;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Command;
@@ -64,6 +65,12 @@ public final class EnqueueCommand extends WriteCommand {
   @Option(names = "--reply-to", paramLabel = "QUEUE", description = "Enqueue the outcome there.")
   private Optional<String> replyTo;
 
+  @Option(
+      names = "--after",
+      paramLabel = "TASK",
+      description = "Stay blocked until that task is completed. May be repeated.")
+  private List<String> after = new ArrayList<>();
+
   @Override
   Write.Builder write() {
     List<String> texts = payloads.equals(List.of("-")) ? linesOfInput() : payloads;
@@ -72,6 +79,7 @@ public final class EnqueueCommand extends WriteCommand {
     }
     NewTask.Builder task = NewTask.newBuilder().setPriority(priority).setDelayMs(delay.toMillis());
     id.ifPresent(task::setId);
+    task.addAllAfter(after);
     lock.ifPresent(task::setLock);
     tag.ifPresent(task::setTag);
     replyTo.ifPresent(task::setReplyTo);

@@ -39,10 +39,12 @@ final class QueueTable {
 
   private static final List<Column> BACKOFF = List.of(new Column("BACKOFF", QueueTable::backoff));
 
+  private static final List<Column> BLOCKED = List.of(new Column("BLOCKED", QueueInfo::getBlocked));
+
   static final QueueTable IN_A_ZONE =
-      new QueueTable(Stream.of(NAME, DEPTHS, TOTALS, PAUSED, RULES, BACKOFF, OLDEST));
+      new QueueTable(Stream.of(NAME, DEPTHS, TOTALS, PAUSED, RULES, BACKOFF, BLOCKED, OLDEST));
   static final QueueTable ACROSS_ZONES =
-      new QueueTable(Stream.of(ZONE, NAME, DEPTHS, PAUSED, OLDEST));
+      new QueueTable(Stream.of(ZONE, NAME, DEPTHS, PAUSED, BLOCKED, OLDEST));
   static final QueueTable SETTINGS = new QueueTable(Stream.of(NAME, PAUSED, RULES, BACKOFF));
 
   private final List<Column> columns;

@@ -190,6 +190,7 @@ final class ReplyText {
         .row("task", task.getId())
         .row("queue", task.getQueue())
         .row("state", task.getState())
+        .row("waiting for", String.join(", ", task.getWaitingForList()))
         .row("priority", task.getPriority())
         .row("attempt", task.getAttempt())
         .row("holder", task.getHolder())

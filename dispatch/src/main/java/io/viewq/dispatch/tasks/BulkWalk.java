@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 record BulkWalk(Tables tables, BulkOperation operation) {
   /** The states that rows have, in the order of their numbers. */
   private static final List<TaskState> FILED =
-      List.of(TaskState.READY, TaskState.DELAYED, TaskState.CLAIMED, TaskState.DEAD);
+      List.of(
+          TaskState.READY, TaskState.DELAYED, TaskState.CLAIMED, TaskState.DEAD, TaskState.BLOCKED);
 
   /**
    * Moves past the next task, and returns it. At the end it returns null.

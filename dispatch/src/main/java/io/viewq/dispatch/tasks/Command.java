@@ -74,8 +74,9 @@ record Command(
     };
   }
 
-  private Result enqueue(Instruction.Add enqueue) {
+  private Result enqueue(Instruction.Add enqueue) throws Refusal {
     List<Result.Added.Entry> added = new ArrayList<>(enqueue.tasks().size());
+    List<AwaitedIds.Verdict> awaited = AwaitedIds.of(enqueue, tables, zone, nowMillis);
     TaskQueue queue = null;
     for (Instruction.Add.Entry given : enqueue.tasks()) {
       tables.room().make(); // The queue is kept only for its names.
@@ -88,7 +89,11 @@ record Command(
           isSurelyFree ? Result.Added.Entry.created(id) : lookUp(id, key, given, enqueue);
       if (entry.isCreated()) {
         queue = queue != null ? queue : tables.queues().findOrCreate(zone, enqueue.queue());
-        create(new Task(key, queue), given, enqueue);
+        create(
+            new Task(key, queue),
+            given,
+            enqueue,
+            awaited.isEmpty() ? AwaitedIds.Verdict.FREE : awaited.get(added.size()));
       }
       added.add(entry);
     }
@@ -118,7 +123,8 @@ record Command(
         : new Result.Added.Entry(id, false, end, false);
   }
 
-  private void create(Task task, Instruction.Add.Entry given, Instruction.Add enqueue) {
+  private void create(
+      Task task, Instruction.Add.Entry given, Instruction.Add enqueue, AwaitedIds.Verdict after) {
     if (given.id() != null) {
       TaskIds.noteSupplied(tables.ledger(), given.id());
     }
@@ -133,7 +139,11 @@ record Command(
             given.delayMillis(),
             given.isLockUnused() ? enqueue.freeAtTicket() : 0,
             enqueue.tasks().size() >= BULK_TASKS);
-    lifecycle.create(task, arrival, nowMillis);
+    if (after.isFree()) {
+      lifecycle.create(task, arrival, nowMillis);
+    } else {
+      lifecycle.createBlocked(task, arrival, after, nowMillis);
+    }
   }
 
   private Result.@Nullable Claimed claim(Instruction.Take claim, ClaimSearch search) {
@@ -202,6 +212,7 @@ record Command(
     }
     Task task = heldWith(complete.task(), complete.token());
     lifecycle.complete(task, complete.result(), nowMillis);
+    lifecycle.dependants().settleAfterCommand(nowMillis); // So `next` can take the following step.
     if (next == null) {
       return new Result.Finished(null);
     }
@@ -225,6 +236,7 @@ record Command(
     for (Completion each : many.tasks()) {
       lifecycle.complete(heldWith(each), each.hasResult() ? each.getResult() : null, nowMillis);
     }
+    lifecycle.dependants().settleAfterCommand(nowMillis);
     Completed.Builder completed = Completed.newBuilder().setCount(many.tasks().size());
     if (next != null) {
       tables.locks().reopenLanesOf(zone, locks, next.queues());
@@ -311,7 +323,7 @@ record Command(
   private Changed.Builder update(Update update) throws Refusal {
 
     Task task = unfinished(update.getTask());
-    if (!task.isWaiting()) {
+    if (!task.isWaiting() && task.state != TaskState.BLOCKED) {
       throw unavailable(task);
     }
     lifecycle.update(

@@ -33,7 +33,8 @@ final class Filing {
         addWaiting(queue, task);
       }
       case CLAIMED -> tables.held().add(task, nowMillis);
-      case DEAD -> tables.indexes().add(queue.indexOf(task.state), byTicket(task), task.key);
+      case DEAD, BLOCKED ->
+          tables.indexes().add(queue.indexOf(task.state), byTicket(task), task.key);
       default -> throw misfiled(task);
     }
   }
@@ -97,7 +98,7 @@ final class Filing {
         removeWaiting(queue, task);
       }
       case CLAIMED -> tables.held().remove(queue, task);
-      case DEAD -> tables.indexes().remove(queue.indexOf(task.state), byTicket(task));
+      case DEAD, BLOCKED -> tables.indexes().remove(queue.indexOf(task.state), byTicket(task));
       default -> throw misfiled(task);
     }
   }

@@ -60,7 +60,8 @@ public sealed interface Instruction {
         @Nullable String lock,
         boolean isLockUnused,
         @Nullable String replyTo,
-        @Nullable String tag) {}
+        @Nullable String tag,
+        List<String> after) {}
   }
 
   /** A {@code claim} on queues. */

@@ -10,6 +10,7 @@ import io.viewq.protocol.wire.Completion;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Write;
+import java.util.List;
 
 /** The form of an {@link Instruction} in the log: its kind, and its fields. */
 public final class Instructions {
@@ -22,6 +23,7 @@ public final class Instructions {
   // The bits of a new task.
   private static final int IS_LOCK_UNUSED = 1;
   private static final int HAS_TAG = 1 << 1;
+  private static final int HAS_AFTER = 1 << 2;
 
   private Instructions() {}
 
@@ -68,10 +70,16 @@ public final class Instructions {
           .unsigned(task.getDelayMs())
           .optionalText(task.hasLock() ? task.getLock() : null)
           .unsigned(
-              (novelty.unusedLocks().get(i) ? IS_LOCK_UNUSED : 0) | (task.hasTag() ? HAS_TAG : 0))
+              (novelty.unusedLocks().get(i) ? IS_LOCK_UNUSED : 0)
+                  | (task.hasTag() ? HAS_TAG : 0)
+                  | (task.getAfterCount() > 0 ? HAS_AFTER : 0))
           .optionalText(task.hasReplyTo() ? task.getReplyTo() : null);
       if (task.hasTag()) {
         out.text(task.getTag());
+      }
+      if (task.getAfterCount() > 0) {
+        out.unsigned(task.getAfterCount());
+        task.getAfterList().forEach(out::text);
       }
     }
     out.flag(enqueue.getReopenCancelled());
@@ -118,7 +126,7 @@ public final class Instructions {
     long priority = in.signed();
     long delayMillis = in.unsigned();
     String lock = in.optionalText();
-    int bits = version.isAtLeast(LogVersion.V4) ? in.upTo(IS_LOCK_UNUSED | HAS_TAG) : 0;
+    int bits = version.isAtLeast(LogVersion.V4) ? in.upTo(IS_LOCK_UNUSED | HAS_TAG | HAS_AFTER) : 0;
     return new Instruction.Add.Entry(
         id,
         payload,
@@ -127,7 +135,8 @@ public final class Instructions {
         lock,
         (bits & IS_LOCK_UNUSED) != 0,
         in.optionalText(),
-        (bits & HAS_TAG) != 0 ? in.text() : null);
+        (bits & HAS_TAG) != 0 ? in.text() : null,
+        (bits & HAS_AFTER) != 0 ? in.list(RowReader::text) : List.of());
   }
 
   private static Instruction.Take readTake(LogVersion version, RowReader in) {

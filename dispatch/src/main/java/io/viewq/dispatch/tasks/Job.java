@@ -11,12 +11,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It must do the same on every replica. So its cursor is a {@link Rank}, never a run or a page.
  */
-sealed interface Job permits Resumption, BulkChanges.Rest, IndexRemoval, IdleQueueSearch {
+sealed interface Job permits Cascade, Resumption, BulkChanges.Rest, IndexRemoval, IdleQueueSearch {
   // A job's stored form begins with one of these.
   int IDLE_QUEUE_SEARCH = 1;
   int BULK_OPERATION = 8;
   int INDEX_REMOVAL = 9;
   int RESUMPTION = 10;
+  int CASCADE = 11;
 
   /**
    * Goes on for as long as {@link EntryBudget#takeStep} allows, which it does at least once. It may
@@ -31,6 +32,7 @@ sealed interface Job permits Resumption, BulkChanges.Rest, IndexRemoval, IdleQue
   static Job read(RowReader in) {
     return switch (in.unsignedInt()) {
       case IDLE_QUEUE_SEARCH -> new IdleQueueSearch(Rank.read(in));
+      case CASCADE -> Cascade.read(in);
       case RESUMPTION -> Resumption.read(in);
       case BULK_OPERATION -> new BulkChanges.Rest(in.unsigned());
       case INDEX_REMOVAL -> new IndexRemoval(Key.wrap(in.rest()));

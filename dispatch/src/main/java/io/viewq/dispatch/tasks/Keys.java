@@ -129,7 +129,10 @@ final class Keys {
     return Key.tagged(0x23).number(queue).build();
   }
 
-  /** The index of a queue's delayed or held tasks by when they are due, or its dead by ticket. */
+  /**
+   * The index of a queue's delayed or held tasks by when they are due, or its dead or blocked by
+   * ticket.
+   */
   static Key inState(long queue, TaskState state) {
     return Key.tagged(0x24).number(queue).number(state.getNumber()).build();
   }
@@ -172,6 +175,11 @@ final class Keys {
   /** The index of the spans of tickets that a worker's {@link Resumption}s have yet to count. */
   static Key resumptions(String zone, String worker) {
     return Key.of(0x72, zone, worker);
+  }
+
+  /** The index of the blocked tasks that wait for one task, by ticket: see {@link Dependants}. */
+  static Key dependants(long number) {
+    return Key.tagged(0x73).number(number).build();
   }
 
   static Key lockHolder(String zone, String lock) {

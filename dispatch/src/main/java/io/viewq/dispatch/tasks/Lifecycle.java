@@ -15,12 +15,18 @@ final class Lifecycle {
   private final Filing filing;
   private final TaskEvents events;
   private final OverdueEvents overdue;
+  private final Dependants dependants;
 
   Lifecycle(Tables tables, Filing filing) {
     this.tables = tables;
     this.filing = filing;
     this.events = tables.events();
     this.overdue = new OverdueEvents(tables);
+    this.dependants = new Dependants(tables, this);
+  }
+
+  Dependants dependants() {
+    return dependants;
   }
 
   /**
@@ -50,6 +56,36 @@ final class Lifecycle {
   /** See {@link BulkChanges#catchUp}. */
   boolean catchUp(Task task, long nowMillis) {
     return new BulkChanges(tables, this, nowMillis).catchUp(task);
+  }
+
+  /** Creates a task that waits for others, or is cancelled at once because one of them was. */
+  void createBlocked(Task task, Arrival arrival, AwaitedIds.Verdict after, long nowMillis) {
+    tables.recentKeys().note(task.key);
+    events.record(task, Kind.ENQUEUED, nowMillis);
+    task.ticket = tables.ledger().nextTicket();
+    task.state = TaskState.BLOCKED;
+    task.prerequisites =
+        new Prerequisites(dependants.link(task, after.unfinished()), arrival.delayMillis());
+    tables.live().attach(task, arrival.payload());
+    filing.place(task, nowMillis);
+    if (after.cancelled() == null) {
+      tables.live().create(task, tables.queues().of(task).count(task.state));
+    } else {
+      tables.live().addRow(task);
+      cancelBlocked(task, Dependants.reasonFor(after.cancelled()), nowMillis);
+    }
+  }
+
+  void unblock(Task task, long delayMillis, long nowMillis) {
+    task.prerequisites = null;
+    events.record(task, Kind.UNBLOCKED, nowMillis);
+    waitAgain(task, delayMillis, nowMillis);
+  }
+
+  void cancelBlocked(Task task, String reason, long nowMillis) {
+    task.cancelRequested = true;
+    task.reason = reason;
+    finishAsCancelled(task, reason, nowMillis);
   }
 
   void claim(Task task, String worker, long leaseMillis, long nowMillis) {
@@ -192,6 +228,7 @@ final class Lifecycle {
 
   private void finish(Task task, TaskState state, @Nullable ByteString result, long nowMillis) {
     report(task, state, result, nowMillis);
+    dependants.noteEnd(task, state);
     leave(task);
     TaskQueue queue = tables.queues().of(task);
     tables.queues().addToCount(queue, state, 1);
@@ -220,7 +257,10 @@ final class Lifecycle {
     filing.letGo(task);
   }
 
-  /** Takes a held or dead task. Only a held one is sure that its lock has no tasks in a run. */
+  /**
+   * Takes a held, dead or blocked task. Only a held one is sure that its lock has no tasks in a
+   * run.
+   */
   private void waitAgain(Task task, long delayMillis, long nowMillis) {
     boolean wasHeld = task.isHeld();
     leave(task);

@@ -13,6 +13,11 @@ record Prerequisites(List<Awaited> tasks, long delayMillis) {
   /** A task's id, and its {@link Task#dependants}, which no later task with that id shares. */
   record Awaited(String id, long dependants) {}
 
+  Prerequisites without(long dependants) {
+    return new Prerequisites(
+        tasks.stream().filter(task -> task.dependants() != dependants).toList(), delayMillis);
+  }
+
   void write(RowWriter out) {
     out.unsigned(tasks.size());
     tasks.forEach(task -> out.text(task.id()).unsigned(task.dependants()));

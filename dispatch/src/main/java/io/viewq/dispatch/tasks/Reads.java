@@ -131,6 +131,7 @@ final class Reads {
     return TagInfo.newBuilder()
         .setTag(name)
         .setReady(counts.of(TaskState.READY))
+        .setBlocked(counts.of(TaskState.BLOCKED))
         .setDelayed(counts.of(TaskState.DELAYED))
         .setClaimed(counts.of(TaskState.CLAIMED))
         .setOverdue(counts.of(TaskState.OVERDUE))

@@ -45,7 +45,7 @@ record States(Tables tables) {
   TaskInfo.Builder describe(Task task) {
     TaskInfo.Builder info = task.describe().setState(of(task));
     if (isCancelledByRecall(task)) {
-      return info.setState(CANCELLED).setCancelRequested(true);
+      return info.setState(CANCELLED).setCancelRequested(true).clearWaitingFor();
     }
     info.setCancelRequested(task.cancelRequested || tables.bulk().isRecalled(task));
     WallClock clock = tables.ledger().wallClock;
@@ -78,6 +78,7 @@ record States(Tables tables) {
     return queue
         .describeSettings()
         .setCrashLooping(queue.crashLooping)
+        .setBlocked(counts.of(TaskState.BLOCKED))
         .setReady(counts.of(READY))
         .setDelayed(counts.of(DELAYED))
         .setClaimed(counts.of(CLAIMED))

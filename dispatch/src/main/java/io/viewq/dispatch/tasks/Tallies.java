@@ -76,6 +76,7 @@ record Tallies(Tables tables) {
         .add(TaskState.DELAYED, queue.count(TaskState.DELAYED) - ripe)
         .add(TaskState.CLAIMED, queue.count(TaskState.CLAIMED) - overdue)
         .add(TaskState.OVERDUE, overdue)
+        .add(TaskState.BLOCKED, queue.count(TaskState.BLOCKED))
         .add(TaskState.DEAD, queue.count(TaskState.DEAD));
   }
 

@@ -176,6 +176,9 @@ final class Task {
     if (tag != null) {
       info.setTag(tag);
     }
+    if (prerequisites != null) {
+      prerequisites.tasks().forEach(task -> info.addWaitingFor(task.id()));
+    }
     if (holder != null) {
       info.setHolder(holder);
     }

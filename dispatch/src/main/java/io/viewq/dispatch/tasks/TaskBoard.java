@@ -100,11 +100,13 @@ public final class TaskBoard {
     Command command = new Command(tables, lifecycle, zone, worker, version, nowMillis);
     try {
       Result result = tables.budget().hasRoom() ? command.apply(instruction) : null;
+      lifecycle.dependants().settleAfterCommand(nowMillis);
       if (result == null) {
         keepLeaseOfDeferred(zone, instruction.holds(), version, nowMillis);
       }
       return result;
     } catch (Refusal refusal) {
+      lifecycle.dependants().settleAfterCommand(nowMillis); // It may have met a recalled task.
       return new Result.Other(refusal.reply().build());
     }
   }

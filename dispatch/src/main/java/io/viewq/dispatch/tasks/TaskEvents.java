@@ -49,6 +49,10 @@ final class TaskEvents {
     return before;
   }
 
+  @Nullable String by() {
+    return by;
+  }
+
   boolean isRecording() {
     return isRecording;
   }
@@ -97,7 +101,8 @@ final class TaskEvents {
       case ENQUEUED -> task.enqueuedAtMillis = task.enteredAtMillis = atMillis;
       case CLAIMED -> task.claimedAtMillis = atMillis;
       case OVERDUE -> task.enteredAtMillis = Deadlines.endAt(task.dueMillis, ledger.wallClock);
-      case REQUEUED, RELEASED, DEAD, CANCELLED, COMPLETED -> task.enteredAtMillis = atMillis;
+      case UNBLOCKED, REQUEUED, RELEASED, DEAD, CANCELLED, COMPLETED ->
+          task.enteredAtMillis = atMillis;
       case UPDATED, CANCEL_REQUESTED, KIND_UNSPECIFIED, UNRECOGNIZED -> {}
     }
   }

@@ -60,7 +60,7 @@ final class TaskQueue {
   private long leasesPassedMillis;
 
   /** Rows, by the state's number less one. The overdue are counted among the claimed too. */
-  private final long[] counts = new long[TaskState.CANCELLED_VALUE];
+  private final long[] counts = new long[TaskState.BLOCKED_VALUE];
 
   TaskQueue(String zone, String name, long number) {
     this.key = Keys.queue(zone, name);
@@ -73,7 +73,7 @@ final class TaskQueue {
     this.claimedIndex = Keys.inState(number, TaskState.CLAIMED);
   }
 
-  /** Returns the key of the index of its tasks whose rows are delayed, claimed or dead. */
+  /** Returns the key of the index of its tasks whose rows are delayed, claimed, dead or blocked. */
   Key indexOf(TaskState state) {
     return state == TaskState.CLAIMED ? claimedIndex : Keys.inState(number, state);
   }
@@ -170,12 +170,12 @@ final class TaskQueue {
           .unsigned(queue.offered)
           .unsigned(queue.delaysPassedMillis)
           .unsigned(queue.leasesPassedMillis);
-      for (long count : queue.counts) {
-        out.unsigned(count);
+      for (int i = 0; i < TaskState.CANCELLED_VALUE; i++) {
+        out.unsigned(queue.counts[i]);
       }
       queue.idleness.write(out);
       out.unsigned(queue.settings.getBackoffMs()).unsigned(queue.settings.getMaxBackoffMs());
-      out.unsigned(queue.crashLooping);
+      out.unsigned(queue.crashLooping).unsigned(queue.count(TaskState.BLOCKED));
     }
 
     @Override
@@ -193,7 +193,7 @@ final class TaskQueue {
       queue.offered = in.unsigned();
       queue.delaysPassedMillis = in.unsigned();
       queue.leasesPassedMillis = in.unsigned();
-      for (int i = 0; i < queue.counts.length; i++) {
+      for (int i = 0; i < TaskState.CANCELLED_VALUE; i++) {
         queue.counts[i] = in.unsigned();
       }
       if (in.hasMore()) { // Since release 0.3.0.
@@ -204,6 +204,7 @@ final class TaskQueue {
                 .setMaxBackoffMs(in.unsigned())
                 .build();
         queue.crashLooping = in.unsigned();
+        queue.addToCount(TaskState.BLOCKED, in.unsigned());
       }
       return queue;
     }

@@ -96,6 +96,7 @@ final class Timers {
   private boolean advanceJobs(int mostSteps, long nowMillis) {
     tables.budget().allowSteps(Math.min(mostSteps, STEPS_PER_RUN));
     tables.jobs().advance(tables, lifecycle, nowMillis);
+    lifecycle.dependants().settle(nowMillis);
     return !tables.jobs().isEmpty();
   }
 

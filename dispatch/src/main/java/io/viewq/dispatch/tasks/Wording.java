@@ -25,7 +25,11 @@ public final class Wording {
   private static String messageOf(Failure failure) {
     return switch (failure.getCode()) {
       case TASK_NOT_FOUND ->
-          "The zone has no such task, or it finished too long ago. Check the id and the zone.";
+          failure.hasTask()
+              ? ("Nothing was changed, since the zone has no task '%s', or it finished too long ago. Check the id and the zone."
+                      + " One in `after` must be enqueued first, or earlier in the same request.")
+                  .formatted(failure.getTask())
+              : "The zone has no such task, or it finished too long ago. Check the id and the zone.";
       case STALE_TOKEN ->
           "This is not the task's current token, so the task is no longer held with it. Stop working on it.";
       case TASK_UNAVAILABLE ->
@@ -41,6 +45,8 @@ public final class Wording {
           failure.hasHolder()
               ? "It cannot be claimed while its lock is held, and there is no claim to release."
               : "It cannot be claimed while its queue is paused, and there is no claim to release.";
+      case BLOCKED ->
+          "Until the tasks in its `after` are completed, it can only be updated or cancelled.";
       case DELAYED -> "Until its delay ends, it can only be updated or cancelled.";
       case CLAIMED ->
           "Its lease is running, so it cannot be claimed or updated, and its holder may be at work on"

@@ -91,6 +91,13 @@ final class CommandCheck {
     delay(task.getDelayMs());
     optionalName("lock", task.hasLock(), task.getLock());
     optionalName("reply_to", task.hasReplyTo(), task.getReplyTo());
+    if (task.getAfterCount() > 0) {
+      fingerprint.add(NewTask.AFTER_FIELD_NUMBER);
+      fingerprint.add(Fields.count("after", task.getAfterCount(), Limits.AWAITED_TASKS));
+      for (String id : task.getAfterList()) {
+        fingerprint.add(Fields.taskReference("after", id));
+      }
+    }
     if (task.hasTag()) {
       fingerprint.add(NewTask.TAG_FIELD_NUMBER);
       name("tag", task.getTag());

@@ -204,13 +204,16 @@ public record ValidRequest(Request request, long fingerprint) {
     Fields.allKnown(listing);
     Fields.name("queue", listing.getQueue());
     switch (listing.getState()) {
-      case READY, DELAYED, CLAIMED, OVERDUE, DEAD -> {}
+      case READY, DELAYED, BLOCKED, CLAIMED, OVERDUE, DEAD -> {}
       case COMPLETED, CANCELLED, TASK_STATE_UNSPECIFIED, UNRECOGNIZED ->
           throw invalid(
-              "`state` must be ready, delayed, claimed, overdue or dead."
+              "`state` must be ready, delayed, blocked, claimed, overdue or dead."
                   + " Finished tasks can only be looked up by id.");
     }
-    boolean isTimed = listing.getState() != TaskState.READY && listing.getState() != TaskState.DEAD;
+    boolean isTimed =
+        listing.getState() != TaskState.READY
+            && listing.getState() != TaskState.DEAD
+            && listing.getState() != TaskState.BLOCKED;
     if (listing.getOrder() != ListOrder.LIST_ORDER_UNSPECIFIED
         && (listing.getOrder() != ListOrder.DUE || !isTimed)) {
       throw invalid("`order` can only be due, for delayed, claimed or overdue tasks.");

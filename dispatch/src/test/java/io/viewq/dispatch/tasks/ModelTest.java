@@ -57,7 +57,7 @@ class ModelTest {
 
   static LongStream seeds() {
     // Neighbouring seeds would give Random nearly the same first draws.
-    return new Random(0).longs(Long.getLong("viewq.modelSeeds", 60));
+    return new Random(0).longs(Long.getLong("viewq.modelSeeds", 90));
   }
 
   @ParameterizedTest
@@ -69,6 +69,11 @@ class ModelTest {
         random.nextInt(4) == 0
             ? EntryLimits.DEFAULT
             : new EntryLimits(random.nextInt(3), random.nextInt(6), 1 + random.nextInt(10));
+    // The reference passes an outcome on at once, as a replica does if its entries have room.
+    boolean hasSteps = seed % 3 == 0;
+    if (hasSteps) {
+      limits = new EntryLimits(limits.lanesPerLock(), limits.lanesPerEntry(), 1 << 20);
+    }
     calm = new TestBoard(keepFinishedMillis, limits, Long.MAX_VALUE);
     harried =
         new TestBoard(
@@ -82,6 +87,7 @@ class ModelTest {
     }
     reference = new ReferenceZone(calm.zone, keepFinishedMillis);
     commands = new RandomCommands(random, reference);
+    commands.hasSteps = hasSteps;
     for (int step = 0; step < STEPS; step++) {
       changeAndCheckAnnouncement();
       harry();
@@ -235,6 +241,7 @@ class ModelTest {
       case 12 -> checkSearch(Sought.OVERDUE_TASKS, TaskState.OVERDUE);
       case 13 -> checkSearch(Sought.DEAD_TASKS, TaskState.DEAD);
       case 14 -> convertSome();
+      case 23 -> checkListing(commands.queue(), TaskState.BLOCKED);
       case 15 -> checkFeed(commands.oneOf(1, 7));
       default -> {}
     }

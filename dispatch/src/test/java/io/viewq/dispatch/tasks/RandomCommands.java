@@ -34,6 +34,9 @@ final class RandomCommands {
   private final boolean imitatesIds;
   private int lastLock;
 
+  /** Whether it gives tasks an {@code after}. */
+  boolean hasSteps;
+
   RandomCommands(Random random, ReferenceZone zone) {
     this.random = random;
     this.zone = zone;
@@ -132,6 +135,16 @@ final class RandomCommands {
       }
       if (chance(15)) {
         task.setReplyTo(queue());
+      }
+      while (hasSteps && chance(35)) {
+        String previous =
+            enqueue.getTasksCount() == 0 ? "" : enqueue.getTasksList().getLast().getId();
+        task.addAfter(
+            !previous.isEmpty() && chance(50)
+                ? previous
+                : pick(chance(50) ? it -> it.info.hasHolder() : it -> !it.isFinished())
+                    .info
+                    .getId());
       }
       enqueue.addTasks(task);
     }

@@ -1,6 +1,7 @@
 package io.viewq.dispatch.tasks;
 
 import static io.viewq.dispatch.tasks.TestBoard.WALL_MILLIS;
+import static io.viewq.protocol.wire.TaskState.BLOCKED;
 import static io.viewq.protocol.wire.TaskState.CANCELLED;
 import static io.viewq.protocol.wire.TaskState.CLAIMED;
 import static io.viewq.protocol.wire.TaskState.COMPLETED;
@@ -71,6 +72,8 @@ final class ReferenceZone {
     long turn;
     long readyMillis;
     int uncounted;
+    long delayMillis;
+    final List<Item> dependants = new ArrayList<>();
     final List<Event> history = new ArrayList<>();
 
     boolean is(TaskState state) {
@@ -88,6 +91,9 @@ final class ReferenceZone {
   final Map<String, Item> items = new LinkedHashMap<>();
   final List<Event> events = new ArrayList<>();
   long leasesHeldUntilMillis;
+
+  /** The finished tasks whose dependants have yet to hear of it. */
+  private final List<Item> ended = new ArrayList<>();
 
   private final Map<String, QueueInfo.Builder> queues = new TreeMap<>();
 
@@ -129,6 +135,7 @@ final class ReferenceZone {
         record(item, Kind.OVERDUE);
       }
     }
+    passOutcomesOn();
     queues.keySet().removeIf(this::isForgotten);
   }
 
@@ -176,6 +183,7 @@ final class ReferenceZone {
     } catch (Refused refused) {
       reply.setFailure(refused.failure);
     }
+    passOutcomesOn();
     return reply.build();
   }
 
@@ -262,6 +270,7 @@ final class ReferenceZone {
     setIf(complete.hasResult(), item.info::setResult, complete.getResult());
     record(item, Kind.COMPLETED);
     end(item, COMPLETED);
+    passOutcomesOn();
     Completed.Builder completed = Completed.newBuilder();
     return complete.hasNext()
         ? completed.setNext(claim(worker, complete.getNext(), Set.of(item.info.getLock())))
@@ -280,6 +289,7 @@ final class ReferenceZone {
                 complete(
                     worker,
                     Complete.newBuilder().setTask(it.getTask()).setToken(it.getToken()).build()));
+    passOutcomesOn();
     Completed.Builder completed = Completed.newBuilder().setCount(complete.getTasksCount());
     return complete.hasNext()
         ? completed.setNext(claim(worker, complete.getNext(), locks))
@@ -340,7 +350,7 @@ final class ReferenceZone {
   }
 
   private Changed.Builder update(Update update) {
-    Item item = available(update.getTask(), it -> it.is(READY) || it.is(DELAYED));
+    Item item = available(update.getTask(), it -> it.is(READY) || it.is(DELAYED) || it.is(BLOCKED));
     usedMillis.put(item.info.getQueue(), nowMillis);
     setIf(update.hasPriority(), item.info::setPriority, update.getPriority());
     setIf(update.hasQueue(), item.info::setQueue, update.getQueue());
@@ -354,6 +364,7 @@ final class ReferenceZone {
   }
 
   private Enqueued.Builder enqueue(Enqueue enqueue) {
+    requireAwaitedIds(enqueue);
     Enqueued.Builder enqueued = Enqueued.newBuilder();
     for (NewTask task : enqueue.getTasksList()) {
       String id = task.hasId() ? task.getId() : madeUpId(++ticket);
@@ -372,13 +383,80 @@ final class ReferenceZone {
                 .setConflict(differs && !earlier.isFinished()));
       } else {
         enqueued.addTasks(EnqueuedTask.newBuilder().setId(id).setCreated(true));
+        List<Item> awaited =
+            task.getAfterList().stream()
+                .distinct()
+                .map(items::get)
+                .filter(it -> !it.is(COMPLETED))
+                .toList();
         Item item = add(id, enqueue.getQueue(), task.getPayload(), task.getDelayMs());
         setIf(task.hasLock(), item.info.setPriority(task.getPriority())::setLock, task.getLock());
         item.replyTo = task.getReplyTo();
         record(item, Kind.ENQUEUED);
+        if (!awaited.isEmpty()) {
+          block(item, awaited, task.getDelayMs());
+        }
       }
     }
     return enqueued;
+  }
+
+  private void requireAwaitedIds(Enqueue enqueue) {
+    Map<String, Boolean> isCancelled = new TreeMap<>();
+    items.forEach((id, item) -> isCancelled.put(id, item.is(CANCELLED)));
+    for (NewTask task : enqueue.getTasksList()) {
+      Boolean earlier = task.hasId() ? isCancelled.get(task.getId()) : null;
+      if (earlier == null || (earlier && enqueue.getReopenCancelled())) {
+        for (String id : task.getAfterList()) {
+          if (!isCancelled.containsKey(id)) {
+            Refused refused = new Refused(ErrorCode.TASK_NOT_FOUND);
+            refused.failure.setTask(id);
+            throw refused;
+          }
+        }
+        isCancelled.put(task.getId(), task.getAfterList().stream().anyMatch(isCancelled::get));
+      }
+    }
+  }
+
+  private void block(Item item, List<Item> awaited, long delayMillis) {
+    item.info.setState(BLOCKED).clearDueAtMs();
+    item.delayMillis = delayMillis;
+    Optional<Item> cancelled = awaited.stream().filter(it -> it.is(CANCELLED)).findFirst();
+    if (cancelled.isPresent()) {
+      cancelAfter(cancelled.get(), item);
+      return;
+    }
+    for (Item each : awaited) {
+      ticket += each.dependants.isEmpty() ? 1 : 0;
+      each.dependants.add(item);
+      item.info.addWaitingFor(each.info.getId());
+    }
+  }
+
+  private void cancelAfter(Item cause, Item item) {
+    item.info
+        .setCancelRequested(true)
+        .setReason("It waited for the task '" + cause.info.getId() + "', which was cancelled.");
+    recordWithReason(item, Kind.CANCELLED);
+    end(item, CANCELLED);
+  }
+
+  private void passOutcomesOn() {
+    while (!ended.isEmpty()) {
+      Item cause = ended.removeFirst();
+      for (Item item : cause.dependants.stream().filter(it -> it.is(BLOCKED)).toList()) {
+        List<String> left = new ArrayList<>(item.info.getWaitingForList());
+        left.remove(cause.info.getId());
+        item.info.clearWaitingFor().addAllWaitingFor(left);
+        if (cause.is(CANCELLED)) {
+          cancelAfter(cause, item);
+        } else if (left.isEmpty()) {
+          record(item, Kind.UNBLOCKED);
+          becomeReady(item, item.delayMillis);
+        }
+      }
+    }
   }
 
   /** Returns an id that may be made up soon. */
@@ -520,7 +598,8 @@ final class ReferenceZone {
       item.ticket = ++ticket;
       return;
     }
-    item.info.clearPayload().setFinishedAtMs(WALL_MILLIS + nowMillis);
+    ended.add(item);
+    item.info.clearWaitingFor().clearPayload().setFinishedAtMs(WALL_MILLIS + nowMillis);
     item.dueMillis = nowMillis + keepFinishedMillis + 1;
     usedMillis.put(item.info.getQueue(), nowMillis);
     QueueInfo.Builder totals = queue(item.info.getQueue());
@@ -594,6 +673,7 @@ final class ReferenceZone {
                                         && it.info.getQueue().equals(queue.getQueue()))
                             .count())
                     .setDead(in(queue.getQueue(), DEAD).count())
+                    .setBlocked(in(queue.getQueue(), BLOCKED).count())
                     .build())
         .toList();
   }
@@ -618,7 +698,7 @@ final class ReferenceZone {
               case READY ->
                   Comparator.<Item>comparingLong(item -> item.info.getPriority())
                       .thenComparingLong(item -> item.turn);
-              case DEAD, CLAIMED -> Comparator.comparingLong(item -> item.ticket);
+              case DEAD, BLOCKED, CLAIMED -> Comparator.comparingLong(item -> item.ticket);
               default -> BY_DUE_TIME;
             });
   }

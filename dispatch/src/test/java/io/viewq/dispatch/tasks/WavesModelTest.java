@@ -48,6 +48,7 @@ class WavesModelTest {
   private final Map<Item, String> tags = new HashMap<>();
   private final List<Reply> awaited = new ArrayList<>();
   private final ReferenceZone reference = new ReferenceZone("zone", KEEP_MILLIS);
+  private final List<String> enqueued = new ArrayList<>();
   private Random random;
   private RandomCommands commands;
   private TestBoard calm;
@@ -111,7 +112,7 @@ class WavesModelTest {
             completionOf(calm.board.worker("zone", commands.worker(), 0).getHeldList())
                 .ifPresent(this::apply);
         case 5, 6, 7, 8, 9, 10 -> runTimers(random.nextInt(50));
-        default -> apply(tagged(commands.next()));
+        default -> applyWithSteps(tagged(commands.next()));
       }
     }
     finishJobs();
@@ -122,8 +123,24 @@ class WavesModelTest {
       board.writeBack();
       assertThat(board.store.contents(Table.ROWS)).noneMatch(row -> row.startsWith("6"));
       assertThat(board.store.contents(Table.INDEXES))
-          .noneMatch(row -> row.startsWith("6") || row.startsWith("50"));
+          .noneMatch(row -> row.startsWith("6") || row.startsWith("50") || row.startsWith("7"));
     }
+  }
+
+  private void applyWithSteps(MessageLite.Builder command) {
+    if (command instanceof Enqueue.Builder enqueue && !enqueued.isEmpty()) {
+      for (int round = 0; round < 2; round++) {
+        edit(enqueue, task -> commands.chance(25) ? task.addAfter(recentId()) : task);
+      }
+    }
+    Reply reply = apply(command);
+    if (reply != null) {
+      reply.getEnqueued().getTasksList().forEach(task -> enqueued.add(task.getId()));
+    }
+  }
+
+  private String recentId() {
+    return enqueued.reversed().get(random.nextInt(Math.min(20, enqueued.size())));
   }
 
   private void cancelEverything() {

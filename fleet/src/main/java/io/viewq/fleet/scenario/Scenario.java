@@ -42,6 +42,7 @@ public enum Scenario {
   OVERLOAD(new Overload(), 1, "1m"),
   WAVE(new Wave(), 3, "1s"),
   RECALL(new Recall(), 3, "1s"),
+  STEPS(new Steps(), 3, "1s"),
   COMING_DUE(new ComingDue(), 3, "30s"),
   FEED(new Feed(), 3, "10s"),
   HTTP(new HttpPeak(), 3, "20s"),
@@ -93,7 +94,7 @@ public enum Scenario {
   public int fewestNodes() {
     return switch (this) {
       case TWO_SILENT, SUCCESSOR_KILLED, REBUILD -> 5;
-      case DEDUP_GROWTH, OVERLOAD, WAVE, RECALL, COMING_DUE, FEED, HTTP, STEADY, PAUSES -> 1;
+      case DEDUP_GROWTH, OVERLOAD, WAVE, RECALL, STEPS, COMING_DUE, FEED, HTTP, STEADY, PAUSES -> 1;
       default -> 3;
     };
   }

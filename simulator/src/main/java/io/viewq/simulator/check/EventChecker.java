@@ -15,6 +15,7 @@ import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
+import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.observe.Observation;
 import io.viewq.simulator.observe.Observation.Answered;
 import java.util.ArrayList;
@@ -96,6 +97,7 @@ final class EventChecker extends Checker {
 
   @Override
   void finish() {
+    feeds.forEach((zone, feed) -> new StepsChecker(history, zone).check(feed.events));
     for (History.Result result : history.results()) {
       Feed feed = feedOf(result.operation().request().getZone());
       Reply reply = result.reply();
@@ -121,8 +123,10 @@ final class EventChecker extends Checker {
     List<Told> told =
         feed.events.stream()
             .filter(event -> event.getPosition() == result.reply().getPosition())
-            .filter(event -> event.getKind() != Kind.OVERDUE)
-            .filter(event -> event.getKind() != Kind.ENQUEUED || result.write().hasEnqueue())
+            .filter(event -> event.getKind() != Kind.OVERDUE && !StepsChecker.isPassedOn(event))
+            .filter(
+                event ->
+                    event.getKind() != Kind.ENQUEUED || !event.getQueue().equals(Queues.OUTCOMES))
             .map(event -> new Told(event.getKind(), event.getTask()))
             .collect(toCollection(ArrayList::new));
     if (mayCatchUp) {
@@ -205,7 +209,7 @@ final class EventChecker extends Checker {
               .toList();
       List<Long> held =
           List.of(
-              queue.getReady() + queue.getDelayed(),
+              queue.getReady() + queue.getDelayed() + queue.getBlocked(),
               queue.getClaimed() + queue.getOverdue(),
               queue.getDead(),
               queue.getCompleted(),
@@ -241,7 +245,7 @@ final class EventChecker extends Checker {
     Stage after =
         switch (event.getKind()) {
           case ENQUEUED -> isNew ? Stage.WAITING : null;
-          case UPDATED -> before == Stage.WAITING ? before : null;
+          case UPDATED, UNBLOCKED -> before == Stage.WAITING ? before : null;
           case CLAIMED -> before == Stage.WAITING ? Stage.HELD : null;
           case OVERDUE, CANCEL_REQUESTED -> isHeld ? before : null;
           case REQUEUED -> isHeld ? Stage.WAITING : null;

@@ -113,7 +113,7 @@ final class ExactlyOnceChecker extends Checker {
     for (QueueInfo queue : read.reply().getQueues().getQueuesList()) {
       if (!queue.getQueue().equals(Queues.OUTCOMES)) {
         tasks += queue.getReady() + queue.getDelayed() + queue.getClaimed() + queue.getOverdue();
-        tasks += queue.getDead() + queue.getCompleted() + queue.getCancelled();
+        tasks += queue.getDead() + queue.getBlocked() + queue.getCompleted() + queue.getCancelled();
         completed += queue.getCompleted();
       }
     }

@@ -230,7 +230,7 @@ final class History implements Observer {
     List<Result> results = new ArrayList<>();
     for (Result result : results()) {
       List<Operation> parts = byTask(result.operation);
-      if (result.reply.getFailure().hasTask()) {
+      if (result.write().hasComplete() && result.reply.getFailure().hasTask()) {
         String refused = result.reply.getFailure().getTask();
         parts =
             parts.stream()

@@ -14,7 +14,12 @@ import java.util.List;
 public final class Audit {
   static final List<TaskState> UNFINISHED =
       List.of(
-          TaskState.READY, TaskState.DELAYED, TaskState.CLAIMED, TaskState.OVERDUE, TaskState.DEAD);
+          TaskState.READY,
+          TaskState.DELAYED,
+          TaskState.BLOCKED,
+          TaskState.CLAIMED,
+          TaskState.OVERDUE,
+          TaskState.DEAD);
 
   private Audit() {}
 

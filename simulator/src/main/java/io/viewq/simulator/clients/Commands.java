@@ -126,6 +126,9 @@ final class Commands {
               .setDelayMs(delayMillis());
       if (dice.chance(0.5)) {
         task.setId("t" + ++named);
+        while (dice.chance(0.3)) {
+          task.addAfter(dice.chance(0.5) ? task() : "t" + (named - 1));
+        }
       }
       if (dice.chance(0.3)) {
         task.setLock("pallet" + dice.between(1, LOCKS));

@@ -54,6 +54,7 @@ final class Commands {
           .required("payload", (to, json) -> to.setPayload(json.verbatim()))
           .optional("priority", (to, json) -> to.setPriority(json.int64()))
           .optional("delay_ms", (to, json) -> to.setDelayMs(json.int64()))
+          .optional("after", Commands::readAfter)
           .optional("lock", (to, json) -> to.setLock(json.string()))
           .optional("reply_to", (to, json) -> to.setReplyTo(json.string()))
           .optional("tag", (to, json) -> to.setTag(json.string()));
@@ -232,6 +233,10 @@ final class Commands {
         Limits.TASKS_PER_REQUEST,
         () -> complete.addTasks(json.object(COMPLETION, Completion.newBuilder())));
     Fields.count("tasks", complete.getTasksCount(), Limits.TASKS_PER_REQUEST);
+  }
+
+  static void readAfter(NewTask.Builder task, JsonBody json) throws InvalidRequestException {
+    json.array(Limits.AWAITED_TASKS, () -> task.addAfter(json.string()));
   }
 
   private static void readQueues(Claim.Builder claim, JsonBody json)

@@ -27,6 +27,7 @@ final class QueueMetrics {
       tasks
           .dataPoint(count(name, "ready", queue.getReady()))
           .dataPoint(count(name, "delayed", queue.getDelayed()))
+          .dataPoint(count(name, "blocked", queue.getBlocked()))
           .dataPoint(count(name, "claimed", queue.getClaimed()))
           .dataPoint(count(name, "overdue", queue.getOverdue()))
           .dataPoint(count(name, "dead", queue.getDead()));

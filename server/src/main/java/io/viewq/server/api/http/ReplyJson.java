@@ -235,6 +235,9 @@ public final class ReplyJson {
         .timeIf(task.hasFinishedAtMs(), "finished_at", task.getFinishedAtMs())
         .timeIf(task.hasDueAtMs(), "due_at", task.getDueAtMs())
         .putIfSet("crash_looping", task.getCrashLooping());
+    if (task.getWaitingForCount() > 0) {
+      json.strings("waiting_for", task.getWaitingForList());
+    }
     if (task.getResumed() > 0) {
       json.put("resumed", task.getResumed());
     }
@@ -281,6 +284,7 @@ public final class ReplyJson {
         .put("queue", queue.getQueue())
         .put("ready", queue.getReady())
         .put("delayed", queue.getDelayed())
+        .put("blocked", queue.getBlocked())
         .put("claimed", queue.getClaimed())
         .put("overdue", queue.getOverdue())
         .put("dead", queue.getDead())

@@ -3,6 +3,7 @@ package io.viewq.server.api.http;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.protocol.wire.NewTask;
 import java.nio.CharBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A task as {@code enqueue} takes it, which may also name its zone and queue: a line to import. */
@@ -15,6 +16,9 @@ public final class TaskLine {
           .optional("zone", (to, json) -> to.zone = json.string())
           .optional("queue", (to, json) -> to.queue = json.string());
 
+  private static final Shape<NewTask.Builder> ONLY_AFTER =
+      Shape.<NewTask.Builder>empty().required("after", Commands::readAfter);
+
   private final NewTask.Builder task = NewTask.newBuilder();
   private @Nullable String zone;
   private @Nullable String queue;
@@ -25,6 +29,12 @@ public final class TaskLine {
 
   public static TaskLine read(String line) throws InvalidRequestException {
     return JsonBody.read("The line", CharBuffer.wrap(line.toCharArray()), SHAPE, new TaskLine());
+  }
+
+  /** Reads a JSON array of ids. */
+  public static List<String> readAfter(String array) throws InvalidRequestException {
+    CharBuffer json = CharBuffer.wrap(("{\"after\":" + array + "}").toCharArray());
+    return JsonBody.read("`after`", json, ONLY_AFTER, NewTask.newBuilder()).getAfterList();
   }
 
   public NewTask.Builder task() {

@@ -231,6 +231,7 @@ final class ZoneRoutes {
     return switch (word) {
       case "ready" -> TaskState.READY;
       case "delayed" -> TaskState.DELAYED;
+      case "blocked" -> TaskState.BLOCKED;
       case "claimed" -> TaskState.CLAIMED;
       case "overdue" -> TaskState.OVERDUE;
       case "dead" -> TaskState.DEAD;

@@ -1,0 +1,87 @@
+package io.viewq.simulator.check;
+
+import io.viewq.protocol.wire.Event;
+import io.viewq.protocol.wire.Event.Kind;
+import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.Request;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * A task is blocked until all of its {@code after} are completed, and is cancelled if one of them
+ * is, whatever fails meanwhile. The {@link EventChecker} hands it one zone's feed. Clients give an
+ * {@code after} only to tasks with ids, and never use those again.
+ */
+final class StepsChecker extends Checker {
+  private final Map<String, List<String>> awaited = new HashMap<>();
+  private final Map<String, Event> ends = new HashMap<>();
+  private final Set<String> blocked = new HashSet<>();
+
+  StepsChecker(History history, String zone) {
+    super(history);
+    Stream<Request> decided = history.results().stream().map(it -> it.operation().request());
+    Stream.concat(decided, history.unknownWrites().stream())
+        .filter(request -> request.getZone().equals(zone))
+        .flatMap(request -> request.getWrite().getEnqueue().getTasksList().stream())
+        .filter(NewTask::hasId)
+        .forEach(task -> awaited.put(task.getId(), task.getAfterList()));
+  }
+
+  /** Whether the event follows from another task's outcome. */
+  static boolean isPassedOn(Event event) {
+    return event.getKind() == Kind.UNBLOCKED
+        || (event.getKind() == Kind.CANCELLED && event.getReason().startsWith("It waited for"));
+  }
+
+  void check(List<Event> feed) {
+    feed.forEach(this::follow);
+    for (String task : blocked) {
+      // Only a timer can have finished a task so late that its job may still be running.
+      boolean isRecent =
+          endsBefore(task).anyMatch(it -> it.getKind() == Kind.CANCELLED && !it.hasBy());
+      boolean isDoomed = endsBefore(task).anyMatch(it -> it.getKind() == Kind.CANCELLED);
+      require(isRecent || !(isDoomed || isFree(task)), "a task stays blocked", task);
+    }
+  }
+
+  private void follow(Event event) {
+    String task = event.getTask();
+    switch (event.getKind()) {
+      case ENQUEUED -> {
+        if (!isFree(task)) {
+          blocked.add(task);
+        }
+      }
+      case UNBLOCKED ->
+          require(blocked.remove(task) && isFree(task), "a task was unblocked early", event);
+      case CLAIMED -> require(!blocked.contains(task), "a blocked task was claimed", event);
+      case COMPLETED, CANCELLED -> {
+        require(
+            !isPassedOn(event)
+                || endsBefore(task)
+                    .anyMatch(
+                        it ->
+                            it.getKind() == Kind.CANCELLED
+                                && event.getReason().contains("'" + it.getTask() + "'")),
+            "a task was cancelled without a cause",
+            event);
+        blocked.remove(task);
+        ends.put(task, event);
+      }
+      default -> {}
+    }
+  }
+
+  private boolean isFree(String task) {
+    return endsBefore(task).allMatch(it -> it.getKind() == Kind.COMPLETED);
+  }
+
+  private Stream<Event> endsBefore(String task) {
+    return awaited.getOrDefault(task, List.of()).stream()
+        .map(id -> ends.getOrDefault(id, Event.getDefaultInstance()));
+  }
+}
