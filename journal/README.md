@@ -52,6 +52,8 @@ When you add an entry, list it here.
 - [Finding what is held under a name](search-by-name.md)
 - [Pages of held tasks follow their tokens](listing-of-moving-leases.md)
 - [Events and times](events.md)
+- [Replicated jobs, and forgotten queues](jobs.md)
+- [Waves, and a recall that holds at once](waves.md)
 - [Requeues wait for the holders that asked in time](holders-that-wait.md)
 
 ### Speed and overload
@@ -90,6 +92,7 @@ When you add an entry, list it here.
 - [Importing a file exactly once](import.md)
 - [An import that does not guess](import-refuses-to-guess.md)
 - [How the dashboard sees the whole cluster](dashboard-survey.md)
+- [The dashboard for a supervisor](dashboard-for-a-supervisor.md)
 - [Commands behind a tunnel](commands-behind-a-tunnel.md)
 - [JVM options that a host sets](host-java-options.md)
 - [A worker in one call, and asyncio](workers.md)

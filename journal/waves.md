@@ -1,0 +1,51 @@
+# Waves, and a recall that holds at once
+
+**The problem.** Twenty robots outran a program that cancelled a wave one task at a time: 50,000 were picked, and none cancelled. A recall must hold from its first entry, though that entry cannot touch all its tasks.
+
+## Which tasks are covered
+
+| option | why not |
+|---|---|
+| Mark each in the first entry | Unbounded. |
+| A generation on the tag, which each task copies | A recall of a queue would need one on every task. |
+| Those whose ticket is older than the operation | An `update` moves a task into a queue and keeps its ticket. A claim gives a covered task a new one. |
+| **Those that match, and whose last event is older than the operation** | Chosen. Each task has that number already. |
+
+The rule holds only if nothing else gives such a task an event first. So a command or a timer that meets one makes the operation's change before its own. That also gives "updated once" and "released only if unchanged" for nothing.
+Any new way to change a task must call `Lifecycle.catchUp`.
+
+Operations that could share tasks run one after the other, so no task is owed two changes. Those of different waves run together.
+
+## Counts
+
+A delay or a lease ends without a change of any row, so a tag cannot keep counters. Its index is ranked by queue, state, due time and ticket, and counted B+ trees give each count in a few descents. The same index is the job's cursor.
+
+During a recall, the tasks still to be reached must count as cancelled. Making such reads wait was the simple way, but a recall of millions would have blinded the dashboard for minutes. Decrementing counts taken at the start fails for delays that end meanwhile.
+So the recall keeps an index of the tasks that have come to match *since*, and the rest are all that match, less those.
+
+## Claims
+
+A claim is rehearsed, and cancels the recalled tasks that it would take, eight at most for each that it wants. The counts show at once when a queue has nothing else, which is the usual case. The search itself knows nothing of recalls.
+
+**Open.** A claim for a task *behind* a large recalled wave waits until the job has passed it. Skipping by counts is possible, since a batch's tickets are consecutive. But a recalled task can hide an unrecalled one with the same lock, which would then lose its place.
+
+## Speed
+
+One node with 512 MiB of heap; six waves of 50,000 in one queue, with five priorities, half of the ids UUIDs and three locks in ten. The machine's load was over 50 on 32 cores, so CPU time of the apply thread says more than the time taken. Three runs of each:
+
+| | recall: CPU | taken | update: CPU | taken |
+|---|---|---|---|---|
+| Each task found by its id | 1.7 to 2.5 s | 3.4 to 5.0 s | 2.1 to 2.8 s | 3.1 to 5.7 s |
+| The last 16 runs kept at hand, and 512 steps an entry, not 1,024 | 0.64 to 0.75 s | 1.2 to 1.4 s | 0.90 to 1.24 s | 1.7 to 1.8 s |
+
+The guess had been 4 microseconds a task, and the first version took 45. Remembering the last run was thought enough, but a tag's tasks come by ticket, and so alternate between the runs of their priorities: 43% of the profile was the hash index and rereading runs.
+The shorter entries were not measured by themselves; they are for the other claims' sake.
+
+Of what is left, 28% gives a task a row and index entries only for the change to remove them. Cancelling straight from the run is the next gain. An updated task also stays a row, since runs may not overlap.
+
+## Checks
+
+A model test compares a slow recall, with commands and reads between its steps, to a reference that cancels each task at once. Clients cannot see an operation's first entry, so the simulator's checker searches for one moment that explains its counts and its events.
+Neither has found a fault in the board so far. At commit 3de36c9e, seed 176 ends in a timeout, waiting for every replica to be ready in one full view; the cause is not known. The four planted bugs of waves have not yet been seen caught. Two checkers were at first wrong about a completion of many tasks: one took a refused one for done, and one did not know that a deferred one keeps its leases.
+
+A disk of 64 MiB, filled with tasks of one byte and UUIDs for ids, drains by a recall and by claims while all its events are kept.
