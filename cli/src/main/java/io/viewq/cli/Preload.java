@@ -1,6 +1,7 @@
 package io.viewq.cli;
 
 import io.viewq.dispatch.Dispatcher;
+import io.viewq.group.rehearsal.Rehearsal;
 import io.viewq.group.replica.Replica;
 import io.viewq.server.Libraries;
 import io.viewq.server.Node;
@@ -53,8 +54,9 @@ final class Preload {
   }
 
   /**
-   * Initialises the group protocol's classes. Compiled code that meets a class for the first time
-   * is thrown away, so a node's first failover would otherwise run in the interpreter.
+   * Initialises the group protocol's classes, and begins a {@link Rehearsal}. Compiled code that
+   * meets a class for the first time is thrown away, so a node's first failover would otherwise run
+   * in the interpreter.
    */
   static void groupProtocol() throws IOException {
     try {
@@ -64,6 +66,7 @@ final class Preload {
     } catch (ClassNotFoundException e) {
       throw damaged(e);
     }
+    var _ = inBackground(Rehearsal::play);
   }
 
   /** A failure is left for the thread that needs the code, which meets it too and reports it. */

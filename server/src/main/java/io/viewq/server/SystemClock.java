@@ -10,11 +10,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** The machine's clocks. */
 public final class SystemClock implements Clock {
   private static final Path UPTIME = Path.of("/proc/uptime");
   private static final Path CLOCK_OFFSETS = Path.of("/proc/self/timens_offsets");
+
+  /** Each group asks as its epoch begins, and a reading takes three files. */
+  private static final long REUSE_MILLIS = 5;
+
+  private record Reading(long monotonicMillis, long wallMillis, Optional<Uptime> uptime) {}
+
+  private volatile @Nullable Reading last;
 
   @Override
   public long monotonicMillis() {
@@ -28,8 +36,23 @@ public final class SystemClock implements Clock {
 
   @Override
   public Optional<Uptime> uptime() {
+    long nowMillis = monotonicMillis();
+    long wallMillis = wallMillis();
+    Reading known = last;
+    // Only the wall clock shows that the machine has been suspended, which counts as uptime.
+    if (known != null
+        && nowMillis - known.monotonicMillis <= REUSE_MILLIS
+        && Math.abs(wallMillis - known.wallMillis) <= REUSE_MILLIS) {
+      long sinceMillis = nowMillis - known.monotonicMillis;
+      return known.uptime.map(up -> new Uptime(up.boot(), up.millis() + sinceMillis));
+    }
+    Optional<Uptime> uptime = readUptime(nowMillis);
+    last = new Reading(monotonicMillis(), wallMillis, uptime);
+    return uptime;
+  }
+
+  private static Optional<Uptime> readUptime(long monotonicMillis) {
     try {
-      long monotonicMillis = monotonicMillis();
       String offsets = Files.exists(CLOCK_OFFSETS) ? Files.readString(CLOCK_OFFSETS) : "";
       return uptimeOf(
           MappedWitness.presentBoot(), offsets, Files.readString(UPTIME), monotonicMillis);

@@ -64,6 +64,10 @@ public final class Deliverer {
     return delivered;
   }
 
+  public long appliedIndex() {
+    return unapplied.isEmpty() ? delivered.index() : unapplied.element().index - 1;
+  }
+
   public long savedIndex() {
     return savedIndex;
   }

@@ -72,6 +72,7 @@ public final class Replica implements Group {
   private final Allegiance allegiance;
   private final StatusReporter reporter;
   private final QuietWatch quiet;
+  private final CatchUp catchUp;
 
   private CompletableFuture<Void> foundingRecorded = CompletableFuture.completedFuture(null);
   private long unnotedBytes;
@@ -100,6 +101,7 @@ public final class Replica implements Group {
     allegiance = new Allegiance(local, search, receiver);
     reporter = new StatusReporter(local, application, deliverer, search, receiver);
     quiet = new QuietWatch(local);
+    catchUp = new CatchUp(local);
     local.log().onStable(this::onStable);
     noteStableView();
   }
@@ -246,6 +248,11 @@ public final class Replica implements Group {
     local.memory().endTurns();
     local.log().evict(Math.min(wantedIndex(), deliverer.delivered().index()));
     reporter.update(phase);
+    if (reporter.status().serving()) {
+      catchUp.noteServing(
+          phase instanceof Following(Follower follower) ? follower.sequencerStable() : 0,
+          deliverer.appliedIndex());
+    }
     quiet.update(reporter.status().ready() && allegiance.isAtRest(), deliverer.delivered().index());
   }
 
@@ -483,6 +490,11 @@ public final class Replica implements Group {
 
   public Status status() {
     return reporter.status();
+  }
+
+  /** See {@link CatchUp#currentUntilMillis}. */
+  public long currentUntilMillis() {
+    return catchUp.currentUntilMillis();
   }
 
   /** Says where the group lives and how its move goes. The host asks a few times a second. */

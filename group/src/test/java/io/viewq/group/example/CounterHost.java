@@ -2,38 +2,24 @@ package io.viewq.group.example;
 
 import io.viewq.group.Application;
 import io.viewq.group.Checkpoint;
-import io.viewq.group.Clock;
 import io.viewq.group.EntryMemory;
 import io.viewq.group.GroupConfig;
-import io.viewq.group.Incarnation;
+import io.viewq.group.Journal;
 import io.viewq.group.NodeId;
 import io.viewq.group.Seed;
-import io.viewq.group.TransferSlots;
 import io.viewq.group.Tuning;
-import io.viewq.group.local.Environment;
-import io.viewq.group.local.HostRecords;
 import io.viewq.group.message.Message;
-import io.viewq.group.message.Transport;
+import io.viewq.group.rehearsal.MemoryHost;
 import io.viewq.group.replica.Replica;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Queue;
-import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 
-/** All that a group needs of its host, for three counters on one thread. */
-final class CounterHost {
+/** Hosts three counters. */
+final class CounterHost extends MemoryHost {
   private static final List<NodeId> NODES = List.of(new NodeId(1), new NodeId(2), new NodeId(3));
 
-  private final SplittableRandom random = new SplittableRandom(1);
-  private final Queue<Runnable> events = new ArrayDeque<>();
-  private final Map<NodeId, Replica> replicas = new TreeMap<>();
   private final IntFunction<EntryMemory> memoryOf;
-  private long nowMillis;
 
   /** Whether the links can take more bulk data. */
   boolean linksHaveRoom = true;
@@ -63,30 +49,13 @@ final class CounterHost {
     start(number, counter, emptyJournal(), backup.checkpointFor(NODES));
   }
 
-  void start(int number, Application application, MemoryJournal journal) {
+  void start(int number, Application application, Journal journal) {
     start(number, application, journal, Checkpoint.ORIGIN);
   }
 
-  private void start(int number, Application application, MemoryJournal journal, Checkpoint saved) {
-    NodeId self = new NodeId(number);
-    Environment environment =
-        new Environment(
-            new Incarnation(random.nextLong(), random.nextLong()),
-            Clock.following(() -> nowMillis),
-            random.split(),
-            journal,
-            HostRecords.NONE,
-            transportFrom(self),
-            events::add,
-            new TransferSlots(1),
-            memoryOf.apply(number));
-    GroupConfig config = new GroupConfig(self, NODES, Tuning.DEFAULT);
-    replicas.put(self, new Replica(config, environment, application, saved));
-    replicas.values().forEach(replica -> replicas.keySet().forEach(replica::trust));
-  }
-
-  MemoryJournal emptyJournal() {
-    return new MemoryJournal(events::add);
+  private void start(int number, Application application, Journal journal, Checkpoint saved) {
+    GroupConfig config = new GroupConfig(new NodeId(number), NODES, Tuning.DEFAULT);
+    start(config, application, journal, memoryOf.apply(number), saved);
   }
 
   Replica replica(int number) {
@@ -99,34 +68,13 @@ final class CounterHost {
     replicas.values().forEach(replica -> replica.suspect(node, "crashed"));
   }
 
-  void run(long millis) {
-    for (long end = nowMillis + millis; nowMillis < end; nowMillis += Replica.TICK_MILLIS) {
-      replicas.values().forEach(Replica::tick);
-      events.add(() -> {});
-      while (!events.isEmpty()) {
-        events.remove().run();
-        replicas.values().forEach(Replica::drain);
-      }
-    }
+  @Override
+  protected boolean carries(Message message) {
+    return network.test(message);
   }
 
-  private Transport transportFrom(NodeId from) {
-    return new Transport() {
-      @Override
-      public void send(NodeId to, Message message) {
-        if (!network.test(message)) {
-          return;
-        }
-        events.add(
-            () ->
-                Optional.ofNullable(replicas.get(to))
-                    .ifPresent(replica -> replica.receive(from, message)));
-      }
-
-      @Override
-      public boolean hasRoom(NodeId to) {
-        return linksHaveRoom;
-      }
-    };
+  @Override
+  protected boolean linksHaveRoom() {
+    return linksHaveRoom;
   }
 }

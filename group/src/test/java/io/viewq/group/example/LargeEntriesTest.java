@@ -6,6 +6,8 @@ import io.viewq.group.Application;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Delivery;
 import io.viewq.group.EntryMemory;
+import io.viewq.group.ForwardingJournal;
+import io.viewq.group.Journal;
 import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
 import io.viewq.group.Status;
@@ -15,6 +17,7 @@ import io.viewq.group.replica.Replica;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -84,7 +87,7 @@ final class LargeEntriesTest {
                 || append.entries().isEmpty()
                 || sent.add(message);
     // Other groups fill the link while the first read is under way.
-    group.first.journal.onRead = () -> group.host.linksHaveRoom = false;
+    group.first.onRead = () -> group.host.linksHaveRoom = false;
 
     group.third.restart();
     run(500);
@@ -153,7 +156,8 @@ final class LargeEntriesTest {
   private static final class Member implements Application {
     private final CounterHost host;
     private final int node;
-    private final MemoryJournal journal;
+    private final Journal journal;
+    private Runnable onRead = () -> {};
     private Checkpoint delivered = Checkpoint.ORIGIN;
     private boolean isApplying = true;
     private int messages;
@@ -161,7 +165,14 @@ final class LargeEntriesTest {
     Member(CounterHost host, int node) {
       this.host = host;
       this.node = node;
-      this.journal = host.emptyJournal();
+      this.journal =
+          new ForwardingJournal(host.emptyJournal()) {
+            @Override
+            public void read(long from, long to, int maxBytes, Consumer<List<byte[]>> entries) {
+              onRead.run();
+              super.read(from, to, maxBytes, entries);
+            }
+          };
     }
 
     void restart() {

@@ -131,9 +131,12 @@ public final class HostedGroup {
     return replica.isLeaving();
   }
 
-  /** Whether the replica is serving, or was until less than that long ago. */
+  /**
+   * Whether the replica is serving, or was until less than that long ago. One that is still
+   * applying what it missed does not count.
+   */
   public boolean servedWithin(long millis) {
-    return standing.servedWithin(millis);
+    return standing.servedWithin(millis) && clock.monotonicMillis() <= replica.currentUntilMillis();
   }
 
   /** Queues a request, or returns false if the apply threads are too far behind. For any thread. */

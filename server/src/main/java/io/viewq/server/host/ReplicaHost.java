@@ -25,6 +25,7 @@ final class ReplicaHost {
   private final Group input;
   private volatile Assignment assignment;
   private volatile boolean isLeaving;
+  private volatile long currentUntilMillis = Long.MIN_VALUE;
 
   ReplicaHost(
       int group,
@@ -36,7 +37,7 @@ final class ReplicaHost {
     this.self = node.self();
     setAssignment(assignment);
     this.loop = thread.loop();
-    this.drain = loop.work().item(() -> peek().drain());
+    this.drain = loop.work().item(this::drain);
     Environment environment =
         new Environment(
             node.storage().directory().incarnation(),
@@ -52,6 +53,16 @@ final class ReplicaHost {
     GroupConfig config = new GroupConfig(node.self(), assignment, node.tuning().replicas());
     this.replica = node.tap().start(group, config, environment, application, saved);
     this.input = node.tap().inputOf(group, replica);
+  }
+
+  private void drain() {
+    replica.drain();
+    currentUntilMillis = replica.currentUntilMillis();
+  }
+
+  /** See {@link Replica#currentUntilMillis}. For any thread. */
+  long currentUntilMillis() {
+    return currentUntilMillis;
   }
 
   int group() {

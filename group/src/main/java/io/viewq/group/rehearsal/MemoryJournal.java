@@ -1,4 +1,4 @@
-package io.viewq.group.example;
+package io.viewq.group.rehearsal;
 
 import io.viewq.group.Journal;
 import java.util.Iterator;
@@ -8,15 +8,14 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A journal that starts empty, and trims as soon as it may. */
 final class MemoryJournal implements Journal {
   private final NavigableMap<Long, byte[]> entries = new TreeMap<>();
   private final Executor later;
   private long lastIndex;
-  private byte[] state;
-
-  Runnable onRead = () -> {};
+  private byte @Nullable [] state;
 
   MemoryJournal(Executor later) {
     this.later = later;
@@ -72,7 +71,6 @@ final class MemoryJournal implements Journal {
 
   @Override
   public void read(long fromIndex, long toIndex, int maxBytes, Consumer<List<byte[]>> result) {
-    onRead.run();
     byte[] entry = entries.get(fromIndex);
     later.execute(() -> result.accept(entry == null ? List.of() : List.of(entry)));
   }

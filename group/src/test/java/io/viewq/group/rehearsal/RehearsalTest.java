@@ -1,0 +1,17 @@
+package io.viewq.group.rehearsal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.group.View;
+import io.viewq.group.View.Cause;
+import org.junit.jupiter.api.Test;
+
+final class RehearsalTest {
+
+  @Test
+  void itReachesEachKindOfTakeover() {
+    assertThat(Rehearsal.play())
+        .extracting(View::cause)
+        .containsSubsequence(Cause.FOUNDED, Cause.FAILOVER, Cause.FAILOVER, Cause.HANDOVER);
+  }
+}
