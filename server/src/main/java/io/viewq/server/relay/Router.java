@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,7 @@ public final class Router {
   private final AtomicIntegerArray sequencersSeen;
   private final LongAdder passedOn = new LongAdder();
   private final OtherSites otherSites;
+  private final StaleErrands stale = new StaleErrands();
   private final Map<NodeId, Route> routes = new HashMap<>();
   private final Set<Errand> returnedHere = new LinkedHashSet<>();
 
@@ -116,7 +118,9 @@ public final class Router {
     } else if (caller instanceof Errand returned) {
       loop.execute(() -> beginAgain(returned));
     } else {
-      passOn(group, request, dated);
+      // Openings keep their order, which decides between two sessions of one worker.
+      boolean isStale = caller.waitedMillis() > 0 && !request.request().hasOpenSession();
+      passOn(group, request, dated, isStale ? stale::add : this::begin);
     }
   }
 
@@ -135,13 +139,13 @@ public final class Router {
     return passedOn.sum();
   }
 
-  private void passOn(int group, ValidRequest request, Caller caller) {
+  private void passOn(int group, ValidRequest request, Caller caller, Consumer<Errand> taker) {
     Runnable freeRoom = takeRoomFor(request);
     if (freeRoom == null) {
       caller.reply(Refusals.OVERLOADED);
     } else {
       Errand errand = new Errand(group, request, caller, freeRoom, clock);
-      loop.execute(() -> begin(errand));
+      loop.execute(() -> taker.accept(errand));
     }
   }
 
@@ -157,6 +161,22 @@ public final class Router {
     }
     waitingRoom.take(zone, bytes);
     return () -> waitingRoom.giveBack(zone, bytes);
+  }
+
+  private void resumeStale(Errand errand) {
+    if (endIfOver(errand)) {
+      return;
+    }
+    if (replicas.serves(errand.group())) {
+      submitHere(errand);
+    } else {
+      begin(errand);
+    }
+  }
+
+  private void submitHere(Errand errand) {
+    returnedHere.add(errand);
+    replicas.submit(errand.group(), errand.request(clock.monotonicMillis()), errand);
   }
 
   private void begin(Errand errand) {
@@ -239,8 +259,7 @@ public final class Router {
     // A replica without a seat may be copying for long, while the one that it replaces serves.
     boolean isSeated = map.get().replicasOf(errand.group()).contains(self);
     if (replicas.holds(errand.group()) && (isSeated || errand.insists())) {
-      returnedHere.add(errand);
-      replicas.submit(errand.group(), errand.request(clock.monotonicMillis()), errand);
+      submitHere(errand);
     } else if (!errand.insists()) {
       errand.insist();
       advance(errand);
@@ -265,6 +284,7 @@ public final class Router {
         route.recall(this::mayMoveOn).forEach(this::advance);
       }
     }
+    stale.takeTurn().forEach(this::resumeStale);
     routes.values().removeIf(route -> route.sweep(replicas.suspects(route.peer())));
     returnedHere.removeIf(this::endIfOver);
     awaitingMap.entrySet().removeIf(entry -> resumeIfDue(entry.getKey(), entry.getValue()));

@@ -47,6 +47,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -256,6 +257,25 @@ class RouterTest {
     Thread.sleep(1_200);
 
     assertThat(relayedMillis.getAsInt()).isGreaterThan(1_000);
+  }
+
+  @Test
+  void aNewRequestPassesThoseThatGatheredInAPause() throws Exception {
+    int stale = 600;
+    node(1).isServing = false;
+    CompletableFuture<Void> allAreRead = new CompletableFuture<>();
+    node(1).loop.execute(allAreRead::join);
+    for (int i = 0; i < stale; i++) {
+      node(1).router.submit(valid(claim(0)), DelayedCaller.of(new RecordingCaller(), 2_000));
+    }
+    node(1).ask(claim(0).setZone("new"));
+    allAreRead.complete(null);
+
+    List<String> zones = new ArrayList<>();
+    for (int i = 0; i <= stale; i++) {
+      zones.add(arrivalAt(2).request.request().getZone());
+    }
+    assertThat(zones.indexOf("new")).isBetween(0, stale / 2);
   }
 
   @Test

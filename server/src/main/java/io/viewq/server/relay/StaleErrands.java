@@ -1,0 +1,34 @@
+package io.viewq.server.relay;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The requests that a node finds in its sockets after a pause. Nearly all have long been answered
+ * elsewhere, which the node cannot tell. Let in at once, seconds' worth of them would keep every
+ * other client of their groups waiting. The router's budgets bound them.
+ */
+final class StaleErrands {
+
+  /** At fifty turns a second, this is a small part of what a cluster can order. */
+  private static final int LEAST_PER_TURN = 60;
+
+  /** However many there are, the last has its turn well before it is overdue. */
+  private static final int MOST_TURNS = 150;
+
+  private final List<Errand> waiting = new ArrayList<>();
+  private int perTurn = LEAST_PER_TURN;
+
+  void add(Errand errand) {
+    waiting.add(errand);
+    perTurn = Math.max(waiting.size() == 1 ? LEAST_PER_TURN : perTurn, waiting.size() / MOST_TURNS);
+  }
+
+  /** Takes those that were read last, since they may have come after the pause. */
+  List<Errand> takeTurn() {
+    List<Errand> last = waiting.subList(Math.max(0, waiting.size() - perTurn), waiting.size());
+    List<Errand> taken = List.copyOf(last);
+    last.clear();
+    return taken;
+  }
+}
