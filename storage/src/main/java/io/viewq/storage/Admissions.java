@@ -17,6 +17,9 @@ public final class Admissions {
   private final LogSetup setup;
   private final Set<Integer> groups = new HashSet<>();
   private final boolean hasServed;
+  private long groupChanges;
+  private long digest;
+  private boolean isComplete;
   private volatile boolean hasAny;
   private volatile long completeGroups;
 
@@ -36,12 +39,16 @@ public final class Admissions {
     if (groups.isEmpty()) {
       setup.host().janitor().execute(this::deleteMark);
     }
-    groups.add(group);
-    boolean isComplete = groups.containsAll(log.groups());
-    witness.admit(log.groups(), isComplete, setup.host().clock().wallMillis());
+    // Each view admits the node again, and a failover brings hundreds at once.
+    if (groups.add(group) || log.groupChanges() != groupChanges) {
+      groupChanges = log.groupChanges();
+      isComplete = groups.containsAll(log.groups());
+      digest = Testimony.digestOf(log.groups());
+    }
+    witness.admit(digest, isComplete, setup.host().clock().wallMillis());
     hasAny = true;
     if (isComplete) {
-      completeGroups = Testimony.digestOf(log.groups());
+      completeGroups = digest;
     }
   }
 

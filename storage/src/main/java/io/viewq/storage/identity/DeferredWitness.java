@@ -1,7 +1,6 @@
 package io.viewq.storage.identity;
 
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * Keeps a new disk's testimony from the node's witness until a group admits that disk. The disk may
@@ -42,15 +41,14 @@ public final class DeferredWitness implements Witness {
   }
 
   /** Makes the witness speak for this disk, which some or all of those groups have admitted. */
-  public synchronized void admit(Set<Integer> groups, boolean byEveryGroup, long wallMillis) {
+  public synchronized void admit(long groupsDigest, boolean byEveryGroup, long wallMillis) {
     Testimony last = own.orElseThrow();
     Admission admission =
         byEveryGroup && last.admission() == Admission.PARTIAL
             ? Admission.COMPLETE
             : last.admission();
     Testimony next =
-        new Testimony(
-            last.incarnation(), last.syncs(), admission, Testimony.digestOf(groups), wallMillis);
+        new Testimony(last.incarnation(), last.syncs(), admission, groupsDigest, wallMillis);
     own = Optional.of(next);
     isDeferred = false;
     witness.swear(next);

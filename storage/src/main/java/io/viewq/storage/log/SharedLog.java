@@ -39,6 +39,7 @@ public final class SharedLog {
   private final WriteQueue queue = new WriteQueue();
   private final BatchWriter writer = new BatchWriter();
   private final NavigableMap<Integer, GroupJournal> journals = new TreeMap<>();
+  private long droppedJournals;
 
   private boolean writing;
   private boolean callingBack;
@@ -92,6 +93,11 @@ public final class SharedLog {
     return new TreeSet<>(journals.keySet());
   }
 
+  /** Returns a number that grows whenever {@link #groups} changes. */
+  public long groupChanges() {
+    return journals.size() + 2 * droppedJournals;
+  }
+
   /**
    * Discards a group's journal, which its replica must have stopped using, and calls back once that
    * is durable. From then on {@link #journal} would give an empty one. Until then its entries are
@@ -105,6 +111,7 @@ public final class SharedLog {
     queue.await(
         () -> {
           journals.remove(group);
+          droppedJournals++;
           dropped.run();
         });
   }

@@ -120,8 +120,11 @@ public final class RocksStores implements AutoCloseable {
   }
 
   private RocksStore rocksStore(int group) {
-    return stores.computeIfAbsent(
-        group, _ -> new RocksStore(database, threads, catalog.head(group)));
+    RocksStore open = stores.get(group); // Unlike the call below, it never locks.
+    return open != null
+        ? open
+        : stores.computeIfAbsent(
+            group, _ -> new RocksStore(database, threads, catalog.head(group)));
   }
 
   /** Makes all writes so far to every store durable. It waits out a full disk. */
