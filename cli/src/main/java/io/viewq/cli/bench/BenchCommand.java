@@ -7,6 +7,7 @@ import io.viewq.cli.ExitCode;
 import io.viewq.cli.Relaunch;
 import io.viewq.client.ViewqClient;
 import io.viewq.fleet.FleetException;
+import io.viewq.fleet.cluster.ColdStores;
 import io.viewq.fleet.cluster.Launcher;
 import io.viewq.fleet.cluster.LocalCluster;
 import io.viewq.fleet.cluster.Meter;
@@ -308,6 +309,7 @@ public final class BenchCommand implements Callable<Integer> {
           .printf(
               "Starting %d nodes with %d groups%n",
               cluster.nodes().size(), cluster.config().groups());
+      options.evictionPeriod().ifPresent(period -> ColdStores.evictEvery(period, cluster));
       return on(cluster, job);
     }
   }

@@ -61,6 +61,16 @@ final class TemporaryOptions {
   @Option(names = "--insecure", description = "Give it no TLS and no tokens, even there.")
   private boolean insecure;
 
+  @Option(
+      names = "--evict-every",
+      paramLabel = "DURATION",
+      description = "Drop its stores' files from the page cache this often, such as 3s.")
+  private Optional<Duration> evictionPeriod = Optional.empty();
+
+  Optional<Duration> evictionPeriod() {
+    return evictionPeriod;
+  }
+
   boolean isKept() {
     return kept != null;
   }

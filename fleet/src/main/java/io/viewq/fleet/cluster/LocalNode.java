@@ -152,7 +152,7 @@ public final class LocalNode {
   /** Returns the size of those of the store's files whose names match a glob. */
   public long storeBytes(String glob) throws IOException {
     long bytes = 0;
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(data().resolve("store"), glob)) {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(store(), glob)) {
       for (Path file : files) {
         bytes += file.toFile().length(); // 0 if the node has just deleted it.
       }
@@ -160,6 +160,10 @@ public final class LocalNode {
       return 0;
     }
     return bytes;
+  }
+
+  Path store() {
+    return data().resolve("store");
   }
 
   NodeConfig config() {
