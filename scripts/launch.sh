@@ -23,19 +23,11 @@ launch() {
   settle_options
 
   local cache=$lib/viewq.aot
-  local lasting=(-XX:+UseCompactObjectHeaders -Dio.netty.leakDetection.level=disabled)
   local brief=(-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -XX:-UsePerfData)
-  # By default the optimising compiler leaves out whatever has not happened yet, such as a failover.
-  # A hundred of the hottest methods then fell back to the interpreter just when one came.
-  local steady=(-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -XX:-UseTypeSpeculation)
-  # Given up to twelve threads, it would take that many cores from the work at each surprise.
-  if (($(nproc) > 4)); then steady+=(-XX:CICompilerCount=3); fi
+  local lasting steady node_tuning
+  set_lasting_options
   case ${1:-} in
-    # A pause of 200 ms makes a node's peers suspect it, hence ZGC. The heap is modest because the
-    # store's memory is outside it, and five nodes may share a machine. The JVM's statistics file
-    # would make each pause wait for a busy disk, and memory that is given back is slow to get again.
-    node) tuning=("${lasting[@]}" "${steady[@]}" -XX:+UseZGC -XX:MaxRAMPercentage=18 -XX:ErgoHeapSizeLimit=5g
-      -XX:-ZUncommit -XX:+PerfDisableSharedMem -XX:+ExitOnOutOfMemoryError) ;;
+    node) tuning=("${node_tuning[@]}") ;;
     bench | demo | faults) tuning=("${lasting[@]}" -XX:MaxGCPauseMillis=15) ;;
     # A driver's pauses would count as its devices' waits.
     drive) tuning=("${lasting[@]}" "${steady[@]}" -XX:+UseZGC -XX:ErgoHeapSizeLimit=3g -XX:+PerfDisableSharedMem) ;;
@@ -93,6 +85,21 @@ launch() {
   else
     exec "${java[@]}"
   fi
+}
+
+# Sets lasting, steady and node_tuning: the JVM's options for processes that run for long.
+set_lasting_options() {
+  lasting=(-XX:+UseCompactObjectHeaders -Dio.netty.leakDetection.level=disabled)
+  # By default the optimising compiler leaves out whatever has not happened yet, such as a failover.
+  # A hundred of the hottest methods then fell back to the interpreter just when one came.
+  steady=(-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -XX:-UseTypeSpeculation)
+  # Given up to twelve threads, it would take that many cores from the work at each surprise.
+  if (($(nproc) > 4)); then steady+=(-XX:CICompilerCount=3); fi
+  # A pause of 200 ms makes a node's peers suspect it, hence ZGC. The heap is modest because the
+  # store's memory is outside it, and five nodes may share a machine. The JVM's statistics file
+  # would make each pause wait for a busy disk, and memory that is given back is slow to get again.
+  node_tuning=("${lasting[@]}" "${steady[@]}" -XX:+UseZGC -XX:MaxRAMPercentage=18 -XX:ErgoHeapSizeLimit=5g
+    -XX:-ZUncommit -XX:+PerfDisableSharedMem -XX:+ExitOnOutOfMemoryError)
 }
 
 # nproc knows of taskset, but not of a container's quota.

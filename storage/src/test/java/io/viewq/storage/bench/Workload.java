@@ -52,12 +52,12 @@ final class Workload {
   private final boolean isWarehouse = shape == Shape.WAREHOUSE;
   final int zones = Integer.getInteger("zones", isWarehouse ? 256 : 64);
   final int groups = Math.min(zones, 64);
-  final int devices = Integer.getInteger("devices", 4096);
+  final int devices = Integer.getInteger("devices", isWarehouse ? 40_000 : 4096);
   final long operations = Long.getLong("operations", 9_000_000);
   final long backlog = Long.getLong("backlog", 10_000);
 
   /** Operations for each second of group time. */
-  final int rate = Integer.getInteger("rate", 500_000);
+  final int rate = Integer.getInteger("rate", isWarehouse ? 30_000 : 500_000);
 
   /** How many tasks the store's {@link History} has finished. With none, the store is new. */
   final long finished = Long.getLong("finished", 0);
@@ -69,7 +69,7 @@ final class Workload {
   final long diskBytes = Long.getLong("disk", 1L << 40);
 
   private final int queues = Integer.getInteger("queues", isWarehouse ? 3 : 1);
-  private final int payloadBytes = Integer.getInteger("payload", 128);
+  private final int payloadBytes = Integer.getInteger("payload", isWarehouse ? 40 : 128);
   private final Ids ids = choice(Ids.class, "ids", Ids.COUNTED);
   private final SplittableRandom random;
 
