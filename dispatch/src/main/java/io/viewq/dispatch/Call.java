@@ -1,5 +1,6 @@
 package io.viewq.dispatch;
 
+import io.viewq.dispatch.tasks.Novelty;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Invariant;
 import io.viewq.protocol.Requests;
@@ -10,6 +11,7 @@ import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One admitted request. Being answered and being over are apart: a request that has timed out may
@@ -37,6 +39,7 @@ final class Call {
 
   private final int work;
   private long copyExpiryMillis = Long.MIN_VALUE;
+  private @Nullable Novelty novelty;
   private boolean multicast;
   private boolean answered;
   private boolean over;
@@ -144,6 +147,17 @@ final class Call {
   long expiryMillis(long nowMillis) {
     return Math.min(deadlineMillis() - waitedMillis, nowMillis + PATIENCE_MILLIS)
         + request().getSerializedSize() / LEAST_BYTES_PER_MILLI;
+  }
+
+  /** Keeps what a rehearsal found, so that the ids need not be looked up again. */
+  void setNovelty(Novelty novelty) {
+    this.novelty = novelty;
+  }
+
+  @Nullable Novelty takeNovelty() {
+    Novelty taken = novelty;
+    novelty = null;
+    return taken;
   }
 
   boolean isOver() {

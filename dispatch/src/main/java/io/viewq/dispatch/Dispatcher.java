@@ -24,6 +24,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica of one group's task service. It owns no thread, socket, file or clock: a host feeds
@@ -47,6 +48,7 @@ public final class Dispatcher implements Application {
   private final StateMachine state;
   private final Service service;
   private final SlicedWriteBack writeBack;
+  private final FetchingDeliveries deliveries;
   private final Attester attester;
   private final BulkPace bulkPace;
   private final Clock clock;
@@ -90,6 +92,7 @@ public final class Dispatcher implements Application {
     this.service = new Service(state, waiters, standing, memory, group, clock, this::drainAgain);
 
     this.writeBack = new SlicedWriteBack(state);
+    this.deliveries = new FetchingDeliveries(state, this::drainAgain, this::apply);
     this.attester = new Attester(state, group, clock);
     this.reportedPosition = state.checkpoint().position();
   }
@@ -104,12 +107,14 @@ public final class Dispatcher implements Application {
 
   /** Runs the timers. */
   public void tick() {
+    deliveries.applyAll();
     service.tick();
     attester.tick();
   }
 
   /** Acts on the events since the last call, in batches. */
   public void drain() {
+    deliveries.applyFetched();
     Checkpoint checkpoint = state.checkpoint();
     if (checkpoint.position() != reportedPosition) {
       reportedPosition = checkpoint.position();
@@ -140,6 +145,7 @@ public final class Dispatcher implements Application {
 
   /** Gives away the claims that are waiting, unanswered, for a replica that is about to leave. */
   public void passWaitsTo(BiConsumer<ValidRequest, Caller> other) {
+    deliveries.applyAll();
     service.passWaitsTo(other);
   }
 
@@ -148,6 +154,7 @@ public final class Dispatcher implements Application {
    * on too, and the store is no longer used.
    */
   public void depart() {
+    deliveries.applyAll();
     service.depart();
   }
 
@@ -206,6 +213,7 @@ public final class Dispatcher implements Application {
    * returns the checkpoint that the store had before.
    */
   public Checkpoint writeBack() {
+    deliveries.applyAll();
     if (!standing.isRestoring()) {
       writeBack.finish();
     }
@@ -241,6 +249,10 @@ public final class Dispatcher implements Application {
 
   @Override
   public void deliver(Delivery delivery) {
+    deliveries.add(delivery);
+  }
+
+  private void apply(Delivery delivery, @Nullable Ordered[] decoded) {
     advanceTo(delivery.after());
     if (isLarge(delivery) && standing.isServing()) {
       long lagMillis = standing.groupMillis() - delivery.after().timeMillis();
@@ -251,7 +263,7 @@ public final class Dispatcher implements Application {
     boolean hasDeferred = false;
     boolean hasTimer = false;
     for (int i = 0; i < messages.size(); i++) {
-      Ordered message = LogMessage.decode(messages.get(i));
+      Ordered message = decoded[i] != null ? decoded[i] : LogMessage.decode(messages.get(i));
       if (message == null) {
         continue; // Every replica skips it, and its position.
       }
@@ -273,6 +285,7 @@ public final class Dispatcher implements Application {
 
   @Override
   public void viewChanged(View view, Checkpoint after) {
+    deliveries.applyAll();
     advanceTo(after);
     state.apply(view);
     service.viewChanged(view);
@@ -280,11 +293,12 @@ public final class Dispatcher implements Application {
 
   @Override
   public void barrierPassed(long barrier) {
-    service.barrierPassed(barrier);
+    deliveries.runBehind(() -> service.barrierPassed(barrier));
   }
 
   @Override
   public void statusChanged(Status status) {
+    deliveries.applyAll();
     standing.setStatus(status);
   }
 
@@ -310,6 +324,7 @@ public final class Dispatcher implements Application {
 
   @Override
   public CompletableFuture<Restore> restore(Checkpoint checkpoint) {
+    deliveries.applyAll();
     return restored.thenApply(_ -> new Reloading(store.restore(checkpoint)));
   }
 
@@ -352,6 +367,7 @@ public final class Dispatcher implements Application {
     }
 
     private CompletableFuture<Void> begin(Restore restore) {
+      deliveries.applyAll();
       standing.setRestoring(true);
       restored = restore.commit().thenRunAsync(this::end, thread);
       return restored;

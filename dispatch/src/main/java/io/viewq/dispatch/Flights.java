@@ -3,6 +3,7 @@ package io.viewq.dispatch;
 import io.viewq.dispatch.access.RevokedTokens;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.tasks.LogVersion;
+import io.viewq.dispatch.tasks.Novelty;
 import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.group.Clock;
 import io.viewq.group.Group;
@@ -106,7 +107,9 @@ final class Flights {
     diskBytes += flight.diskBytes();
     LogMessage message =
         new LogMessage(kind, ++sentTag, terms, state.fingerprintOf(call.valid()), call.request());
-    group.multicast(message.encode(state.checkNovelty(call.request()), encoder));
+    Novelty novelty = call.takeNovelty();
+    group.multicast(
+        message.encode(novelty != null ? novelty : state.checkNovelty(call.request()), encoder));
   }
 
   /** Whether a copy of that write is in flight, and it is too late to share its message. */

@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes this replica's own requests from admission to their answers. A call is in one place at a
- * time: pending, queued, in flight, deferred, held behind a deferred one, parked, expiring, or
- * behind a barrier. What this class sees of the state only steers calls; an operation is decided
- * nowhere but at its delivery.
+ * time: pending, queued, fetching, in flight, deferred, held behind a deferred one, parked,
+ * expiring, or behind a barrier. What this class sees of the state only steers calls; an operation
+ * is decided nowhere but at its delivery.
  */
 final class Service {
   /** While there is no room to wait, how often to look for claims whose callers have left. */
@@ -56,6 +56,8 @@ final class Service {
   private final LargeCalls largeCalls;
   private final Allotment allotment;
   private final Flights flights;
+  private final FetchingCalls fetching;
+  private final Consumer<Call> sendFetched = this::sendFetched;
   private final Reads reads;
   private final Feeds feeds;
   private final Timekeeper timekeeper;
@@ -106,6 +108,7 @@ final class Service {
     this.state = state;
     this.flights = new Flights(state, group, disk, clock, this::lose);
     this.timekeeper = new Timekeeper(state, standing, flights, disk, clock);
+    this.fetching = new FetchingCalls(state, wake);
     this.reads = new Reads(group, clock);
     this.feeds =
         new Feeds(
@@ -309,6 +312,7 @@ final class Service {
     Predicate<Call> isTooLate = call -> out || call.isOverdue(nowMillis + FLIGHT_ALLOWANCE_MILLIS);
     Consumer<Call> refuse = standing.isServing() ? this::shed : this::lose;
     queue.removeIf(isTooLate, refuse);
+    fetching.removeIf(isTooLate, refuse);
     largeCalls.removeIf(isTooLate, refuse);
     pipelines.sweep(isTooLate, refuse, this::enqueue);
     if (!admission.hasRoomToWait() && nowMillis >= nextPurgeMillis) {
@@ -346,6 +350,7 @@ final class Service {
     long nowMillis = clock.monotonicMillis();
     largeCalls.endPauses(nowMillis);
     if (standing.isServing()) {
+      fetching.passOnFetched();
       deferred.releaseIfRested(nowMillis, sendAgain);
       // Parked claims go first, as they have waited longer than any that is pending.
       if (waiters.hasPromisingQueues()) {
@@ -417,7 +422,7 @@ final class Service {
     } else if (request.hasListQueues()) {
       reads.add(call, () -> listQueues(call));
     } else if (Call.isRead(request)) {
-      answerLater(call, () -> state.read(request, groupMillis()));
+      fetching.add(call, _ -> answerLater(call, () -> state.read(request, groupMillis())));
     } else if ((queue.isEmpty() ? maySend() : mayPass(call))
         && (disk.hasRoomInFlight() || disk.isSlight(request))) {
       send(call, nowMillis);
@@ -505,6 +510,10 @@ final class Service {
   }
 
   private void sendNow(Call call) {
+    fetching.add(call, sendFetched);
+  }
+
+  private void sendFetched(Call call) {
     if (pipelines.hold(call)) {
       largeCalls.end(call);
       return;

@@ -35,6 +35,7 @@ import io.viewq.protocol.wire.WorkerInfo;
 import io.viewq.protocol.wire.Write;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -357,6 +358,15 @@ final class StateMachine {
             && done.fingerprint() == valid.formerFingerprint()
         ? done.fingerprint()
         : valid.fingerprint();
+  }
+
+  /** See {@link Store#rehearse}. */
+  @Nullable CompletableFuture<?> rehearse(Runnable lookUps) {
+    return store.rehearse(lookUps);
+  }
+
+  void lookFor(String zone, String task) {
+    board.lookFor(zone, task, checkpoint.timeMillis());
   }
 
   /** See {@link TaskBoard#checkNovelty}. It knows nothing of any request but an enqueue. */

@@ -21,6 +21,9 @@ public final class WatchedStore implements Store {
   /** Commits finish when this does. */
   CompletableFuture<Void> commitGate = CompletableFuture.completedFuture(null);
 
+  /** Until this finishes, no rehearsal finds its rows in memory. */
+  CompletableFuture<Void> disk = CompletableFuture.completedFuture(null);
+
   boolean behind;
   long tasks;
   Runnable onWrite = () -> {};
@@ -35,6 +38,15 @@ public final class WatchedStore implements Store {
   @Override
   public byte[] get(Table table, byte[] key) {
     return use().get(table, key);
+  }
+
+  @Override
+  public CompletableFuture<?> rehearse(Runnable lookUps) {
+    if (!disk.isDone()) {
+      return disk;
+    }
+    lookUps.run();
+    return null;
   }
 
   @Override

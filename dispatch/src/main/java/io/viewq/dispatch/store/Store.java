@@ -4,6 +4,7 @@ import io.viewq.group.Checkpoint;
 import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,17 @@ public interface Store {
 
   /** Hints that the keys will soon be looked up. It never waits, and changes no answer. */
   default void prefetch(Table table, List<Key> keys) {}
+
+  /**
+   * May run look-ups that change nothing, to learn whether they would wait for the disk. At the
+   * first row that might, it breaks them off with an exception and fetches that row on another
+   * thread.
+   *
+   * @return completes once that row is in memory. Null if there is nothing to wait for
+   */
+  default @Nullable CompletableFuture<?> rehearse(Runnable lookUps) {
+    return null;
+  }
 
   /**
    * Opens a cursor over the keys in {@code [from, to)}. It may not show the latest writes, since

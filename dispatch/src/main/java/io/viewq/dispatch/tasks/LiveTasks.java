@@ -57,7 +57,11 @@ final class LiveTasks {
   }
 
   boolean isCached(IndexEntry entry) {
-    return tasks.isCached(entry.target());
+    return isCached(entry.target());
+  }
+
+  boolean isCached(Key task) {
+    return tasks.isCached(task);
   }
 
   void prefetch(List<IndexEntry> entries) {

@@ -3,6 +3,7 @@ package io.viewq.dispatch.tasks;
 import static java.util.Objects.requireNonNull;
 
 import io.viewq.dispatch.store.Changes;
+import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowCache;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.store.UndoLog;
@@ -144,6 +145,17 @@ public final class TaskBoard {
   public Novelty checkNovelty(String zone, Enqueue enqueue, long nowMillis) {
     cache.trim();
     return Novelty.of(tables, zone, enqueue.getTasksList(), nowMillis);
+  }
+
+  /** Reads the rows that finding the task by its id would, and changes nothing. */
+  public void lookFor(String zone, String id, long nowMillis) {
+    cache.trim();
+    Key key = Keys.task(zone, id);
+    if (!tables.live().isCached(key)
+        && tables.runs().peek(key, 0) == null
+        && tables.live().peek(key) == null) {
+      var _ = tables.finished().stateOf(key, 0, nowMillis);
+    }
   }
 
   /** Answers a valid read, without {@code position}. */

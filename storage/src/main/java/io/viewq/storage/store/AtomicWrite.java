@@ -18,8 +18,8 @@ final class AtomicWrite {
    */
   static final byte[] LAST_KEY = {-1};
 
-  /** What to tell the {@link HashCache} once the write is done. */
-  final List<Consumer<HashCache>> hashChanges = new ArrayList<>();
+  /** What to tell the {@link BlobCache} once the write is done. */
+  final List<Runnable> cacheChanges = new ArrayList<>();
 
   private final Database database;
   private final WriteBatch batch;
@@ -31,17 +31,17 @@ final class AtomicWrite {
   }
 
   void put(Table table, byte[] key, byte[] value) {
-    note(table, hashes -> hashes.forget(key));
+    note(table, cache -> cache.forget(key));
     add(() -> batch.put(database.family(table), key, value));
   }
 
   void delete(Table table, byte[] key) {
-    note(table, hashes -> hashes.forget(key));
+    note(table, cache -> cache.forget(key));
     add(() -> batch.delete(database.family(table), key));
   }
 
   void deleteRange(Table table, byte[] from, byte[] to) {
-    note(table, hashes -> hashes.forget(from, to));
+    note(table, cache -> cache.forget(from, to));
     add(() -> batch.deleteRange(database.family(table), from, to));
   }
 
@@ -60,12 +60,13 @@ final class AtomicWrite {
     add(() -> batch.delete(key));
   }
 
-  private void note(Table table, Consumer<HashCache> change) {
+  private void note(Table table, Consumer<BlobCache> change) {
     if (tables.add(table) && database.hasBlobs(table)) {
       add(() -> batch.put(database.family(table), LAST_KEY, new byte[0]));
     }
-    if (table == Table.HASHES) {
-      hashChanges.add(change);
+    BlobCache cache = database.cacheOf(table);
+    if (cache != null) {
+      cacheChanges.add(() -> change.accept(cache));
     }
   }
 

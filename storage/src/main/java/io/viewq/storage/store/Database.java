@@ -65,7 +65,7 @@ final class Database implements AutoCloseable {
   private final IngestExternalFileOptions ingestOptions;
   private final TableFiles files;
   private final List<BlobStart> blobStarts;
-  private final HashCache hashes = new HashCache(StoreMemory.hashCacheBytes());
+  private final Map<Table, BlobCache> blobCaches = BlobCache.byTable(StoreMemory.hashCacheBytes());
   private final LongAdder incomingBytes = new LongAdder();
   private final Consumer<Throwable> failed;
   private volatile LongPredicate hasRoomForSnapshot = _ -> true;
@@ -158,7 +158,22 @@ final class Database implements AutoCloseable {
   }
 
   byte @Nullable [] get(Table table, byte[] key) {
-    return table == Table.HASHES ? hashes.get(key, () -> read(table, key)) : read(table, key);
+    if (table == Table.HASHES) {
+      return fetch(table, key);
+    }
+    BlobCache blobs = cacheOf(table);
+    byte[] row = blobs == null ? null : blobs.getIfPresent(key);
+    return row != null ? row : read(table, key);
+  }
+
+  /** Like {@link #get}, and leaves the row in its table's cache, if there is one. */
+  byte @Nullable [] fetch(Table table, byte[] key) {
+    BlobCache blobs = cacheOf(table);
+    return blobs == null ? read(table, key) : blobs.get(key, () -> read(table, key));
+  }
+
+  @Nullable BlobCache cacheOf(Table table) {
+    return blobCaches.get(table);
   }
 
   private byte @Nullable [] read(Table table, byte[] key) {
@@ -182,7 +197,7 @@ final class Database implements AutoCloseable {
       AtomicWrite write = new AtomicWrite(this, batch);
       writer.accept(write);
       outwaitFullDisk(() -> rocks.write(writeOptions, batch));
-      write.hashChanges.forEach(change -> change.accept(hashes));
+      write.cacheChanges.forEach(Runnable::run);
     }
   }
 

@@ -2,8 +2,10 @@ package io.viewq.storage.store;
 
 import io.viewq.dispatch.store.Table;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks keys up in the background, only so that their blocks are in memory when they are wanted.
@@ -27,14 +29,24 @@ final class Prefetcher {
     this.threads = threads;
   }
 
+  /** Returns null if too many wait already. */
+  @Nullable CompletableFuture<?> fetch(Table table, byte[] key) {
+    return room.tryAcquire() ? start(table, List.of(key)) : null;
+  }
+
   void fetch(Table table, List<byte[]> keys) {
     for (int from = 0; from < keys.size() && room.tryAcquire(); from += KEYS_PER_JOB) {
-      List<byte[]> job = keys.subList(from, Math.min(from + KEYS_PER_JOB, keys.size()));
-      threads.execute(
-          () -> {
-            job.forEach(key -> database.get(table, key));
-            room.release();
-          });
+      var _ = start(table, keys.subList(from, Math.min(from + KEYS_PER_JOB, keys.size())));
     }
+  }
+
+  /** The database itself reports a read that fails. */
+  private CompletableFuture<?> start(Table table, List<byte[]> keys) {
+    return CompletableFuture.runAsync(
+        () -> {
+          keys.forEach(key -> database.fetch(table, key));
+          room.release();
+        },
+        threads);
   }
 }

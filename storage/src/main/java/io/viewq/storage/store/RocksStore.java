@@ -27,6 +27,19 @@ import org.rocksdb.ReadOptions;
  * order, and none follows one that failed.
  */
 final class RocksStore implements Store {
+  /** Breaks off a {@linkplain #rehearse rehearsal}. */
+  @SuppressWarnings("serial")
+  private static final class NotInMemory extends RuntimeException {
+    final Table table;
+    final byte[] key;
+
+    NotInMemory(Table table, byte[] key) {
+      super(null, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+      this.table = table;
+      this.key = key;
+    }
+  }
+
   private final Database database;
   private final StoreThreads threads;
   private volatile Catalog.Head head;
@@ -36,6 +49,7 @@ final class RocksStore implements Store {
   private final Deque<PendingWrite> pending = new ConcurrentLinkedDeque<>();
 
   private int lastGeneration;
+  private boolean isRehearsing;
 
   /** The results that it has written, less its part of those that have left the disk since. */
   private final AtomicLong resultBytes = new AtomicLong();
@@ -58,7 +72,35 @@ final class RocksStore implements Store {
   @Override
   public byte @Nullable [] get(Table table, byte[] key) {
     Changes.Row row = pending.isEmpty() ? null : pendingRow(table, Key.wrap(key));
-    return row != null ? row.value() : database.get(table, head.space().qualify(key));
+    if (row != null) {
+      return row.value();
+    }
+    byte[] qualified = head.space().qualify(key);
+    BlobCache cache = isRehearsing ? database.cacheOf(table) : null;
+    if (cache == null) {
+      return database.get(table, qualified);
+    }
+    byte[] cached = cache.getIfPresent(qualified);
+    if (cached == null) {
+      throw new NotInMemory(table, qualified);
+    }
+    return cached;
+  }
+
+  /**
+   * Only blobs break it off. Other rows are mostly in RocksDB's cache, or ruled out by its filters.
+   */
+  @Override
+  public @Nullable CompletableFuture<?> rehearse(Runnable lookUps) {
+    isRehearsing = true;
+    try {
+      lookUps.run();
+      return null;
+    } catch (NotInMemory row) {
+      return threads.prefetcher().fetch(row.table, row.key);
+    } finally {
+      isRehearsing = false;
+    }
   }
 
   @Override

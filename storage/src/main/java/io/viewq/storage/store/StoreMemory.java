@@ -7,7 +7,7 @@ public final class StoreMemory {
   private StoreMemory() {}
 
   /**
-   * Returns the part of the heap that is the {@link HashCache}'s. On a machine of 4 GiB it has room
+   * Returns the part of the heap that is the {@link BlobCache}'s. On a machine of 4 GiB it has room
    * for the filters of about 100 million ids and locks. It would fill any size with rows that are
    * used once, and leave the collector too little, so it stops at room for 400 million.
    */

@@ -125,7 +125,8 @@ final class BenchNode implements AutoCloseable {
   /** Takes a checkpoint, and waits until it is durable. */
   void save() {
     checkpoint();
-    flushed.join();
+    replicas.forEach(replica -> replica.dispatcher.writeBack()); // Some may wait for their rows.
+    stores.flush().join();
   }
 
   /** Returns the size of the store's files but for the results, which expire. */

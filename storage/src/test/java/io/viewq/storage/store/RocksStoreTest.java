@@ -60,6 +60,23 @@ class RocksStoreTest {
     assertThat(failures).isEmpty();
   }
 
+  @Test
+  void aRehearsalFetchesABlobAndALaterWriteReplacesIt() {
+    Store store = stores.store(0);
+    byte[] key = {1};
+    for (Table table : List.of(Table.RUNS, Table.ARCHIVE, Table.HASHES)) {
+      for (byte[] value : List.of(new byte[] {2}, new byte[] {3})) {
+        store.write(Checkpoint.ORIGIN, changes -> changes.put(table, key, value));
+        stores.flush().join();
+
+        store.rehearse(() -> store.get(table, key)).join();
+
+        assertThat(store.get(table, key)).isEqualTo(value);
+      }
+    }
+    assertThat(store.rehearse(() -> store.get(Table.HASHES, key))).isNull();
+  }
+
   private RocksStores.Setup setup(String name) {
     return new RocksStores.Setup(root.resolve(name), 64 << 20, 1 << 30, failures::add);
   }
