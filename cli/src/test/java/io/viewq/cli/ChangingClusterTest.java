@@ -771,9 +771,12 @@ class ChangingClusterTest {
     await(() -> hasReadyReplica(other));
     Thread.sleep(4_000); // Twice what a node with a map gives the directory.
 
-    assertThat(statusOfWhoami(robot, other)).isEqualTo(503);
+    Credentials unrevoked = device();
+    assertThat(statusOfWhoami(unrevoked, other)).isEqualTo(503);
+    assertThat(statusOfWhoami(robot, other)).as("its group's log has that").isEqualTo(401);
     start(3 - other);
     await(() -> nodes.get(other).backend().isServing());
+    assertThat(statusOfWhoami(unrevoked, other)).isEqualTo(200);
     assertThat(statusOfWhoami(robot, other)).isEqualTo(401);
   }
 
