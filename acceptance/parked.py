@@ -16,7 +16,7 @@ from cluster import Cluster
 
 ZONE = "parked"
 PARKING_S = 2
-SETTLING_S = 4
+SETTLING_S = 11  # Nodes allow for the silences of the last 10 s, such as those of a start.
 
 
 def park(node: str, queue: str, kind: str) -> float:
@@ -31,6 +31,7 @@ def park(node: str, queue: str, kind: str) -> float:
 
 
 def trial(cluster: Cluster, *, is_idle: bool) -> dict[str, float]:
+    time.sleep(SETTLING_S)
     victim, queue = cluster.sequencer_of(ZONE), str(uuid.uuid4())
     nodes = list(cluster.addresses.values())
     healthy = next(node for node in nodes if node != cluster.addresses[victim])
@@ -49,8 +50,8 @@ def trial(cluster: Cluster, *, is_idle: bool) -> dict[str, float]:
         office.enqueue(queue, *[viewq.NewTask(0)] * len(nodes))
         ends = {"enqueue": time.monotonic()}
     ends |= {kind: max(run.result() for run in runs) for kind, runs in parked.items()}
+    cluster.kill(victim)  # If it woke, the others would doubt it later from then on.
     cluster.mend()
-    time.sleep(SETTLING_S)
     return {kind: end - frozen for kind, end in ends.items()}
 
 
