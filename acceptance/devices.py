@@ -29,7 +29,7 @@ CA, TOKEN = os.environ.get("VIEWQ_CA") or None, os.environ.get("VIEWQ_TOKEN") or
 
 def with_client(nodes: list[str], zone: str, queue: str) -> Iterator[str]:
     """Makes one operation for each verb that it yields."""
-    session = viewq.Client(nodes[0], ca=CA, token=TOKEN).zone(zone).open_session()
+    session = viewq.Client(nodes[0], ca=CA, token=TOKEN or "").zone(zone).open_session()
     for number in itertools.count():
         session.enqueue(queue, viewq.NewTask(number))
         yield "ENQUEUE"

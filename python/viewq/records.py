@@ -5,7 +5,7 @@ from dataclasses import dataclass, field, fields
 from datetime import datetime
 from typing import Any, Literal, TypeVar
 
-Unfinished = Literal["ready", "delayed", "claimed", "overdue", "dead"]
+Unfinished = Literal["ready", "delayed", "blocked", "claimed", "overdue", "dead"]
 State = Unfinished | Literal["completed", "cancelled"]
 Order = Literal["queues", "priority"]
 OnOverdue = Literal["hold", "requeue"]
@@ -17,6 +17,7 @@ EventKind = Literal[
     "overdue",
     "released",
     "updated",
+    "unblocked",
     "cancel_requested",
     "dead",
     "cancelled",
@@ -47,6 +48,7 @@ class NewTask:
     lock: str | None = None
     reply_to: str | None = None
     tag: str | None = None
+    after: list[str] | tuple[str, ...] | None = None
 
 
 @dataclass(frozen=True)
@@ -106,6 +108,7 @@ class Task(_Record):
     tag: str | None = None
     resumed: int = field(default=0, compare=False)
     crash_looping: bool = False
+    waiting_for: Sequence[str] = ()
 
 
 @dataclass(frozen=True)
@@ -164,6 +167,7 @@ class Queue(Settings):
     cancelled: int
     oldest_ready_ms: int | None = field(default=None, compare=False)
     crash_looping: int = 0
+    blocked: int = 0
 
 
 @dataclass(frozen=True)
