@@ -34,14 +34,17 @@ In five runs each, on a machine with a load of 80, the last had its task after 2
 Python has no standby, so it asks another node with a long poll, `GET /v1/node/doubt`. That costs a waiting client a third connection and a request every 55 s. One poll serves all of a client's calls and outlasts them,
 since HTTP can end a poll only by closing its connection, and each claim would pay a handshake. The poll's answer frees its connection just when the claim needs one to that node.
 
-`acceptance/parked.py` freezes the sequencer of an idle group and then enqueues. Median and worst of ten, in ms, on a machine with a load of 10 to 80:
+`acceptance/parked.py --idle` freezes the sequencer of an idle group and then enqueues. Median and worst of ten, in ms, on a machine with a load of 10 to 80:
 
 | | the enqueue | the last of five parked claims | the last of five parked readers |
 |---|---|---|---|
 | Pings alone | 221; 243 | 307; 494 | 306; 485 |
 | With word | 221; 327 | 245; 411 | 229; 346 |
 
-The gap between the enqueue and the last claim fell from a median of 208 ms to 23. What remains is the time that the nodes take to doubt an idle sequencer.
+The gap between the enqueue and the last claim fell from a median of 208 ms to 23. An idle group [keeps its sequencer for 200 ms](early-takeover.md), and a second run gave 227 and 408 for the claims.
+
+A write just before the freeze changed little at first (215; 316). The script woke each victim 4 s before the next trial, and nodes allow for pauses that they have seen. With the victim killed and 11 s between trials, a group in use
+gives 92 and 126 for the enqueue, **144 and 202** for the claims, and 103 and 137 for the readers.
 
 A ping now comes every 400 ms, and the copy after a lost one takes a new connection. A claim that waited through a change of address in a gap of 50 ms was answered after 380 ms, the worst of twelve gaps of up to 8 s.
 
