@@ -61,6 +61,7 @@ When you add an entry, list it here.
 - [Thread layout](threads.md)
 - [Reading clients in rounds](read-rounds.md)
 - [The apply path](apply-path.md)
+- [Writing back in slices](write-back-in-slices.md)
 - [One heap for all groups](memory.md)
 - [The garbage collector](garbage-collector.md)
 - [A heap that follows the live data](heap-follows-live-data.md)
@@ -116,6 +117,7 @@ When you add an entry, list it here.
 - [Large clusters, as measured before 0.2.0](measured-scale.md)
 - [Seeds and fault runs before 0.2.0](measured-seeds-and-faults.md)
 - [A deep backlog, measured](deep-backlog.md)
+- [Reading ahead of the apply thread](reading-ahead.md)
 - [Runs on many machines](real-machines.md)
 - [What the fixes of 0.2.0 cost](cost-of-the-fixes.md)
 

@@ -103,3 +103,32 @@ that is its look-ups of ids. [A bulk load](bulk-load.md#compaction-and-the-look-
 
 - Building replies and encoding messages on other threads, which would help one hot queue.
 - A deep backlog costs each task a put, a read and a delete. Tasks could be stored in their index pages.
+
+## With a node's options and a warehouse's devices
+
+The figures above flatter a node. The benchmark lacked the node's trap limits, and had 4,096 devices, whose sessions stay in the processor's cache. It now takes its options from the launcher, and
+`-Dshape=warehouse` has 40,000 devices. With a million tasks, side by side on 32 busy cores, once each:
+
+| | the node's options | without the trap limits |
+|---|---|---|
+| A follower's apply thread, µs an operation | 22.7 | 20.7 |
+| Its collector, store writers, flushes and compactions | 11.0 | 11.1 |
+| Bytes that it allocates | 3,940 | 3,695 |
+| The apply thread that answers, µs | 37.1 | 33.3 |
+
+The follower's profile is flat. These shares overlap a little:
+
+| part | share of the thread |
+|---|---|
+| Finding cached rows | 15% |
+| Reading RocksDB, mostly for the 2% of operations that name a task | 11% |
+| Events, half of it finding their zones', queues' and workers' names | 9% |
+| Write-backs | 7% |
+| Copying names into keys and rows | 6% |
+| Decoding the log | 4% |
+
+No place allocates more than 6% of the bytes. On the thread that answers, working out the sizes of protobuf messages is an eighth of `Service`'s time. That goes by reflection, since the generated classes are still the lite ones.
+A node does most of it on its client threads.
+
+**The roofline, as an estimate.** An operation must reach a session, a task and a queue's page: about ten cache misses of 200 ns, and some 300 bytes of result, event and task. That is 2 to 3 µs, an eighth of today's.
+The rest is chains of objects: a row is six misses away, and each name two more. Removing any one item gains a few percent, so none was tried. Going near the roofline needs names as numbers, and sessions and tasks in flat arrays.

@@ -35,3 +35,18 @@ brings back the old behaviour, claim included.
 
 Under the warehouse load with a million tasks, the largest node's peak was 2,178, 2,124 and 2,142 MiB, against 4,440, 4,457 and 4,586 for 0.2.0.
 [Those runs](early-takeover.md#at-full-load-the-first-failover-got-worse) also had a slower first failover, which may be this change's doing. Ten million tasks have not been run with it.
+
+## What is in a node with ten million tasks
+
+One node, 12,000 devices and 10,000 operations a second, just after its bulk load, on a busy machine. It had 2,438 MiB, and the aim is 2,304.
+
+| part | MiB |
+|---|---|
+| Live objects | 267 |
+| Garbage and free heap | 1,435 |
+| Native memory in use | 383 |
+| Native memory that was freed, and that `jcmd PID System.trim_native_heap` gave back | 311 |
+| Mapped files | 42 |
+
+The heap's target rose from 1,410 to 1,843 MiB in the last 20 s of the load, and it never falls. So two things would meet the aim: a target that a bulk load does not set for good, and `-XX:TrimNativeHeapInterval`.
+Neither is in use. The first means more collections, and the second holds malloc's locks and takes the same pages again and again. Both need a quiet machine to show what they do to the longest waits.

@@ -78,6 +78,7 @@ At first they flowed only from the directory to the groups. Nodes gave back what
   It sends the sum of the digests that it knows, and a group with the same sum sends nothing, since a full list is 800 KB.
 
 It waits 2 s for a group that is down, and no longer. Otherwise one group that the operator has chosen to wait for would keep all recovered ones from serving. What only that group knows comes back with it, like all else that only absent nodes have.
+That return has no test on real nodes. In the one that was tried, with two nodes, `recover` never ended while the second was away.
 
 ## Tests that changed
 
@@ -86,4 +87,5 @@ It waits 2 s for a group that is down, and no longer. Otherwise one group that t
 | `aMajorityOfOneGroupThatMissedARevocationRefusesTheToken` | It had `revoke` succeed while a group was down, which is the fault. `RevokedTokensTest` has both halves: the failure, and a node on old files without the directory. |
 | `AnnouncedMapTest`, `AwaitedMapTest` | Deleted with the waiting that they tested. `RevokedTokensTest` shows that a node without the map gives the token nothing. |
 | `aRecoveredDirectoryKeepsTheRevocationsOfEveryNodeAndUsesNoVersionTwice` | It revokes while a group is down, so it proposes the change itself. Its checks are the same. |
+| `aNodeThatHasLostEveryMapTakesNoTokenThoughItsGroupServes` | The node now learns of the revocation from its group, and says 401 at once. A second token, which is not revoked, shows the 503. |
 | `LogMessageTest.keepsItsFormat` | One more byte, which says that there is no token. |
