@@ -249,7 +249,7 @@ class NodeTest {
     awaitReady();
     decide(1, enqueue(openSession(1), 1));
     change(new Change.Drain(List.of(new NodeId(1), new NodeId(2), new NodeId(3))));
-    await("the moves", () -> map(4).isSettled());
+    await("the moves", () -> map(4).hasMoved() && map(4).isSettled());
     // With the others down, nobody brings the founders the map.
     for (int number = 1; number <= 6; number++) {
       nodes.remove(number).close();
