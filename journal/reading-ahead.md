@@ -31,3 +31,5 @@ In the other, a lagging replica delivered about one entry a tick and never caugh
 The benchmark of applying once found its two nodes' digests unequal. It never ticked its follower, so deliveries could still be parked at its end. It now applies them first, and five runs in a row agreed.
 
 On three real nodes at 5,000 operations a second with `--evict-every 1s`, every answer was right, and the fetching threads took 0.04 cores a node, beside 0.31 for applying. **The gain in claims' p99 has not been measured.**
+
+With a warm page cache it costs CPU. In one run of the benchmark of applying beside the build before, a follower's apply thread went from 21.9 to 21.0 µs an operation, and the store's threads from 3.2 to 6.1.
