@@ -24,7 +24,7 @@ import viewq
 from pages import examples
 
 PAUSE_S = 0.02
-CA, TOKEN = os.environ.get("VIEWQ_CA") or None, os.environ.get("VIEWQ_TOKEN") or None
+CA, TOKEN = os.environ.get("VIEWQ_CA") or None, os.environ.get("VIEWQ_TOKEN", "")
 
 
 def with_client(nodes: list[str], zone: str, queue: str) -> Iterator[str]:
