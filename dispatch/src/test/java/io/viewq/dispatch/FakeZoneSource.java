@@ -1,6 +1,5 @@
 package io.viewq.dispatch;
 
-
 import io.viewq.dispatch.zones.Cession;
 import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.dispatch.zones.ZoneSource;

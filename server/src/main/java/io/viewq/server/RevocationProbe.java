@@ -51,8 +51,11 @@ final class RevocationProbe {
   }
 
   /** Returns, within a few seconds, those of the groups that have answered no read. */
-  static CompletableFuture<List<Integer>> groupsOutOfReach(List<Integer> groups, BiConsumer<ValidRequest, Caller> router) {
-    return groups.isEmpty() ? CompletableFuture.completedFuture(groups) : groupsLacking(List.of(), groups, router);
+  static CompletableFuture<List<Integer>> groupsOutOfReach(
+      List<Integer> groups, BiConsumer<ValidRequest, Caller> router) {
+    return groups.isEmpty()
+        ? CompletableFuture.completedFuture(groups)
+        : groupsLacking(List.of(), groups, router);
   }
 
   /** Has the node refuse all that the groups do. Returns those that did not answer in time. */

@@ -1,6 +1,5 @@
 package io.viewq.fleet.stage;
 
-
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.cluster.Inspector.View;
 import io.viewq.fleet.cluster.LocalNode;
