@@ -13,6 +13,7 @@ import io.viewq.fleet.link.Operation.Verb;
 import io.viewq.fleet.load.ModelCluster.Fault;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -38,7 +39,8 @@ class WarehouseTest {
     }
 
     List<Operation> all = exchanges.stream().map(Exchange::operation).toList();
-    assertThat(all.stream().map(Operation::verb).distinct()).containsOnly(Verb.values());
+    assertThat(all.stream().map(Operation::verb).distinct())
+        .hasSameElementsAs(EnumSet.complementOf(EnumSet.of(Verb.EXTEND)));
     assertShare(all, Operation.ById.class::isInstance, 0.02, 0.006);
     assertShare(of(Verb.CLAIM), claim -> claim.claim().longestWait().isPositive(), 0.5, 0.05);
     assertShare(of(Verb.COMPLETE), complete -> complete.claim() != null, 1 / 3.0, 0.05);
@@ -53,6 +55,17 @@ class WarehouseTest {
             .filter(task -> task.lock() != null)
             .collect(groupingBy(Operation.NewTask::lock, counting()));
     assertShare(tasksByPallet.values(), count -> count == 1, 6 / 7.0, 0.05);
+  }
+
+  @Test
+  void theFloorAddsRenewalsAndTags() throws Exception {
+    try (ModelCluster cluster = new ModelCluster(Fault.NONE)) {
+      assertThat(work(cluster, workload(Profile.FLOOR, 100, 3_000)).complaints()).isEmpty();
+    }
+
+    assertThat(of(Verb.EXTEND)).hasSizeGreaterThan(of(Verb.COMPLETE).size() / 4);
+    assertThat(of(Verb.ENQUEUE))
+        .allMatch(it -> ((Operation.Enqueue) it).tasks().getFirst().tag() != null);
   }
 
   @Test
@@ -148,8 +161,12 @@ class WarehouseTest {
   }
 
   private static Workload workload(int devices, long backlog) {
+    return workload(Profile.WAREHOUSE, devices, backlog);
+  }
+
+  private static Workload workload(Profile profile, int devices, long backlog) {
     Workload.Mix mix = new Workload.Mix(0.3, 0.05, 1 / 3.0);
-    return new Workload(Profile.WAREHOUSE, "fleet", devices, 2, 3, 1, 20, backlog, "kept", mix);
+    return new Workload(profile, "fleet", devices, 2, 3, 1, 20, backlog, "kept", mix);
   }
 
   private Verdict work(ModelCluster cluster, Workload workload) throws Exception {
