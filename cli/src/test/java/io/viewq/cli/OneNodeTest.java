@@ -8,10 +8,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.cli.text.Json;
 import io.viewq.client.AccessException;
+import io.viewq.client.Session;
 import io.viewq.client.ViewqClient;
 import io.viewq.fleet.cluster.Launcher;
 import io.viewq.fleet.cluster.LocalCluster;
 import io.viewq.fleet.link.Credentials;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Requeue;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.Where;
 import io.viewq.server.config.Address;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -352,5 +357,32 @@ class OneNodeTest {
   private static Outcome viewq(String line) {
     return CommandTest.run(
         (line + " --nodes " + cluster.nodes().getFirst().address()).split(" ", -1));
+  }
+
+  @Test
+  void theJavaClientHandlesAnImportedWave() throws IOException {
+    String options = "--zone waves --queue q";
+    assertThat(load("slip.csv", "id,tag\na,wave-7\nb,Wave-7\n", options).err())
+        .contains("looks like 'wave-7'");
+    load("wave.csv", "id,tag\na,wave-7\nb,wave-7\nc,wave-7\nd,wave-7\ne,NULL\n", options);
+    Where wave = Where.newBuilder().setTag("wave-7").build();
+    try (ViewqClient client = cluster.client()) {
+      Session session = client.zone("waves").openSession().run();
+      assertThat(session.reprioritizeAll(wave, -1).run()).isEqualTo(4);
+      List<ClaimedTask> held =
+          List.of(session.claim("q").run().getFirst(), session.claim("q").run().getFirst());
+      ClaimedTask third = session.completeAll(held, "q").run().getFirst();
+      session
+          .requeue(
+              Requeue.newBuilder()
+                  .setTask(third.getId())
+                  .setToken(third.getToken())
+                  .setDead(true)
+                  .build())
+          .run();
+      assertThat(session.releaseAll(wave, TaskState.DEAD).run()).isOne();
+      assertThat(session.cancelAll(wave).run().getCancelled()).isEqualTo(2);
+      assertThat(session.zone().tag("wave-7").run().getCompleted()).isEqualTo(2);
+    }
   }
 }

@@ -43,6 +43,7 @@ final class SampleStory {
       Zone filled = new Zone(zoneIn(group, "stored-é"));
       filled.fill();
       filled.addBacklog();
+      filled.addWaves();
       filled.addRuns("stored");
       filled.letTasksDie("stored-lapses");
     }
@@ -104,6 +105,14 @@ final class SampleStory {
       superseded.write("claim", "{'queues': ['pick']}");
       robot = new Worker(zone, "robot");
       zones.add(this);
+    }
+
+    void addWaves() throws Exception {
+      for (String tag : List.of("kept", "recalled")) {
+        office.write("enqueue", "{'queue': 'waves', 'tasks': [{'payload': 0, 'tag': '%s'}]}", tag);
+        read("tags/" + tag);
+      }
+      office.write("cancel", "{'where': {'tag': 'recalled'}}");
     }
 
     void fill() throws Exception {

@@ -20,6 +20,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Operations that take several entries, as their callers see them. */
 class RunningOperationsTest extends GroupScenario {
@@ -164,6 +165,32 @@ class RunningOperationsTest extends GroupScenario {
     assertThat(moved.result().getUpdated()).isEqualTo(TASKS);
     assertThat(recalled.result().getRecalled().getCancelled()).isEqualTo(TASKS);
     assertThat(pipelined.result().getPosition()).isGreaterThan(moved.result().getPosition());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "recalled tasks stay in claim order until the recall reaches them",
+      withExceptions = AssertionError.class)
+  void aClaimOfATaskBehindTheWaveDoesNotWaitForTheRecall() {
+    b.send(manager.enqueue("behind")).result();
+    b.send(recall());
+    Client claim = c.submit(robot.claim());
+    c.dispatcher.drain();
+    c.sendOutbox();
+    c.sending = false; // It gets one entry.
+    group.settle();
+    assertThat(claim.taskIds()).containsExactly("behind");
+  }
+
+  /** See {@link ResultDigestTest}. It also pins which tasks each entry changes. */
+  @Test
+  void theDigestOfAWavesWorkloadNeverChanges() {
+    a.sending = true;
+    a.send(robot.claim()).result();
+    a.send(write(manager, it -> it.setUpdate(Update.newBuilder().setWhere(WAVE).setPriority(1))))
+        .result();
+    a.send(recall()).result();
+    assertThat(a.dispatcher.resultDigest().hash()).isEqualTo(8241134855917071347L);
   }
 
   @Test
