@@ -6,7 +6,7 @@ import inspect
 import random
 import unittest
 import uuid
-from typing import ClassVar
+from typing import Any, ClassVar
 
 import viewq
 import viewq.aio
@@ -92,3 +92,15 @@ class AioTest(unittest.IsolatedAsyncioTestCase):
 
         self.assertEqual((begun, (await self.zone.queue("a")).delayed), ([1, 2, 3], 1))
         self.assertEqual((settings.backoff_ms, settings.max_backoff_ms), (600_000, 700_000))
+
+    async def test_the_work_of_a_plain_function_is_not_done_again(self) -> None:
+        def handle(_: viewq.Job) -> Any:
+            worker._blocking.stop(60)
+            return "done"
+
+        await self.office.enqueue("q", NewTask(0, id="a"))
+        worker = viewq.aio.Worker(self.zone, "w", "q", handle)
+
+        await worker.run()
+
+        self.assertEqual((await self.zone.task("a")).result, "done")

@@ -22,6 +22,7 @@ These were weighed by reasoning. Only the last was built.
 - **A successor waits two heartbeats.** An opening leaves the old process driving until its next renewal. Waiting out the lease would cover one that is cut off too, but costs each reboot five minutes.
 - **A lost task's handler keeps its lock in the process.** With two handlers, a worker can claim again the very task that it has just lost.
 - **A result that is refused makes the task dead.** A requeue would pick twice, and a completion without it would hide the loss.
+- **A handler of the wrong kind is known by what it returns.** A model that tested it hid a coroutine behind a lambda, and 500 tasks died undone in 6 s. That now ends the worker, and any refused result earns a rest. A plain function under asyncio did its task seven times; its value is now the result.
 
 ## asyncio
 

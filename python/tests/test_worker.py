@@ -98,3 +98,16 @@ class WorkerTest(ScriptedTest):
             pass
 
         self.assertRaisesRegex(TypeError, "aio", viewq.Worker, self.zone, "w", "q", handle)
+
+        seen = self.play(OPENED, CLAIMED, Step(), SUPERSEDED)
+        hidden = viewq.Worker(self.zone, "w", "q", lambda job: handle(job))
+        self.assertRaisesRegex(TypeError, "aio", hidden.run)
+        self.assertIs(seen[-1].body["count_attempt"], False)
+
+    def test_it_rests_longer_after_each_result_that_cannot_be_sent(self) -> None:
+        seen = self.play(OPENED, *[CLAIMED, Step()] * 4, SUPERSEDED)
+
+        with self.assertLogs("viewq"):
+            self.assertRaises(viewq.SessionEndedError, self.make(object).run)
+
+        self.assertGreater(seen[-1].at - seen[-3].at, 0.39)

@@ -4,6 +4,7 @@ import asyncio
 import concurrent.futures
 import contextlib
 import contextvars
+import inspect
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
@@ -84,7 +85,8 @@ def run_handler(
         tasks.append(asyncio.current_task())
         if (reason := job.stop_reason) in ("lost", "lapsed"):  # The loop may have been blocked.
             raise JobStoppedError(reason)
-        return await handler(job)
+        returned: object = handler(job)  # A plain function has done its work by now.
+        return await returned if inspect.isawaitable(returned) else returned
 
     ended = asyncio.run_coroutine_threadsafe(handle(), loop)
     while not (ended.done() or loop.is_closed()):

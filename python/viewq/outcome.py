@@ -1,5 +1,6 @@
 """Turns the end of a worker's handler into what the cluster is told."""
 
+import inspect
 import logging
 import traceback
 from collections.abc import Callable
@@ -11,6 +12,8 @@ from viewq.records import Claim
 from viewq.session import Session
 
 LOG = logging.getLogger("viewq")
+
+PLAIN_HANDLER = "The handler must be a plain function. For async, use viewq.aio.Worker."
 
 _REASON_CHARACTERS = 1000  # Of up to 4 bytes each. A node takes 4 KiB.
 
@@ -27,6 +30,7 @@ class Return:
     is_dead: bool = False
     is_counted: bool = True
     is_crash: bool = False
+    ends_worker_with: Exception | None = None
 
     def send(self, session: Session, task: Claim) -> None:
         session.requeue(
@@ -52,6 +56,9 @@ def outcome_of(handler: Callable[[Job], object], job: Job) -> Completion | Retur
     except BaseException as crash:
         LOG.exception("The handler of task %r failed.", job.task.id)
         return Return(traceback.format_exception_only(crash)[0].strip(), is_crash=True)
+    if inspect.isawaitable(result) or inspect.isgenerator(result) or inspect.isasyncgen(result):
+        mistake = TypeError(f"It returned {result!r}, which has not run. {PLAIN_HANDLER}")
+        return Return("its handler did not run", is_counted=False, ends_worker_with=mistake)
     try:
         exact.encode(result)
     except (TypeError, ValueError, RecursionError) as error:
@@ -62,4 +69,4 @@ def outcome_of(handler: Callable[[Job], object], job: Job) -> Completion | Retur
 def refused(task: Claim, error: Exception) -> Return:
     """The work may have been done, so a person must decide whether it is done again."""
     LOG.error("The outcome of task %r cannot be reported: %s", task.id, error)
-    return Return(f"its outcome cannot be reported: {error}", is_dead=True)
+    return Return(f"its outcome cannot be reported: {error}", is_dead=True, is_crash=True)

@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable, Sequence
 
 from viewq.job import Job
+from viewq.outcome import PLAIN_HANDLER
 from viewq.records import Claim, Order
 from viewq.worker_loop import STOP_PATIENCE_S, Plan, WorkerLoop
 from viewq.zone import Zone
@@ -55,9 +56,7 @@ class Worker:
         if not heartbeat_s > 0 or max_resumes < 0:
             raise ValueError("heartbeat_s must be above 0, and max_resumes at least 0.")
         if inspect.iscoroutinefunction(handler) or inspect.isgeneratorfunction(handler):
-            raise TypeError(
-                "The handler must be a plain function. For async, use viewq.aio.Worker."
-            )
+            raise TypeError(PLAIN_HANDLER)
         plan = Plan(
             name,
             names,

@@ -74,6 +74,7 @@ class WorkerLoop:
         self.returned: queue.SimpleQueue[Exception | None] = queue.SimpleQueue()
         self.failure: Exception | None = None
         self.has_ended = False
+        self._mistake: Exception | None = None  # Unlike a failure, it lets tasks be given back.
         self._zone = zone
         self._plan = plan
         self._posted: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
@@ -104,7 +105,7 @@ class WorkerLoop:
         except Exception as failure:  # Such as that no thread can be started.
             self._fail(failure)
         self.has_ended = True
-        self.returned.put(self.failure)
+        self.returned.put(self.failure or self._mistake)
 
     def _take_posts(self, wait_s: float) -> None:
         try:
@@ -146,7 +147,7 @@ class WorkerLoop:
             held.tell("stopping")
         if now >= self._returns_at:  # A handler that goes on still has its lease renewed.
             self._returns_at = math.inf
-            self.returned.put(self.failure)
+            self.returned.put(self.failure or self._mistake)
 
     def _is_yet_to_begin(self) -> bool:
         return self._session is None and self._may_inherit and not self._held
@@ -188,11 +189,15 @@ class WorkerLoop:
 
     def _take_outcome(self, held: _Held, outcome: Completion | Return | None) -> None:
         held.is_running, held.outcome = False, outcome
-        if isinstance(outcome, Completion):
-            self._rest_s = _FIRST_REST_S
-        elif outcome is not None and outcome.is_crash:
-            self._claim_at = progress.now() + self._rest_s
-            self._rest_s = min(2 * self._rest_s, _LONGEST_REST_S)
+        if isinstance(outcome, Return) and outcome.ends_worker_with:
+            self._mistake = outcome.ends_worker_with
+            self._stop_by(progress.now())
+        elif isinstance(outcome, Return) and outcome.is_crash:
+            self._rest()
+
+    def _rest(self) -> None:
+        self._claim_at = progress.now() + self._rest_s
+        self._rest_s = min(2 * self._rest_s, _LONGEST_REST_S)
 
     def _start_claim(self, session: Session, most: int, now: float) -> None:
         plan = self._plan
@@ -247,6 +252,7 @@ class WorkerLoop:
             held.tell("lost")
             self._take_claims(following, now)
             if isinstance(outcome, Completion):
+                self._rest_s = _FIRST_REST_S
                 try:
                     plan.on_completed(task)
                 except Exception:
@@ -331,6 +337,7 @@ class WorkerLoop:
             held.tell("lost")
         elif held is not None and is_report and is_malformed and not held.is_refused:
             held.is_refused, held.outcome = True, refused(held.task, error)
+            self._rest()
         elif is_malformed or code in _FINAL or isinstance(error, AccessError):
             self._fail(error)
         else:

@@ -59,7 +59,9 @@ final class Outcome {
   /** The work may have been done, so a person must decide whether it is done again. */
   static Outcome refused(ClaimedTask task, String cause) {
     LOG.severe("The outcome of task " + task.getId() + " cannot be reported: " + cause);
-    return requeued("its outcome cannot be reported: " + cause, Requeue.newBuilder().setDead(true));
+    String reason = fitted("its outcome cannot be reported: " + cause);
+    Requeue requeue = Requeue.newBuilder().setReason(reason).setDead(true).build();
+    return new Outcome(null, requeue, /* isCrash= */ true);
   }
 
   static Outcome requeued(String reason, Requeue.Builder requeue) {

@@ -217,12 +217,14 @@ final class WorkerLoop {
   private void takeOutcome(HeldTask task, @Nullable Outcome outcome) {
     task.isRunning = false;
     task.outcome = outcome;
-    if (outcome != null && outcome.isCompletion()) {
-      restMillis = FIRST_REST_MILLIS;
-    } else if (outcome != null && outcome.isCrash) {
-      claimAt = clock.now() + restMillis;
-      restMillis = Math.min(2 * restMillis, LONGEST_REST_MILLIS);
+    if (outcome != null && outcome.isCrash) {
+      rest();
     }
+  }
+
+  private void rest() {
+    claimAt = clock.now() + restMillis;
+    restMillis = Math.min(2 * restMillis, LONGEST_REST_MILLIS);
   }
 
   private void startClaim(Session open, long now) {
@@ -271,6 +273,7 @@ final class WorkerLoop {
           task.tell(StopReason.LOST);
           takeClaims(following, now);
           if (outcome.isCompletion()) {
+            restMillis = FIRST_REST_MILLIS;
             announce(task.task);
           }
         });
@@ -352,6 +355,7 @@ final class WorkerLoop {
       Outcome.LOG.warning("Task " + task.task.getId() + " has been taken from " + plan.name + ".");
       task.tell(StopReason.LOST);
     } else if (task != null && task.outcome != null && isMalformed && !task.isRefused) {
+      rest();
       task.isRefused = true;
       task.outcome = Outcome.refused(task.task, String.valueOf(error.getMessage()));
     } else if (PASSING.contains(code)) {
