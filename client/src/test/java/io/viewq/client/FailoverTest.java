@@ -98,18 +98,6 @@ class FailoverTest extends ScriptedTest {
   }
 
   @Test
-  void aBusyNodeIsPingedBeforeItsRequestIsCopied() throws Exception {
-    var _ =
-        open(cluster.client().minHedgeDelay(Duration.ofSeconds(2)))
-            .cancel("t")
-            .deadline(Duration.ofSeconds(3))
-            .start();
-    cluster.next();
-
-    assertThat(cluster.next().request().hasResolve()).as("the deadline came first").isTrue();
-  }
-
-  @Test
   void aNodeThatIsLateButTalksCostsNoHandshakeForLong() throws Exception {
     Session session = open(cluster.client().standby(false).minHedgeDelay(HEDGE));
     long startedAt = System.nanoTime();

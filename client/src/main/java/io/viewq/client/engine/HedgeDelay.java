@@ -28,13 +28,6 @@ final class HedgeDelay {
     return Math.max(minMillis, Math.min(MAX_MILLIS, (long) (meanMillis + 4 * deviationMillis)));
   }
 
-  /**
-   * Returns the time after which an answer is unusually late: halfway from the mean to the limit.
-   */
-  long pingMillis() {
-    return (long) (meanMillis + (double) millis()) / 2;
-  }
-
   void onAnswer(long startedAt, long now) {
     // One answer that sat out a failover must not slow the next failover. A network that really is
     // slow still raises the estimate within a few answers.

@@ -580,7 +580,7 @@ final class Link implements Connection.Listener {
     }
   }
 
-  void pingIfQuiet(long quietMillis) {
+  private void pingIfQuiet(long quietMillis) {
     if (loop.polledAt() - heardAt >= quietMillis) {
       ping();
     }

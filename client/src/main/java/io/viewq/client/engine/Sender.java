@@ -155,7 +155,7 @@ final class Sender {
     exchange.setCopy(copy);
     exchange.isTurnedAway = false;
     exchange.state = State.SENT;
-    alarm.ringBy(copy.sentAt + hedgeDelay.pingMillis());
+    alarm.ringBy(copy.sentAt + hedgeDelay.millis());
     return true;
   }
 
@@ -176,7 +176,7 @@ final class Sender {
             + copy.bytes / UPLOAD_BYTES_PER_MILLI;
     long suspectAt = copy.sentAt + patience;
     if (loop.polledAt() < suspectAt && !(copy.link.isSilent() && copy.route.hasReadyNode())) {
-      alarm.ringBy(exchange.hedges == 0 ? pingAhead(copy, suspectAt) : suspectAt);
+      alarm.ringBy(suspectAt);
       return;
     }
     long overdueAt =
@@ -197,19 +197,6 @@ final class Sender {
     } else {
       hedge(exchange, copy);
     }
-  }
-
-  /**
-   * Lets a node that is only busy show that it lives, and returns when to look again. To a device
-   * with one request it would seem silent, and a fleet's copies would double a late group's load.
-   */
-  private long pingAhead(Copy copy, long suspectAt) {
-    long pingAt = copy.sentAt + hedgeDelay.pingMillis();
-    if (loop.polledAt() < pingAt) {
-      return pingAt;
-    }
-    copy.link.pingIfQuiet(loop.polledAt() - copy.sentAt);
-    return suspectAt;
   }
 
   private void hedge(Exchange exchange, Copy late) {
