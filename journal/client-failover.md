@@ -67,6 +67,20 @@ a single failure, and lose every connection in that double one.
 A client that learns of a new sequencer dials it at a random moment in the next 20 s, and meanwhile kept the node that had last served it. If that was the former sequencer, which had lost its role for being slow, the device
 stayed slow too. From 5 s after the fault, p99 was 11.3 times normal in `lossy`, and 8.0 in `slow-cpu`, with 2,000 devices. Only `distant` passed, probably since there every answer is late enough for a hedge to win.
 The former sequencer now comes last among the connected nodes. After a plain handover that costs nothing: the standby is as near to the new sequencer.
+The ratios became 0.8 and 0.9, and the longest waits 117 and 53 ms instead of 537 and 196. That is one run each, on a shared machine whose normal p99 had risen from 14 and 10 ms to 73 and 24, which flatters the ratios.
+
+## A ping before the hedge
+
+To a device with one request, a node that is merely late is also silent. So once a group's answers take 30 ms, its devices send everything twice, outside the retry budget. That was suspected of prolonging the backlog after a node's return.
+The commit "Ping a node whose answer is late before sending a second copy" pings at about half the hedge delay, so that a busy node gets four delays. The next commit takes it out again.
+
+| `silent` at full size, two trials for each cluster | at the fault, ms | at the return, ms |
+|---|---|---|
+| Without; two more runs were void, as the host took three cores | 110, 149 | 858, 70 |
+| With | 158, 136; 114, 120; 109, 83 | 293, 348; 877, 86; 117, 119 |
+
+That shows no gain, and a return of 877 ms needed no duplicates from hedges at 30 ms. The ping also has a price: if a node freezes just after its pong, the hedge comes at about 105 ms, not 30.
+Counting the copies that the busiest group orders would settle it better than timing does.
 
 ## A node that leaves
 

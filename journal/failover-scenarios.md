@@ -46,6 +46,30 @@ have allowed thousands of devices, but would have measured the copy. This replac
 
 A group lists only its last hundred views, so `pauses` is judged after each pause.
 
+## First runs
+
+These are small fleets on a machine that other work kept busy, often at a load of 60 to 130 on 32 cores. They show that the scenarios work, and none is the measurement that a target asks for.
+
+| scenario | devices | result |
+|---|---|---|
+| `silent-python` | 1,000 | The client 74 and 68 ms; the recipe 125 and 67 |
+| `successor-killed` | 2,000 | 595 and 150 ms, both killed before their view |
+| `stampede-one-node` | 16,000, of which 3,200 bolt | **All answered after 2.5 s, and others' p99 125 ms**; no takeover. One trial |
+| `flush-backlog` | 4,000 | 5,000 answered 162 ms after the freeze, with one flush |
+| `distant` | 2,000 | 48 ms in the first 5 s, and 19 from then |
+| `slow-link` | 2,000 | 2,210 ms, and 10 from then. **Its groups were not handed back within two minutes.** That was before links were judged by comparison |
+| `steady-apart`, for 10 s | 2,000 | No view change; p99 50 ms |
+| `acceptance/gaps.py`, 1 and 8 s | 10 | At most 176 ms for Java, and 142 for Python |
+
+`flush-backlog` kills 150 ms after the freeze and only then looks for answers, so it cannot show less than that. Since early takeover, part of its backlog may be sent after the flush.
+
+## The feed under load
+
+`feed` times a probe's enqueue to its event, since an event's own time is good only to 50 ms. It then reads from the oldest event with the default page. On an idle cluster, pages of 1,000 [gave under 100,000 a second](events.md) and pages of 10,000
+about 240,000, because each page costs up to three rounds of barriers in every group. So the default for all zones is now 10,000. Sparing the later rounds their barriers would help small pages too, and was not built.
+
+At a third of the `floor` load, on that busy machine, three trials read 102,000, 62,000 and 108,000 events a second. The waiting reader's p99 was 55, 40 and 30 ms. The reader parses each page before it asks for the next.
+
 ## The feed in fault runs
 
 The checker's model predicts every write's events exactly: their order, position, kind, queue, attempt, holder and writer. No client sees a timer, so for the end of a lease it checks less: that the task was held, that no
