@@ -37,6 +37,9 @@ Between steps 3 and 6 the zones have no owner and no state, and get `no_quorum`.
 
 - A node that was asked for part of a search or feed in a group that its map lacked answered from group 0. With fixed groups that could not happen. It now declines. This was found by reading.
 - The manifest counted a planned site's nodes as having no site, and so printed options with which no cluster could be made.
+- Of the first 1,060 seeds with sites, two failed, and neither over ownership. In one, the lease checker did not yet know completions of many tasks; the same run passes the mended checker.
+  In the other, a sequencer with a slow apply thread never caught up, and so sent no timer message, while the followers kept multicasting. An `update` stayed undecided for 120 s.
+- Six planted bugs are caught: five by `OwnerChecker`, and one by a scenario's assertion.
 
 On real processes, three nodes of 0.2.0 were upgraded and gained a site of three. The command took 2.6 s and kept the one zone in use. An enqueue of 0.2.0's command line that began before the site's nodes had started made one task.
 `viewq faults` then found no violation in 19,384 exchanges, while one node on each side and then the whole site were killed. With all the site's disks deleted, its zones got 503 until `viewq recover --start-empty`.

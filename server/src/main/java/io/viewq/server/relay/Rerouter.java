@@ -2,6 +2,7 @@ package io.viewq.server.relay;
 
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.Dispatcher;
+import io.viewq.dispatch.ForwardingCaller;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Clock;
 import io.viewq.protocol.Requests;
@@ -50,7 +51,7 @@ public final class Rerouter {
     router.accept(request, new Attempt(request, caller));
   }
 
-  private final class Attempt implements Caller {
+  private final class Attempt implements ForwardingCaller {
     private final ValidRequest request;
     private final Caller caller;
     private final ZoneTable routedBy = zones.get();
@@ -76,18 +77,8 @@ public final class Rerouter {
     }
 
     @Override
-    public boolean isGone() {
-      return caller.isGone();
-    }
-
-    @Override
-    public long waitedMillis() {
-      return caller.waitedMillis();
-    }
-
-    @Override
-    public boolean hasRoomFor(int replyBytes) {
-      return caller.hasRoomFor(replyBytes);
+    public Caller caller() {
+      return caller;
     }
 
     boolean endWaitIfDue() {

@@ -1,6 +1,7 @@
 package io.viewq.simulator.cluster;
 
 import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.ForwardingCaller;
 import io.viewq.dispatch.holders.HolderWaits;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.NodeId;
@@ -58,7 +59,7 @@ record ObservedAnswers(Node node, Replicas replicas) implements Replicas {
   }
 
   private record ObservedCaller(World world, ReplicaId replica, Request request, Caller caller)
-      implements Caller {
+      implements ForwardingCaller {
     @Override
     public void reply(Reply reply) {
       world.report(new ReplicaAnswered(replica, reply.getPosition()));
@@ -66,21 +67,6 @@ record ObservedAnswers(Node node, Replicas replicas) implements Replicas {
         world.report(new Wrote(replica, request.getZone()));
       }
       caller.reply(reply);
-    }
-
-    @Override
-    public boolean isGone() {
-      return caller.isGone();
-    }
-
-    @Override
-    public long waitedMillis() {
-      return caller.waitedMillis();
-    }
-
-    @Override
-    public boolean hasRoomFor(int replyBytes) {
-      return caller.hasRoomFor(replyBytes);
     }
   }
 }
