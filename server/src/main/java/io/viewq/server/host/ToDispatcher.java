@@ -35,6 +35,7 @@ final class ToDispatcher implements Application {
   private final Agenda.Item urgentTurn;
   private final Agenda.Item leisurelyTurn;
 
+  private boolean isServing;
   private long gatheredBytes;
   private long mostGatheredBytes = GATHERED_BYTES;
   private volatile boolean hasWaitingClaims;
@@ -81,7 +82,8 @@ final class ToDispatcher implements Application {
     strand.addEvent(() -> dispatcher.deliver(delivery));
     if (delivery.local() || hasWaitingClaims || Dispatcher.isLarge(delivery)) {
       urgentTurn.markDue();
-    } else if (gatheredBytes >= mostGatheredBytes) {
+    } else if (gatheredBytes >= mostGatheredBytes || !isServing) {
+      // One that is catching up may need the memory of this delivery in order to read the next.
       leisurelyTurn.markDue();
     }
   }
@@ -109,6 +111,7 @@ final class ToDispatcher implements Application {
 
   @Override
   public void statusChanged(Status status) {
+    isServing = status.serving();
     views.statusChanged(status);
     flushes.statusChanged(status);
     post(
