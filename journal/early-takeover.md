@@ -83,4 +83,4 @@ healthy member was removed. The host was noisy during the first run of 0.2.0.
 
 So a later failover is about a third shorter, and the first is about 200 ms longer, in all three runs. Neither is near the 77 ms of a small load. The cause has not been traced, nor whether the wait comes at the
 fault or at the node's return. `bb74cc13` also has the clients' new failover and the [smaller heap](heap-follows-live-data.md), so the suspects are: compiled code that the new paths throw away
-when they first run; clients with one connection, which now dial after 5 hedge delays instead of 9; and a heap that must grow just then. Each should be switched off by itself.
+when they first run; clients with one connection, which now dial after 5 hedge delays instead of 9; and a heap that must grow just then. [A trace](quiet-return.md) then showed that the wait came at the return.

@@ -111,6 +111,10 @@ final class Errand implements Caller {
     heldUpMillis.updateAndGet(sum -> Math.min(sum + millis, MOST_HELD_UP_MILLIS));
   }
 
+  boolean isRead() {
+    return !Requests.mayChangeState(request.request());
+  }
+
   boolean waits() {
     return waitMillis() > 0;
   }

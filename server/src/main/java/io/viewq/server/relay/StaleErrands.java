@@ -17,9 +17,20 @@ final class StaleErrands {
   private static final int MOST_TURNS = 150;
 
   private final List<Errand> waiting = new ArrayList<>();
+
+  /**
+   * Reads cost little. A claim that waits has been abandoned if its client has left, and otherwise
+   * that client relies on it, and sends no other copy.
+   */
+  private final List<Errand> unpaced = new ArrayList<>();
+
   private int perTurn = LEAST_PER_TURN;
 
   void add(Errand errand) {
+    if (errand.waits() || errand.isRead()) {
+      unpaced.add(errand);
+      return;
+    }
     waiting.add(errand);
     perTurn = Math.max(waiting.size() == 1 ? LEAST_PER_TURN : perTurn, waiting.size() / MOST_TURNS);
   }
@@ -27,7 +38,9 @@ final class StaleErrands {
   /** Takes those that were read last, since they may have come after the pause. */
   List<Errand> takeTurn() {
     List<Errand> last = waiting.subList(Math.max(0, waiting.size() - perTurn), waiting.size());
-    List<Errand> taken = List.copyOf(last);
+    List<Errand> taken = new ArrayList<>(unpaced);
+    taken.addAll(last);
+    unpaced.clear();
     last.clear();
     return taken;
   }

@@ -260,11 +260,15 @@ class RouterTest {
   }
 
   @Test
-  void aNewRequestPassesThoseThatGatheredInAPause() throws Exception {
+  void newRequestsAndWaitingClaimsPassTheWritesThatGatheredInAPause() throws Exception {
     int stale = 600;
     node(1).isServing = false;
     CompletableFuture<Void> allAreRead = new CompletableFuture<>();
     node(1).loop.execute(allAreRead::join);
+    node(1)
+        .router
+        .submit(
+            valid(claim(60_000).setZone("waits")), DelayedCaller.of(new RecordingCaller(), 2_000));
     for (int i = 0; i < stale; i++) {
       node(1).router.submit(valid(claim(0)), DelayedCaller.of(new RecordingCaller(), 2_000));
     }
@@ -272,10 +276,10 @@ class RouterTest {
     allAreRead.complete(null);
 
     List<String> zones = new ArrayList<>();
-    for (int i = 0; i <= stale; i++) {
+    for (int i = 0; i < stale + 2; i++) {
       zones.add(arrivalAt(2).request.request().getZone());
     }
-    assertThat(zones.indexOf("new")).isBetween(0, stale / 2);
+    assertThat(zones.subList(0, stale / 2)).contains("new", "waits");
   }
 
   @Test
