@@ -291,15 +291,15 @@ final class History implements Observer {
    * position.
    */
   boolean mayBeAmid(Result result, Predicate<Write> kind) {
-    long position = result.reply.getPosition();
+    return mayBeAmid(result.operation.request().getZone(), result.reply.getPosition(), kind);
+  }
+
+  boolean mayBeAmid(String zone, long position, Predicate<Write> kind) {
     return bulkFates.stream()
         .anyMatch(
             fate ->
                 kind.test(fate.operation.request().getWrite())
-                    && fate.operation
-                        .request()
-                        .getZone()
-                        .equals(result.operation.request().getZone())
+                    && fate.operation.request().getZone().equals(zone)
                     && fate.began.head.position() < position
                     && (fate.result == null
                         ? !fate.ruledOut
