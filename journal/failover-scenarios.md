@@ -57,7 +57,8 @@ These are small fleets on a machine that other work kept busy, often at a load o
 | `stampede-one-node` | 16,000, of which 3,200 bolt | **All answered after 2.5 s, and others' p99 125 ms**; no takeover. One trial |
 | `flush-backlog` | 4,000 | 5,000 answered 162 ms after the freeze, with one flush |
 | `distant` | 2,000 | 48 ms in the first 5 s, and 19 from then |
-| `slow-link` | 2,000 | 2,210 ms, and 10 from then. **Its groups were not handed back within two minutes.** That was before links were judged by comparison |
+| `slow-link` | 2,000 | 2,857 ms, and 47 from then. In an earlier run, before links were judged by comparison, its groups were not handed back within two minutes |
+| `slow-disk` | 2,000 | 96 ms, and 264 from then. **p99 was 13 times normal**; the cause is not traced |
 | `steady-apart`, for 10 s | 2,000 | No view change; p99 50 ms |
 | `acceptance/gaps.py`, 1 and 8 s | 10 | At most 176 ms for Java, and 142 for Python |
 
