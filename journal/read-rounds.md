@@ -26,12 +26,12 @@ a node woke 12,000 times a second, and decoding one small request took about 10 
 
 Now there is one gate, at the entrance. A client thread looks at its sockets once an interval, and everything behind it stays self-clocked.
 
-- **The interval follows the load**: none below 1,500 requests a second on the node, 1 ms from there, and 2 ms from 3,000. A pass that is longer than the interval waits for nothing.
+- **The interval follows the load**: none below 1,500 requests a second on the node, and 1 ms from there. A first version took 2 ms from 3,000, which [was too slow](#at-full-load). A pass that is longer than the interval waits for nothing.
 - **Only reading is paced.** `PacedSockets` wraps Netty's epoll handler and parks in its place. Replies and timers wake it, and the sockets are still read before each timer, on which [holders' waits](holders-that-wait.md) depend.
   A test of just that caught a first form that gave Netty the time on another base than it expects.
 - **A thread wakes the next at the end of its pass** (`Wakeups`), or after 0.5 ms. Otherwise the apply thread, which is quicker than the reader, sleeps and wakes for each request of a round.
   A second apply thread now joins after 1 ms instead of 0.25, or each round would wake all four.
-- **Rounds fall on multiples of the wall clock**, so that a node's two client threads read together. Nodes whose clocks agree well within a millisecond then also share syncs. On one machine they always do, which flatters the log's figure.
+- **Rounds fall on multiples of the wall clock**, so that a node's two client threads read together. Nodes whose clocks agree well within a millisecond then also share syncs, as on one machine they always do. That showed in the log's figure, but not in the sum.
 
 ## What each part gained
 
@@ -42,7 +42,7 @@ The figures are µs an operation, with each node's switches a second in brackets
 |---|---|---|---|---|---|
 | Before | 803 | 272 (3,467) | 272 (2,230) | 174 (2,669) | 84 |
 | Wake-ups once a pass | 787 | 269 (3,510) | 264 (1,927) | 169 (2,406) | 85 |
-| **That, and rounds of 2 ms** | 730 | 247 (2,858) | 258 (1,429) | 151 (1,695) | 73 |
+| That, and rounds of 2 ms | 730 | 247 (2,858) | 258 (1,429) | 151 (1,695) | 73 |
 | The same, each node with a phase of its own | 719 | 250 (3,131) | 240 (1,421) | 150 (1,747) | 80 |
 | Rounds of 3 ms | 641 | 217 (2,385) | 230 (1,124) | 136 (1,296) | 59 |
 | Those, and 150 µs between the ordering thread's passes | 648 | 217 (2,436) | 236 (1,149) | 136 (1,261) | 58 |
@@ -68,10 +68,30 @@ These change no decision. Each share is from the profile above, and is the most 
 | A dispatcher without calls skips its sweeps | 0.4% |
 | Classes in place of lambdas at the hand-overs. With `PerMethodTrapLimit=0`, making a lambda is a call into the JVM: 4% in all, in dozens of places | 1.3% |
 
+## At full load
+
+The warehouse load at 30,000 a second with a million tasks, on a calm host, in turn. The new version (1f924158) had rounds of 2 ms, the short path, and all else that is new since 0.2.0: events, a smaller heap and heartbeats every 10 ms.
+
+| | 0.2.0 | new |
+|---|---|---|
+| CPU, µs an operation | 519; 511; 495 | 594; 540; 548 |
+| Claim p50, ms | 4.5; 3.5; 3.3 | 6.0; 5.1; 5.2 |
+| Claim p99, ms | 15; 10; 11 | 16; 12; 14 |
+| A node's cores: apply | 1.04 | 1.20 |
+| Ordering | 0.85 | 0.69 |
+| Clients | 0.65 | 0.60 |
+| The log's writer | 0.21 | 0.20 |
+| The collector | 0.05 | 0.24 |
+| At saturation, thousands a second | 268; 354; 333 | 291; 280; 287 |
+
+**The aim is missed by far.** The ordering and client threads gave back 0.21 cores a node, or 35 µs, and applying and the collector took 58 more.
+The median was over 5 ms, so the round is now 1 ms at any load. That has not been timed on a calm host; on the noisy one it took about the same CPU as 2 ms.
+
 ## Not taken
 
 | option | why |
 |---|---|
+| One client thread | 89 µs against 106 for two, but the same sum (443 against 436), in one run each of three nodes on a busy machine |
 | Huge pages for code and `malloc` | Perhaps 3 to 5%, in two runs on the noisy host. Their cost in memory was not measured |
 | Hurry a delivery only if its zone has a parked claim | Not built. The warehouse has thousands of waiting devices in 256 zones, so few deliveries would be spared, and the ordering thread would have to decode each |
 | Order a plain write without its first visit to the apply thread | Not built. That visit has 5%, and much of it is reading rows that applying then finds in the cache |
@@ -80,9 +100,14 @@ These change no decision. Each share is from the profile above, and is the most 
 
 ## What is left
 
-The cost is per entry and per request, not per pass. The next steps, by their likely gain (estimates):
+The cost is per entry and per request, not per pass. From 550, reaching 341 takes 210 µs. These are estimates, and they overlap, so it needs nearly all of them:
 
-1. **Drop the trap flags**, once a warm-up compiles the flush: 8%.
-2. **Fewer pings.** Waiting Java clients ping every 500 ms and idle connections every 20 s, which comes to about 12,000 TLS round trips a second beside 30,000 operations: 3 to 5%.
-3. **Generated codecs.** Protobuf's lite runtime walks every field of a schema to size, copy or write a message: 4%.
-4. **One frame for all groups' acknowledgements and news of stability**, taken without a full drain of each replica: 4%.
+| step | µs |
+|---|---|
+| Cheaper applying, which is 200 now. `Rows.find` alone misses the cache for 3.3% of a node, and decoding makes a string of each name on each replica | 50 to 70 |
+| Drop the trap flags, once a warm-up compiles the flush | 40 |
+| Allocate less, or give the young generation more room: the collector went from 8 to 40 | 25 |
+| One frame for all groups' acknowledgements and news of stability, taken without a full drain of each replica | 20 to 30 |
+| Fewer pings. Waiting Java clients ping every 500 ms and idle connections every 20 s, which works out at 12,000 TLS round trips a second beside 30,000 operations | 15 to 25 |
+| Generated codecs on the node. Protobuf's lite runtime walks every field of a schema to size, copy or write a message | 15 |
+| Huge pages for code and `malloc` | 15 to 25 |

@@ -7,8 +7,8 @@ import java.time.InstantSource;
 import java.util.function.LongSupplier;
 
 /**
- * How often a node reads its clients' sockets: at once while requests are few, and every one or two
- * milliseconds when they are many. What is read together stays together through every thread, link
+ * How often a node reads its clients' sockets: at once while requests are few, and every
+ * millisecond when they are many. What is read together stays together through every thread, link
  * and sync, so a request waits once and all of its steps are batched.
  *
  * <p>Reads fall on multiples of the interval by the wall clock, so that a node's loops read
@@ -18,10 +18,11 @@ import java.util.function.LongSupplier;
 public final class ReadInterval {
   private static final int SAMPLE_MILLIS = 100;
 
-  /** The interval is a millisecond for each so many requests a second. */
-  static final int REQUESTS_PER_STEP = 1_500;
+  /** With fewer requests a second, a round would seldom have more than one. */
+  static final int BUSY_REQUESTS = 1_500;
 
-  static final int LONGEST_MILLIS = 2;
+  /** Two took a claim's median over 5 ms at full load. See journal/read-rounds.md. */
+  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(1);
 
   private record Sample(long atMillis, long requests, long intervalNanos) {}
 
@@ -35,7 +36,7 @@ public final class ReadInterval {
     this.clock = clock;
   }
 
-  @SuppressWarnings("JavaInstantGetSecondsGetNano") // Each interval divides a second.
+  @SuppressWarnings("JavaInstantGetSecondsGetNano") // The interval divides a second.
   public long nanosToNextRead() {
     Instant now = clock.instant();
     long intervalNanos = sampleAt(now.toEpochMilli()).intervalNanos;
@@ -49,9 +50,8 @@ public final class ReadInterval {
       return before;
     }
     long count = requests.getAsLong();
-    long steps = (count - before.requests) * 1_000 / millis / REQUESTS_PER_STEP;
-    Sample next =
-        new Sample(nowMillis, count, MILLISECONDS.toNanos(Math.min(steps, LONGEST_MILLIS)));
+    boolean isBusy = (count - before.requests) * 1_000 / millis >= BUSY_REQUESTS;
+    Sample next = new Sample(nowMillis, count, isBusy ? INTERVAL_NANOS : 0);
     last = next;
     return next;
   }

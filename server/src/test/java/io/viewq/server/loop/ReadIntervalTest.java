@@ -13,9 +13,9 @@ final class ReadIntervalTest {
   @Test
   void itFollowsTheLoadAndEndsOnAMultipleOfItself() {
     assertThat(after(1, 0)).isZero();
-    assertThat(after(1, ReadInterval.REQUESTS_PER_STEP - 1)).isZero();
-    assertThat(after(1, ReadInterval.REQUESTS_PER_STEP)).isEqualTo(700_000);
-    assertThat(after(1, 1_000_000)).isEqualTo(ReadInterval.LONGEST_MILLIS * 1_000_000L - 300_000);
+    assertThat(after(1, ReadInterval.BUSY_REQUESTS - 1)).isZero();
+    assertThat(after(1, ReadInterval.BUSY_REQUESTS)).isEqualTo(700_000);
+    assertThat(after(1, 1_000_000)).isEqualTo(700_000);
     assertThat(after(1, 10)).isZero();
   }
 
