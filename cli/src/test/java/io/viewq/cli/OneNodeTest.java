@@ -76,6 +76,31 @@ class OneNodeTest {
   }
 
   @Test
+  void importedStepsThatGoBackAndForthBetweenQueuesComeInTurn() throws IOException {
+    String job = "a%1$d,pick,\nb%1$d,pack,a%1$d\nc%1$d,pick,\"[\"\"a%1$d\"\",\"\"b%1$d\"\"]\"\n";
+    String rows = IntStream.range(0, 2_500).mapToObj(job::formatted).collect(joining());
+    assertThat(load("jobs.csv", "id,queue,after\n" + rows, "--zone jobs").out())
+        .contains("7,500 tasks were added");
+    assertThat(viewq("task jobs c2499").out()).containsPattern("waiting for +a2499, b2499");
+
+    assertThat(load("more.csv", "id,queue,after\nd,ship,c7\n", "--zone jobs").exitCode()).isZero();
+    viewq("enqueue jobs ship 1 --id e --after d");
+    assertThat(viewq("tasks jobs ship --state blocked").out()).containsPattern("e +blocked");
+    viewq("cancel jobs a7");
+    assertThat(viewq("task jobs e").out())
+        .contains("It waited for the task 'd', which was cancelled.");
+  }
+
+  @Test
+  void aRowThatWaitsForALaterOrUnknownTaskImportsNothing() throws IOException {
+    assertThat(load("later.csv", "id,queue,after\nx,q,\na,q,b\nb,q,\n", "--zone unmet").err())
+        .contains("line 3: `after` names 'b', which is on line 4");
+    assertThat(load("unknown.csv", "id,queue,after\nx,q,\na,q,y\n", "--zone unmet").err())
+        .contains("line 3: `after` names 'y', which neither");
+    assertThat(viewq("queues unmet --json").out()).contains("\"queues\":[]");
+  }
+
+  @Test
   void aTasksTimesHistoryAndEventsAreShown() {
     viewq("enqueue told-a q 1 --id t --lock pallet");
     viewq("enqueue told-b q 2 --id u");

@@ -221,6 +221,7 @@ public final class HttpReplies {
             .setPriority(number(task, "priority"))
             .setAttempt(task.required("attempt").intValue())
             .setCancelRequested(task.required("cancel_requested").booleanValue());
+    task.path("waiting_for").forEach(id -> info.addWaitingFor(id.stringValue()));
     task.optional("payload").ifPresent(payload -> info.setPayload(text(payload)));
     task.optional("result").ifPresent(result -> info.setResult(text(result)));
     task.optional("lock").ifPresent(lock -> info.setLock(lock.stringValue()));
@@ -233,6 +234,7 @@ public final class HttpReplies {
         .setQueue(string(queue, "queue"))
         .setReady(number(queue, "ready"))
         .setDelayed(number(queue, "delayed"))
+        .setBlocked(number(queue, "blocked"))
         .setClaimed(number(queue, "claimed"))
         .setOverdue(number(queue, "overdue"))
         .setDead(number(queue, "dead"))

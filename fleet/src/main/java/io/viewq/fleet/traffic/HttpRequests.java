@@ -151,6 +151,7 @@ public final class HttpRequests {
         .put("delay_ms", task.getDelayMs())
         .putIf(task.hasTag(), "tag", task.getTag())
         .putIf(task.hasLock(), "lock", task.getLock())
+        .putIf(task.getAfterCount() > 0, "after", task.getAfterList())
         .putIf(task.hasReplyTo(), "reply_to", task.getReplyTo());
   }
 

@@ -31,7 +31,8 @@ final class Site {
   static final String DONE = "done";
 
   static final List<String> QUEUES = List.of(PICK, LIFT, FLASH, DONE);
-  static final List<TaskState> UNFINISHED = List.of(READY, DELAYED, CLAIMED, OVERDUE, DEAD);
+  static final List<TaskState> UNFINISHED =
+      List.of(READY, DELAYED, TaskState.BLOCKED, CLAIMED, OVERDUE, DEAD);
   static final List<Configure> SETTINGS =
       List.of(
           Configure.newBuilder().setQueue(PICK).setBackoffMs(100).setMaxBackoffMs(300).build(),

@@ -9,6 +9,7 @@ import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.GetQueue;
@@ -43,6 +44,9 @@ final class Whims {
   private final Site site;
   private final SplittableRandom dice;
   private final List<ClaimedTask> held = new ArrayList<>();
+
+  /** The tasks of its last enqueue that later ones may wait for. */
+  private List<String> awaitable = List.of();
 
   Whims(Site site, SplittableRandom dice) {
     this.site = site;
@@ -92,8 +96,12 @@ final class Whims {
       case RESOLVED -> learn(reply.getResolved().getOriginal());
       case SESSION_OPENED -> resume(reply.getSessionOpened().getHeldList());
       case WORKER -> resume(reply.getWorker().getHeldList());
-      case ENQUEUED ->
-          reply.getEnqueued().getTasksList().forEach(t -> site.remember(t.getId(), dice));
+      case ENQUEUED -> {
+        List<String> ids =
+            reply.getEnqueued().getTasksList().stream().map(EnqueuedTask::getId).toList();
+        ids.forEach(id -> site.remember(id, dice));
+        awaitable = ids.stream().filter(Whims::mayBeAwaited).toList();
+      }
       case TASKS ->
           reply.getTasks().getTasksList().stream()
               .limit(4)
@@ -148,8 +156,7 @@ final class Whims {
 
   private Write.Builder meddleWith(ClaimedTask task) {
     String id = task.getId();
-    // The limits on tasks that lapse are the model's; see ZoneModel.
-    boolean ordinary = id.startsWith(Site.PICK) || id.startsWith(Site.LIFT);
+    boolean ordinary = neverLapses(id);
     Write.Builder write = Write.newBuilder();
     Update.Builder update = Update.newBuilder().setTask(id).setPriority(priority());
     ClaimTask.Builder scan = ClaimTask.newBuilder().setTask(id);
@@ -184,6 +191,11 @@ final class Whims {
     return "wave " + (site.lastTaskNumber.get() / IDS_PER_WAVE - dice.nextInt(3));
   }
 
+  /** The limits on tasks that lapse are the model's; see ZoneModel. */
+  private static boolean neverLapses(String id) {
+    return id.startsWith(Site.PICK) || id.startsWith(Site.LIFT);
+  }
+
   private Release.Builder release(ClaimedTask task) {
     Release.Builder release = Release.newBuilder().setTask(task.getId());
     Expected.Builder expected = Expected.newBuilder();
@@ -192,6 +204,11 @@ final class Whims {
       case 1 -> release.setExpect(expected.setState(TaskState.CLAIMED));
       default -> release.setExpect(expected.setAttempt(Math.max(1, task.getAttempt())));
     };
+  }
+
+  /** The model keeps steps and waves apart, and an id may be used again, so the id decides. */
+  private static boolean mayBeAwaited(String id) {
+    return neverLapses(id) && id.hashCode() % 3 == 0;
   }
 
   private Enqueue enqueue() {
@@ -208,9 +225,13 @@ final class Whims {
       if (oneIn(3)) {
         task.setLock("pallet-" + dice.nextInt(LOCKS));
       }
+      while (!awaitable.isEmpty() && oneIn(3)) {
+        task.addAfter(any(awaitable));
+      }
+      boolean isStep = task.getAfterCount() > 0 || mayBeAwaited(task.getId());
       if (!queue.equals(Site.FLASH) && oneIn(5)) {
         task.setReplyTo(Site.DONE);
-      } else if (!queue.equals(Site.FLASH) && oneIn(2)) {
+      } else if (!queue.equals(Site.FLASH) && !isStep && oneIn(2)) {
         task.setTag(recentWave());
       }
       enqueue.addTasks(task);

@@ -12,9 +12,11 @@ import io.viewq.fleet.history.Text;
 import io.viewq.protocol.wire.Event.Kind;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.TaskState;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -54,6 +56,10 @@ final class Board {
   private final PriorityQueue<Timer> notYetDue =
       new PriorityQueue<>(Comparator.comparingLong(timer -> timer.earliestNanos));
   private final Outcomes outcomes = new Outcomes();
+
+  /** The finished tasks whose dependants have yet to hear of it. */
+  private final Deque<Task> ended = new ArrayDeque<>();
+
   private Span now = new Span(0, 0);
   private long tick;
   private long lastToken = Long.MIN_VALUE;
@@ -106,12 +112,54 @@ final class Board {
 
   void add(String id, String queue, NewTask given) {
     Task task = new Task(id, queue(queue), given);
+    for (String each : new LinkedHashSet<>(given.getAfterList())) {
+      Task awaited = shown(each, ByteString.EMPTY);
+      if (awaited.state != TaskState.COMPLETED) {
+        task.awaited.add(awaited);
+        awaited.dependants.add(task);
+      }
+    }
     tasks.put(id, task);
     if (task.tag != null) {
       tagged(task.tag).add(task);
     }
     events.add(Kind.ENQUEUED, task);
-    move(task, given.getDelayMs() > 0 ? DELAYED : READY, given.getDelayMs());
+    if (task.awaited.isEmpty()) {
+      beginWaiting(task);
+    } else if (task.awaited.stream().anyMatch(it -> it.state == TaskState.CANCELLED)) {
+      cancelBlocked(task);
+    } else {
+      move(task, TaskState.BLOCKED, 0);
+    }
+  }
+
+  /**
+   * Must follow each write's changes. The fleet's tasks have few enough dependants for one entry.
+   */
+  void passOutcomesOn() {
+    while (!ended.isEmpty()) {
+      Task cause = ended.remove();
+      for (Task task : cause.dependants) {
+        if (!task.awaited.remove(cause)) {
+          continue;
+        }
+        if (cause.state == TaskState.CANCELLED) {
+          cancelBlocked(task);
+        } else if (task.awaited.isEmpty()) {
+          events.add(Kind.UNBLOCKED, task);
+          beginWaiting(task);
+        }
+      }
+    }
+  }
+
+  private void beginWaiting(Task task) {
+    move(task, task.delayMillis > 0 ? DELAYED : READY, task.delayMillis);
+  }
+
+  private void cancelBlocked(Task task) {
+    events.add(Kind.CANCELLED, task);
+    move(task, TaskState.CANCELLED, 0);
   }
 
   void give(Task task, String worker, long token, long leaseMillis) {
@@ -155,6 +203,10 @@ final class Board {
     task.timer = timerMillis == 0 ? null : startTimer(task, timerMillis);
     if (state == CLAIMED) {
       events.leaseBegan(task);
+    }
+    if (Task.isFinished(state)) {
+      task.awaited.clear();
+      ended.add(task);
     }
     if (task.replyTo != null && (state == DEAD || Task.isFinished(state))) {
       Task reply = new Task("an outcome", queue(task.replyTo), NewTask.getDefaultInstance());

@@ -134,7 +134,8 @@ final class Reads {
     if (LongStream.of(delaysEnded, requeued, overdue, died, cancelled).anyMatch(n -> n < 0)
         || requeued + overdue + died + cancelled != leasesEnded
         || overdue != (queue.requeuesOverdue() ? 0 : leasesEnded)
-        || completed != 0) {
+        || completed != 0
+        || shown.getBlocked() != queue.in(TaskState.BLOCKED).size()) {
       throw miscounted(Rule.RESULT, queue);
     }
     if (delaysEnded > queue.countDue(DELAYED) || leasesEnded > queue.countDue(CLAIMED)) {
@@ -145,7 +146,7 @@ final class Reads {
   private static Objection miscounted(Rule rule, Queue queue) {
     return new Objection(
         rule,
-        Stream.of(READY, DELAYED, CLAIMED, OVERDUE, DEAD, COMPLETED, CANCELLED)
+        Stream.of(READY, DELAYED, TaskState.BLOCKED, CLAIMED, OVERDUE, DEAD, COMPLETED, CANCELLED)
             .map(s -> queue.in(s).size() + " " + s.name() + " (" + queue.countDue(s) + " due)")
             .collect(joining(", ", queue.name + " has ", "")));
   }

@@ -14,6 +14,8 @@ import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Requeue;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A task as last known. If it has a timer that is due, it may have moved on unseen. */
@@ -35,6 +37,9 @@ final class Task {
   final @Nullable String lock;
   final @Nullable String replyTo;
   final @Nullable String tag;
+  final long delayMillis;
+  final List<Task> awaited = new ArrayList<>();
+  final List<Task> dependants = new ArrayList<>();
   String id;
   ByteString payload;
   Queue queue;
@@ -59,6 +64,7 @@ final class Task {
     this.id = id;
     this.queue = queue;
     payload = given.getPayload();
+    delayMillis = given.getDelayMs();
     priority = given.getPriority();
     lock = given.hasLock() ? given.getLock() : null;
     tag = given.hasTag() ? given.getTag() : null;
@@ -155,6 +161,8 @@ final class Task {
             .setAttempt(attempt)
             .setResumed(isHeld(state) ? resumed : 0)
             .setCrashLooping(isHeld(state) && resumed > queue.settings.getMaxAttempts())
+            .clearWaitingFor()
+            .addAllWaitingFor(awaited.stream().map(task -> task.id).toList())
             .clearPayload()
             .clearResult();
     if (state != CANCELLED) {

@@ -68,6 +68,7 @@ final class Writes {
     } else {
       onTask(write, worker, reply);
     }
+    board.passOutcomesOn();
   }
 
   private void enqueue(Enqueue enqueue, Enqueued result) {
@@ -188,7 +189,10 @@ final class Writes {
           isReleasable(task, state, write.getRelease().getExpect())
               ? changed(task.cancelRequested ? CANCELLED : READY)
               : unavailable;
-      default -> state == READY || state == DELAYED ? changed(state) : unavailable;
+      default ->
+          state == READY || state == DELAYED || state == TaskState.BLOCKED
+              ? changed(state)
+              : unavailable;
     };
   }
 
@@ -252,6 +256,7 @@ final class Writes {
   private void complete(Complete complete, Task task, String worker, Completed result) {
     task.result = complete.hasResult() ? complete.getResult() : null;
     board.move(task, COMPLETED, 0);
+    board.passOutcomesOn();
     if (complete.hasNext()) {
       claiming.fromQueues(complete.getNext(), worker, result.getNext().getTasksList(), task.lock);
     }

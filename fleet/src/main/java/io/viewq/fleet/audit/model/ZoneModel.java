@@ -16,7 +16,7 @@ import java.util.Map;
  *
  * <p>The end of a lease leaves no trace in a record, so the model relies on the fleet to keep it
  * unambiguous: a queue's {@code on_overdue} and {@code max_attempts} stay as first set, and tasks
- * that can lapse have no {@code reply_to} and no backoff, or tag, and are never released.
+ * that can lapse have no {@code reply_to}, backoff, tag or dependants, and are never released.
  */
 public final class ZoneModel {
   private final Board board = new Board();
