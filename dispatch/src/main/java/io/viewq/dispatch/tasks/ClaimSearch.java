@@ -83,8 +83,8 @@ final class ClaimSearch {
    *
    * @param locks those that the completion has freed
    */
-  ClaimSearch afterCompletion(Set<String> locks) {
-    mustEnd = true;
+  ClaimSearch afterCompletion(boolean mayHaveUnblocked, Set<String> locks) {
+    mustEnd = mayHaveUnblocked;
     freedLocks = tables.budget().version().isAtLeast(LogVersion.V6) ? locks : Set.of();
     return this;
   }

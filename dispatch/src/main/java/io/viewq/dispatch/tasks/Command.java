@@ -211,13 +211,15 @@ record Command(
       }
     }
     Task task = heldWith(complete.task(), complete.token());
+    boolean hadDependants = task.dependants != 0;
     lifecycle.complete(task, complete.result(), nowMillis);
     lifecycle.dependants().settleAfterCommand(nowMillis); // So `next` can take the following step.
     if (next == null) {
       return new Result.Finished(null);
     }
     Set<String> freed = task.lock == null ? Set.of() : Set.of(task.lock);
-    return new Result.Finished(Invariant.present(claim(next, search().afterCompletion(freed))));
+    return new Result.Finished(
+        Invariant.present(claim(next, search().afterCompletion(hadDependants, freed))));
   }
 
   private @Nullable Result complete(Instruction.FinishMany many) throws Refusal {
@@ -241,7 +243,10 @@ record Command(
     if (next != null) {
       tables.locks().reopenLanesOf(zone, locks, next.queues());
       completed.setNext(
-          Invariant.present(claim(next, search().afterCompletion(locks))).reply().getClaims());
+          Invariant.present(
+                  claim(next, search().afterCompletion(/* mayHaveUnblocked= */ true, locks)))
+              .reply()
+              .getClaims());
     }
     return new Result.Other(Reply.newBuilder().setCompleted(completed).build());
   }
