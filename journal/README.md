@@ -376,6 +376,8 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 
 - [Events on the dashboard, and the readers as a user meets them](events-for-people-and-scripts.md)
 - [Metrics of queues, from one node each](queue-metrics.md)
+- [Tasks that wait for other tasks](steps.md)
+- [Backoff, crash loops, a freed lock, and rights to queues](attempts-claims-and-rights.md)
 - [The dashboard denied a release that had happened](browser-repeats-a-release.md)
 - [The dashboard and the alert ignored broken links](dashboard-and-alert-beside-a-broken-link.md)
 - [A device's token made the dashboard's look-ups seem to fail](dashboard-look-up-with-a-devices-token.md)

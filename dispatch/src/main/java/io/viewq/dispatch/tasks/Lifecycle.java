@@ -60,6 +60,10 @@ final class Lifecycle {
 
   /** Creates a task that waits for others, or is cancelled at once because one of them was. */
   void createBlocked(Task task, Arrival arrival, AwaitedIds.Verdict after, long nowMillis) {
+    Task recalled = after.cancelled() == null ? null : tables.find(task.zone, after.cancelled());
+    if (recalled != null) {
+      catchUp(recalled, nowMillis); // In the feed, a cause comes before its effect.
+    }
     tables.recentKeys().note(task.key);
     events.record(task, Kind.ENQUEUED, nowMillis);
     task.ticket = tables.ledger().nextTicket();

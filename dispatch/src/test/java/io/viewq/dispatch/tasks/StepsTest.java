@@ -95,6 +95,7 @@ class StepsTest {
     assertThat(board.queue("pack").getBlocked()).isZero();
     board.enqueue("ship", task("late").addAfter(String.valueOf(MANY)));
     assertThat(board.state("late")).isEqualTo(TaskState.CANCELLED);
+    assertThat(board.history(String.valueOf(MANY))).as("the cause's event is not later").hasSize(2);
 
     assertThat(next(board, first, "pack")).isEmpty();
     board.pass(0);
