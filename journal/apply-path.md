@@ -132,3 +132,24 @@ A node does most of it on its client threads.
 
 **The roofline, as an estimate.** An operation must reach a session, a task and a queue's page: about ten cache misses of 200 ns, and some 300 bytes of result, event and task. That is 2 to 3 µs, an eighth of today's.
 The rest is chains of objects: a row is six misses away, and each name two more. Removing any one item gains a few percent, so none was tried. Going near the roofline needs names as numbers, and sessions and tasks in flat arrays.
+
+## On five nodes, against 0.2.0
+
+The warehouse load with a million tasks, on a quiet machine, three runs of each in turn.
+
+| | 0.2.0 | 1f924158 |
+|---|---|---|
+| CPU-µs an operation | 519; 511; 495 | 594; 540; 548 |
+| A node's apply threads, cores | 1.04 | 1.20 |
+| Its collector, cores | 0.05 | 0.24 |
+| Saturated, thousands of operations a second, with 2.5 cores applying in both | 268; 354; 333 | 291; 280; 287 |
+
+So applying has become dearer, not cheaper. Events explain about half of that, going by the profile. To reach 341 µs in all, applying and collecting must fall from 240 to about 100. In this order, with estimates of what each takes off applying:
+
+1. Keep one object for each zone, queue and worker, with its bytes and its place in the open block of events, and decode log messages straight to those. That removes most copying, hashing and look-ups of names: 15 to 20%.
+2. Find a session by the number in its name, in a flat table: 6%.
+3. Claim straight from a run. Today the task first gets a row and an offer in the index, which the claim then removes: up to 10%.
+4. Drop the trap limits, once a failover no longer needs them: 10%, as measured above.
+5. Rehearse only while reads are slow, so that a warm node does not pay for [reading ahead](reading-ahead.md).
+
+Those would not quite halve it. The rest needs tasks in flat arrays.
