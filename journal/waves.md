@@ -46,7 +46,6 @@ Of what is left, 28% gives a task a row and index entries only for the change to
 ## Checks
 
 A model test compares a slow recall, with commands and reads between its steps, to a reference that cancels each task at once. Clients cannot see an operation's first entry, so the simulator's checker searches for one moment that explains its counts and its events.
-`StepsChecker` at first demanded a cancelled task's event before that of any task that waits for it. One seed enqueued such a task amid a recall, which rightly cancels it on arrival. The checker now allows that order in just this case.
 Neither has found a fault in the board so far. At commit 3de36c9e, seed 176 ends in a timeout, waiting for every replica to be ready in one full view; the cause is not known. The four planted bugs of waves have not yet been seen caught. Two checkers were at first wrong about a completion of many tasks: one took a refused one for done, and one did not know that a deferred one keeps its leases.
 
 A disk of 64 MiB, filled with tasks of one byte and UUIDs for ids, drains by a recall and by claims while all its events are kept.

@@ -291,15 +291,15 @@ final class History implements Observer {
    * position.
    */
   boolean mayBeAmid(Result result, Predicate<Write> kind) {
-    return mayBeAmid(result.operation.request().getZone(), result.reply.getPosition(), kind);
-  }
-
-  boolean mayBeAmid(String zone, long position, Predicate<Write> kind) {
+    long position = result.reply.getPosition();
     return bulkFates.stream()
         .anyMatch(
             fate ->
                 kind.test(fate.operation.request().getWrite())
-                    && fate.operation.request().getZone().equals(zone)
+                    && fate.operation
+                        .request()
+                        .getZone()
+                        .equals(result.operation.request().getZone())
                     && fate.began.head.position() < position
                     && (fate.result == null
                         ? !fate.ruledOut

@@ -4,7 +4,6 @@ import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.Event.Kind;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Request;
-import io.viewq.protocol.wire.Write;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,14 +17,12 @@ import java.util.stream.Stream;
  * {@code after} only to tasks with ids, and never use those again.
  */
 final class StepsChecker extends Checker {
-  private final String zone;
   private final Map<String, List<String>> awaited = new HashMap<>();
   private final Map<String, Event> ends = new HashMap<>();
   private final Set<String> blocked = new HashSet<>();
 
   StepsChecker(History history, String zone) {
     super(history);
-    this.zone = zone;
     Stream<Request> decided = history.results().stream().map(it -> it.operation().request());
     Stream.concat(decided, history.unknownWrites().stream())
         .filter(request -> request.getZone().equals(zone))
@@ -41,7 +38,7 @@ final class StepsChecker extends Checker {
   }
 
   void check(List<Event> feed) {
-    feed.forEach(event -> follow(event, feed));
+    feed.forEach(this::follow);
     for (String task : blocked) {
       // Only a timer can have finished a task so late that its job may still be running.
       boolean isRecent =
@@ -51,7 +48,7 @@ final class StepsChecker extends Checker {
     }
   }
 
-  private void follow(Event event, List<Event> feed) {
+  private void follow(Event event) {
     String task = event.getTask();
     switch (event.getKind()) {
       case ENQUEUED -> {
@@ -69,8 +66,7 @@ final class StepsChecker extends Checker {
                     .anyMatch(
                         it ->
                             it.getKind() == Kind.CANCELLED
-                                && event.getReason().contains("'" + it.getTask() + "'"))
-                || cameAmidARecall(event, feed),
+                                && event.getReason().contains("'" + it.getTask() + "'")),
             "a task was cancelled without a cause",
             event);
         blocked.remove(task);
@@ -78,24 +74,6 @@ final class StepsChecker extends Checker {
       }
       default -> {}
     }
-  }
-
-  /**
-   * A recall holds at once, and its events come later. So a task that is enqueued meanwhile is
-   * cancelled on arrival, ahead of the event of the task that it waits for.
-   */
-  private boolean cameAmidARecall(Event cancelled, List<Event> feed) {
-    int place = feed.indexOf(cancelled);
-    List<String> before = awaited.getOrDefault(cancelled.getTask(), List.of());
-    return history.mayBeAmid(zone, cancelled.getPosition(), Write::hasCancel)
-        && feed.subList(0, place).stream()
-            .filter(it -> it.getTask().equals(cancelled.getTask()))
-            .allMatch(it -> it.getPosition() == cancelled.getPosition())
-        && feed.subList(place, feed.size()).stream()
-            .filter(it -> before.contains(it.getTask()))
-            .filter(it -> cancelled.getReason().contains("'" + it.getTask() + "'"))
-            .limit(1)
-            .anyMatch(it -> it.getKind() == Kind.CANCELLED);
   }
 
   private boolean isFree(String task) {
