@@ -27,6 +27,9 @@ So the recall keeps an index of the tasks that have come to match *since*, and t
 
 A claim is rehearsed, and cancels the recalled tasks that it would take, eight at most for each that it wants. The counts show at once when a queue has nothing else, which is the usual case. The search itself knows nothing of recalls.
 
+**Operations that overlap.** At first one that could share tasks with a running one was deferred, like a claim, and so waited outside the log. Six updates behind one of 300,000 tasks then ran in any order, and a robot was given 1,114 tasks of a wave whose recall was waiting.
+Now it is recorded, and its job begins it in turn. A claim that would take a task of a waiting recall is deferred. Reads still see that recall only once it begins, since "no event since the start" can make a task pending in only one operation.
+
 **Open.** A claim for a task *behind* a large recalled wave waits until the job has passed it. Skipping by counts is possible, since a batch's tickets are consecutive. But a recalled task can hide an unrecalled one with the same lock, which would then lose its place.
 
 ## Speed

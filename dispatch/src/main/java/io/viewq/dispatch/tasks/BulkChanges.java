@@ -15,7 +15,15 @@ record BulkChanges(Tables tables, Lifecycle lifecycle, long nowMillis) {
     @Override
     public @Nullable Job advance(Tables tables, Lifecycle lifecycle, long nowMillis) {
       BulkOperation operation = tables.bulk().numbered(number);
-      if (!new BulkChanges(tables, lifecycle, nowMillis).advance(operation)) {
+      BulkChanges changes = new BulkChanges(tables, lifecycle, nowMillis);
+      if (tables.bulk().isWaiting(operation)) {
+        if (changes.mustWait(operation)) {
+          return this;
+        }
+        operation = changes.asOfNow(number, operation.zone, operation.worker, operation.command);
+        changes.start(operation);
+      }
+      if (!changes.advance(operation)) {
         return this;
       }
       tables.bulk().ended = new TaskBoard.Ended(number, operation.result());
@@ -29,26 +37,34 @@ record BulkChanges(Tables tables, Lifecycle lifecycle, long nowMillis) {
     }
   }
 
-  /** Returns null, having changed nothing, if the command must wait. */
+  /** Returns null, having changed nothing, if too many commands wait already. */
   @Nullable Result begin(String zone, String worker, Write command) {
-    BulkOperation.Start start =
-        new BulkOperation.Start(
-            tables.events().log().end(), tables.ledger().lastTicket(), nowMillis);
-    BulkOperation operation =
-        new BulkOperation(tables.ledger().nextQueueNumber(), zone, worker, command, start);
+    BulkOperation operation = asOfNow(tables.ledger().nextQueueNumber(), zone, worker, command);
     if (mustWait(operation)) {
-      return null;
+      return tables.bulk().addWaiting(operation) ? leaveToJob(operation) : null;
     }
-    operation.heldTasks = operation.isRecall() ? countHeld(operation) : 0;
-    tables.bulk().add(operation);
+    start(operation);
     EntryBudget budget = tables.budget();
     budget.allowSteps(EntryLimits.FIRST_STEPS);
     int allowed = budget.stepsLeft();
     boolean isOver = advance(operation);
     budget.spendOnSteps(allowed - budget.stepsLeft());
-    if (isOver) {
-      return operation.result();
-    }
+    return isOver ? operation.result() : leaveToJob(operation);
+  }
+
+  private BulkOperation asOfNow(long number, String zone, String worker, Write command) {
+    BulkOperation.Start start =
+        new BulkOperation.Start(
+            tables.events().log().end(), tables.ledger().lastTicket(), nowMillis);
+    return new BulkOperation(number, zone, worker, command, start);
+  }
+
+  private void start(BulkOperation operation) {
+    operation.heldTasks = operation.isRecall() ? countHeld(operation) : 0;
+    tables.bulk().add(operation);
+  }
+
+  private Result leaveToJob(BulkOperation operation) {
     tables.jobs().add(new Rest(operation.number));
     return new Result.Running(operation.number);
   }
@@ -70,6 +86,8 @@ record BulkChanges(Tables tables, Lifecycle lifecycle, long nowMillis) {
   /** A task's {@code overdue} event tells a release whether it was overdue at the start. */
   private boolean mustWait(BulkOperation next) {
     return !tables.bulk().hasRoomIn(next.zone)
+        || tables.bulk().waitingIn(next.zone).stream()
+            .anyMatch(it -> it.number < next.number && (next.tag == null || it.takesTag(next.tag)))
         || tables.bulk().in(next.zone).stream().anyMatch(earlier -> mayShareTasks(earlier, next))
         || (next.command.getRelease().getState() == TaskState.OVERDUE
             && new OverdueEvents(tables).areWaiting());

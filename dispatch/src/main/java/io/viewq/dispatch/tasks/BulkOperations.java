@@ -8,6 +8,7 @@ import io.viewq.dispatch.store.Table;
 import io.viewq.protocol.wire.TaskState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +18,14 @@ import org.jspecify.annotations.Nullable;
 final class BulkOperations {
   static final int MOST_PER_ZONE = 8;
   static final int MOST_PER_GROUP = 64;
+  static final int MOST_WAITING_PER_ZONE = 32;
+  static final int MOST_WAITING_PER_GROUP = 128;
 
   private final List<BulkOperation> running = new ArrayList<>();
+
+  /** Those that have yet to begin, in the order of their entries. Their starts mean nothing. */
+  private final List<BulkOperation> waiting = new ArrayList<>();
+
   private final Indexes indexes;
   private boolean isStored;
 
@@ -30,7 +37,9 @@ final class BulkOperations {
     byte[] row = store.get(Table.ROWS, Keys.BULK_OPERATIONS.bytes());
     isStored = row != null;
     if (row != null) {
-      running.addAll(new RowReader(row).list(BulkOperation::read));
+      RowReader in = new RowReader(row);
+      running.addAll(in.list(BulkOperation::read));
+      waiting.addAll(in.list(BulkOperation::read));
     }
   }
 
@@ -38,7 +47,30 @@ final class BulkOperations {
     return running.size() < MOST_PER_GROUP && in(zone).size() < MOST_PER_ZONE;
   }
 
+  /** Returns whether there was room for it. */
+  boolean addWaiting(BulkOperation operation) {
+    return waiting.size() < MOST_WAITING_PER_GROUP
+        && waitingIn(operation.zone).size() < MOST_WAITING_PER_ZONE
+        && waiting.add(operation);
+  }
+
+  boolean isWaiting(BulkOperation operation) {
+    return waiting.contains(operation);
+  }
+
+  List<BulkOperation> waitingIn(String zone) {
+    return waiting.isEmpty()
+        ? List.of()
+        : waiting.stream().filter(it -> it.zone.equals(zone)).toList();
+  }
+
+  /** Whether a recall that has yet to begin would cover the task as it is. No claim may take it. */
+  boolean isAboutToBeRecalled(Task task) {
+    return !waiting.isEmpty() && waiting.stream().anyMatch(it -> it.isRecall() && it.matches(task));
+  }
+
   void add(BulkOperation operation) {
+    waiting.removeIf(it -> it.number == operation.number);
     running.add(operation);
   }
 
@@ -47,7 +79,10 @@ final class BulkOperations {
   }
 
   BulkOperation numbered(long number) {
-    return running.stream().filter(it -> it.number == number).findFirst().orElseThrow();
+    return Stream.concat(running.stream(), waiting.stream())
+        .filter(it -> it.number == number)
+        .findFirst()
+        .orElseThrow();
   }
 
   List<BulkOperation> in(String zone) {
@@ -107,14 +142,17 @@ final class BulkOperations {
   }
 
   void writeBack(Changes changes) {
-    if (!running.isEmpty()) {
+    boolean hasAny = !running.isEmpty() || !waiting.isEmpty();
+    if (hasAny) {
       RowWriter out = new RowWriter().unsigned(running.size());
       running.forEach(operation -> operation.write(out));
+      out.unsigned(waiting.size());
+      waiting.forEach(operation -> operation.write(out));
       changes.put(Table.ROWS, Keys.BULK_OPERATIONS.bytes(), out.finish());
     } else if (isStored) {
       changes.delete(Table.ROWS, Keys.BULK_OPERATIONS.bytes());
     }
-    isStored = !running.isEmpty();
+    isStored = hasAny;
   }
 
   private static boolean maySpare(BulkOperation operation, Task task) {

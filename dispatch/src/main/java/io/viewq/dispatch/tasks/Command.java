@@ -57,7 +57,7 @@ record Command(
     };
   }
 
-  private Result apply(Write write) throws Refusal {
+  private @Nullable Result apply(Write write) throws Refusal {
     return switch (write.getCommandCase()) {
       case CLAIM_TASK -> claimTask(write.getClaimTask());
 
@@ -180,9 +180,12 @@ record Command(
     return grant;
   }
 
-  private Result claimTask(ClaimTask claim) throws Refusal {
+  private @Nullable Result claimTask(ClaimTask claim) throws Refusal {
 
     Task task = unfinished(claim.getTask());
+    if (tables.bulk().isAboutToBeRecalled(task)) {
+      return null;
+    }
     QueueSettings settings = tables.queues().of(task).settings;
     boolean isReady = tables.states().of(task) == TaskState.READY;
     if (!isReady || holderOfLock(task.lock) != null || settings.getPaused()) {

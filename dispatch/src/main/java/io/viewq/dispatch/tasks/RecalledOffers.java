@@ -23,6 +23,9 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, String zone, long nowM
    * @param completing the ids of the held tasks that are completed just before the claim
    */
   Instruction.@Nullable Take clearWayFor(Instruction.Take claim, List<String> completing) {
+    if (!tables.bulk().waitingIn(zone).isEmpty() && meetsWaitingRecall(claim)) {
+      return null;
+    }
     if (tables.bulk().recallsIn(zone).isEmpty()) {
       return claim;
     }
@@ -67,6 +70,13 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, String zone, long nowM
         return null;
       }
     }
+  }
+
+  private boolean meetsWaitingRecall(Instruction.Take claim) {
+    List<IndexEntry> offers = new ClaimSearch(tables, zone).find(claim);
+    return offers == null
+        || offers.stream()
+            .anyMatch(it -> tables.bulk().isAboutToBeRecalled(tables.live().peek(it)));
   }
 
   private boolean hasReadyTask(String name) {

@@ -226,6 +226,11 @@ public final class TaskBoard {
     tables.events().log().noteSite(site);
   }
 
+  /** Whether one of the zone's operations with a {@code where} has yet to begin. */
+  boolean hasWaitingOperation(String zone) {
+    return !tables.bulk().waitingIn(zone).isEmpty();
+  }
+
   public Stranded stranded() {
     return tables.ledger().stranded;
   }

@@ -297,6 +297,9 @@ class WavesModelTest {
   private void expect(Reply first, Reply.Builder result) {
     if (first.equals(TestBoard.RUNNING)) {
       awaited.add(result.build());
+      if (calm.board.hasWaitingOperation(calm.zone)) {
+        finishJobs();
+      }
     } else {
       assertThat(first).isEqualTo(result.build());
     }
