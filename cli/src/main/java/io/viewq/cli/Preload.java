@@ -11,6 +11,7 @@ import java.io.File;
 import java.io.IOException;
 import java.net.URISyntaxException;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.jar.JarFile;
 import java.util.stream.Stream;
@@ -66,7 +67,7 @@ final class Preload {
     } catch (ClassNotFoundException e) {
       throw damaged(e);
     }
-    var _ = inBackground(Rehearsal::play);
+    var _ = inBackground(() -> Rehearsal.play(new SplittableRandom(1)));
   }
 
   /** A failure is left for the thread that needs the code, which meets it too and reports it. */

@@ -18,8 +18,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
-import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 
 /** All that a group needs of its hosts, for all its replicas on one thread and a made-up clock. */
 public class MemoryHost {
@@ -27,9 +27,13 @@ public class MemoryHost {
   /** Those that run. One that is taken out gets no ticks and no messages. */
   protected final Map<NodeId, Replica> replicas = new TreeMap<>();
 
-  private final SplittableRandom random = new SplittableRandom(1);
+  private final RandomGenerator random;
   private final Queue<Runnable> events = new ArrayDeque<>();
   private long nowMillis;
+
+  protected MemoryHost(RandomGenerator random) {
+    this.random = random;
+  }
 
   /** Starts a replica, which all the others trust. */
   protected final void start(
@@ -42,7 +46,7 @@ public class MemoryHost {
         new Environment(
             new Incarnation(random.nextLong(), random.nextLong()),
             Clock.following(() -> nowMillis),
-            random.split(),
+            random,
             journal,
             HostRecords.NONE,
             transportFrom(config.self()),

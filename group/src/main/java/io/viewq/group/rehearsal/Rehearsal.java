@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
@@ -36,11 +37,13 @@ public final class Rehearsal extends MemoryHost {
   private int appendsToLose;
   private long barriers;
 
-  private Rehearsal() {}
+  private Rehearsal(RandomGenerator random) {
+    super(random);
+  }
 
   /** Plays it once, and returns the group's views. */
-  public static List<View> play() {
-    Rehearsal group = new Rehearsal();
+  public static List<View> play(RandomGenerator random) {
+    Rehearsal group = new Rehearsal(random);
     group.found();
     group.loseSequencer(/* isSilent= */ true);
     group.loseSequencer(/* isSilent= */ false);

@@ -12,6 +12,7 @@ import io.viewq.group.message.Message;
 import io.viewq.group.rehearsal.MemoryHost;
 import io.viewq.group.replica.Replica;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 
@@ -33,6 +34,7 @@ final class CounterHost extends MemoryHost {
 
   /** Hosts one of several groups on the same nodes, whose memory it shares with the others. */
   CounterHost(IntFunction<EntryMemory> memoryOf) {
+    super(new SplittableRandom(1));
     this.memoryOf = memoryOf;
   }
 
