@@ -5,7 +5,7 @@ import unittest
 
 import yaml
 
-from cluster import ROOT, Cluster
+from cluster import ROOT, Cluster, eventually, viewq
 from contract import Contract
 
 RULES = yaml.safe_load((ROOT / "monitoring/alerts.yml").read_text())["groups"][0]["rules"]
@@ -16,6 +16,12 @@ class AlertsTest(unittest.TestCase):
     def test_rules_use_only_metrics_and_labels_that_a_node_exports(self) -> None:
         with Cluster(1, "--secure") as cluster:
             cluster.get("/v1/zones/z/queues")  # The histogram appears with the first request.
+            nodes = ("--nodes", cluster.nodes, "--ca", str(cluster.ca))
+            access = (*nodes, "--token-file", str(cluster.directory / "admin.token"))
+            # Each command opens a session, so the task ends in a crash loop, which has a metric.
+            for line in ["configure z q --max-attempts 1", "enqueue z q 1", *["claim z q"] * 3]:
+                viewq(*line.split(), "--worker", "robot", *access)
+            eventually(lambda: "crash_looping_tasks{" in cluster.text("/metrics"))
             samples = re.findall(r"^(\w+)(\{.*\})? ", cluster.text("/metrics"), re.MULTILINE)
         exported = {name: set(re.findall(r'(\w+)="', labels)) for name, labels in samples}
         exported["up"] = set()

@@ -114,7 +114,7 @@ class ReplyJsonTest {
                 + "'cancel_requested':false}],'next':'c','position':0}");
     assertThat(json(Reply.newBuilder().setQueue(queue)))
         .isEqualTo(
-            "{'queue':'q','ready':1,'delayed':0,'claimed':0,'overdue':0,'dead':0,'completed':0,"
+            "{'queue':'q','ready':1,'delayed':0,'blocked':0,'claimed':0,'overdue':0,'dead':0,'completed':0,"
                 + "'cancelled':0,'paused':false,'lease_ms':2,'max_attempts':0,'on_overdue':'hold',"
                 + "'position':0}");
   }
