@@ -50,3 +50,11 @@ On real processes, three nodes of 0.2.0 were upgraded and gained a site of three
 - Such a zone may also have had queues on an old disk. Without tokens, a group that is recovered from that disk serves it until it hears from the directory.
 - A directory that is recovered while no node with the newer map can reach it forgets the site. The site's nodes then keep their own map and log an error. Nothing can merge the two afterwards.
 - A node whose map is behind searches only the former owners for the site's prefix.
+
+### Why the first three stay open
+
+| limit | option | why not |
+|---|---|---|
+| Old events (`IdleZoneTest`) | Keep each zone that has events | Replicas may differ in `keep_events`, so each would make its own list. Events have no index by zone either, so one entry would read them all. The sequencer would have to search first and log the names, or a zone's feed would have to begin in its former group. |
+| Queues on an old disk (`IdleZoneTest`) | Have every zone wait for the directory, as requests with tokens do | It would close the hole, by deleting one condition of `Service.doubtAbout`. But the disk equals that of a group that gave nothing up, so no recovered group could serve without the directory, even in a cluster without sites. `OwnedZonesTest` and `SiteScenariosTest` demand that it does. Not tried. |
+| A forgotten site (`NewSitesTest`, on maps alone) | Have the recovery wait for every node | The old map names none of the site's nodes, so all the nodes that it knows can have answered. It is among the [assumptions](../docs/guarantees.md#about-operators). |

@@ -2,6 +2,7 @@ package io.viewq.dispatch;
 
 import io.viewq.dispatch.holders.HolderWaits;
 import io.viewq.dispatch.holders.Intake;
+import io.viewq.dispatch.tasks.EntryLimits;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Checkpoint;
@@ -18,6 +19,7 @@ import io.viewq.group.View;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.Request;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,8 +59,8 @@ final class FakeGroup implements Clock {
   long wallOriginMillis = 1_800_000_000_000L;
 
   final Node a;
-  final Node b = new Node(2, 64 << 20, plenty());
-  final Node c = new Node(3, 0, plenty());
+  final Node b;
+  final Node c;
   final List<Node> nodes;
 
   FakeGroup() {
@@ -67,8 +69,18 @@ final class FakeGroup implements Clock {
 
   /** Makes a group whose replica {@code a} shares its node's memory with other groups. */
   FakeGroup(RequestMemory memoryOfA) {
-    a = new Node(1, 1 << 20, memoryOfA);
+    this(memoryOfA, DispatchConfig.KEEP_EVENTS_MILLIS);
+  }
+
+  private FakeGroup(RequestMemory memoryOfA, long keepEventsMillis) {
+    a = new Node(1, 1 << 20, memoryOfA, keepEventsMillis);
+    b = new Node(2, 64 << 20, plenty(), keepEventsMillis);
+    c = new Node(3, 0, plenty(), keepEventsMillis);
     nodes = List.of(a, b, c);
+  }
+
+  static FakeGroup keepingEventsFor(Duration time) {
+    return new FakeGroup(plenty(), time.toMillis());
   }
 
   private static RequestMemory plenty() {
@@ -202,10 +214,20 @@ final class FakeGroup implements Clock {
     /** Rises with each start and each snapshot, after which earlier messages are not local. */
     private int era;
 
-    Node(int number, long cacheBytes, RequestMemory memory) {
+    Node(int number, long cacheBytes, RequestMemory memory, long keepEventsMillis) {
       this.memory = memory;
       id = new NodeId(number);
-      config = new DispatchConfig(42, 7, RETRY_WINDOW_MILLIS, DAY_MILLIS, cacheBytes);
+      config =
+          new DispatchConfig(
+              42,
+              7,
+              RETRY_WINDOW_MILLIS,
+              DAY_MILLIS,
+              EntryLimits.DEFAULT,
+              cacheBytes,
+              DispatchConfig.OVERRUN_BYTES,
+              0,
+              keepEventsMillis);
       start();
     }
 

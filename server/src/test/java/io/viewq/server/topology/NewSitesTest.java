@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster that was created with three nodes and no site. */
 class NewSitesTest {
@@ -63,6 +64,23 @@ class NewSitesTest {
       }
     }
     assertThat(cluster.map.zones().groupOf("a-b-old")).isLessThan(2);
+  }
+
+  /** The first nodes go back to before the site, whose own nodes go on with the newer map. */
+  @Test
+  @ExpectedToFail(
+      value = "the old map equals that of a cluster that never had the site",
+      withExceptions = AssertionError.class)
+  void aDirectoryThatHasForgottenASiteGivesItsZonesNoSecondOwner() {
+    Topology old = cluster.map;
+    open("a", List.of());
+
+    for (int group : old.dataGroups().toArray()) {
+      ZoneSet wanted = ZoneSets.wanted(old, group);
+      owned.put(group, ZoneSets.first(old, group).following(wanted, _ -> Stream.empty()));
+    }
+
+    assertThat(cluster.map.dataGroups().filter(group -> ownedBy(group).owns("a"))).hasSize(1);
   }
 
   @Test

@@ -1,0 +1,97 @@
+package io.viewq.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.dispatch.zones.Cession;
+import io.viewq.dispatch.zones.Cession.State;
+import io.viewq.dispatch.zones.ZoneSet;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Event;
+import io.viewq.protocol.wire.ReadEvents;
+import io.viewq.protocol.wire.Request;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * A zone's only task is done, and days later a site of its name is added. What leads up to each
+ * expected failure is checked before the test, where the mark does not excuse it.
+ */
+class IdleZoneTest {
+  private static final String ZONE = "yard";
+
+  private final FakeGroup owner = FakeGroup.keepingEventsFor(Duration.ofDays(7));
+
+  @BeforeEach
+  void theZoneIsGivenUpThoughItHasEvents() {
+    finishAndIdle(owner, enqueue(owner));
+    assertThat(events()).hasSize(3);
+    assertThat(addSite(owner)).containsEntry(ZONE, new Cession(5, State.MADE));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only queues and sessions keep a zone in its group",
+      withExceptions = AssertionError.class)
+  void theGroupThatHasItsEventsStillGivesThemToItsFeed() {
+    assertThat(events()).hasSize(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "without tokens, a zone with queues does not wait for the directory",
+      withExceptions = AssertionError.class)
+  void aGroupThatIsRecoveredToWhenItHadTheTaskDoesNotServeItAgain() {
+    FakeGroup oldDisks = new FakeGroup();
+    var _ = enqueue(oldDisks);
+    follow(oldDisks).isUp = false;
+    oldDisks.recover();
+
+    Client opening = send(oldDisks, Device.open("late"));
+    oldDisks.pass(2_500);
+
+    assertThat(opening.answer().hasSessionOpened()).isFalse();
+  }
+
+  private List<Event> events() {
+    Request read = Request.newBuilder().setReadEvents(ReadEvents.getDefaultInstance()).build();
+    return send(owner, read).answer().getEvents().getEventsList();
+  }
+
+  private static Device enqueue(FakeGroup group) {
+    Device robot =
+        new Device(send(group, Device.open("robot")).result().getSessionOpened().getSession());
+    send(group, robot.enqueue("x"));
+    return robot;
+  }
+
+  private static void finishAndIdle(FakeGroup group, Device robot) {
+    ClaimedTask task = send(group, robot.claim()).tasks().getFirst();
+    send(group, robot.completeAndClaim(task));
+    for (int hour = 0; hour < 72; hour++) {
+      group.leap(Duration.ofHours(1).toMillis());
+    }
+  }
+
+  /** Returns what the group reports to the directory. */
+  private static Map<String, Cession> addSite(FakeGroup group) {
+    FakeZoneSource directory = follow(group);
+    directory.wanted = new ZoneSet("", 0, 1, Set.of(), Map.of(ZONE, new Cession(5, State.ASKED)));
+    group.pass(2L * Dispatcher.TICK_MILLIS);
+    return directory.reports;
+  }
+
+  private static FakeZoneSource follow(FakeGroup group) {
+    FakeZoneSource directory = new FakeZoneSource();
+    group.nodes.forEach(node -> node.dispatcher.setZoneSource(directory));
+    return directory;
+  }
+
+  private static Client send(FakeGroup group, Request request) {
+    return group.a.send(request.toBuilder().setZone(ZONE).build());
+  }
+}
