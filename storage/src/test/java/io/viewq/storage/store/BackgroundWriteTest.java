@@ -193,7 +193,8 @@ class BackgroundWriteTest {
   @ValueSource(booleans = {false, true})
   void aCrashBeforeTheSwitchLeavesNoRowForTheNextSnapshot(boolean hasAmpleRoom, @TempDir Path image)
       throws Exception {
-    try (RocksStores stores = open(true)) {
+    Database database = new Database(root, true, 64 << 20, _ -> {});
+    try (RocksStores stores = storesOn(database)) {
       stores.takeSnapshotsWhile(_ -> true, () -> hasAmpleRoom);
       stores.store(0).write(at(1), _ -> {});
       Restore restore = receive(stores.store(0), 7, key(1));
@@ -201,11 +202,7 @@ class BackgroundWriteTest {
       while (committing.isAlive() && committing.getState() != Thread.State.WAITING) {
         Thread.sleep(1);
       }
-      try (Stream<Path> files = Files.list(root)) {
-        for (Path file : files.toList()) {
-          Files.copy(file, image.resolve(file.getFileName()));
-        }
-      }
+      copyCrashImage(database, image);
       heldBack.removeFirst().run();
       committing.join();
     }
@@ -274,8 +271,23 @@ class BackgroundWriteTest {
     return restore;
   }
 
+  /** A crash leaves the files of one moment, so no flush or compaction may run during the copy. */
+  private void copyCrashImage(Database database, Path image) throws Exception {
+    database.rocks().pauseBackgroundWork();
+    try (Stream<Path> files = Files.list(root)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, image.resolve(file.getFileName()));
+      }
+    } finally {
+      database.rocks().continueBackgroundWork();
+    }
+  }
+
   private RocksStores open(boolean create) throws IOException {
-    Database database = new Database(root, create, 64 << 20, _ -> {});
+    return storesOn(new Database(root, create, 64 << 20, _ -> {}));
+  }
+
+  private RocksStores storesOn(Database database) throws IOException {
     database.clearIncoming();
     database.write(Catalog::putFormat);
     database.flush();
