@@ -146,7 +146,7 @@ final class CommandCheck {
 
   private void completions(Complete complete) throws InvalidRequestException {
     if (!complete.getTask().isEmpty() || complete.getToken() != 0 || complete.hasResult()) {
-      throw invalid("With `tasks`, give `task`, `token` and `result` only inside its entries.");
+      throw Fields.outsideTasks();
     }
     if (complete.getSerializedSize() > Limits.REQUEST_BYTES) {
       throw tasksTooLarge();

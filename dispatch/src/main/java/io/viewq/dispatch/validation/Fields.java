@@ -26,6 +26,11 @@ public final class Fields {
 
   private Fields() {}
 
+  /** Refuses a {@code complete} for many tasks that also has the fields for a single one. */
+  public static InvalidRequestException outsideTasks() {
+    return invalid("With `tasks`, give `task`, `token` and `result` only inside its entries.");
+  }
+
   /** Checks the name of a zone, queue, worker, new task or lock. */
   public static String name(String field, String name) throws InvalidRequestException {
     if (name.isEmpty()) {

@@ -188,6 +188,10 @@ final class Commands {
       if (token == null && !complete.getTask().isEmpty() && complete.getTasksCount() == 0) {
         throw invalid("`token` is missing. Add it.");
       }
+      // Later checks cannot tell a token of 0 from none.
+      if (token != null && complete.getTasksCount() > 0) {
+        throw Fields.outsideTasks();
+      }
       return write.setComplete(token == null ? complete : complete.setToken(token));
     }
   }

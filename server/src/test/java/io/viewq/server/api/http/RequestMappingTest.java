@@ -171,6 +171,7 @@ class RequestMappingTest {
           cancel    | {'task':null}                           | `task` is missing
           cancel    | {'task':'\\ud800'}                      | surrogate
           extend    | {'task':'a'}                            | `token` is missing
+          complete  | {'tasks':[{'task':'a','token':1}],'token':0} | only inside its entries
           extend    | {'task':'a','token':1.0}                | `token` must be an integer
           extend    | {'task':'a','token':'1'}                | `token` must be an integer
           extend    | {'task':'a','token':9223372036854775808}| `token` is far out of range
