@@ -128,6 +128,24 @@ test("no row slides under the finger when the last one leaves", async (t) => {
   assert.equal(await neighbour.isEnabled(), false, "it slid when the gap closed");
 });
 
+test("no row slides as its task grows older", async (t) => {
+  const page = await openWithStranded(t, "older", [1]);
+  await aimAt(releaseButton(page, "older-1"));
+
+  for (let width = 320; width <= 430; width += 10) {
+    await page.setViewportSize({ ...PHONE.viewport, width });
+    const heights = await page.locator("#stranded").evaluate((list) =>
+      ["9 s ", "119 s ", "119 min ", "100 days "].map((text) => {
+        for (const age of list.querySelectorAll("[data-since]")) {
+          age.textContent = text;
+        }
+        return list.scrollHeight;
+      }),
+    );
+    assert.equal(new Set(heights).size, 1, `heights of ${heights} at a width of ${width}`);
+  }
+});
+
 test("a row that is pushed along cannot be pressed at once", async (t) => {
   const page = await openWithStranded(t, "pushed", [1]);
   await aimAt(releaseButton(page, "pushed-1"));
