@@ -18,6 +18,17 @@ supersession: with a short retry window, a later operation's result can expire w
 
 A waiting call is parked at its replica. Deferring it again and again would have filled the log, and marked its first answer as a replay. A timer message ends one operation at most, since no two writes may share a position.
 
+## Waiting calls kept a lagging sequencer behind
+
+In one simulated run, an `update` with `where` stayed undecided for 120 s. The sequencer applied about 23 entries a second, lagged by 2 s, and so did not serve and sent no timer message. Both followers held deferred calls.
+A deferred call rests as long as its entry took, which was next to nothing there, so their copies came as fast as the sequencer applied them. It never caught up.
+
+Now, once calls have been deferred for 500 ms while a timer message is due, a replica sends them only every 250 ms until one comes. That is the longest rest there was before, so no single pause grows.
+With an entry ordered each millisecond, `RunningOperationsTest` counted 1,000 copies a second before, and allows 4. On the failing build, the seed with only this change has the same trace up to 60.1 s. The sequencer sends again within 4 s, and the run passes.
+
+Two options were not built. A lagging sequencer could send timer messages, but it would judge gaps and leases by an old state. Calls could be sent only after a timer message, but a deferred holder keeps its lease by its copies.
+New requests that outrun the sequencer for good would still keep it from sending timer messages. That overload was not tested.
+
 ## Forgotten queues
 
 After 51,000 reply queues, a zone could not be listed. A busy queue runs empty after every task, so an index of empty queues would cost each task two changes. Instead a queue has at most one alarm, which a new task leaves alone.

@@ -8,7 +8,7 @@ package io.viewq.dispatch;
  */
 final class Rest {
   /** A stall of this replica must not keep the work waiting as long again. */
-  private static final long LONGEST_MILLIS = 250;
+  static final long LONGEST_MILLIS = 250;
 
   private final long burstMillis;
   private long endMillis = Long.MIN_VALUE;

@@ -183,11 +183,13 @@ final class Service {
 
   /** Takes whether any of the entry's operations was deferred, and whether it ran timers. */
   void endEntry(boolean hasDeferred, boolean hasTimer) {
-    if (hasDeferred) {
-      deferred.noteEntry(entryBeganMillis, clock.monotonicMillis());
-    }
     if (hasTimer) {
       timekeeper.noteEntry(entryBeganMillis, clock.monotonicMillis());
+      deferred.noteTimer();
+    }
+    if (hasDeferred) {
+      boolean isTimerDue = state.nextTimerMillis() <= state.checkpoint().timeMillis();
+      deferred.noteEntry(entryBeganMillis, clock.monotonicMillis(), isTimerDue);
     }
   }
 

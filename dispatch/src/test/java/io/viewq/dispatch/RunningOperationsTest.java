@@ -168,6 +168,38 @@ class RunningOperationsTest extends GroupScenario {
   }
 
   @Test
+  void aWriteThatWaitsForItLetsALaggingSequencerCatchUp() {
+    a.setServing(false);
+    a.hearing = false;
+    Request update =
+        write(manager, it -> it.setUpdate(Update.newBuilder().setWhere(WAVE).setPriority(1)));
+    Client updated = b.send(update);
+    b.sending = false;
+    Client next =
+        b.send(Device.edit(manager.enqueue("x"), it -> it.setAfter(update.getWrite().getSeq())));
+
+    orderEachMillisecondForASecond(b);
+    int entries = group.logSize();
+    orderEachMillisecondForASecond(b);
+    assertThat(group.logSize() - entries).as("copies in a second").isBetween(1, 4);
+
+    a.hearing = true;
+    a.setServing(true);
+    b.sending = true;
+    letItEnd();
+    group.pass(250);
+    assertThat(updated.result().getUpdated()).isEqualTo(TASKS);
+    assertThat(next.result().getPosition()).isGreaterThan(updated.result().getPosition());
+  }
+
+  private void orderEachMillisecondForASecond(FakeGroup.Node sender) {
+    for (int millis = 0; millis < 1_000; millis++) {
+      sender.sendOutbox();
+      group.leap(1);
+    }
+  }
+
+  @Test
   @ExpectedToFail(
       value = "recalled tasks stay in claim order until the recall reaches them",
       withExceptions = AssertionError.class)
