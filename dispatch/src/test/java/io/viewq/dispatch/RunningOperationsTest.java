@@ -214,6 +214,30 @@ class RunningOperationsTest extends GroupScenario {
     assertThat(claim.taskIds()).containsExactly("behind");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "each copy of the completion moves its leases ahead of the recall's cursor",
+      withExceptions = AssertionError.class)
+  void aRecallEndsThoughACompletionOfManyOfItsTasksWaitsForIt() {
+    Claim.Builder many = Claim.newBuilder().addQueues(Device.QUEUE).setMax(1_000).setLeaseMs(5_000);
+    Complete.Builder all = Complete.newBuilder();
+    for (ClaimedTask task : b.send(manager.claim(0, many)).tasks()) {
+      all.addTasks(Completion.newBuilder().setTask(task.getId()).setToken(task.getToken()));
+    }
+    Request recall = recall();
+    Client recalled = b.send(recall);
+    b.sending = false;
+    b.send(write(manager, it -> it.setComplete(all).setAfter(recall.getWrite().getSeq())));
+
+    for (int messages = 0; messages < 30; messages++) { // Steps for five times as many tasks.
+      a.sendOutbox();
+      b.sendOutbox();
+      group.leap(1);
+    }
+
+    assertThat(recalled.isWaiting()).as("the recall still runs").isFalse();
+  }
+
   /** See {@link ResultDigestTest}. It also pins which tasks each entry changes. */
   @Test
   void theDigestOfAWavesWorkloadNeverChanges() {
