@@ -262,13 +262,14 @@ for (const [zone, isRefused] of Object.entries({ slow: false, refused: true })) 
     const page = await openDashboard(t);
     const letGo = await delayRelease(page, zone);
     await openRelease(page, `${zone}-1`);
+    // Not while the request is held: a command can take longer than the page waits for an answer.
+    if (isRefused) {
+      cluster.run("release", zone, `${zone}-1`);
+    }
     await press(page, "Release");
     await press(page, "Close");
     await openRelease(page, `${zone}-2`);
 
-    if (isRefused) {
-      cluster.run("release", zone, `${zone}-1`);
-    }
     letGo();
 
     await sees(page, "#notices", RegExp(`${zone}-1 .* was ${isRefused ? "not " : ""}released`));
