@@ -52,3 +52,8 @@ A model test compares a slow recall, with commands and reads between its steps, 
 Neither has found a fault in the board so far. At commit 3de36c9e, seed 176 ends in a timeout, waiting for every replica to be ready in one full view; the cause is not known. The four planted bugs of waves have not yet been seen caught. Two checkers were at first wrong about a completion of many tasks: one took a refused one for done, and one did not know that a deferred one keeps its leases.
 
 A disk of 64 MiB, filled with tasks of one byte and UUIDs for ids, drains by a recall and by claims while all its events are kept.
+
+## A recall chased a renewed lease
+
+Seed 498 never decided a recall. Held tasks are walked in the order of their leases, and the job had one step a turn. One holder renewed between every two turns, which put its task ahead of the cursor again.
+A turn now passes up to 128 held tasks that need no change without using a step. More renewals than that in every turn can still outrun it (`RenewalsDuringRecallTest`). The whole cure is to store the last lease's rank on entering a queue's held tasks, and to stop there.
