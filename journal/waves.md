@@ -57,3 +57,25 @@ A disk of 64 MiB, filled with tasks of one byte and UUIDs for ids, drains by a r
 
 Seed 498 never decided a recall. Held tasks are walked in the order of their leases, and the job had one step a turn. One holder renewed between every two turns, which put its task ahead of the cursor again.
 A turn now passes up to 128 held tasks that need no change without using a step. More renewals than that in every turn can still outrun it (`RenewalsDuringRecallTest`). The whole cure is to store the last lease's rank on entering a queue's held tasks, and to stop there.
+
+## Holes in the waiting line
+
+A test on real processes found three in the operations that wait behind another. Each has a case in `OverlappingOperationsTest`.
+
+| hole | cause | now |
+|---|---|---|
+| A claim on two queues took 102 to 159 tasks of a waiting recall | It was checked against the first queue's tasks, which another recall then took out of the claim | Each rehearsal is checked |
+| A waiting release took a task from a later holder | It took its ticket when it began | It keeps that of its first entry |
+| A waiting recall cancels later tasks | A task can be pending in only one operation, so the start must be renewed | A known issue |
+
+## At full load
+
+Commit `2659c9d5` ran `--scenario recall` three times on a quiet machine: 50,000 of 10 million tasks, at 30,000 operations a second. Every answer was right.
+
+| | done after, ms | p99 of the group's claims, ms |
+|---|---|---|
+| Update | 3,206; 3,043; 3,798 | 451; 271; 329 |
+| Recall | 1,697; 1,805; 2,419 | 82; 86; 116 |
+
+The targets of 2 s and 50 ms are missed. With `--scenario steps` at `8b6b0acd` and a million tasks, the group's longest claim took 197 to 471 ms against a target of 100.
+Neither has been traced. Both run as jobs, so the share of the busiest group's thread that a job takes is the first suspect.

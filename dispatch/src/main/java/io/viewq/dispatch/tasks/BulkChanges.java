@@ -25,7 +25,7 @@ record BulkChanges(Tables tables, Lifecycle lifecycle, long nowMillis) {
         if (changes.mustWait(operation)) {
           return this;
         }
-        operation = changes.asOfNow(number, operation.zone, operation.worker, operation.command);
+        operation = changes.afterWaiting(operation);
         changes.start(operation);
       }
       if (!changes.advance(operation)) {
@@ -44,7 +44,13 @@ record BulkChanges(Tables tables, Lifecycle lifecycle, long nowMillis) {
 
   /** Returns null, having changed nothing, if too many commands wait already. */
   @Nullable Result begin(String zone, String worker, Write command) {
-    BulkOperation operation = asOfNow(tables.ledger().nextQueueNumber(), zone, worker, command);
+    BulkOperation operation =
+        new BulkOperation(
+            tables.ledger().nextQueueNumber(),
+            zone,
+            worker,
+            command,
+            startNow(tables.ledger().lastTicket()));
     if (mustWait(operation)) {
       return tables.bulk().addWaiting(operation) ? leaveToJob(operation) : null;
     }
@@ -57,11 +63,16 @@ record BulkChanges(Tables tables, Lifecycle lifecycle, long nowMillis) {
     return isOver ? operation.result() : leaveToJob(operation);
   }
 
-  private BulkOperation asOfNow(long number, String zone, String worker, Write command) {
-    BulkOperation.Start start =
-        new BulkOperation.Start(
-            tables.events().log().end(), tables.ledger().lastTicket(), nowMillis);
-    return new BulkOperation(number, zone, worker, command, start);
+  /** A release keeps the ticket of its first entry, so that it spares whoever claimed meanwhile. */
+  private BulkOperation afterWaiting(BulkOperation waited) {
+    long ticket =
+        waited.command.hasRelease() ? waited.start.ticket() : tables.ledger().lastTicket();
+    return new BulkOperation(
+        waited.number, waited.zone, waited.worker, waited.command, startNow(ticket));
+  }
+
+  private BulkOperation.Start startNow(long lastTicket) {
+    return new BulkOperation.Start(tables.events().log().end(), lastTicket, nowMillis);
   }
 
   private void start(BulkOperation operation) {

@@ -23,7 +23,7 @@ final class BulkOperations {
 
   private final List<BulkOperation> running = new ArrayList<>();
 
-  /** Those that have yet to begin, in the order of their entries. Their starts mean nothing. */
+  /** Those that have yet to begin, in the order of their entries. */
   private final List<BulkOperation> waiting = new ArrayList<>();
 
   private final Indexes indexes;

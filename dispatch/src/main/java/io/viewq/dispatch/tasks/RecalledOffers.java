@@ -23,7 +23,8 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, String zone, long nowM
    * @param completing the ids of the held tasks that are completed just before the claim
    */
   Instruction.@Nullable Take clearWayFor(Instruction.Take claim, List<String> completing) {
-    if (!tables.bulk().waitingIn(zone).isEmpty() && meetsWaitingRecall(claim)) {
+    if (!tables.bulk().waitingIn(zone).isEmpty()
+        && mustWait(new ClaimSearch(tables, zone).find(claim))) {
       return null;
     }
     if (tables.bulk().recallsIn(zone).isEmpty()) {
@@ -56,7 +57,7 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, String zone, long nowM
                   .filter(name -> refilled.contains(name) || hasReadyTask(name))
                   .toList());
       List<IndexEntry> offers = new ClaimSearch(tables, zone).find(claim);
-      if (offers == null) {
+      if (offers == null || mustWait(offers)) {
         return null;
       }
       int stepsBefore = tables.budget().stepsLeft();
@@ -72,8 +73,8 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, String zone, long nowM
     }
   }
 
-  private boolean meetsWaitingRecall(Instruction.Take claim) {
-    List<IndexEntry> offers = new ClaimSearch(tables, zone).find(claim);
+  /** Whether the search was cut short, or found a task of a recall that has yet to begin. */
+  private boolean mustWait(@Nullable List<IndexEntry> offers) {
     return offers == null
         || offers.stream()
             .anyMatch(it -> tables.bulk().isAboutToBeRecalled(tables.live().peek(it)));
