@@ -76,3 +76,8 @@ At a third of the `floor` load, on that busy machine, three trials read 102,000,
 The checker's model predicts every write's events exactly: their order, position, kind, queue, attempt, holder and writer. No client sees a timer, so for the end of a lease it checks less: that the task was held, that no
 lease ends twice, and that each end which an answer showed is there. Three readers of each zone must also agree in every field. Comparing readers alone would have been simpler, but they all read one store, and would agree on an event
 that was never written. The first run, with 11 faults and 88,983 events read, found nothing. `FeedsTest` loses, repeats and swaps each event of a story in turn.
+
+## The feed at full load
+
+Three runs of `feed` at `8b6b0acd`, on a quiet machine with a million tasks, missed both targets. One reader got 84,596, 90,215 and 94,239 events a second.
+A waiting reader had an event after 166, 252 and 145 ms at p99, and 45 to 52 at p50.

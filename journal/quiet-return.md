@@ -57,3 +57,15 @@ The compiler's flags against speculation stay. The rehearsal covers only `group`
 
 About 45 ms pass until a majority doubts the node, since the limit learns from the nodes' own hiccups. The flush and the first entries after it are eight hops and three syncs, each of which waits for a pass
 of a busy thread: 30 to 40 ms. The backlog takes the rest. Shorter passes shorten all three.
+
+## With 10 million tasks
+
+Commit `9a9ae049` ran `silent` at 30,000 operations a second on a quiet machine: three trials on each of three clusters. Every answer was right, and no healthy member was removed.
+
+| longest wait, ms | trials | median | worst |
+|---|---|---|---|
+| At the fault | 110, 87, 144; 122, 104, 111; 171, 91, 106 | 110 | 171 |
+| At the return | 557, 112, 216; 63, 348, 176; 160, 150, 99 | 160 | 557 |
+| Either | | 171 | 557 |
+
+The fault alone is within 120 and 250 ms, and the return is not. The worst wait was again that of a device which woke 0.45 s after the node.
