@@ -8,7 +8,7 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** A task's payload: a JSON string of 128 bytes, with the task's number and then random text. */
 public final class Payloads {
-  private static final int BYTES = 128;
+  public static final int BYTES = 128;
   private static final int DIGITS = 16;
 
   private Payloads() {}

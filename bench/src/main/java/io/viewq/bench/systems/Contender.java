@@ -11,7 +11,11 @@ public enum Contender {
   /** With {@code sync_interval: always}, and so as durable as viewq. */
   NATS_SYNC(64),
   RABBITMQ(64),
-  JGROUPS(4_096);
+  JGROUPS(4_096),
+  /** Its threads never sleep, so it keeps twenty cores busy at any load. */
+  AERON(4_096),
+  /** Idle threads sleep, which spares the CPU. */
+  AERON_LEAN(4_096);
 
   private final int sessionsForOneQueue;
 
@@ -31,6 +35,7 @@ public enum Contender {
       case NATS, NATS_SYNC -> new NatsQueues(parent, this == NATS_SYNC).start(queues);
       case RABBITMQ -> new RabbitQueues(parent).start(queues);
       case JGROUPS -> new JGroupsQueues(parent).start(queues);
+      case AERON, AERON_LEAN -> new AeronQueues(parent, this == AERON_LEAN).start(queues);
     };
   }
 }

@@ -2,7 +2,6 @@ package io.viewq.bench.systems;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.viewq.bench.load.Payloads;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -26,17 +25,10 @@ final class JGroupsQueues extends OtherQueues<FrameLink> {
   @Override
   void startServers(int queues) throws IOException, InterruptedException {
     for (int node = 0; node < NODES; node++) {
-      servers.start(
+      servers.startJava(
           "n" + node,
-          Map.of(),
-          Path.of(System.getProperty("java.home"), "bin", "java").toString(),
           "-Xms2g",
           "-Xmx2g",
-          "-XX:+AlwaysPreTouch",
-          "-XX:ActiveProcessorCount=" + Servers.THREADS,
-          "-Djava.net.preferIPv4Stack=true",
-          "-cp",
-          System.getProperty("java.class.path"),
           JGroupsServer.class.getName(),
           Integer.toString(node),
           Integer.toString(queues),
@@ -65,44 +57,15 @@ final class JGroupsQueues extends OtherQueues<FrameLink> {
 
   @Override
   public Session open(int queue, int connection) {
-    return new Caller(queue, connections.get(connection));
-  }
-
-  private final class Caller implements Session {
-    private final int queue;
-    private final FrameLink link;
-    private long nextId = (long) sessions.incrementAndGet() << Integer.SIZE;
-    private long claimed;
-
-    Caller(int queue, FrameLink link) {
-      this.queue = queue;
-      this.link = link;
-    }
-
-    @Override
-    public void enqueue(long task) throws Exception {
-      call(JGroupsServer.ENQUEUE, Payloads.of(task));
-    }
-
-    @Override
-    public long claim() throws Exception {
-      byte[] task = call(JGroupsServer.CLAIM, new byte[0]);
-      claimed = task.length == 0 ? NO_TASK : Payloads.taskOf(task);
-      return claimed;
-    }
-
-    @Override
-    public void complete() throws Exception {
-      call(JGroupsServer.COMPLETE, ByteBuffer.allocate(Long.BYTES).putLong(claimed).array());
-    }
-
-    private byte[] call(byte verb, byte[] body) throws Exception {
-      long id = nextId++;
-      CompletableFuture<byte[]> reply = new CompletableFuture<>();
-      pending.put(id, reply);
-      ByteBuffer request = ByteBuffer.allocate(1 + Long.BYTES + 1 + body.length);
-      link.send(request.put((byte) queue).putLong(id).put(verb).put(body).array());
-      return reply.get(TIMEOUT.toNanos(), NANOSECONDS);
-    }
+    FrameLink link = connections.get(connection);
+    return new MinimalSession(
+        sessions.incrementAndGet(),
+        (id, verb, body) -> {
+          CompletableFuture<byte[]> reply = new CompletableFuture<>();
+          pending.put(id, reply);
+          ByteBuffer request = ByteBuffer.allocate(1 + Long.BYTES + 1 + body.length);
+          link.send(request.put((byte) queue).putLong(id).put(verb).put(body).array());
+          return reply.get(TIMEOUT.toNanos(), NANOSECONDS);
+        });
   }
 }

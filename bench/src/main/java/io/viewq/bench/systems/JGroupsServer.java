@@ -1,6 +1,9 @@
 package io.viewq.bench.systems;
 
 import static io.viewq.bench.load.Queues.NODES;
+import static io.viewq.bench.systems.MinimalSession.CLAIM;
+import static io.viewq.bench.systems.MinimalSession.COMPLETE;
+import static io.viewq.bench.systems.MinimalSession.ENQUEUE;
 import static java.util.stream.Collectors.joining;
 
 import io.viewq.bench.load.Payloads;
@@ -39,9 +42,6 @@ import org.jgroups.Receiver;
 public final class JGroupsServer {
   static final int FIRST_CLIENT_PORT = 17700;
   static final String READY = "The server is ready.";
-  static final byte ENQUEUE = 0;
-  static final byte CLAIM = 1;
-  static final byte COMPLETE = 2;
 
   private static final int FIRST_GROUP_PORT = 17800;
   private static final byte[] NOTHING = {};

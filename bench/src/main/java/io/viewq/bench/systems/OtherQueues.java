@@ -22,10 +22,14 @@ abstract class OtherQueues<C extends AutoCloseable> implements Queues {
 
   abstract void create(int queue) throws Exception;
 
+  int connectionCount() {
+    return CONNECTIONS;
+  }
+
   final Queues start(int queues) throws Exception {
     try {
       startServers(queues);
-      for (int i = 0; i < CONNECTIONS; i++) {
+      for (int i = 0; i < connectionCount(); i++) {
         connections.add(connect(i % NODES));
       }
       for (int queue = 0; queue < queues; queue++) {
@@ -44,7 +48,7 @@ abstract class OtherQueues<C extends AutoCloseable> implements Queues {
   }
 
   @Override
-  public final void close() throws IOException {
+  public void close() throws IOException {
     // First, since an overloaded server would take long over the goodbyes.
     servers.close();
     for (C connection : connections) {

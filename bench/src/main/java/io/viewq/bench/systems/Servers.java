@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Another system's processes, with all their files in one temporary directory. */
 final class Servers implements AutoCloseable {
@@ -36,6 +37,19 @@ final class Servers implements AutoCloseable {
         new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(logOf(name).toFile());
     process.environment().putAll(environment);
     children.put(name, new Child(process));
+  }
+
+  /** Starts a JVM on this one's class path. */
+  void startJava(String name, String... arguments) throws IOException {
+    Stream<String> java =
+        Stream.of(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-XX:+AlwaysPreTouch",
+            "-XX:ActiveProcessorCount=" + THREADS,
+            "-Djava.net.preferIPv4Stack=true",
+            "-cp",
+            System.getProperty("java.class.path"));
+    start(name, Map.of(), Stream.concat(java, Stream.of(arguments)).toArray(String[]::new));
   }
 
   /** Waits until the process has logged that text. */
