@@ -2,6 +2,7 @@ package io.viewq.cli;
 
 import io.viewq.cli.text.Json;
 import io.viewq.cli.text.Terminal;
+import io.viewq.dispatch.levels.LevelException;
 import io.viewq.fleet.FleetException;
 import io.viewq.server.config.ConfigException;
 import java.io.IOException;
@@ -41,7 +42,7 @@ final class Failures {
     String message = String.valueOf(failure.getMessage());
     return switch (failure) {
       case CommandException e -> fail(e.exitCode(), message);
-      case ConfigException _ -> fail(ExitCode.USAGE, message);
+      case ConfigException _, LevelException _ -> fail(ExitCode.USAGE, message);
       case FleetException _ -> fail(ExitCode.FAILED, message);
       case IOException _, UncheckedIOException _ -> fail(ExitCode.FAILED, failure.toString());
       default -> {

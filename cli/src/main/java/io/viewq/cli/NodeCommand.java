@@ -2,6 +2,7 @@ package io.viewq.cli;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.viewq.dispatch.levels.LevelException;
 import io.viewq.server.Node;
 import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.NodeConfig;
@@ -103,10 +104,21 @@ final class NodeCommand implements Callable<Integer> {
   /** Runs no shutdown hook: a node that has failed must not hand over or save anything. */
   private static void crash(Throwable cause) {
     try {
+      haltIfTooOld(cause);
       LoggerFactory.getLogger(NodeCommand.class)
           .error("halting: thread {} failed", Thread.currentThread().getName(), cause);
     } finally {
       halt(ExitCode.FAILED);
+    }
+  }
+
+  /** That is a mistake, which no restart would mend. */
+  private static void haltIfTooOld(Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof LevelException) {
+        LoggerFactory.getLogger(NodeCommand.class).error("halting: {}", cause.getMessage());
+        halt(ExitCode.USAGE);
+      }
     }
   }
 

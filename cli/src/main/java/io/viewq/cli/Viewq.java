@@ -10,6 +10,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.viewq.cli.text.Terminal;
 import io.viewq.client.OperationId;
+import io.viewq.dispatch.levels.Program;
 import io.viewq.fleet.driver.Part;
 import io.viewq.fleet.scenario.Scenario;
 import io.viewq.protocol.wire.ClaimOrder;
@@ -24,7 +25,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -247,12 +247,10 @@ public final class Viewq {
             .orElseThrow(() -> new TypeConversionException("expected one of " + byWord.keySet()));
   }
 
-  /** Reads the version from the jar's manifest. */
   static final class Version implements IVersionProvider {
     @Override
     public String[] getVersion() {
-      String version = Viewq.class.getPackage().getImplementationVersion();
-      return new String[] {"viewq " + Objects.requireNonNullElse(version, "(not packaged)")};
+      return new String[] {"viewq " + Program.CURRENT.version()};
     }
   }
 }

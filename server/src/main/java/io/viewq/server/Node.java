@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.EventLoopGroup;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.viewq.dispatch.levels.LevelException;
 import io.viewq.dispatch.store.ChangedSettingException;
 import io.viewq.group.Clock;
 import io.viewq.group.View;
@@ -90,10 +91,11 @@ public final class Node implements AutoCloseable {
   public static Node start(
       NodeConfig config, MapSeed seed, Path data, Sizing sizing, Consumer<Throwable> failed)
       throws IOException {
+    MapCache.checkLevel(config.program(), seed, data);
     Deque<Runnable> closers = new ArrayDeque<>();
     try {
       return new Node(config, seed, data, sizing, failed, closers);
-    } catch (IOException | ConfigException e) {
+    } catch (IOException | ConfigException | LevelException e) {
       closers.forEach(Runnable::run);
       throw e;
     } catch (ChangedSettingException e) {

@@ -38,6 +38,13 @@ record NodeAdministration(ClusterConfig cluster, Directory directory, Host host,
           .propose(proposal.asDryRun())
           .thenCompose(plan -> addIfOwnersAnswer(proposal, plan));
     }
+    if (proposal.change() instanceof Change.Upgrade) {
+      return directory
+          .askPrograms()
+          .thenApply(Change.Upgrade::new)
+          .thenApply(it -> new Proposal(it, proposal.dryRun(), proposal.force(), proposal.token()))
+          .thenCompose(directory::propose);
+    }
     CompletableFuture<Verdict> made = directory.propose(proposal);
     return proposal.change() instanceof Change.Revoke(var ids) && !proposal.dryRun()
         ? made.thenCompose(verdict -> confirm(ids, verdict))

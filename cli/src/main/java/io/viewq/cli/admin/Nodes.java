@@ -17,7 +17,6 @@ import io.viewq.server.api.LogEnds;
 import io.viewq.server.config.Address;
 import io.viewq.server.topology.MapPage;
 import io.viewq.server.topology.Topology;
-import io.viewq.server.topology.TopologyJson;
 import java.net.ConnectException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -140,7 +139,7 @@ final class Nodes implements AutoCloseable {
   /** Like {@link #survey}, with what a recovery would go on from. */
   RecoveryPlan planRecovery() {
     List<NodeReport> reports = await(askAll());
-    Topology whole = wholeMap();
+    Topology whole = MapPage.read(mapPage()).map();
     return RecoveryPlan.of(map, whole, reports, await(askDirectory(whole, reports)));
   }
 
@@ -152,8 +151,11 @@ final class Nodes implements AutoCloseable {
 
   /** The clients' map leaves out the directory, and where groups are going. */
   private Topology wholeMap() {
-    JsonNode page = askContact("/v1/cluster/map", JsonNode.class, TIMEOUT);
-    return TopologyJson.MAPPER.treeToValue(page, MapPage.class).map();
+    return MapPage.readKnownPart(mapPage()).map();
+  }
+
+  private JsonNode mapPage() {
+    return askContact("/v1/cluster/map", JsonNode.class, TIMEOUT);
   }
 
   private List<CompletableFuture<NodeReport>> askDirectory(

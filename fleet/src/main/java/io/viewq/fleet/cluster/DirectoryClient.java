@@ -195,8 +195,7 @@ public final class DirectoryClient implements AutoCloseable {
   }
 
   private static Optional<MapPage> mapIn(JsonNode json, long leastVersion) {
-    return Optional.of(TopologyJson.MAPPER.treeToValue(json, MapPage.class))
-        .filter(page -> page.map().version() >= leastVersion);
+    return Optional.of(MapPage.read(json)).filter(page -> page.map().version() >= leastVersion);
   }
 
   private <T> T persist(

@@ -1,10 +1,15 @@
 package io.viewq.server.config;
 
+import io.viewq.dispatch.levels.Program;
 import io.viewq.group.NodeId;
 import java.net.InetSocketAddress;
 
-/** All that one node is told. */
-public record NodeConfig(NodeId self, ClusterConfig cluster) {
+/** All that one node is told, and the release that it runs. */
+public record NodeConfig(NodeId self, ClusterConfig cluster, Program program) {
+  public NodeConfig(NodeId self, ClusterConfig cluster) {
+    this(self, cluster, Program.CURRENT);
+  }
+
   public NodeConfig {
     if (!cluster.names().contains(self)) {
       throw new ConfigException(

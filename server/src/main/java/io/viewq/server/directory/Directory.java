@@ -69,6 +69,7 @@ public final class Directory implements MapSource, AutoCloseable {
   private final FoundingPermit permit;
   private final FoundingGuard founding;
   private final Inquiries inquiries;
+  private final ProgramPoll programs;
   private final MapQuestions questions = new MapQuestions();
   private final Branch.End end = new ThisEnd();
   private final Set<Branch> branches = new LinkedHashSet<>();
@@ -100,6 +101,7 @@ public final class Directory implements MapSource, AutoCloseable {
     this.uplink = new Uplink(identity, loop, clock, this::open);
     this.tree = Tree.of(cache.get(), cluster.directory());
     this.visitor = new Visitor(identity, loop, this::open);
+    this.programs = new ProgramPoll(identity, loop);
     this.permit = permit;
     this.founding = new FoundingGuard(identity.config(), cache, permit);
     this.inquiries = new Inquiries(self, clock, cache.get());
@@ -215,6 +217,11 @@ public final class Directory implements MapSource, AutoCloseable {
     CompletableFuture<Map<Integer, String>> obstacles = new CompletableFuture<>();
     loop.execute(() -> inquiries.begin(groups, this::pass, obstacles));
     return obstacles;
+  }
+
+  /** See {@link ProgramPoll}. It takes a few seconds at most. */
+  public CompletableFuture<List<Change.NodeProgram>> askPrograms() {
+    return CompletableFuture.completedFuture(map()).thenComposeAsync(programs::ask, loop);
   }
 
   /** Returns the verdict, within a few seconds. */

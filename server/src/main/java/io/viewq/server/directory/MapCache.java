@@ -1,5 +1,7 @@
 package io.viewq.server.directory;
 
+import io.viewq.dispatch.levels.LevelException;
+import io.viewq.dispatch.levels.Program;
 import io.viewq.group.NodeId;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ConfigException;
@@ -9,7 +11,10 @@ import io.viewq.server.topology.Site;
 import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.TopologyJson;
 import io.viewq.storage.WholeFile;
+import io.viewq.storage.disk.RealDisk;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +34,7 @@ public final class MapCache implements Supplier<Topology> {
   private static final Logger LOG = LoggerFactory.getLogger(MapCache.class);
 
   private final NodeId self;
+  private final Program program;
   private final MapSeed seed;
   private final WholeFile file;
 
@@ -46,6 +52,7 @@ public final class MapCache implements Supplier<Topology> {
   /** Begins with the newest of the copy, the seed, and what the configuration implies. */
   public MapCache(NodeConfig node, MapSeed seed, WholeFile file) throws IOException {
     this.self = node.self();
+    this.program = node.program();
     this.seed = seed;
     this.file = file;
     Topology implied = Topology.of(node.cluster());
@@ -60,6 +67,19 @@ public final class MapCache implements Supplier<Topology> {
     this.packed = new Register.Content(map.version(), TopologyJson.pack(map));
     this.savedVersion = saved.map(Topology::version).orElse(map.isPublished() ? 0 : map.version());
     this.isFromData = saved.isPresent();
+  }
+
+  /**
+   * Throws {@link LevelException} unless the release can work at the level of the node's saved
+   * maps. Call it before the data directory is opened, so that a refusal changes nothing there.
+   */
+  public static void checkLevel(Program program, MapSeed seed, Path data) throws IOException {
+    seed.level().ifPresent(program::requireKnown);
+    if (Files.isDirectory(data)) {
+      try (RealDisk disk = new RealDisk(data)) {
+        WholeFile.map(disk).read().flatMap(MapCache::levelOf).ifPresent(program::requireSupported);
+      }
+    }
   }
 
   @Override
@@ -100,7 +120,8 @@ public final class MapCache implements Supplier<Topology> {
     if (content.version() <= map.version()) {
       return false;
     }
-    Topology offered = TopologyJson.unpack(content.map(), Topology.class);
+    Topology offered = unpack(content.map());
+    program.requireKnown(offered.level());
     if (losesOwnSite(offered) || !isRecentEnough(offered)) {
       return false;
     }
@@ -151,6 +172,19 @@ public final class MapCache implements Supplier<Topology> {
     if (!mustKeepOlderMaps() && isSeedBehind()) {
       writeSeed(map);
     }
+  }
+
+  private Topology unpack(byte[] bytes) throws IOException {
+    try {
+      return TopologyJson.unpack(bytes, Topology.class);
+    } catch (IOException e) {
+      levelOf(bytes).ifPresent(program::requireKnown);
+      throw e;
+    }
+  }
+
+  private static Optional<Integer> levelOf(byte[] packedMap) {
+    return TopologyJson.unpackAnyFormat(packedMap).map(TopologyJson::levelOf);
   }
 
   private void writeSeed(Topology newer) {

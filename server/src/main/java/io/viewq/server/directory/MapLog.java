@@ -26,6 +26,9 @@ final class MapLog {
     if (!after.revoked().equals(before.revoked())) {
       LOG.info("{} tokens are revoked", after.revoked().size());
     }
+    if (after.level() != before.level()) {
+      LOG.info("the cluster is at level {}", after.level());
+    }
     if (after.isSettled() != before.isSettled()) {
       LOG.info(
           "version {} of the cluster's map leaves {} replicas to move",

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.UUID;
 
 /**
@@ -63,13 +64,9 @@ public final class MapSeed {
    * @throws ConfigException if it cannot be read, since to go on without it is not safe
    */
   public Optional<Topology> read() {
-    byte[] packed;
-    try {
-      packed = Files.readAllBytes(home.resolve(NAME));
-    } catch (NoSuchFileException _) {
+    byte[] packed = readPacked().orElse(null);
+    if (packed == null) {
       return Optional.empty();
-    } catch (IOException e) {
-      throw new ConfigException("cannot read %s (%s)".formatted(this, e), e);
     }
     try {
       return Optional.of(TopologyJson.unpack(packed, Contents.class))
@@ -78,6 +75,24 @@ public final class MapSeed {
     } catch (IOException e) {
       throw new ConfigException(
           "cannot read %s (%s); copy it from another node's directory".formatted(this, e));
+    }
+  }
+
+  /** Returns the map's level, also if it is one of a later release. */
+  OptionalInt level() {
+    return readPacked().flatMap(TopologyJson::unpackAnyFormat).stream()
+        .filter(contents -> contents.path("cluster").asString("").equals(cluster))
+        .mapToInt(contents -> TopologyJson.levelOf(contents.path("map")))
+        .findAny();
+  }
+
+  private Optional<byte[]> readPacked() {
+    try {
+      return Optional.of(Files.readAllBytes(home.resolve(NAME)));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    } catch (IOException e) {
+      throw new ConfigException("cannot read %s (%s)".formatted(this, e), e);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.viewq.server.peer;
 
 import io.netty.channel.Channel;
+import io.viewq.dispatch.levels.Program;
 import io.viewq.group.NodeId;
 import io.viewq.server.loop.IoLoop;
 
@@ -20,6 +21,11 @@ public final class Connection {
 
   public NodeId peer() {
     return theirs.from();
+  }
+
+  /** Returns the peer's. The link may carry the formats of any level that both ends have. */
+  public Program program() {
+    return theirs.program();
   }
 
   /** Begins to exchange frames. Call this or {@link #close} at once, or frames are lost. */

@@ -43,12 +43,13 @@ final class HelloReader extends ByteToMessageDecoder {
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
     if (isOver) {
       in.skipBytes(in.readableBytes());
-    } else if (in.readableBytes() >= Hello.BYTES) {
-      greeted.accept(context.channel(), Hello.decode(in));
-      isOver = true;
-      context.pipeline().remove(this);
     } else if (in.readableBytes() >= Integer.BYTES) {
       Hello.checkPreamble(in.getInt(in.readerIndex()));
+      if (Hello.isWhole(in)) {
+        greeted.accept(context.channel(), Hello.decode(in));
+        isOver = true;
+        context.pipeline().remove(this);
+      }
     }
   }
 

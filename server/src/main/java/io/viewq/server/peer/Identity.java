@@ -3,6 +3,7 @@ package io.viewq.server.peer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.channel.Channel;
+import io.viewq.dispatch.levels.Program;
 import io.viewq.group.NodeId;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.NodeConfig;
@@ -56,7 +57,16 @@ public record Identity(
   }
 
   Hello hello(NodeId to, Purpose purpose) {
-    return new Hello(config.cluster().id(), settings(), founders(), self(), to, process, purpose);
+    return new Hello(
+        config.cluster().id(),
+        settings(),
+        founders(),
+        self(),
+        to,
+        process,
+        config.program(),
+        map.get().level(),
+        purpose);
   }
 
   /** A node that was dead when it was removed gets no map again, so only this can tell it. */
@@ -88,6 +98,7 @@ public record Identity(
     if (objection != null) {
       throw new BadFrameException(objection);
     }
+    checkLevels(hello);
     if (incumbents.isRival(hello)
         && !incumbents.yieldsTo(
             hello,
@@ -125,6 +136,26 @@ public record Identity(
     }
     if (hello.from().equals(self())) {
       throw new BadFrameException("it calls itself " + hello.from());
+    }
+  }
+
+  /** A node that finds itself too old goes on running, since no hello may stop a node. */
+  private void checkLevels(Hello hello) {
+    Program own = config.program();
+    Program theirs = hello.program();
+    if (own.highestLevel() < hello.level()) {
+      throw new BadFrameException(own.whyTooOldFor(hello.level()));
+    }
+    int level = map.get().level();
+    if (theirs.highestLevel() < level) {
+      throw new BadFrameException(
+          "%s runs viewq %s, which is too old for the cluster's level, %s; upgrade it"
+              .formatted(hello.from(), theirs.version(), level));
+    }
+    if (!own.sharesALevelWith(theirs)) {
+      throw new BadFrameException(
+          "%s runs viewq %s, which shares no level with this node's %s; upgrade one release at a time"
+              .formatted(hello.from(), theirs.version(), own.version()));
     }
   }
 

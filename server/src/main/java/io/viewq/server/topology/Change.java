@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.annotation.Nulls;
+import io.viewq.dispatch.levels.Program;
 import io.viewq.dispatch.zones.Cession;
 import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
@@ -54,6 +55,20 @@ public sealed interface Change {
   /** Has every node refuse the tokens with these ids. */
   @JsonTypeName("revoke")
   record Revoke(List<String> tokens) implements Change {}
+
+  /** What a node runs. */
+  record NodeProgram(NodeId node, Program program) {}
+
+  /**
+   * Raises the cluster's level to that of its nodes' release.
+   *
+   * @param programs only a node sets them, once it has asked all others
+   */
+  @JsonTypeName("upgrade")
+  record Upgrade(
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<NodeProgram> programs)
+      implements Change {}
 
   /** What only nodes may say. */
   sealed interface Report extends Change {}

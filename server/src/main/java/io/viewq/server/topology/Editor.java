@@ -45,6 +45,7 @@ public final class Editor {
           case Change.Rebalance() ->
               each(map, Pool.allOf(map), (m, pool) -> replan(m, pool, Double.POSITIVE_INFINITY));
           case Change.Revoke(var tokens) -> revoke(map, tokens);
+          case Change.Upgrade(var programs) -> Upgrades.raise(map, programs);
           case Change.Ask() -> map;
           case Change.Started(var node) -> start(map, node);
           case Change.Moved(int group, Lineup lineup) -> record(map, group, lineup);

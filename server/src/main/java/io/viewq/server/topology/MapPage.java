@@ -3,6 +3,8 @@ package io.viewq.server.topology;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import io.viewq.dispatch.levels.LevelException;
+import io.viewq.dispatch.levels.Program;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.NodeConfig;
@@ -13,6 +15,8 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
 
 /** A map as operators get it: with the settings that a node needs in order to join. */
 public record MapPage(Settings settings, Topology map) {
@@ -47,6 +51,24 @@ public record MapPage(Settings settings, Topology map) {
                 : cluster.keepEvents().toMillis(),
             cluster.protection()),
         map);
+  }
+
+  /**
+   * Reads a node's page for a command that acts on it.
+   *
+   * @throws LevelException if it may hold what this release does not know
+   */
+  public static MapPage read(JsonNode json) {
+    Program.CURRENT.requireKnown(TopologyJson.levelOf(json.path("map")));
+    return TopologyJson.MAPPER.treeToValue(json, MapPage.class);
+  }
+
+  /** Reads as much as this release knows of the page of any level, for showing it. */
+  public static MapPage readKnownPart(JsonNode json) {
+    return TopologyJson.MAPPER
+        .reader()
+        .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+        .treeToValue(json, MapPage.class);
   }
 
   /** Returns the nodes that are not on their way out. */

@@ -5,6 +5,7 @@ import static java.util.Comparator.comparing;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import io.viewq.dispatch.levels.Program;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.Zones;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One version of the cluster's map.
@@ -35,6 +37,8 @@ import java.util.stream.Stream;
  * @param sites in the order of their groups
  * @param plannedSites those that have been added, and have no groups
  * @param revoked the ids of the tokens that are no longer accepted, in ascending order
+ * @param level see {@link Program}. The first is not written, since earlier releases refuse the
+ *     field
  */
 public record Topology(
     long version,
@@ -46,8 +50,25 @@ public record Topology(
         List<Site> sites,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<PlannedSite> plannedSites,
-    List<String> revoked) {
+    List<String> revoked,
+    @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = FirstLevel.class)
+        @JsonSetter(nulls = Nulls.AS_EMPTY)
+        int level) {
+  /** Jackson leaves out a value that its filter equals. */
+  static final class FirstLevel {
+    @Override
+    public boolean equals(@Nullable Object value) {
+      return value instanceof Integer level && level == Program.FIRST_LEVEL;
+    }
+
+    @Override
+    public int hashCode() {
+      return Program.FIRST_LEVEL;
+    }
+  }
+
   public Topology {
+    level = Math.max(level, Program.FIRST_LEVEL);
     nodes = nodes.stream().sorted(comparing(Member::node)).toList();
     ring = List.copyOf(ring);
     groups = List.copyOf(groups);
@@ -64,7 +85,16 @@ public record Topology(
       List<NodeId> ring,
       List<Placement> groups,
       List<String> revoked) {
-    this(version, nodes, lastNumber, ring, groups, List.of(), List.of(), revoked);
+    this(
+        version,
+        nodes,
+        lastNumber,
+        ring,
+        groups,
+        List.of(),
+        List.of(),
+        revoked,
+        Program.FIRST_LEVEL);
   }
 
   /** Returns the map that a node's configuration amounts to. Stored data depends on this. */
@@ -97,7 +127,16 @@ public record Topology(
       sites.add(new Site(name, groups.size(), cluster.siteGroups(), ring.names(), 0, Map.of()));
       groups.addAll(Planner.found(ring, cluster.siteGroups(), /* endsWithDirectory= */ false));
     }
-    return new Topology(1, nodes, lastNumber, shared.names(), groups, sites, List.of(), List.of());
+    return new Topology(
+        1,
+        nodes,
+        lastNumber,
+        shared.names(),
+        groups,
+        sites,
+        List.of(),
+        List.of(),
+        Program.FIRST_LEVEL);
   }
 
   /** Returns the directory's number, or -1 if the map has not been heard yet. */
@@ -279,8 +318,14 @@ public record Topology(
     return !sites.isEmpty() && Pool.SHARED.ring(this, replicas).outlivesARack();
   }
 
+  public Topology withLevel(int newLevel) {
+    return new Topology(
+        version, nodes, lastNumber, ring, groups, sites, plannedSites, revoked, newLevel);
+  }
+
   public Topology withVersion(long newVersion) {
-    return new Topology(newVersion, nodes, lastNumber, ring, groups, sites, plannedSites, revoked);
+    return new Topology(
+        newVersion, nodes, lastNumber, ring, groups, sites, plannedSites, revoked, level);
   }
 
   Topology withNodes(List<Member> newNodes) {
@@ -293,7 +338,8 @@ public record Topology(
         groups,
         sites,
         plannedSites,
-        revoked);
+        revoked,
+        level);
   }
 
   /** Adds the member, or replaces the one of that name. */
@@ -303,11 +349,13 @@ public record Topology(
   }
 
   Topology withRing(List<NodeId> newRing) {
-    return new Topology(version, nodes, lastNumber, newRing, groups, sites, plannedSites, revoked);
+    return new Topology(
+        version, nodes, lastNumber, newRing, groups, sites, plannedSites, revoked, level);
   }
 
-  Topology withGroups(List<Placement> newGroups) {
-    return new Topology(version, nodes, lastNumber, ring, newGroups, sites, plannedSites, revoked);
+  public Topology withGroups(List<Placement> newGroups) {
+    return new Topology(
+        version, nodes, lastNumber, ring, newGroups, sites, plannedSites, revoked, level);
   }
 
   /** Puts the site in the place of the one of that name, or else last. It is no longer planned. */
@@ -315,13 +363,21 @@ public record Topology(
     List<Site> all = new ArrayList<>(sites);
     site(site.name()).ifPresentOrElse(old -> all.set(all.indexOf(old), site), () -> all.add(site));
     return new Topology(
-        version, nodes, lastNumber, ring, groups, all, plannedBut(site.name()).toList(), revoked);
+        version,
+        nodes,
+        lastNumber,
+        ring,
+        groups,
+        all,
+        plannedBut(site.name()).toList(),
+        revoked,
+        level);
   }
 
   /** Adds the planned site, or replaces the one of that name. */
   Topology with(PlannedSite site) {
     List<PlannedSite> all = Stream.concat(plannedBut(site.name()), Stream.of(site)).toList();
-    return new Topology(version, nodes, lastNumber, ring, groups, sites, all, revoked);
+    return new Topology(version, nodes, lastNumber, ring, groups, sites, all, revoked, level);
   }
 
   private Stream<PlannedSite> plannedBut(String name) {
@@ -329,7 +385,7 @@ public record Topology(
   }
 
   public Topology withRevoked(List<String> ids) {
-    return new Topology(version, nodes, lastNumber, ring, groups, sites, plannedSites, ids);
+    return new Topology(version, nodes, lastNumber, ring, groups, sites, plannedSites, ids, level);
   }
 
   Member member(NodeId node) {

@@ -3,6 +3,7 @@ package io.viewq.server.topology;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import io.viewq.dispatch.levels.Program;
 import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
 import io.viewq.server.config.Address;
@@ -11,6 +12,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
@@ -21,6 +23,7 @@ import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.EnumNamingStrategies;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.json.JsonMapper;
@@ -98,6 +101,21 @@ public final class TopologyJson {
     } catch (JacksonException e) {
       throw new IOException(e.getOriginalMessage(), e);
     }
+  }
+
+  /** Unpacks what any release has packed, for {@link #levelOf}. Damaged bytes give nothing. */
+  public static Optional<JsonNode> unpackAnyFormat(byte[] packed) {
+    try (GZIPInputStream in =
+        new GZIPInputStream(new ByteArrayInputStream(packed, 1, packed.length))) {
+      return Optional.of(MAPPER.readTree(in.readNBytes(MAX_BYTES)));
+    } catch (IOException | JacksonException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Returns a map's level, whatever other fields it has. */
+  public static int levelOf(JsonNode map) {
+    return map.path("level").asInt(Program.FIRST_LEVEL);
   }
 
   private static <T> SimpleModule asText(Class<T> type, Function<String, T> parse) {

@@ -3,6 +3,8 @@ package io.viewq.server.directory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.viewq.dispatch.levels.LevelException;
+import io.viewq.dispatch.levels.Program;
 import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
 import io.viewq.group.Wish;
@@ -27,6 +29,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
@@ -34,6 +37,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class MapCacheTest {
   private static final Address NEWCOMER = new Address("127.0.0.9", 17_400);
+  private static final Program OLDER = new Program("1.0.0", 1, 1);
+  private static final Map<String, Object> LATER_MAP = Map.of("level", 2, "novelty", List.of());
 
   private ClusterConfig cluster = TestClusters.cluster(3, 1, 3);
 
@@ -257,6 +262,54 @@ class MapCacheTest {
   private Topology moving(Topology map) {
     Topology replaced = after(map, new Change.Replace(new NodeId(1), NEWCOMER));
     return after(replaced, new Change.Started(new NodeId(replaced.lastNumber())));
+  }
+
+  @Test
+  void aMapOfALaterLevelStopsTheNodeWhateverItsFormat(@TempDir Path disk) throws IOException {
+    Topology first = Topology.of(cluster);
+    withCache(
+        new NodeConfig(new NodeId(1), cluster, OLDER),
+        new MapSeed(disk, cluster.name()),
+        disk,
+        cache -> {
+          assertThatThrownBy(() -> cache.offer(packed(first.withVersion(2).withLevel(2))))
+              .isInstanceOf(LevelException.class);
+          assertThatThrownBy(() -> cache.offer(new Register.Content(2, inLaterFormat(LATER_MAP))))
+              .isInstanceOf(LevelException.class);
+          assertThat(cache.get()).isEqualTo(first);
+        });
+  }
+
+  @Test
+  void aProgramDoesNotStartOnTheDataOfALevelThatItLacks(@TempDir Path disk, @TempDir Path home)
+      throws IOException {
+    MapSeed seed = new MapSeed(home, cluster.name());
+    Files.write(disk.resolve("map"), inLaterFormat(LATER_MAP));
+
+    MapCache.checkLevel(new Program("2.0.0", 1, 2), seed, disk);
+    assertThatThrownBy(() -> MapCache.checkLevel(OLDER, seed, disk))
+        .hasMessageContaining("upgraded to level 2, and this is viewq 1.0.0");
+    assertThatThrownBy(() -> MapCache.checkLevel(new Program("4.0.0", 3, 4), seed, disk))
+        .hasMessageContaining("one release at a time");
+  }
+
+  @Test
+  void aSeedTellsTheLevelUnlessAnotherClusterLeftIt(@TempDir Path home) throws IOException {
+    Path data = home.resolve("data");
+    Files.write(
+        home.resolve(MapSeed.NAME),
+        inLaterFormat(Map.of("cluster", cluster.name(), "map", LATER_MAP)));
+
+    MapCache.checkLevel(OLDER, new MapSeed(home, "another"), data);
+    assertThatThrownBy(() -> MapCache.checkLevel(OLDER, new MapSeed(home, cluster.name()), data))
+        .isInstanceOf(LevelException.class);
+    assertThat(data).doesNotExist();
+  }
+
+  private static byte[] inLaterFormat(Object value) {
+    byte[] packed = TopologyJson.pack(value);
+    packed[0]++;
+    return packed;
   }
 
   private void withCache(NodeConfig node, MapSeed seed, Path disk, ThrowingConsumer<MapCache> use)

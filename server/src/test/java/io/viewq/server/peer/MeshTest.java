@@ -10,12 +10,14 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.viewq.dispatch.levels.Program;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.LinkMeter;
 import io.viewq.group.message.Flow;
 import io.viewq.server.TestClusters;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.Origin;
 import io.viewq.server.loop.IoLoop;
 import io.viewq.server.topology.Topology;
@@ -26,6 +28,7 @@ import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
@@ -301,6 +304,41 @@ class MeshTest {
   }
 
   @Test
+  void fieldsThatALaterReleaseAppendsToItsHelloAreSkipped() throws Exception {
+    Peer two = new Peer(2);
+    byte[] longer =
+        Arrays.copyOf(hello(running(1, new Program("9.0.0", 1, 9), 1), 2), Hello.BYTES + 300);
+    ByteBuffer.wrap(longer).putShort(Integer.BYTES, (short) 300);
+    Arrays.fill(longer, Hello.BYTES, longer.length, (byte) -1);
+
+    try (Socket socket = connect(2, Arrays.copyOf(longer, Hello.BYTES))) {
+      socket.getOutputStream().write(longer, Hello.BYTES, 300);
+      assertThat(socket.getInputStream().readNBytes(Hello.BYTES)).hasSize(Hello.BYTES);
+      socket.getOutputStream().write(new byte[] {0, 0, 0, 2, 'h', 'i'});
+
+      assertThat(next(two.events)).isEqualTo("connected n1");
+      assertThat(next(two.events)).isEqualTo("n1: hi");
+    }
+  }
+
+  @Test
+  void twoReleasesPairUntilTheLevelRisesAndThenBothSayWhyNot() {
+    Identity older = running(1, new Program("1.0.0", 1, 1), 1);
+    Program next = new Program("2.0.0", 1, 2);
+
+    greet(older, running(2, next, 1));
+    greet(running(2, next, 1), older);
+
+    assertThatThrownBy(() -> greet(older, running(2, next, 2)))
+        .hasMessage("n1 runs viewq 1.0.0, which is too old for the cluster's level, 2; upgrade it");
+    assertThatThrownBy(() -> greet(running(2, next, 2), older))
+        .isInstanceOf(BadFrameException.class)
+        .hasMessageContaining("upgraded to level 2, and this is viewq 1.0.0");
+    assertThatThrownBy(() -> greet(running(2, new Program("3.0.0", 2, 3), 1), older))
+        .hasMessageContaining("n2 runs viewq 3.0.0, which shares no level");
+  }
+
+  @Test
   void aRemovedNodeIsToldSo() {
     Topology first = Topology.of(cluster);
     Topology withoutOne =
@@ -343,6 +381,15 @@ class MeshTest {
         Duration.ofSeconds(5),
         cluster.keepFinished(),
         cluster.protection());
+  }
+
+  private Identity running(int node, Program program, int level) {
+    Topology map = Topology.of(cluster).withLevel(level);
+    return new Identity(new NodeConfig(new NodeId(node), cluster, program), node, null, () -> map);
+  }
+
+  private static void greet(Identity from, Identity to) {
+    to.check(new EmbeddedChannel(), Hello.decode(from.hello(to.self(), Purpose.DATA).encode()));
   }
 
   private static byte[] hello(Identity from, int to) {

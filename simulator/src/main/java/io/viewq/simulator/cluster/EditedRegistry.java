@@ -125,14 +125,6 @@ public final class EditedRegistry extends Registry {
     groups.set(
         real.directory(),
         new Placement(Assignment.founding(nowhere), nowhere, /* founded= */ true));
-    return new Topology(
-        real.version(),
-        real.nodes(),
-        real.lastNumber(),
-        real.ring(),
-        groups,
-        real.sites(),
-        real.plannedSites(),
-        real.revoked());
+    return real.withGroups(groups);
   }
 }

@@ -31,7 +31,7 @@ import tools.jackson.databind.exc.UnrecognizedPropertyException;
 /** The paths with which operators read and change the cluster's map. */
 final class DirectoryPages {
   private static final String CHANGES =
-      "Send {change: {action, ...}, dry_run?, force?}, where `action` is add, drain, undrain, remove, replace, rebalance or revoke.";
+      "Send {change: {action, ...}, dry_run?, force?}, where `action` is add, drain, undrain, remove, replace, rebalance, revoke or upgrade.";
 
   private static final int GROUPS_NAMED = 10;
 
@@ -146,7 +146,9 @@ final class DirectoryPages {
   private static Proposal read(byte[] body) throws InvalidRequestException {
     try {
       Body given = TopologyJson.MAPPER.readValue(body, Body.class);
-      if (given == null || given.change() instanceof Change.Report) {
+      if (given == null
+          || given.change() instanceof Change.Report
+          || (given.change() instanceof Change.Upgrade(var programs) && !programs.isEmpty())) {
         throw InvalidRequestException.invalid(CHANGES);
       }
       return new Proposal(given.change(), given.dryRun(), given.force());
