@@ -33,15 +33,19 @@ final class ApplyBench {
     this.directory = directory;
   }
 
-  /** Takes an empty directory. */
+  /**
+   * Takes an empty directory. With {@code -Dlog=FILE}, only the first run answers, and later builds
+   * must follow it to the same results.
+   */
   static void main(String[] args) throws Exception {
     ApplyBench bench = new ApplyBench(Path.of(args[0]));
     if (bench.hasHistory()) {
       bench.shareHistory();
     }
-    if (!bench.answer().equals(bench.follow())) {
-      throw new IllegalStateException("the two nodes computed different results");
+    if (Files.notExists(bench.logFile())) {
+      bench.answer();
     }
+    bench.follow();
   }
 
   private boolean hasHistory() {
@@ -77,7 +81,7 @@ final class ApplyBench {
     return node;
   }
 
-  private List<Long> answer() throws IOException, InvalidRequestException {
+  private void answer() throws IOException, InvalidRequestException {
     Devices devices = new Devices(workload, _ -> true);
     try (BenchNode node = open("sender");
         DataOutputStream log =
@@ -93,11 +97,12 @@ final class ApplyBench {
       devices.addWorkers();
       long half = workload.operations / 2;
       serve(node, devices, half, log);
+      log.writeInt(END_OF_PHASE);
       double micros = serve(node, devices, half, log) / 1e3 / half;
       log.writeInt(END_OF_PHASE);
       System.out.printf("answering, an operation: %.2f us on the apply thread%n", micros);
       System.out.printf("answering, %s%n", node.takeLongestStalls());
-      return node.digests();
+      log.writeUTF(node.digests().toString());
     }
   }
 
@@ -145,7 +150,7 @@ final class ApplyBench {
     }
   }
 
-  private List<Long> follow() throws IOException, InterruptedException {
+  private void follow() throws IOException, InterruptedException {
     try (BenchNode node = open("follower");
         DataInputStream log =
             new DataInputStream(
@@ -157,11 +162,20 @@ final class ApplyBench {
             load, node.taskBytes() / workload.backlog);
         node.takeLongestStalls();
       }
-      System.out.printf("following, an operation: %s%n", replay(node, log, workload.operations));
-      System.out.printf("following, %s%n", node.takeLongestStalls());
+      replay(node, log, workload.operations / 2); // Warms up.
+      reportOperations(node, log);
+
       System.out.printf("at the end: %s%n", node.describeFiles());
-      return node.digests();
+      if (!log.readUTF().equals(node.digests().toString())) {
+        throw new IllegalStateException("the two nodes computed different results");
+      }
     }
+  }
+
+  private void reportOperations(BenchNode node, DataInputStream log)
+      throws IOException, InterruptedException {
+    System.out.printf("following, an operation: %s%n", replay(node, log, workload.operations / 2));
+    System.out.printf("following, %s%n", node.takeLongestStalls());
   }
 
   private static String replay(BenchNode node, DataInputStream log, long count)
@@ -193,6 +207,6 @@ final class ApplyBench {
   }
 
   private Path logFile() {
-    return directory.resolve("log");
+    return Path.of(System.getProperty("log", directory.resolve("log").toString()));
   }
 }

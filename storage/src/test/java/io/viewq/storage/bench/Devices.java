@@ -113,6 +113,9 @@ final class Devices {
 
     Request nextRequest() {
       Request.Builder request = Request.newBuilder().setZone("warehouse-" + zone);
+      if (workload.shape == Workload.Shape.WAREHOUSE) {
+        request.setActingAs(name);
+      }
       if (reply == null) {
         return request.setOpenSession(OpenSession.newBuilder().setWorker(name)).build();
       } else if (reply.hasFailure() && !mayFail) {
