@@ -10,6 +10,7 @@ import io.viewq.group.flush.Consent;
 import io.viewq.group.log.Mark;
 import io.viewq.server.api.RecoveryOrder;
 import io.viewq.server.config.Address;
+import io.viewq.server.host.Host;
 import io.viewq.server.topology.Change;
 import java.io.IOException;
 import java.util.List;
@@ -64,6 +65,20 @@ class RecoverCommandTest extends CommandTest {
     assertThat(viewq("recover").exitCode()).isZero();
     assertThat(viewq("recover --yes").out()).contains("nothing to recover");
     assertThat(words).hasSize(1);
+  }
+
+  @Test
+  void saysThatARecoveredGroupWaitsForTheDirectory() {
+    String awaited = Host.AWAITS_DIRECTORY + "zones the group still owns";
+    nodes.forEach(node -> node.status = new Status(Role.FOLLOWER, null, true, false, 0, awaited));
+
+    Outcome outcome = viewq("recover --yes");
+
+    assertThat(outcome.exitCode()).isEqualTo(4);
+    assertThat(outcome.err())
+        .contains("group 0 will serve only once the directory has answered")
+        .doesNotContain("token");
+    assertThat(words).isEmpty();
   }
 
   @Test

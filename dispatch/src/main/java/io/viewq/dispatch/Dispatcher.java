@@ -18,6 +18,7 @@ import io.viewq.group.View;
 import io.viewq.protocol.wire.Reply;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -194,9 +195,9 @@ public final class Dispatcher implements Application {
     service.setRevocationSource(source);
   }
 
-  /** Whether the group lacked its copy of the revocations a moment ago. For any thread. */
-  public boolean awaitsRevocations() {
-    return service.awaitsRevocations();
+  /** Returns what the group lacked from the directory a moment ago. For any thread. */
+  public Optional<Unconfirmed> unconfirmed() {
+    return Optional.ofNullable(service.unconfirmed());
   }
 
   /** Replaces {@link DispatchConfig#cacheBytes}. Unwritten rows beyond it go to the store. */

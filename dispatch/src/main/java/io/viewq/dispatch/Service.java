@@ -45,7 +45,7 @@ final class Service {
   /** Where entries take this long to be delivered, a write's copy may well time out. */
   private static final long SLOW_ORDER_MILLIS = 2_000;
 
-  private static final long REVOCATIONS_WAIT_MILLIS = 2_000;
+  private static final long DIRECTORY_WAIT_MILLIS = 2_000;
 
   private final Clock clock;
   private final Standing standing;
@@ -78,7 +78,7 @@ final class Service {
 
   private @Nullable RevocationCopier copier;
   private @Nullable ZoneFollower zoneFollower;
-  private volatile boolean awaitsRevocations;
+  private volatile @Nullable Unconfirmed unconfirmed;
   private boolean diskLow;
   private boolean logCrowded;
   private boolean isOrderSlow;
@@ -120,15 +120,29 @@ final class Service {
 
   void setRevocationSource(RevocationSource source) {
     copier = new RevocationCopier(state, flights, source);
-    awaitsRevocations = !state.takesTokens();
+    publishUnconfirmed();
   }
 
   void setZoneSource(ZoneSource source) {
     zoneFollower = new ZoneFollower(state, flights, source);
   }
 
-  boolean awaitsRevocations() {
-    return awaitsRevocations;
+  @Nullable Unconfirmed unconfirmed() {
+    return unconfirmed;
+  }
+
+  private void publishUnconfirmed() {
+    if (copier != null && !state.takesTokens()) {
+      unconfirmed = Unconfirmed.REVOCATIONS;
+    } else if (!knowsItsZones()) {
+      unconfirmed = Unconfirmed.ZONES;
+    } else if (unconfirmed != null) {
+      unconfirmed = null;
+    }
+  }
+
+  private boolean knowsItsZones() {
+    return zoneFollower == null || state.zones().isConfirmedIn(state.era());
   }
 
   void setDiskLow(boolean diskLow) {
@@ -331,12 +345,11 @@ final class Service {
     if (copier != null) {
       copier.giveToNode();
     }
-    if (zoneFollower != null && standing.isServing() && standing.isSequencer()) {
-      zoneFollower.sendIfDue();
-    }
-    if (copier != null && standing.isServing()) {
-      awaitsRevocations = !state.takesTokens();
-      if (standing.isSequencer()) {
+    if (standing.isServing() && standing.isSequencer()) {
+      if (zoneFollower != null) {
+        zoneFollower.sendIfDue();
+      }
+      if (copier != null) {
         copier.sendIfDue();
       }
     }
@@ -352,6 +365,7 @@ final class Service {
     long nowMillis = clock.monotonicMillis();
     largeCalls.endPauses(nowMillis);
     if (standing.isServing()) {
+      publishUnconfirmed();
       fetching.passOnFetched();
       deferred.releaseIfRested(nowMillis, sendAgain);
       // Parked claims go first, as they have waited longer than any that is pending.
@@ -394,7 +408,7 @@ final class Service {
       Reply doubt = doubtAbout(call.request());
       if (doubt == null) {
         route(call, nowMillis);
-      } else if (nowMillis - call.askedMillis() < REVOCATIONS_WAIT_MILLIS) {
+      } else if (nowMillis - call.askedMillis() < DIRECTORY_WAIT_MILLIS) {
         pending.add(call);
       } else {
         refuse(call, doubt);
@@ -402,19 +416,12 @@ final class Service {
     }
   }
 
-  /** A zone with queues is never given up, so a recovered group serves those without asking. */
+  /** Any zone may have left since the disks that a group was recovered from were written. */
   private @Nullable Reply doubtAbout(Request request) {
     if (request.hasBearer() && !state.takesTokens()) {
       return Refusals.REVOCATIONS_UNKNOWN;
     }
-    boolean isSettled =
-        zoneFollower == null
-            || state.zones().isConfirmedIn(state.era())
-            || request.getZone().isEmpty();
-    // A request with a token has waited for the directory anyway.
-    return isSettled || (!request.hasBearer() && state.hasQueues(request.getZone()))
-        ? null
-        : Refusals.OWNER_UNKNOWN;
+    return knowsItsZones() ? null : Refusals.OWNER_UNKNOWN;
   }
 
   private void route(Call call, long nowMillis) {

@@ -124,20 +124,37 @@ class OwnedZonesTest extends GroupScenario {
   }
 
   @Test
-  void aRecoveredGroupTakesNoNewZoneUntilTheDirectoryHasAnswered() {
+  void aRecoveredGroupServesNoZoneUntilTheDirectoryHasAnswered() {
     a.send(manager.enqueue("x"));
     directory.isUp = false;
     group.recover();
 
     Client early = b.send(in(SITE, Device.open("robot")));
+    Request claim = robot.claim();
+    Client inUse = b.send(claim);
     group.pass(2_500);
-    assertThat(early.error()).isEqualTo(ErrorCode.NO_QUORUM);
-    assertThat(b.send(robot.claim()).taskIds()).containsExactly("x");
+    assertThat(List.of(early, inUse)).extracting(Client::error).containsOnly(ErrorCode.NO_QUORUM);
+    assertThat(b.dispatcher.unconfirmed()).contains(Unconfirmed.ZONES);
 
     directory.isUp = true;
     want(new Cession(5, State.MADE, Set.of("yard-kept")));
     assertThat(owns(b, SITE)).isFalse();
     assertThat(List.of("yard-kept", "office")).allMatch(zone -> owns(b, zone));
+    assertThat(b.send(claim).taskIds()).containsExactly("x");
+    assertThat(b.dispatcher.unconfirmed()).isEmpty();
+  }
+
+  @Test
+  void onceConfirmedItRestartsWithoutTheDirectory() {
+    group.recover();
+    want(new Cession(5, State.MADE));
+    b.dispatcher.writeBack();
+    directory.isUp = false;
+
+    b.restart();
+    b.dispatcher.setZoneSource(directory);
+
+    assertThat(owns(b, "office")).isTrue();
   }
 
   private void want(Cession cession) {

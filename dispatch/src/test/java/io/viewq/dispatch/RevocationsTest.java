@@ -149,7 +149,7 @@ class RevocationsTest extends GroupScenario {
     group.pass(2_500);
     Client late = b.send(with(STOLEN, robot.claim()));
     Client good = b.send(with(GOOD, manager.claim()));
-    assertThat(a.dispatcher.awaitsRevocations()).isTrue();
+    assertThat(a.dispatcher.unconfirmed()).contains(Unconfirmed.REVOCATIONS);
 
     directory.isUp = true;
     revoke(STOLEN);

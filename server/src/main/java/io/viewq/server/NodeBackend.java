@@ -170,7 +170,7 @@ final class NodeBackend implements Backend {
     return host.isReady()
         && takesTokens()
         && host.groups().stream()
-            .noneMatch(group -> group.status().ready() && group.awaitsRevocations());
+            .noneMatch(group -> group.status().ready() && group.unconfirmed().isPresent());
   }
 
   private boolean takesTokens() {

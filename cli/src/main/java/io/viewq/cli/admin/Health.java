@@ -76,8 +76,8 @@ record Health(
     /**
      * Whether it has a primary view, and lacks only the directory's word. No recovery would help.
      */
-    boolean awaitsRevocations() {
-      return notReady.stream().anyMatch(it -> it.reason().endsWith(Host.AWAITS_REVOCATIONS));
+    boolean awaitsDirectory() {
+      return notReady.stream().anyMatch(it -> it.reason().contains(Host.AWAITS_DIRECTORY));
     }
 
     boolean isOn(String node) {

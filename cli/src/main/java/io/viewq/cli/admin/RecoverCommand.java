@@ -67,8 +67,11 @@ public final class RecoverCommand implements Callable<Integer> {
       Health health = plan.health();
       // A recovery would go on without the logs of a node that runs.
       HiddenNodes.requireNone(nodes, health);
-      if (health.waiting().stream().allMatch(Health.Group::awaitsRevocations)) {
-        if (!health.waiting().isEmpty() || nodes.refuseForLackOfAMap(health)) {
+      if (health.waiting().stream().allMatch(Health.Group::awaitsDirectory)) {
+        if (!health.waiting().isEmpty()) {
+          throw new CommandException(ExitCode.UNAVAILABLE, noDirectory(plan, health));
+        }
+        if (nodes.refuseForLackOfAMap(health)) {
           throw new CommandException(
               ExitCode.UNAVAILABLE,
               "no zone's group needs a recovery, but " + HealthText.NO_MAP + ".");
@@ -107,11 +110,23 @@ public final class RecoverCommand implements Callable<Integer> {
   }
 
   private static String whyUnfinished(RecoveryPlan plan, Health now, List<String> refusals) {
+    if (refusals.isEmpty()
+        && !now.waiting().isEmpty()
+        && now.waiting().stream().allMatch(Health.Group::awaitsDirectory)) {
+      return noDirectory(plan, now);
+    }
     if (plan.isDone(now)) {
       return noMajority(plan, now);
     }
 
     return refusals.isEmpty() ? STUCK : String.join(". ", refusals) + ".";
+  }
+
+  private static String noDirectory(RecoveryPlan plan, Health now) {
+    return ("no zone's group needs a recovery now, but %s will serve only once the directory has answered."
+            + " Start most of the directory's nodes with their data, or mend the link to them; or, if"
+            + " that data is lost, run 'viewq cluster recover'. The groups then serve by themselves.")
+        .formatted(plan.describe(now.waiting().stream().map(Health.Group::group).toList()));
   }
 
   private static String noMajority(RecoveryPlan plan, Health now) {

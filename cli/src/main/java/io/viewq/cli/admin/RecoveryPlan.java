@@ -90,7 +90,7 @@ record RecoveryPlan(Health health, List<Step> steps, List<NodeId> displaced) {
     Health health = Health.of(map, reports, directory);
     List<Step> steps = new ArrayList<>();
     health.waiting().stream()
-        .filter(group -> !group.awaitsRevocations())
+        .filter(group -> !group.awaitsDirectory())
         .forEach(group -> step(group, whole, reports).ifPresent(steps::add));
     if (!health.directory().serves()) {
       step(health.directory(), whole, directory).ifPresent(steps::add);

@@ -2,6 +2,7 @@ package io.viewq.server.host;
 
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.Dispatcher;
+import io.viewq.dispatch.Unconfirmed;
 import io.viewq.dispatch.holders.HolderWaits;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Status;
@@ -30,9 +31,8 @@ import org.jspecify.annotations.Nullable;
  * Surroundings} have them. Any thread may call it.
  */
 public final class Host {
-  /** What a sound replica waits for while its group has no complete copy of the revocations. */
-  public static final String AWAITS_REVOCATIONS =
-      "the directory to say which tokens are revoked, since the group is new, upgraded or recovered";
+  /** How a sound replica begins to say what it waits for, if that is the directory's answer. */
+  public static final String AWAITS_DIRECTORY = "the directory to say which ";
 
   private static final int SAMPLE_MILLIS = 100;
   private static final int COUNT_STRANDED_MILLIS = 1_000;
@@ -239,7 +239,7 @@ public final class Host {
   }
 
   private static boolean takesRequests(HostedGroup group) {
-    return group.status().ready() && !group.awaitsRevocations();
+    return group.status().ready() && group.unconfirmed().isEmpty();
   }
 
   /** Says why a replica would answer no request, though it votes. */
@@ -250,9 +250,15 @@ public final class Host {
     if (isStuck()) {
       return Optional.of("its node's disk or a thread, which has stalled");
     }
-    return Optional.ofNullable(group(number))
-        .filter(HostedGroup::awaitsRevocations)
-        .map(_ -> AWAITS_REVOCATIONS);
+    return Optional.ofNullable(group(number)).flatMap(HostedGroup::unconfirmed).map(Host::describe);
+  }
+
+  private static String describe(Unconfirmed unconfirmed) {
+    return AWAITS_DIRECTORY
+        + switch (unconfirmed) {
+          case REVOCATIONS -> "tokens are revoked, since the group is new, upgraded or recovered";
+          case ZONES -> "zones the group still owns, since it is recovered";
+        };
   }
 
   /** A replica may keep its vote though it is of no use to clients. */

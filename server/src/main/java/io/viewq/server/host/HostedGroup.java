@@ -3,6 +3,7 @@ package io.viewq.server.host;
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.DispatchConfig;
 import io.viewq.dispatch.Dispatcher;
+import io.viewq.dispatch.Unconfirmed;
 import io.viewq.dispatch.holders.HolderWaits;
 import io.viewq.dispatch.tasks.Stranded;
 import io.viewq.dispatch.validation.ValidRequest;
@@ -16,6 +17,7 @@ import io.viewq.server.loop.Budget;
 import io.viewq.server.loop.Strand;
 import io.viewq.server.loop.Workers.Haste;
 import io.viewq.server.topology.SiteNodes;
+import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -93,9 +95,9 @@ public final class HostedGroup {
     return replica.group();
   }
 
-  /** See {@link Dispatcher#awaitsRevocations}. */
-  public boolean awaitsRevocations() {
-    return dispatcher.awaitsRevocations();
+  /** See {@link Dispatcher#unconfirmed}. */
+  public Optional<Unconfirmed> unconfirmed() {
+    return dispatcher.unconfirmed();
   }
 
   ViewLog views() {

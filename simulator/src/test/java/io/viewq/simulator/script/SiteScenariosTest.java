@@ -145,10 +145,11 @@ final class SiteScenariosTest {
     assertThat(story.node(A).recover(0, Consent.TO_NEWEST_LOG)).isTrue();
     story.runUntil("the group serves", () -> story.isReady(A));
 
-    assertThat(openOnce("office", A).hasSessionOpened()).isTrue();
+    assertThat(openOnce("office", A).getFailure().getCode()).isEqualTo(ErrorCode.NO_QUORUM);
     assertThat(openOnce("new-a", A).getFailure().getCode()).isEqualTo(ErrorCode.NO_QUORUM);
     story.node(story.sequencer().orElseThrow()).setCutFromRegistry(false);
     settle("lobby");
+    assertThat(openOnce("office", A).hasSessionOpened()).isTrue();
     List.of(A, B).forEach(node -> openOnce("new-a", node));
     assertThat(writersOf("new-a")).hasSize(1).doesNotContain(0);
   }
