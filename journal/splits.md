@@ -39,7 +39,7 @@ Only the directory decides between `DECIDED` and `CALLED_OFF`, and the parent lo
 
 1. **Refusals.** `FOREIGN_ZONE` is a `no_quorum`, which is true only because a ceded zone has no state. For a split zone an earlier copy may have been applied, so `Rerouter` must give `outcome_unknown` when it gives up.
    It must also follow a `Decline` from a node whose map is newer, and learn the child from `DECIDED`, or the pause includes a round through the directory.
-2. **Recovery.** `Service.doubtAbout` spares zones with queues, which a split does move. A recovered group must then ask for all zones. Decide first what a site that is cut off does.
+2. **Recovery.** Built: a recovered group answers no request until the entry that confirms its era, which carries the directory's present share (`Service.doubtAbout`). `ZoneSet.following` must apply the splits in it.
 3. **Sessions.** Store the name prefix by range of numbers, for `Sessions.open` and `generationOf`.
 4. **Foreign state.** Timers, jobs, searches, counts and feeds of a prefix skip foreign zones. A bounded purge then deletes their tasks, with no event and no `reply_to`.
 5. **Cursors.** A zone's carries over as it is. `FeedPage` starts a group that a cursor lacks at its origin, which would repeat the parent's events. Start a child at the parent's place.
