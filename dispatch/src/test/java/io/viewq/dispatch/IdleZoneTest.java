@@ -42,9 +42,6 @@ class IdleZoneTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "without tokens, a zone with queues does not wait for the directory",
-      withExceptions = AssertionError.class)
   void aGroupThatIsRecoveredToWhenItHadTheTaskDoesNotServeItAgain() {
     FakeGroup oldDisks = new FakeGroup();
     var _ = enqueue(oldDisks);
