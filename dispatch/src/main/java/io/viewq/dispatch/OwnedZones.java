@@ -7,12 +7,17 @@ import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.store.Table;
 import io.viewq.dispatch.zones.Cession;
+import io.viewq.dispatch.zones.Lineage;
+import io.viewq.dispatch.zones.Split;
 import io.viewq.dispatch.zones.ZoneSet;
+import io.viewq.dispatch.zones.ZoneSource;
+import io.viewq.group.Checkpoint;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which zones a group owns. It is a row of the group's state, so it goes with snapshots and
@@ -29,6 +34,14 @@ final class OwnedZones {
   private ZoneSet first = ZoneSet.ALL;
   private ZoneSet share = first;
   private ObjLongConsumer<ZoneSet> listener = (_, _) -> {};
+  private Lineage lineage = Lineage.NONE;
+
+  /** The split that the present entry has asked for. It is made at the entry's end. */
+  private @Nullable Split dueFork;
+
+  /** Whether the tasks have yet to hear that a split has taken zones away. */
+  private boolean isPurgeDue;
+
   private long confirmedEra;
   private boolean isWritten = true;
 
@@ -44,12 +57,18 @@ final class OwnedZones {
     RowReader in = row == null ? null : new RowReader(row);
     share = in == null ? first : ZoneSet.read(in);
     confirmedEra = in == null ? 0 : in.unsigned();
+    lineage = in == null ? Lineage.NONE : Lineage.read(in);
+    isPurgeDue = in != null && in.flag();
     isWritten = row != null || !share.involvesSites();
     listener.accept(share, store.checkpoint().position());
   }
 
   ZoneSet share() {
     return share;
+  }
+
+  Lineage lineage() {
+    return lineage;
   }
 
   /** Whether a request is for another group's zone. A search has none. */
@@ -63,12 +82,47 @@ final class OwnedZones {
 
   /** See {@link ZoneSet#following}. */
   Outcome apply(
-      Ordered.Zones message, long position, Function<String, Stream<String>> zonesWithState) {
-    share = share.following(message.wanted(), zonesWithState);
+      Ordered.Zones message,
+      long position,
+      Lineage.Point now,
+      Function<String, Stream<String>> zonesWithState) {
+    changeTo(share.following(message.wanted(), zonesWithState), now);
+    dueFork = share.forkAskedBy(message.wanted()).orElse(dueFork);
     confirmedEra = Math.max(confirmedEra, message.confirmsEra());
     isWritten = false;
     listener.accept(share, position);
     return Outcome.NONE;
+  }
+
+  /**
+   * Makes the split that the entry has asked for, if any, and returns whether it did. The state
+   * must then be written back at once.
+   */
+  boolean forkIfDue(ZoneSource source, Checkpoint at, Lineage.Point now) {
+    Split split = dueFork;
+    dueFork = null;
+    if (split == null || share.has(split.version())) {
+      return false;
+    }
+    ZoneSet childShare = share.with(split.made(/* isForChild= */ true));
+    changeTo(share.with(split.made(/* isForChild= */ false)), now);
+    byte[] childRow = encode(childShare, lineage.ofChild(now));
+    isWritten = false;
+    listener.accept(share, at.position());
+    source.fork(split.forkInto(), at, changes -> changes.put(Table.ROWS, ROW.bytes(), childRow));
+    return true;
+  }
+
+  boolean isForkDue() {
+    return dueFork != null;
+  }
+
+  private void changeTo(ZoneSet next, Lineage.Point now) {
+    for (int made = share.splits().size(); made < next.splits().size(); made++) {
+      lineage = lineage.withChild(now);
+      isPurgeDue = true;
+    }
+    share = next;
   }
 
   /**
@@ -81,15 +135,24 @@ final class OwnedZones {
         (name, it) -> new Cession(0, it.state(), share.cessions().getOrDefault(name, it).kept()));
     share =
         new ZoneSet(
-            founded.site(), founded.index(), founded.count(), share.keptByOthers(), cessions);
+            founded.site(),
+            founded.index(),
+            founded.count(),
+            share.keptByOthers(),
+            cessions,
+            share.splits());
     isWritten = !share.involvesSites();
   }
 
   void writeBack(Changes changes) {
     if (!isWritten) {
-      byte[] row = share.write(new RowWriter()).unsigned(confirmedEra).finish();
-      changes.put(Table.ROWS, ROW.bytes(), row);
+      changes.put(Table.ROWS, ROW.bytes(), encode(share, lineage));
       isWritten = true;
     }
+  }
+
+  private byte[] encode(ZoneSet zones, Lineage splits) {
+    RowWriter out = zones.write(new RowWriter()).unsigned(confirmedEra);
+    return splits.write(out).flag(isPurgeDue).finish();
   }
 }

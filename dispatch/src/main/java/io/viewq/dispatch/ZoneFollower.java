@@ -40,7 +40,9 @@ final class ZoneFollower {
     if (!confirms && wanted == agreedWanted && own == agreedOwn) {
       return;
     }
-    if (confirms || own.isBehind(wanted)) {
+    // After a recovery, this node's map may ask for a child that has long been made.
+    boolean forks = state.zones().isConfirmedIn(state.era()) && own.forkAskedBy(wanted).isPresent();
+    if (confirms || forks || own.isBehind(wanted)) {
       flights.sendZones(wanted, confirms ? askedEra : 0);
       return;
     }

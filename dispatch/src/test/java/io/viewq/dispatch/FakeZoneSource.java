@@ -1,14 +1,20 @@
 package io.viewq.dispatch;
 
+import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.zones.Cession;
 import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.dispatch.zones.ZoneSource;
+import io.viewq.group.Checkpoint;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** What a test has the map say of a group's zones. */
 final class FakeZoneSource implements ZoneSource {
   final Map<String, Cession> reports = new HashMap<>();
+  final List<Consumer<Changes>> forks = new ArrayList<>();
   ZoneSet first = ZoneSet.ALL;
   ZoneSet wanted = ZoneSet.ALL;
   boolean isUp = true;
@@ -36,6 +42,11 @@ final class FakeZoneSource implements ZoneSource {
   @Override
   public void report(String site, Cession cession) {
     reports.put(site, cession);
+  }
+
+  @Override
+  public void fork(int child, Checkpoint at, Consumer<Changes> childRows) {
+    forks.add(childRows);
   }
 
   @Override

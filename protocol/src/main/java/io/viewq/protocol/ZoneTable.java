@@ -5,19 +5,24 @@ import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Site;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Says which group has a zone: one that is named for it, else one of its site's, else a shared one.
- * The shared groups count from 0, the directory has the next number, and all others lie above that.
- * So a cluster can gain groups without renumbering any. It is immutable.
+ * Each split of that group may then pass it on. The shared groups count from 0, the directory has
+ * the next number, and all others lie above that. So a cluster can gain groups without renumbering
+ * any. It is immutable.
  */
 public final class ZoneTable {
   /** Some groups with consecutive numbers, over which zones are hashed. */
@@ -53,18 +58,57 @@ public final class ZoneTable {
     }
   }
 
+  /** A group that a split makes. Its number is above its parent's. */
+  public static final class Child {
+    private final int group;
+    private final int parent;
+    private final ZoneChoice zones;
+    private final String site;
+    private final boolean isFounded;
+
+    /**
+     * Describes one.
+     *
+     * @param site on whose nodes it lives, or empty if it lives as the shared groups do
+     * @param isFounded whether it is known to exist. Until then the parent may still have the zones
+     */
+    public Child(int group, int parent, ZoneChoice zones, String site, boolean isFounded) {
+      this.group = group;
+      this.parent = parent;
+      this.zones = zones;
+      this.site = site;
+      this.isFounded = isFounded;
+    }
+  }
+
   private final Range shared;
+  private final SortedMap<Integer, Child> children = new TreeMap<>();
+  private final Map<Integer, List<Child>> childrenByParent = new HashMap<>();
   private final Map<String, Range> sites;
   private final Map<String, Integer> namedZones;
   private final List<Integer> groups;
+
+  /** Makes the table of a cluster in which no group has been split. */
+  public ZoneTable(int sharedGroups, Map<String, Range> sites, Map<String, Integer> namedZones) {
+    this(sharedGroups, sites, namedZones, List.of());
+  }
 
   /**
    * Makes a table.
    *
    * @param sites each one's groups, by its name
    * @param namedZones the group of each zone that is not where its name would put it
+   * @param splits in the order of their numbers
    */
-  public ZoneTable(int sharedGroups, Map<String, Range> sites, Map<String, Integer> namedZones) {
+  public ZoneTable(
+      int sharedGroups,
+      Map<String, Range> sites,
+      Map<String, Integer> namedZones,
+      List<Child> splits) {
+    for (Child child : splits) {
+      children.put(child.group, child);
+      childrenByParent.computeIfAbsent(child.parent, parent -> new ArrayList<>()).add(child);
+    }
     this.shared = new Range(0, sharedGroups);
     this.sites = Collections.unmodifiableMap(new LinkedHashMap<>(sites));
     this.namedZones = Map.copyOf(namedZones);
@@ -88,6 +132,45 @@ public final class ZoneTable {
   }
 
   public int groupOf(String zone) {
+    int group = groupBeforeSplits(zone);
+    for (Child child = childWith(zone, group);
+        child != null && child.isFounded;
+        child = childWith(zone, group)) {
+      group = child.group;
+    }
+    return group;
+  }
+
+  /** Returns the group to which that one has split the zone off, or is about to. */
+  public OptionalInt nextOwner(String zone, int group) {
+    Child child = childWith(zone, group);
+    return child == null ? OptionalInt.empty() : OptionalInt.of(child.group);
+  }
+
+  /** Returns the groups that have been split off that one, or are about to be, oldest first. */
+  public List<Integer> childrenOf(int group) {
+    return childrenByParent.getOrDefault(group, List.of()).stream()
+        .map(child -> child.group)
+        .collect(Collectors.toList());
+  }
+
+  public OptionalInt parentOf(int group) {
+    Child child = children.get(group);
+    return child == null ? OptionalInt.empty() : OptionalInt.of(child.parent);
+  }
+
+  private @Nullable Child childWith(String zone, int parent) {
+    if (!children.isEmpty()) {
+      for (Child child : childrenByParent.getOrDefault(parent, List.of())) {
+        if (child.zones.has(zone)) {
+          return child;
+        }
+      }
+    }
+    return null;
+  }
+
+  private int groupBeforeSplits(String zone) {
     Integer named = namedZones.get(zone);
     if (named != null) {
       return named;
@@ -149,6 +232,11 @@ public final class ZoneTable {
             found.add(group);
           }
         });
+    for (Child child : children.values()) {
+      if (found.contains(child.parent) && child.zones.mayHavePrefix(prefix)) {
+        found.add(child.group);
+      }
+    }
     return Collections.unmodifiableList(new ArrayList<>(found));
   }
 
@@ -167,6 +255,10 @@ public final class ZoneTable {
 
   /** Returns the site on whose nodes the group lives, unless it is shared. */
   public Optional<String> siteOf(int group) {
+    Child child = children.get(group);
+    if (child != null) {
+      return child.site.isEmpty() ? Optional.empty() : Optional.of(child.site);
+    }
     return sites.entrySet().stream()
         .filter(site -> site.getValue().contains(group))
         .map(Map.Entry::getKey)

@@ -15,9 +15,20 @@ public final class Zones {
 
   /** Returns which of that many groups the zone falls in, counted from 0. */
   public static int groupOf(String zone, int groups) {
-    CRC32 crc = new CRC32();
-    crc.update(zone.getBytes(UTF_8));
-    return (int) (((crc.getValue() * GOLDEN_RATIO) >>> 32) % groups);
+    return (int) (((crcOf(zone) * GOLDEN_RATIO) >>> 32) % groups);
+  }
+
+  /** Whether the zone is in the half that the salt picks. Other salts pick unrelated halves. */
+  static boolean isInHalf(String zone, int salt) {
+    long hash = (crcOf(zone) | (long) salt << 32) * GOLDEN_RATIO;
+    hash = (hash ^ hash >>> 32) * GOLDEN_RATIO;
+    return (hash ^ hash >>> 32) * GOLDEN_RATIO < 0;
+  }
+
+  private static long crcOf(String zone) {
+    CRC32 checksum = new CRC32();
+    checksum.update(zone.getBytes(UTF_8));
+    return checksum.getValue();
   }
 
   /** Whether the name is the site's, alone or before a dash. Every name is within the empty one. */

@@ -7,6 +7,7 @@ import io.viewq.protocol.Zones;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -23,9 +24,16 @@ import org.jspecify.annotations.Nullable;
  *     index}. It is empty for the shared groups, which begin with all zones
  * @param keptByOthers the site's zones that stayed with their former owners
  * @param cessions by the names of the sites that have taken zones from this one
+ * @param splits those of the group and of its ancestors, oldest first. The other fields are then
+ *     the first ancestor's, wherever this group lives
  */
 public record ZoneSet(
-    String site, int index, int count, Set<String> keptByOthers, Map<String, Cession> cessions) {
+    String site,
+    int index,
+    int count,
+    Set<String> keptByOthers,
+    Map<String, Cession> cessions,
+    List<Split> splits) {
   public static final ZoneSet ALL = new ZoneSet("", 0, 1, Set.of(), Map.of());
 
   /** Their order is part of the stored format. */
@@ -36,21 +44,56 @@ public record ZoneSet(
   public ZoneSet {
     keptByOthers = Collections.unmodifiableSet(new TreeSet<>(keptByOthers));
     cessions = Collections.unmodifiableMap(new TreeMap<>(cessions));
+    splits = List.copyOf(splits);
   }
 
-  /** Whether any site has a bearing on it. If not, the hash alone settles a zone's group. */
+  /** Makes the share of a group that has had no part in a split. */
+  public ZoneSet(
+      String site, int index, int count, Set<String> keptByOthers, Map<String, Cession> cessions) {
+    this(site, index, count, keptByOthers, cessions, List.of());
+  }
+
+  /**
+   * Whether any site or split has a bearing on it. If not, the hash alone settles a zone's group.
+   */
   public boolean involvesSites() {
-    return !site.isEmpty() || !cessions.isEmpty();
+    return !site.isEmpty() || !cessions.isEmpty() || !splits.isEmpty();
   }
 
   public boolean owns(String zone) {
     if (!Zones.isWithin(zone, site)
         || Zones.groupOf(zone, count) != index
-        || keptByOthers.contains(zone)) {
+        || keptByOthers.contains(zone)
+        || isSplitOff(zone)) {
       return false;
     }
     Cession cession = Zones.ofLongestSite(zone, this::madeTo);
     return cession == null || cession.kept().contains(zone);
+  }
+
+  /** Whether a split has left the zone to its other side. */
+  public boolean isSplitOff(String zone) {
+    for (int i = 0; i < splits.size(); i++) {
+      if (!splits.get(i).keeps(zone)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Takes the version of a split of this group or of an ancestor. */
+  public boolean has(long splitVersion) {
+    return !splits.isEmpty() && splits.getLast().version() >= splitVersion;
+  }
+
+  /** Returns the split that is not here, and for which that share asks the group to be cloned. */
+  public Optional<Split> forkAskedBy(ZoneSet wanted) {
+    return wanted.splits.stream().filter(it -> it.asksForFork() && !has(it.version())).findFirst();
+  }
+
+  public ZoneSet with(Split split) {
+    List<Split> all = Stream.concat(splits.stream(), Stream.of(split)).toList();
+    return new ZoneSet(site, index, count, keptByOthers, cessions, all);
   }
 
   /** Whether {@link #following} that share would change this one. */
@@ -59,7 +102,7 @@ public record ZoneSet(
   }
 
   /**
-   * Returns this share with all that is newer in the one that a map asks for.
+   * Returns this share with all that is newer in the one that a map asks for, but for a fork.
    *
    * @param zonesWithState lists those whose names begin with a prefix, perhaps more than once
    */
@@ -81,14 +124,23 @@ public record ZoneSet(
             next.put(name, new Cession(word.version(), State.MADE, kept));
           }
         });
-    return new ZoneSet(site, index, count, union(keptByOthers, wanted.keptByOthers), next);
+    Stream<Split> missed =
+        wanted.splits.stream().filter(it -> !it.asksForFork() && !has(it.version()));
+    return new ZoneSet(
+        site,
+        index,
+        count,
+        union(keptByOthers, wanted.keptByOthers),
+        next,
+        Stream.concat(splits.stream(), missed).toList());
   }
 
   /** Returns the cessions of which the map that asks for that share has yet to hear. */
   public Map<String, Cession> unreported(ZoneSet wanted) {
     Map<String, Cession> news = new TreeMap<>();
     cessions.forEach(
-        (name, own) -> {
+        (name, inherited) -> {
+          Cession own = withoutSplitOff(inherited);
           Cession word = wanted.cessions.get(name);
           if (word != null
               && word.version() == own.version()
@@ -106,12 +158,25 @@ public record ZoneSet(
             write(
                 it.kept(),
                 out.text(name).unsigned(it.version()).unsigned(STATES.indexOf(it.state()))));
+    out.unsigned(splits.size());
+    splits.forEach(split -> split.write(out));
     return out;
   }
 
   public static ZoneSet read(RowReader in) {
     return new ZoneSet(
-        in.text(), in.unsignedInt(), in.unsignedInt(), readNames(in), readCessions(in));
+        in.text(),
+        in.unsignedInt(),
+        in.unsignedInt(),
+        readNames(in),
+        readCessions(in),
+        in.list(Split::read));
+  }
+
+  private Cession withoutSplitOff(Cession cession) {
+    Set<String> kept =
+        cession.kept().stream().filter(zone -> !isSplitOff(zone)).collect(Collectors.toSet());
+    return new Cession(cession.version(), cession.state(), kept);
   }
 
   private Cession cede(String name, long version, Stream<String> zonesWithState) {

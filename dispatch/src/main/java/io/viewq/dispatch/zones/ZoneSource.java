@@ -1,5 +1,9 @@
 package io.viewq.dispatch.zones;
 
+import io.viewq.dispatch.store.Changes;
+import io.viewq.group.Checkpoint;
+import java.util.function.Consumer;
+
 /** What a node's map says of one group's zones. It is for that group's dispatcher. */
 public interface ZoneSource {
   /** Returns the share with which the group was founded, which no later map changes. */
@@ -16,6 +20,13 @@ public interface ZoneSource {
 
   /** Tries once to tell the directory what the group has done with that site's zones. */
   void report(String site, Cession cession);
+
+  /**
+   * Clones the group at a checkpoint, to which the store is brought by its very next write.
+   *
+   * @param childRows turn the copy of that store into the child's. Run them within this call
+   */
+  void fork(int child, Checkpoint at, Consumer<Changes> childRows);
 
   /** Hears what this replica owns at a position, when it starts and whenever that changes. */
   void owned(long position, ZoneSet share);

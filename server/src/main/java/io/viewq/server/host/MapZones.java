@@ -1,12 +1,15 @@
 package io.viewq.server.host;
 
+import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.zones.Cession;
 import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.dispatch.zones.ZoneSource;
+import io.viewq.group.Checkpoint;
 import io.viewq.server.directory.MapSource;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.ZoneSets;
+import java.util.function.Consumer;
 
 /** What the node's newest map says of one group's zones. */
 final class MapZones implements ZoneSource {
@@ -50,6 +53,11 @@ final class MapZones implements ZoneSource {
   @Override
   public void report(String site, Cession cession) {
     maps.report(new Change.Ceded(group, site, cession));
+  }
+
+  @Override
+  public void fork(int child, Checkpoint at, Consumer<Changes> childRows) {
+    throw new UnsupportedOperationException("this node cannot clone a group");
   }
 
   @Override

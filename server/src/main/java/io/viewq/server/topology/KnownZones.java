@@ -1,30 +1,35 @@
 package io.viewq.server.topology;
 
 import io.viewq.protocol.ZoneTable;
-import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link ZoneTable} of a node's newest map. Every request needs it, so it is kept. */
 public final class KnownZones implements Supplier<ZoneTable> {
-  private record Kept(List<Site> sites, ZoneTable table) {}
+  private record Kept(@Nullable Topology map, ZoneTable table) {}
 
   private final Supplier<Topology> map;
+  private final ZoneTable plain;
   private volatile Kept kept;
 
   /** A node that has yet to hear a map goes by the shared groups, and finds no replica of any. */
   public KnownZones(int sharedGroups, Supplier<Topology> map) {
     this.map = map;
-    this.kept = new Kept(List.of(), ZoneTable.of(sharedGroups));
+    this.plain = ZoneTable.of(sharedGroups);
+    this.kept = new Kept(null, plain);
   }
 
-  /** For any thread. A map's list of sites is immutable, so the same list means the same table. */
+  /** For any thread. A map is immutable, so the same one means the same table. */
   @Override
   @SuppressWarnings("ReferenceEquality")
   public ZoneTable get() {
     Topology newest = map.get();
     Kept last = kept;
-    if (newest.sites() != last.sites() && !newest.sites().isEmpty()) {
-      last = new Kept(newest.sites(), newest.zones());
+    if (newest != last.map() && !newest.groups().isEmpty()) {
+      last =
+          new Kept(
+              newest,
+              newest.sites().isEmpty() && newest.splits().isEmpty() ? plain : newest.zones());
       kept = last;
     }
     return last.table();

@@ -40,11 +40,13 @@ final class Moves {
   }
 
   private final Map<NodeId, Member> members;
+  private final Set<Integer> splitting;
   private final Map<NodeId, Integer> arrivals = new HashMap<>();
   private final Map<NodeId, Integer> movingGroups = new HashMap<>();
 
   private Moves(Topology map) {
     members = map.nodes().stream().collect(toMap(Member::node, member -> member));
+    splitting = map.splitsUnderWay().stream().map(GroupSplit::parent).collect(toSet());
   }
 
   /** Begins the moves for which there is room, and forgets the nodes that have left. */
@@ -67,7 +69,7 @@ final class Moves {
     groups.forEach(this::count);
     List<Integer> idle =
         IntStream.range(0, groups.size())
-            .filter(number -> groups.get(number).founded())
+            .filter(number -> groups.get(number).founded() && !splitting.contains(number))
             .filter(number -> groups.get(number).assignment().isSettled())
             .boxed()
             .sorted(

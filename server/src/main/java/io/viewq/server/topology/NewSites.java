@@ -41,16 +41,27 @@ record NewSites(ClusterConfig cluster) {
                 .formatted(name, other.name()));
       }
     }
-    if (map.dataGroups().count() + (others.size() + 1L) * cluster.groupsOfASite()
+    if (map.groups().size() - 1 + (others.size() + 1L) * cluster.groupsOfASite()
         > ClusterConfig.MAX_GROUPS) {
       throw new ConfigException(
           "a site needs %d groups, and a cluster has at most %d in all"
               .formatted(cluster.groupsOfASite(), ClusterConfig.MAX_GROUPS));
     }
     List<Integer> owners =
-        map.dataGroups().filter(group -> Zones.isWithin(name, map.siteOf(group))).boxed().toList();
+        map.dataGroups().filter(group -> mayHaveZonesOf(map, group, name)).boxed().toList();
+    for (int owner : owners) {
+      if (map.isSplitting(owner)) {
+        throw new ConfigException(
+            "group %d, which may have zones of %s, is being split; run 'viewq cluster wait' first"
+                .formatted(owner, name));
+      }
+    }
     return map.with(
         new PlannedSite(name, map.version() + 1, /* calledOff= */ false, owners, Map.of()));
+  }
+
+  static boolean mayHaveZonesOf(Topology map, int group, String site) {
+    return Zones.isWithin(site, map.siteOf(map.firstAncestorOf(group)));
   }
 
   /** Whether the report says that a planned site cannot be made, since too many zones must stay. */

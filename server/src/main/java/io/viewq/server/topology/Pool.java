@@ -4,10 +4,10 @@ import static java.util.stream.Collectors.toMap;
 
 import io.viewq.group.NodeId;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -65,7 +65,7 @@ record Pool(String site) {
 
   /** Returns its groups. The directory is the last of the shared ones. */
   List<Placement> groups(Topology map) {
-    return within(map.groups(), map);
+    return numbers(map).stream().map(map::group).toList();
   }
 
   int movesLeft(Topology map) {
@@ -78,16 +78,24 @@ record Pool(String site) {
 
   Topology withGroups(Topology map, List<Placement> groups) {
     List<Placement> all = new ArrayList<>(map.groups());
-    Collections.copy(within(all, map), groups);
+    List<Integer> numbers = numbers(map);
+    for (int i = 0; i < numbers.size(); i++) {
+      all.set(numbers.get(i), groups.get(i));
+    }
     return map.withGroups(all);
   }
 
-  private List<Placement> within(List<Placement> all, Topology map) {
-    if (isShared()) {
-      return all.subList(0, map.directory() + 1);
+  private List<Integer> numbers(Topology map) {
+    int first = isShared() ? 0 : siteIn(map).firstGroup();
+    int count = isShared() ? map.directory() : siteIn(map).groups();
+    List<Integer> numbers = new ArrayList<>(IntStream.range(first, first + count).boxed().toList());
+    map.splits().stream()
+        .filter(split -> split.site().equals(site))
+        .forEach(split -> numbers.add(split.child()));
+    if (isShared() && map.directory() >= 0) {
+      numbers.add(map.directory());
     }
-    Site own = siteIn(map);
-    return all.subList(own.firstGroup(), own.firstGroup() + own.groups());
+    return numbers;
   }
 
   private Site siteIn(Topology map) {

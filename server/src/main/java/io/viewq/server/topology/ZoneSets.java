@@ -2,6 +2,7 @@ package io.viewq.server.topology;
 
 import io.viewq.dispatch.zones.Cession;
 import io.viewq.dispatch.zones.Cession.State;
+import io.viewq.dispatch.zones.Split;
 import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.protocol.Zones;
 import java.util.HashMap;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Reads from a map which zones one of its data groups is to own. */
 public final class ZoneSets {
@@ -16,9 +18,13 @@ public final class ZoneSets {
 
   /**
    * Returns those with which the group was founded. Every map that has the group gives the same,
-   * since a replica that replays the log from its start must begin as the first ones did.
+   * since a replica that replays the log from its start must begin as the first ones did. A group
+   * that a split has made has no such replica, and this serves one that waits for its snapshot.
    */
   public static ZoneSet first(Topology map, int group) {
+    if (map.splitOf(group).isPresent()) {
+      return asked(map, group, map.splitsBefore(group));
+    }
     Site home = homeOf(map, group);
     Map<String, Cession> cessions = new HashMap<>();
     for (Site site : map.sites()) {
@@ -31,19 +37,42 @@ public final class ZoneSets {
 
   /** Returns those that the map asks for now. */
   public static ZoneSet wanted(Topology map, int group) {
+    Stream<GroupSplit> own =
+        map.splits().stream().filter(it -> it.parent() == group && it.isDecided());
+    return asked(map, group, Stream.concat(map.splitsBefore(group).stream(), own).toList());
+  }
+
+  private static ZoneSet asked(Topology map, int group, List<GroupSplit> splits) {
+    List<Integer> line = map.lineOf(group);
+    ZoneSet zones = beforeSplits(map, line);
+    for (GroupSplit split : splits) {
+      boolean forks = split.parent() == group && !map.group(split.child()).founded();
+      zones =
+          zones.with(
+              new Split(
+                  split.version(),
+                  split.choice(),
+                  line.contains(split.child()),
+                  forks ? split.child() : 0));
+    }
+    return zones;
+  }
+
+  /** Takes a group's {@link Topology#lineOf}. */
+  private static ZoneSet beforeSplits(Topology map, List<Integer> line) {
+    int group = line.getFirst();
     Site home = homeOf(map, group);
     Map<String, Cession> cessions = new HashMap<>();
     for (Site site : map.sites()) {
       cessions.put(
-          site.name(), new Cession(site.added(), State.MADE, keptBy(group, site.keptZones())));
+          site.name(), new Cession(site.added(), State.MADE, keptBy(line, site.keptZones())));
     }
     for (PlannedSite site : map.plannedSites()) {
       State state =
           site.calledOff()
               ? State.CALLED_OFF
               : site.awaited().contains(group) ? State.ASKED : State.MADE;
-      cessions.put(
-          site.name(), new Cession(site.version(), state, keptBy(group, site.keptZones())));
+      cessions.put(site.name(), new Cession(site.version(), state, keptBy(line, site.keptZones())));
     }
     cessions.keySet().removeIf(site -> !takesFrom(site, home));
     return of(home, group, home.keptZones().keySet(), cessions);
@@ -65,9 +94,9 @@ public final class ZoneSets {
     return !site.equals(home.name()) && Zones.isWithin(site, home.name());
   }
 
-  private static Set<String> keptBy(int group, Map<String, Integer> keptZones) {
+  private static Set<String> keptBy(List<Integer> groups, Map<String, Integer> keptZones) {
     return keptZones.entrySet().stream()
-        .filter(zone -> zone.getValue() == group)
+        .filter(zone -> groups.contains(zone.getValue()))
         .map(Map.Entry::getKey)
         .collect(Collectors.toSet());
   }

@@ -1,0 +1,44 @@
+package io.viewq.dispatch.zones;
+
+import io.viewq.dispatch.store.RowReader;
+import io.viewq.dispatch.store.RowWriter;
+import io.viewq.protocol.ZoneChoice;
+
+/**
+ * One side of a split, which gives some of a group's zones to a clone of that group.
+ *
+ * @param version that of the map which began it. A group and its ancestors split one at a time, so
+ *     this orders their splits
+ * @param isChild whether this is the side that has the chosen zones
+ * @param forkInto the number of the child if the map asks the group to make it, and else 0. No
+ *     group stores another than 0
+ */
+public record Split(long version, ZoneChoice zones, boolean isChild, int forkInto) {
+  /** Whether this side may own the zone. */
+  public boolean keeps(String zone) {
+    return zones.has(zone) == isChild;
+  }
+
+  public boolean asksForFork() {
+    return forkInto != 0;
+  }
+
+  /** Returns it as that side stores it. */
+  public Split made(boolean isForChild) {
+    return new Split(version, zones, isForChild, 0);
+  }
+
+  void write(RowWriter out) {
+    out.unsigned(version).unsigned(zones.names().size());
+    zones.names().forEach(out::text);
+    out.unsigned(zones.salt()).flag(isChild).unsigned(forkInto);
+  }
+
+  static Split read(RowReader in) {
+    return new Split(
+        in.unsigned(),
+        new ZoneChoice(in.list(RowReader::text), in.unsignedInt()),
+        in.flag(),
+        in.unsignedInt());
+  }
+}

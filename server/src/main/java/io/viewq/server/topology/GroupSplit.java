@@ -1,0 +1,57 @@
+package io.viewq.server.topology;
+
+import io.viewq.group.NodeId;
+import io.viewq.protocol.ZoneChoice;
+import java.util.List;
+
+/**
+ * A split of a group, which the map keeps for ever. See {@link Splits}.
+ *
+ * @param version that of the map which began it
+ * @param zones those that the child takes, in ascending order. If there are none, it takes the half
+ *     that {@code salt} picks
+ * @param site on whose nodes the child is to live, or empty for those of the shared groups
+ * @param copied while it is {@code COPYING}, the parent's replicas whose copies are ready
+ */
+public record GroupSplit(
+    long version,
+    int parent,
+    int child,
+    List<String> zones,
+    int salt,
+    String site,
+    Stage stage,
+    List<NodeId> copied) {
+  /** The split is over once the child's {@link Placement} shows that it has been founded. */
+  public enum Stage {
+    /** The parent's replicas prepare the child's store. The child's number is only reserved. */
+    COPYING,
+    /** The parent is to log the split, or has done so. */
+    DECIDED
+  }
+
+  public GroupSplit {
+    zones = zones.stream().distinct().sorted().toList();
+    copied = copied.stream().distinct().sorted().toList();
+  }
+
+  public ZoneChoice choice() {
+    return new ZoneChoice(zones, salt);
+  }
+
+  public boolean isDecided() {
+    return stage == Stage.DECIDED;
+  }
+
+  GroupSplit withCopied(List<NodeId> nodes) {
+    return new GroupSplit(version, parent, child, zones, salt, site, stage, nodes);
+  }
+
+  GroupSplit decided() {
+    return new GroupSplit(version, parent, child, zones, salt, site, Stage.DECIDED, List.of());
+  }
+
+  GroupSplit in(String newSite) {
+    return new GroupSplit(version, parent, child, zones, salt, newSite, stage, copied);
+  }
+}

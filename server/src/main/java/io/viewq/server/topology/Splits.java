@@ -1,0 +1,223 @@
+package io.viewq.server.topology;
+
+import static java.util.Comparator.comparing;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import io.viewq.dispatch.validation.Fields;
+import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.group.NodeId;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.ConfigException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The directory's steps in splitting a group. It reserves the child's number, and the parent's
+ * replicas copy their stores. Once they have, the split is decided: the parent logs it, and the
+ * child is founded on the same nodes. Neither takes a step to other nodes until then. A split is
+ * never called off, so nothing races with the parent's entry.
+ */
+record Splits(ClusterConfig cluster) {
+  /** Every node and client gets them with each version of the map. */
+  static final int MAX_NAMED_ZONES = 10_000;
+
+  /** They go into one log entry, with those of the group's earlier splits. */
+  static final int MAX_ZONES_PER_MOVE = 1_000;
+
+  /** With {@code force}, a split that is under way goes on once a majority has copied. */
+  Topology move(Topology map, Change.MoveZones move, boolean force) {
+    requireNames(move.zones());
+    requireSite(map, move.site());
+    Map<Integer, List<String>> byGroup =
+        move.zones().stream().collect(groupingBy(map.zones()::groupOf, TreeMap::new, toList()));
+    Topology next = map;
+    for (Map.Entry<Integer, List<String>> part : byGroup.entrySet()) {
+      next = move(next, part.getKey(), part.getValue(), move.site(), force);
+    }
+    if (next.splits().stream().mapToInt(split -> split.zones().size()).sum() > MAX_NAMED_ZONES) {
+      throw new ConfigException(
+          "a cluster can move at most %d zones by name; use 'viewq cluster split' instead"
+              .formatted(MAX_NAMED_ZONES));
+    }
+    return next;
+  }
+
+  Topology halve(Topology map, Change.Halve halve, boolean force) {
+    int group = halve.group();
+    if (map.dataGroups().noneMatch(number -> number == group)) {
+      throw new ConfigException(
+          (group == map.directory()
+                  ? "group %d is the directory, which has no zones"
+                  : "the cluster has no group %d; 'viewq status' lists them")
+              .formatted(group));
+    }
+    List<GroupSplit> halvings = map.halvingsOf(group);
+    if (halvings.size() > Math.max(0, halve.earlier())) {
+      return decideIfReady(map, halvings.getLast(), force);
+    }
+    if (map.namedZonesOf(group).filter(zones -> zones.size() < 2).isPresent()) {
+      throw new ConfigException(
+          "group %d has only one zone, and a zone cannot be split".formatted(group));
+    }
+    // The salt of an earlier split of these zones would pick all of them, or none.
+    int salt = Math.max(0, halve.salt());
+    while (map.saltsOf(group).contains(salt)) {
+      salt = (salt + 1) & Integer.MAX_VALUE;
+    }
+    return begin(map, group, List.of(), salt, map.siteOf(group));
+  }
+
+  static Topology record(Topology map, Change.Copied report) {
+    return map.splitOf(report.child())
+        .filter(split -> !split.isDecided())
+        .map(
+            split ->
+                split.withCopied(
+                    Stream.concat(split.copied().stream(), Stream.of(report.node())).toList()))
+        .map(map::with)
+        .orElse(map);
+  }
+
+  /** Decides each split whose copies are ready. */
+  static Topology advance(Topology map) {
+    Topology next = map;
+    for (GroupSplit split : map.splits()) {
+      next = decideIfReady(next, split, /* force= */ false);
+    }
+    return next;
+  }
+
+  /** A node that is being emptied may be dead, and its seat cannot move while the group splits. */
+  private static Topology decideIfReady(Topology map, GroupSplit split, boolean force) {
+    Placement parent = map.group(split.parent());
+    if (split.isDecided() || !parent.assignment().isSettled()) {
+      return map;
+    }
+    List<NodeId> awaited = Placement.without(parent.replicas(), split.copied());
+    int seats = parent.replicas().size();
+    boolean awaitsNone =
+        force
+            || awaited.stream()
+                .flatMap(node -> map.find(node).stream())
+                .noneMatch(Member::takesReplicas);
+    if (!awaitsNone || Majority.spare(seats - awaited.size(), seats) < 0) {
+      return map;
+    }
+    List<Placement> groups = new ArrayList<>(map.groups());
+    groups.set(
+        split.child(), Placement.at(parent.replicas()).towards(map.group(split.child()).target()));
+    return map.with(split.decided()).withGroups(groups);
+  }
+
+  private Topology move(Topology map, int group, List<String> zones, String site, boolean force) {
+    Optional<GroupSplit> underWay =
+        map.splitsUnderWay().stream()
+            .filter(split -> split.parent() == group)
+            .filter(split -> split.zones().equals(zones.stream().distinct().sorted().toList()))
+            .findFirst();
+    if (underWay.isPresent()) {
+      return relocate(decideIfReady(map, underWay.get(), force), underWay.get().child(), site);
+    }
+    if (map.namedZonesOf(group).filter(zones::containsAll).isPresent() && !map.isSplitting(group)) {
+      return relocate(map, group, site);
+    }
+    return begin(map, group, zones, 0, site.isEmpty() ? map.siteOf(group) : site);
+  }
+
+  /** Zones that have a group to themselves need no further split in order to change sites. */
+  private Topology relocate(Topology map, int child, String site) {
+    GroupSplit split = map.splitOf(child).orElseThrow();
+    if (site.isEmpty() || site.equals(split.site())) {
+      return map;
+    }
+    List<Placement> groups = new ArrayList<>(map.groups());
+    groups.set(child, map.group(child).towards(placeFor(map, child, site)));
+    return map.with(split.in(site)).withGroups(groups);
+  }
+
+  private Topology begin(Topology map, int parent, List<String> zones, int salt, String site) {
+    requireReady(map, parent);
+    List<Placement> groups = new ArrayList<>(map.groups());
+    groups.add(Placement.at(map.group(parent).target()).towards(placeFor(map, parent, site)));
+    return map.withGroups(groups)
+        .with(
+            new GroupSplit(
+                map.version() + 1,
+                parent,
+                map.groups().size(),
+                zones,
+                salt,
+                site,
+                GroupSplit.Stage.COPYING,
+                List.of()));
+  }
+
+  /**
+   * Picks the window whose home has the fewest groups, and is not that group's. No other group
+   * moves for a split.
+   */
+  private List<NodeId> placeFor(Topology map, int from, String site) {
+    Pool pool = new Pool(site);
+    List<NodeId> present = map.group(from).target();
+    List<NodeId> homes = pool.groups(map).stream().map(it -> it.target().getFirst()).toList();
+    return Collections.min(
+        pool.ring(map, cluster.replicas()).windows(),
+        comparing((List<NodeId> window) -> window.getFirst().equals(present.getFirst()))
+            .thenComparing(window -> Collections.frequency(homes, window.getFirst()))
+            .thenComparing(window -> Placement.without(window, present).size()));
+  }
+
+  private void requireReady(Topology map, int group) {
+    String obstacle = null;
+    if (map.isSplitting(group)) {
+      obstacle = "is being split already";
+    } else if (!map.group(group).founded()) {
+      obstacle = "has not begun to serve";
+    } else if (map.group(group).movesLeft() > 0) {
+      obstacle = "is moving to other nodes";
+    } else if (map.sitesUnderWay().stream()
+        .anyMatch(site -> NewSites.mayHaveZonesOf(map, group, site.name()))) {
+      obstacle = "is giving zones to a new site";
+    }
+    if (obstacle != null) {
+      throw new ConfigException(
+          "group %d %s; run 'viewq cluster wait' first".formatted(group, obstacle));
+    }
+    if (map.groups().size() + (long) map.sitesUnderWay().size() * cluster.groupsOfASite()
+        > ClusterConfig.MAX_GROUPS) {
+      throw new ConfigException(
+          "a cluster has at most %d groups".formatted(ClusterConfig.MAX_GROUPS));
+    }
+  }
+
+  private static void requireSite(Topology map, String site) {
+    if (map.plannedSite(site).isPresent()) {
+      throw new ConfigException(
+          "site %s is still being added; start its nodes, and run 'viewq cluster wait' first"
+              .formatted(site));
+    }
+    if (!site.isEmpty() && map.site(site).isEmpty()) {
+      throw new ConfigException(
+          "there is no site %s: %s".formatted(site, NewSites.describeSites(map)));
+    }
+  }
+
+  private static void requireNames(List<String> zones) {
+    if (zones.isEmpty() || zones.size() > MAX_ZONES_PER_MOVE) {
+      throw new ConfigException("name from 1 to %d zones".formatted(MAX_ZONES_PER_MOVE));
+    }
+    try {
+      for (String zone : zones) {
+        Fields.name("zone", zone);
+      }
+    } catch (InvalidRequestException e) {
+      throw new ConfigException(e.reply().getFailure().getMessage(), e);
+    }
+  }
+}
