@@ -50,10 +50,13 @@ final class AwaitedResults {
     }
   }
 
-  /** For when a snapshot may have brought their results. */
-  void sendAllAgain() {
-    waiting.values().forEach(calls -> calls.forEach(each -> sendAgain.accept(each.call())));
-    waiting.clear();
+  /** For when a snapshot may have brought their results, or another group will have them. */
+  void sendAgainIf(Predicate<Call> matches) {
+    for (Queue<Waiting> calls : waiting.values()) {
+      calls.stream().map(Waiting::call).filter(matches).forEach(sendAgain);
+      calls.removeIf(each -> matches.test(each.call()));
+    }
+    waiting.values().removeIf(Queue::isEmpty);
   }
 
   void giveUp(Predicate<Call> hopeless) {

@@ -54,6 +54,7 @@ public final class Dispatcher implements Application {
   private final BulkPace bulkPace;
   private final Clock clock;
 
+  private @Nullable ZoneSource zoneSource;
   private long reportedPosition;
 
   /** Completes on the dispatcher's thread, once the latest restore has been committed. */
@@ -181,13 +182,20 @@ public final class Dispatcher implements Application {
 
   /** Sets from where the group learns which zones it owns. Call it before the first delivery. */
   public void setZoneSource(ZoneSource source) {
+    zoneSource = source;
     state.beginZones(source);
     service.setZoneSource(source);
   }
 
   /** Whether the reply says that the group does not own the request's zone, and so did nothing. */
   public static boolean isForeignZone(Reply reply) {
-    return reply.hasFailure() && reply.getFailure().equals(Refusals.FOREIGN_ZONE.getFailure());
+    return isSplitOffZone(reply)
+        || (reply.hasFailure() && reply.getFailure().equals(Refusals.FOREIGN_ZONE.getFailure()));
+  }
+
+  /** Whether a split is the reason for that, so that an earlier copy may have been applied. */
+  public static boolean isSplitOffZone(Reply reply) {
+    return reply.hasFailure() && reply.getFailure().equals(Refusals.SPLIT_OFF_ZONE.getFailure());
   }
 
   /** Sets from where the group copies the revocations. Until it has, it takes no token. */
@@ -276,7 +284,10 @@ public final class Dispatcher implements Application {
         service.delivered(message.tag(), outcome);
       }
     }
-    if (state.needsWriteBack() || service.needsWriteBackForDisk()) {
+    if (zoneSource != null && state.forkIfDue(zoneSource)) {
+      writeBack.finish();
+      service.zonesChanged();
+    } else if (state.needsWriteBack() || service.needsWriteBackForDisk()) {
       writeBack.finish();
     } else if (state.needsWriteBackSoon()) {
       writeBack.begin();

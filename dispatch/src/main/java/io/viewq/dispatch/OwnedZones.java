@@ -12,6 +12,7 @@ import io.viewq.dispatch.zones.Split;
 import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.dispatch.zones.ZoneSource;
 import io.viewq.group.Checkpoint;
+import io.viewq.protocol.Reply;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
@@ -76,12 +77,33 @@ final class OwnedZones {
     return share.involvesSites() && !zone.isEmpty() && !share.owns(zone);
   }
 
+  /** Returns the answer to a request for another group's zone, and null for any other. */
+  @Nullable Reply refusalFor(String zone) {
+    if (!excludes(zone)) {
+      return null;
+    }
+    return share.isSplitOff(zone) ? Refusals.SPLIT_OFF_ZONE : Refusals.FOREIGN_ZONE;
+  }
+
+  SplitHistory splits() {
+    return new SplitHistory(share, lineage);
+  }
+
+  boolean isPurgeDue() {
+    return isPurgeDue;
+  }
+
+  void notePurgeBegun() {
+    isPurgeDue = false;
+    isWritten = false;
+  }
+
   boolean isConfirmedIn(long era) {
     return confirmedEra == era;
   }
 
   /** See {@link ZoneSet#following}. */
-  Outcome apply(
+  void apply(
       Ordered.Zones message,
       long position,
       Lineage.Point now,
@@ -91,7 +113,6 @@ final class OwnedZones {
     confirmedEra = Math.max(confirmedEra, message.confirmsEra());
     isWritten = false;
     listener.accept(share, position);
-    return Outcome.NONE;
   }
 
   /**

@@ -43,6 +43,7 @@ final class Reads {
   private record Line(String zone, Request.KindCase kind) {}
 
   private final Group group;
+  private final OwnedZones zones;
   private final Clock clock;
   private final ArrayDeque<Read> waiting = new ArrayDeque<>();
 
@@ -54,7 +55,8 @@ final class Reads {
   private @Nullable Line resting;
   private long restEndMillis;
 
-  Reads(Group group, Clock clock) {
+  Reads(Group group, OwnedZones zones, Clock clock) {
+    this.zones = zones;
     this.clock = clock;
     this.group = group;
   }
@@ -157,12 +159,13 @@ final class Reads {
   }
 
   /** Returns the size of the answer. */
-  private static int answer(Read read) {
+  private int answer(Read read) {
     if (read.call().isAbandoned()) {
       read.call().end();
       return 0;
     }
-    Reply reply = read.answer().get();
+    Reply foreign = zones.refusalFor(read.call().zone());
+    Reply reply = foreign != null ? foreign : read.answer().get();
     if (reply == null) {
       return 0;
     }

@@ -58,6 +58,13 @@ final class Refusals {
           ErrorCode.NO_QUORUM,
           "This node cannot reach a majority of the zone's group. Retry the same ID on any node.");
 
+  /** The same after a split. This copy did nothing, but an earlier one may have been applied. */
+  static final Reply SPLIT_OFF_ZONE =
+      Replies.retryAfter(
+          200,
+          ErrorCode.NO_QUORUM,
+          "This node cannot reach the zone's group yet. Retry the same ID on any node.");
+
   /** No client is told where a zone lives. To it, this is a node that cannot serve the zone. */
   static final Reply FOREIGN_ZONE =
       Replies.retryAfter(

@@ -109,7 +109,7 @@ final class Service {
     this.flights = new Flights(state, group, disk, clock, this::lose);
     this.timekeeper = new Timekeeper(state, standing, flights, disk, clock);
     this.fetching = new FetchingCalls(state, wake);
-    this.reads = new Reads(group, clock);
+    this.reads = new Reads(group, state.zones(), clock);
     this.feeds =
         new Feeds(
             reads,
@@ -167,11 +167,12 @@ final class Service {
   }
 
   void submit(ValidRequest request, Caller caller) {
+    Reply foreign = state.zones().refusalFor(request.request().getZone());
     if (standing.isOut()) {
       caller.reply(Refusals.NO_QUORUM);
-    } else if (state.zones().excludes(request.request().getZone())) {
+    } else if (foreign != null) {
       // Its session would be unknown here, and be called expired.
-      caller.reply(Refusals.FOREIGN_ZONE);
+      caller.reply(foreign);
     } else if (caller.waitedMillis() >= STALE_MILLIS && !Call.isRead(request.request())) {
       caller.reply(Refusals.STALE);
     } else if (!hasRoomFor(request.request())) {
@@ -211,8 +212,15 @@ final class Service {
   void observe(Ordered message, int messageBytes) {
     answerSizes.delivered(message, messageBytes);
     if (message instanceof Ordered.Zones) {
-      waiters.endWaitsIf(call -> state.zones().excludes(call.zone()));
+      zonesChanged();
     }
+  }
+
+  /** Ends the waits in zones that the group no longer owns. */
+  void zonesChanged() {
+    Predicate<Call> isForeign = call -> state.zones().excludes(call.zone());
+    waiters.endWaitsIf(isForeign);
+    waiters.results.sendAgainIf(isForeign);
   }
 
   /** Answers those who wait for one of this process's messages, which has just been applied. */
@@ -284,7 +292,7 @@ final class Service {
   /** The new state may hold anything, so each parked claim has to look at it afresh. */
   void snapshotInstalled() {
     flights.loseAll(this::awaitExpiry);
-    waiters.results.sendAllAgain();
+    waiters.results.sendAgainIf(_ -> true);
     waiters.endWaitsIf(_ -> true);
   }
 
@@ -527,7 +535,13 @@ final class Service {
       largeCalls.end(call);
       return;
     }
-    if (call.request().hasOpenSession() && call.isAbandoned()) {
+    Reply foreign = state.zones().refusalFor(call.zone());
+    if (foreign != null) {
+      // What is left of the zone here must steer no call, least of all into a wait.
+      largeCalls.end(call);
+      waiters.leave(call);
+      call.finish(foreign);
+    } else if (call.request().hasOpenSession() && call.isAbandoned()) {
       endIfAbandoned(call); // Nobody would learn of the session, and it might end one in use.
     } else if (isSlowToOrder(call) && state.isDecided(call.valid(), groupMillis())) {
       // A copy that was ordered would time out just as the first did, without end.

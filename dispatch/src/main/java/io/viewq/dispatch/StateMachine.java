@@ -18,6 +18,7 @@ import io.viewq.dispatch.tasks.TaskBoard;
 import io.viewq.dispatch.tasks.WallClock;
 import io.viewq.dispatch.tasks.Wording;
 import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.dispatch.zones.Lineage;
 import io.viewq.dispatch.zones.ZoneSource;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Invariant;
@@ -36,6 +37,7 @@ import io.viewq.protocol.wire.Write;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -116,6 +118,24 @@ final class StateMachine {
     board.noteDowntime(next.elapsedMillis() - next.timeMillis());
     board.noteEra(config.clusterId(), eraAt(next));
     board.beginEntry();
+    if (zones.isPurgeDue()) {
+      zones.notePurgeBegun();
+      board.beginPurge();
+    }
+  }
+
+  /** Must follow each entry's messages. See {@link OwnedZones#forkIfDue}. */
+  boolean forkIfDue(ZoneSource source) {
+    if (!zones.isForkDue() || !zones.forkIfDue(source, checkpoint, splitPoint())) {
+      return false;
+    }
+    board.noteSplits(zones.splits());
+    return true;
+  }
+
+  private Lineage.Point splitPoint() {
+    return new Lineage.Point(
+        config.group(), numbersPassedOverAt(checkpoint) + checkpoint.position(), board.eventsEnd());
   }
 
   Outcome apply(Ordered message, long position) {
@@ -125,13 +145,18 @@ final class StateMachine {
     if (message instanceof Ordered.Timer || wallOffsetMillis() == WallClock.NO_OFFSET) {
       board.wallClock().set(message.wallOffsetMillis(), checkpoint.timeMillis());
     }
-    Reply denial = zones.excludes(zoneOf(message)) ? Refusals.FOREIGN_ZONE : denialOf(message);
+    Reply foreign = zones.refusalFor(zoneOf(message));
+    Reply denial = foreign != null ? foreign : denialOf(message);
     if (denial != null) {
       return () -> denial;
     }
     return switch (message) {
       case Ordered.Operation operation -> write(operation, position);
-      case Ordered.Zones change -> zones.apply(change, position, this::zonesWithState);
+      case Ordered.Zones change -> {
+        zones.apply(change, position, splitPoint(), this::zonesWithState);
+        board.noteSplits(zones.splits());
+        yield Outcome.NONE;
+      }
       case Ordered.Revocations change -> revocations.apply(change);
       case Ordered.AboutSession about when hasExpired(about.terms()) -> new Outcome.Expired();
       case Ordered.AboutSession about ->
@@ -224,10 +249,8 @@ final class StateMachine {
 
   /** Answers a read, with leases counted from that group time. */
   Reply read(Request request, long nowMillis) {
-    Reply denial =
-        zones.excludes(request.getZone())
-            ? Refusals.FOREIGN_ZONE
-            : revocations.refusalOf(request, era());
+    Reply foreign = zones.refusalFor(request.getZone());
+    Reply denial = foreign != null ? foreign : revocations.refusalOf(request, era());
     if (denial != null) {
       return denial;
     } else if (request.hasGetOperation()) {
@@ -397,7 +420,7 @@ final class StateMachine {
   long nextTimerMillis() {
     long keptMillis = sessions.emptyAtMillis() - checkpoint.elapsedMillis();
     long dropMillis = keptMillis > 0 ? checkpoint.timeMillis() + keptMillis : Long.MAX_VALUE;
-    return Math.min(board.nextTimerMillis(), dropMillis);
+    return zones.isPurgeDue() ? 0 : Math.min(board.nextTimerMillis(), dropMillis);
   }
 
   /** See {@link TaskBoard#firstRunningTimerMillis}. */
@@ -460,7 +483,9 @@ final class StateMachine {
   }
 
   private void load() {
-    String namePrefix = Long.toUnsignedString(config.clusterId(), 36) + "-" + config.group() + "-";
+    String cluster = Long.toUnsignedString(config.clusterId(), 36);
+    LongFunction<String> namePrefix =
+        number -> cluster + "-" + zones.lineage().groupOfSession(number, config.group()) + "-";
     sessions = new SessionTable(store, namePrefix, config.retryWindowMillis(), sessionsShare());
     board =
         new TaskBoard(
@@ -475,6 +500,7 @@ final class StateMachine {
     store.noteTasks(board.taskCount());
     revocations = new RevocationTable(store);
     zones.load(store);
+    board.noteSplits(zones.splits());
     board.noteSite(zones.share().site());
     checkpoint = store.checkpoint();
     writtenBack = checkpoint;

@@ -7,7 +7,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * Finds groups in a whole {@link ClusterMap}, which lists the sites' apart from the shared ones.
+ * Finds groups in a whole {@link ClusterMap}, which lists all others apart from the shared ones.
  */
 public final class Placements {
   private Placements() {}
@@ -23,6 +23,7 @@ public final class Placements {
         all.put(site.getFirstGroup() + i, site.getGroups(i));
       }
     }
+    map.getSplitGroupsList().forEach(child -> all.put(child.getGroup(), child.getPlacement()));
     return all;
   }
 
@@ -32,6 +33,11 @@ public final class Placements {
       int index = group - site.getFirstGroup();
       if (index >= 0 && index < site.getGroupsCount()) {
         return site.getGroups(index);
+      }
+    }
+    for (SplitGroup child : map.getSplitGroupsList()) {
+      if (child.getGroup() == group) {
+        return child.getPlacement();
       }
     }
     return map.getGroups(group);

@@ -128,7 +128,12 @@ public final class ZoneTable {
       namedZones.putAll(site.getKeptZonesMap());
       sites.put(site.getName(), new Range(site.getFirstGroup(), site.getGroupsCount()));
     }
-    return new ZoneTable(map.getGroupsCount(), sites, namedZones);
+    List<Child> children = new ArrayList<>();
+    for (SplitGroup it : map.getSplitGroupsList()) {
+      ZoneChoice zones = new ZoneChoice(it.getZonesList(), it.getSalt());
+      children.add(new Child(it.getGroup(), it.getParent(), zones, it.getSite(), it.getFounded()));
+    }
+    return new ZoneTable(map.getGroupsCount(), sites, namedZones, children);
   }
 
   public int groupOf(String zone) {

@@ -2,12 +2,14 @@ package io.viewq.server;
 
 import io.viewq.group.NodeId;
 import io.viewq.protocol.Framing;
+import io.viewq.protocol.SplitGroup;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.protocol.wire.Site;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.NodeConfig;
+import io.viewq.server.topology.GroupSplit;
 import io.viewq.server.topology.Member;
 import io.viewq.server.topology.Topology;
 import java.util.List;
@@ -48,6 +50,17 @@ final class ClientMap {
       if (site != null) {
         changed = changed == null ? known.toBuilder() : changed;
         changed.setSites(index, site);
+      }
+    }
+    for (int index = 0; index < known.getSplitGroupsCount(); index++) {
+      SplitGroup child = known.getSplitGroups(index);
+      int sequencer = sequencerOf.applyAsInt(child.getGroup());
+      if (child.getPlacement().getSequencer() != sequencer) {
+        changed = changed == null ? known.toBuilder() : changed;
+        changed.setSplitGroups(
+            index,
+            child.toBuilder()
+                .setPlacement(child.getPlacement().toBuilder().setSequencer(sequencer)));
       }
     }
     ClusterMap current = changed == null ? known : changed.build();
@@ -104,6 +117,17 @@ final class ClientMap {
               .setFirstGroup(site.firstGroup())
               .putAllKeptZones(source.keptZonesOf(site))
               .addAllGroups(placements(source, site.firstGroup(), site.groups())));
+    }
+    for (GroupSplit split : source.decidedSplits()) {
+      map.addSplitGroups(
+          SplitGroup.newBuilder()
+              .setGroup(split.child())
+              .setParent(split.parent())
+              .addAllZones(split.zones())
+              .setSalt(split.salt())
+              .setSite(split.site())
+              .setFounded(source.showsFounded(split.child()))
+              .setPlacement(placements(source, split.child(), 1).getFirst()));
     }
     return map.build();
   }

@@ -1,5 +1,6 @@
 package io.viewq.dispatch.events;
 
+import io.viewq.dispatch.zones.SplitHistory;
 import io.viewq.group.Invariant;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Event;
@@ -35,8 +36,12 @@ public record EventReads(EventLog log, Change.LargeResults largeResults) {
     return History.newBuilder().addAllEvents(events.reversed()).build();
   }
 
-  /** Answers with this group's events after the request's cursor, which is of this group alone. */
-  public Reply.Builder page(Scope scope, ReadEvents request) {
+  /**
+   * Answers with this group's events after the request's cursor, which is of this group alone. Both
+   * sides of a split have the events before it. A zone's feed gets those from the zone's owner, and
+   * that of a prefix from the parent.
+   */
+  public Reply.Builder page(Scope scope, ReadEvents request, SplitHistory splits) {
     Place place = placeOf(scope, request);
     if (place == null) {
       return Reply.newBuilder().setFailure(EventRefusals.BAD_CURSOR);
@@ -44,6 +49,7 @@ public record EventReads(EventLog log, Change.LargeResults largeResults) {
     long unread =
         place.equals(Place.OLDEST) ? log.first() : log.stretches().firstUnread(place, log.end());
     boolean isLost = unread < place.next();
+    unread = scope.isPrefix() ? Math.max(unread, splits.lineage().firstOwnEvent()) : unread;
     if (isLost || unread < log.first()) {
       Failure.Builder failure =
           isLost ? EventRefusals.LOST.toBuilder() : EventRefusals.DROPPED.toBuilder();
@@ -55,8 +61,10 @@ public record EventReads(EventLog log, Change.LargeResults largeResults) {
         fill(
             page,
             scope,
+            splits,
             unread,
             request.hasLimit() ? request.getLimit() : Limits.DEFAULT_EVENTS_PER_PAGE);
+    page.setChildren(scope.isPrefix() ? splits.lineage().childrenBefore(next) : 0);
     return Reply.newBuilder()
         .setEvents(page.setNext(cursorAt(scope, next)).setMore(next < log.end()));
   }
@@ -71,12 +79,15 @@ public record EventReads(EventLog log, Change.LargeResults largeResults) {
   }
 
   /** Returns the number of the first event that it has not looked at, or else the log's end. */
-  private long fill(EventPage.Builder page, Scope scope, long from, int limit) {
+  private long fill(
+      EventPage.Builder page, Scope scope, SplitHistory splits, long from, int limit) {
     int bytes = 0;
     long next = from;
     for (int blocks = 0; next < log.end() && blocks < BLOCKS_PER_PAGE; blocks++) {
       for (Block.Reader block = log.blockOf(next); block.next(); ) {
-        if (block.number() < from || !scope.has(block.zone())) {
+        if (block.number() < from
+            || !scope.has(block.zone())
+            || splits.wasSplitOff(block.zone(), block.number())) {
           continue;
         } else if (page.getEventsCount() == limit || bytes >= PAGE_BYTES) {
           return block.number();

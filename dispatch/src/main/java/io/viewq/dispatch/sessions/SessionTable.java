@@ -11,6 +11,7 @@ import io.viewq.dispatch.store.Table;
 import io.viewq.dispatch.tasks.LogVersion;
 import io.viewq.protocol.wire.OpenSession;
 import java.util.Set;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,12 @@ public final class SessionTable {
    * @throws IllegalStateException if the store has another format or retry window
    */
   public SessionTable(Store store, String namePrefix, long retryWindowMillis, long cacheBytes) {
+    this(store, _ -> namePrefix, retryWindowMillis, cacheBytes);
+  }
+
+  /** The same, with a prefix for each session's number, since some may be from before a split. */
+  public SessionTable(
+      Store store, LongFunction<String> namePrefix, long retryWindowMillis, long cacheBytes) {
     this.store = store;
     this.window = RetryWindow.promising(retryWindowMillis);
     checkFormat(store, window);

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The life of sessions: opening, supersession and expiry. */
@@ -33,7 +34,7 @@ final class Sessions {
   private static final Key FIRST = Key.tagged(Tags.SESSION).build();
   private static final Key END = Key.tagged(Tags.SESSION + 1).build();
 
-  private final String namePrefix;
+  private final LongFunction<String> namePrefix;
   private final long lifetimeMillis;
   private final Rows<Session> byName;
   private final Rows<String> newestOfWorker;
@@ -47,7 +48,7 @@ final class Sessions {
   private Key sweepFrom = FIRST;
   private int openedSinceSweep;
 
-  Sessions(String namePrefix, RetryWindow window, RowCache cache) {
+  Sessions(LongFunction<String> namePrefix, RetryWindow window, RowCache cache) {
     this.namePrefix = namePrefix;
     this.lifetimeMillis = Math.max(IDLE_MILLIS, window.lengthMillis());
     this.byName = cache.rows(Table.ROWS, Session.CODEC);
@@ -70,9 +71,15 @@ final class Sessions {
   long generationOf(String zone, String worker, long nowMillis) {
     String newest = newestOfWorker.peek(Key.of(Tags.WORKER, zone, worker));
     // Replicas sweep an expired session's rows at different times, so their presence says nothing.
-    return newest == null || find(zone, newest, nowMillis) == null
-        ? 0
-        : Long.parseLong(newest, namePrefix.length(), newest.length(), 10);
+    return newest == null || find(zone, newest, nowMillis) == null ? 0 : numberIn(newest);
+  }
+
+  private static long numberIn(String name) {
+    int start = name.length();
+    while (start > 0 && Character.isDigit(name.charAt(start - 1))) {
+      start--;
+    }
+    return Long.parseLong(name, start, name.length(), 10);
   }
 
   /** See {@link SessionTable#replacesAnother}. */
@@ -85,7 +92,7 @@ final class Sessions {
   Opened open(String zone, OpenSession request, LogVersion version, long number, long nowMillis) {
     RecentIndex.Entry earlier = earlierCopyOf(zone, request, nowMillis);
     if (earlier != null) {
-      String name = namePrefix + earlier.value();
+      String name = namePrefix.apply(earlier.value()) + earlier.value();
       return new Opened(name, workerOf(request, name), true, null);
     }
     RecentIndex.Entry opening = new RecentIndex.Entry(nowMillis, number);
@@ -96,7 +103,7 @@ final class Sessions {
     if (request.hasKey()) {
       (isLasting ? lastingOpenKeys : openKeys).put(keyName(zone, request), opening);
     }
-    String name = namePrefix + number;
+    String name = namePrefix.apply(number) + number;
     Session session = new Session(key(zone, name), workerOf(request, name), new Chain());
     markActive(session, nowMillis);
     openedSinceSweep++;

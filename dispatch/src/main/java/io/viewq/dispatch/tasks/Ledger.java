@@ -6,6 +6,7 @@ import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.store.Table;
+import io.viewq.dispatch.zones.SplitHistory;
 import io.viewq.protocol.Limits;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,9 @@ final class Ledger {
 
   /** Not stored: whether the store awaits the {@link HeldIndexUpgrade}. */
   boolean lacksHeldIndex;
+
+  /** Not stored here: see {@link TaskBoard#noteSplits}. */
+  SplitHistory splits = SplitHistory.NONE;
 
   RestoredTokens restoredTokens = RestoredTokens.NONE;
 

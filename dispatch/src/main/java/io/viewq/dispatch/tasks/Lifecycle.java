@@ -232,6 +232,19 @@ final class Lifecycle {
 
   private void finish(Task task, TaskState state, @Nullable ByteString result, long nowMillis) {
     report(task, state, result, nowMillis);
+    remove(task, state, nowMillis);
+    task.end(state);
+    tables.finished().add(task, result, nowMillis);
+  }
+
+  /** Deletes a task that another group has now, with no event and no reply. */
+  void purge(Task task, long nowMillis) {
+    if (catchUp(task, nowMillis)) {
+      remove(task, TaskState.CANCELLED, nowMillis);
+    }
+  }
+
+  private void remove(Task task, TaskState state, long nowMillis) {
     dependants.noteEnd(task, state);
     leave(task);
     TaskQueue queue = tables.queues().of(task);
@@ -243,8 +256,6 @@ final class Lifecycle {
       tables.forgetting().noteIfIdle(tag, nowMillis);
     }
     tables.live().delete(task);
-    task.end(state);
-    tables.finished().add(task, result, nowMillis);
   }
 
   /** Enqueues the reply, if one was asked for. The task must still have its holder, if any. */

@@ -94,7 +94,9 @@ final class Queues {
   }
 
   private void noteStranded(TaskQueue queue, TaskState state, long change) {
-    ledger.stranded = ledger.stranded.plus(state, change);
+    if (!ledger.splits.isSplitOff(queue.zone)) {
+      ledger.stranded = ledger.stranded.plus(state, change);
+    }
     Rank rank = ZoneOrder.rank(queue.zone, queue.number);
     if (queue.count(state) == 0) {
       indexes.remove(Keys.queuesWith(state), rank);

@@ -55,7 +55,8 @@ final class Reads {
       case SEARCH -> reply.setFound(new Searches(tables, request.getSearch(), nowMillis).page());
       case GET_HISTORY ->
           reply.setHistory(history(zone, request.getGetHistory().getTask(), nowMillis));
-      case READ_EVENTS -> events.page(Scope.of(request), request.getReadEvents());
+      case READ_EVENTS ->
+          events.page(Scope.of(request), request.getReadEvents(), tables.ledger().splits);
       default -> throw new Invariant.Violation(request.getKindCase() + " is not a read");
     };
   }

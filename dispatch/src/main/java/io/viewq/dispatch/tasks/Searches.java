@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers one page of this group's part of a search, with work that no state can make larger. */
 final class Searches {
+  private static final int MOST_SKIPS = 2_000;
+
   private final Tables tables;
   private final Search search;
   private final long nowMillis;
@@ -22,11 +24,17 @@ final class Searches {
   /** How many more entries the page may hold, or queues it may pass over. */
   private int room;
 
+  /** How many more queues of zones that have been split off it may pass over. */
+  private int skipsLeft = MOST_SKIPS;
+
   Searches(Tables tables, Search search, long nowMillis) {
     this.tables = tables;
     this.search = search;
     this.nowMillis = nowMillis;
-    this.page = Found.newBuilder().setSought(search.getSought());
+    this.page =
+        Found.newBuilder()
+            .setSought(search.getSought())
+            .setChildren(tables.ledger().splits.lineage().children().size());
     this.room = search.hasLimit() ? search.getLimit() : Limits.DEFAULT_PAGE_SIZE;
     this.byName =
         search.getSought() == Sought.NAMED_TASKS
@@ -69,6 +77,9 @@ final class Searches {
     if (!zone.startsWith(search.getZonePrefix())) {
       room--; // A prefix that is longer than a rank shares its run of the index with other zones.
       return null;
+    }
+    if (tables.ledger().splits.isSplitOff(zone)) {
+      return skipsLeft-- > 0 ? null : from;
     }
     TaskQueue queue = tables.queues().peek(queueKey);
     if (byName != null) {

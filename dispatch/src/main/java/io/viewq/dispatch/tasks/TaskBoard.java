@@ -8,6 +8,7 @@ import io.viewq.dispatch.store.RowCache;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.store.UndoLog;
 import io.viewq.dispatch.tasks.Instruction.Hold;
+import io.viewq.dispatch.zones.SplitHistory;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -224,6 +225,21 @@ public final class TaskBoard {
   /** See {@link io.viewq.dispatch.events.EventLog#noteSite}. */
   public void noteSite(String site) {
     tables.events().log().noteSite(site);
+  }
+
+  /** Must hear of the group's splits at its start, and of each further one. */
+  public void noteSplits(SplitHistory splits) {
+    tables.ledger().splits = splits;
+  }
+
+  /** Stops counting the tasks of zones that have been split off, and begins to delete them. */
+  public void beginPurge() {
+    Purge.begin(tables);
+  }
+
+  /** Returns the number that the next event will get. */
+  public long eventsEnd() {
+    return tables.events().log().end();
   }
 
   /** Whether one of the zone's operations with a {@code where} has yet to begin. */

@@ -1,6 +1,7 @@
 package io.viewq.server.api;
 
 import io.viewq.group.NodeId;
+import io.viewq.protocol.SplitGroup;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.Site;
 import java.util.List;
@@ -9,14 +10,20 @@ import java.util.stream.IntStream;
 /** A site as pages and commands list it: with its nodes' names and its groups' numbers. */
 public record SiteSummary(String site, List<String> nodes, List<Integer> groups) {
   public static List<SiteSummary> allIn(ClusterMap map) {
-    return map.getSitesList().stream().map(SiteSummary::of).toList();
+    return map.getSitesList().stream().map(site -> of(site, map)).toList();
   }
 
-  private static SiteSummary of(Site site) {
+  private static SiteSummary of(Site site, ClusterMap map) {
+    IntStream children =
+        map.getSplitGroupsList().stream()
+            .filter(child -> child.getSite().equals(site.getName()))
+            .mapToInt(SplitGroup::getGroup);
     int first = site.getFirstGroup();
     return new SiteSummary(
         site.getName(),
         site.getNodesList().stream().map(number -> new NodeId(number).toString()).toList(),
-        IntStream.range(first, first + site.getGroupsCount()).boxed().toList());
+        IntStream.concat(IntStream.range(first, first + site.getGroupsCount()), children)
+            .boxed()
+            .toList());
   }
 }

@@ -59,7 +59,7 @@ public final class Descriptions {
         Excerpt.newBuilder()
             .setGroup(Zones.groupOf(zone, map.getGroupsCount()))
             .setGroupCount(map.getGroupsCount());
-    if (map.getSitesCount() > 0) {
+    if (map.getSitesCount() > 0 || map.getSplitGroupsCount() > 0) {
       excerpt.setZone(zone).setZoneGroup(group);
     }
     return heading(map)
@@ -73,6 +73,6 @@ public final class Descriptions {
   }
 
   private static ClusterMap.Builder heading(ClusterMap map) {
-    return map.toBuilder().clearNodes().clearGroups().clearSites();
+    return map.toBuilder().clearNodes().clearGroups().clearSites().clearSplitGroups();
   }
 }
