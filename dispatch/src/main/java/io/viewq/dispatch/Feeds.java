@@ -88,6 +88,7 @@ final class Feeds {
         return null;
       } else if (!reply.hasEvents()
           || page.getEventsCount() > 0
+          || page.getChildren() > request.getReadEvents().getChildren()
           || nowMillis
               >= call.waitEndMillis() + (scope.isPrefix() ? PART_SCAN_MILLIS : SCAN_MILLIS)) {
         return reply;

@@ -216,10 +216,10 @@ final class Service {
     }
   }
 
-  /** Ends the waits in zones that the group no longer owns. */
+  /** Ends the waits in zones that the group no longer owns, and those across zones. */
   void zonesChanged() {
     Predicate<Call> isForeign = call -> state.zones().excludes(call.zone());
-    waiters.endWaitsIf(isForeign);
+    waiters.endWaitsIf(isForeign.or(call -> call.zone().isEmpty()));
     waiters.results.sendAgainIf(isForeign);
   }
 

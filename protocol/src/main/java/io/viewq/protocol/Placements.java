@@ -3,6 +3,7 @@ package io.viewq.protocol;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.Site;
+import io.viewq.protocol.wire.SplitGroup;
 import java.util.SortedMap;
 import java.util.TreeMap;
 

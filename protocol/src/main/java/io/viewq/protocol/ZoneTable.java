@@ -3,6 +3,7 @@ package io.viewq.protocol;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Site;
+import io.viewq.protocol.wire.SplitGroup;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -191,12 +192,6 @@ public final class ZoneTable {
       return groupOf(request.getZone());
     }
     return hasGroup(named.getAsInt()) ? named.getAsInt() : 0;
-  }
-
-  /** Whether it is part of a search or feed, for a group that is newer than this table. */
-  public boolean lacksGroupNamedIn(Request request) {
-    OptionalInt named = groupNamedIn(request);
-    return named.isPresent() && !hasGroup(named.getAsInt());
   }
 
   private static OptionalInt groupNamedIn(Request request) {

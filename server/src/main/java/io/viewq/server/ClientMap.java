@@ -2,11 +2,11 @@ package io.viewq.server;
 
 import io.viewq.group.NodeId;
 import io.viewq.protocol.Framing;
-import io.viewq.protocol.SplitGroup;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.protocol.wire.Site;
+import io.viewq.protocol.wire.SplitGroup;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.topology.GroupSplit;

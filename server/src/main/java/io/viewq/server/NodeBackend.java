@@ -62,6 +62,7 @@ final class NodeBackend implements Backend {
     this.feed =
         new ClusterFeed(
             prefix -> router.zones().groupsWithPrefix(prefix),
+            group -> router.zones().childrenOf(group),
             router::submit,
             searches,
             new SystemClock(),
@@ -71,7 +72,7 @@ final class NodeBackend implements Backend {
     this.relaying = relaying;
     this.host = host;
     this.router = router;
-    this.rerouter = new Rerouter(router::zones, router::submit, node.clock(), relayLoop);
+    this.rerouter = new Rerouter(router, node.clock(), relayLoop);
 
     this.map = new ClientMap(config, directory::map, router::sequencerOf);
     this.recoveries = new Recoveries(host, directory, config.cluster().directory());
@@ -81,9 +82,8 @@ final class NodeBackend implements Backend {
   @Override
   public void submit(ValidRequest request, Caller caller) {
     if (request.request().hasSearch()) {
-      List<Integer> groups =
-          router.zones().groupsWithPrefix(request.request().getSearch().getZonePrefix());
-      new Sweep(request.request(), caller, groups, router::submit, searches, new SystemClock())
+      new Sweep(
+              request.request(), caller, router::zones, router::submit, searches, new SystemClock())
           .begin();
     } else if (ClusterFeed.takes(request.request())) {
       feed.read(request.request(), caller);

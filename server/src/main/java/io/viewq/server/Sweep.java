@@ -5,17 +5,17 @@ import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Clock;
 import io.viewq.protocol.Limits;
+import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Search;
 import io.viewq.server.loop.Budget;
-import java.util.Collections;
-import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fills one page of a search. It asks one group at a time, so nothing is fetched only to be thrown
@@ -27,22 +27,19 @@ final class Sweep implements Caller {
    */
   static final long PAGE_MILLIS = 250;
 
-  /** A group's number, and that group's own cursor unless it is to be listed from its start. */
-  private static final Pattern CURSOR = Pattern.compile("([0-9]{1,9})(?:[.](.+))?");
-
   /** What the objects of one queue or task take of the heap, beside their text. */
   private static final int ENTRY_BYTES = 512;
 
   private final Request request;
   private final Caller caller;
-  private final List<Integer> groups;
+  private final Supplier<ZoneTable> zones;
   private final BiConsumer<ValidRequest, Caller> router;
   private final Budget memory;
   private final Clock clock;
   private final long endMillis;
   private final int limit;
   private final Found.Builder page;
-  private int group;
+  private SweepCursor cursor;
   private long foundBytes;
 
   /** The part of that which is taken from the memory. */
@@ -51,20 +48,20 @@ final class Sweep implements Caller {
   /**
    * Prepares a page.
    *
-   * @param groups those to ask, in ascending order; at least one
    * @param memory is for all pages that wait for another group. Without room, one ends early
    */
   Sweep(
       Request request,
       Caller caller,
-      List<Integer> groups,
+      Supplier<ZoneTable> zones,
       BiConsumer<ValidRequest, Caller> router,
       Budget memory,
       Clock clock) {
     Search search = request.getSearch();
     this.request = request;
     this.caller = caller;
-    this.groups = groups;
+    this.zones = zones;
+    this.cursor = SweepCursor.first(zones.get(), search.getZonePrefix());
     this.router = router;
     this.memory = memory;
     this.clock = clock;
@@ -76,16 +73,18 @@ final class Sweep implements Caller {
 
   void begin() {
     Search search = request.getSearch();
-    Matcher cursor =
-        CURSOR.matcher(search.hasAfter() ? search.getAfter() : groups.getFirst().toString());
-    group = cursor.matches() ? Integer.parseInt(cursor.group(1)) : -1;
-    if (Collections.binarySearch(groups, group) < 0) {
+    SweepCursor given =
+        search.hasAfter()
+            ? SweepCursor.parse(zones.get(), search.getZonePrefix(), search.getAfter())
+            : cursor;
+    if (given == null) {
       caller.reply(
           InvalidRequestException.invalid(
                   "`after` is not a cursor of this search. Pass the `next` of the previous page.")
               .reply());
     } else {
-      ask(cursor.group(2) == null ? fromStart() : fromStart().setAfter(cursor.group(2)));
+      cursor = given;
+      ask();
     }
   }
 
@@ -94,8 +93,8 @@ final class Sweep implements Caller {
     ErrorCode code = reply.getFailure().getCode();
     if (code == ErrorCode.NO_QUORUM || code == ErrorCode.OUTCOME_UNKNOWN) {
       // One group's outage must not hide what all the others have.
-      page.addUnavailableGroups(group);
-      moveOn();
+      page.addUnavailableGroups(cursor.group());
+      moveOn(zones.get().childrenOf(cursor.group()).size(), null);
     } else if (reply.hasFailure()) {
       end(reply);
     } else {
@@ -114,23 +113,24 @@ final class Sweep implements Caller {
     foundBytes +=
         part.getSerializedSize()
             + (long) ENTRY_BYTES * (part.getQueuesCount() + part.getTasksCount());
-    if (part.hasNext()) {
-      finish(page.setNext(group + "." + part.getNext()));
-    } else {
-      moveOn();
+    int known = zones.get().childrenOf(cursor.group()).size();
+    if (part.getChildren() > known) {
+      // Some of its zones are in a group of which this node has yet to hear.
+      page.addUnavailableGroups(cursor.group());
     }
+    moveOn(Math.min(part.getChildren(), known), part.hasNext() ? part.getNext() : null);
   }
 
-  private void moveOn() {
-    if (group == groups.getLast()) {
+  private void moveOn(int children, @Nullable String next) {
+    if (!cursor.advance(zones.get(), children, next)) {
       finish(page);
-      return;
-    }
-    group = groups.get(Collections.binarySearch(groups, group) + 1);
-    if (room() == 0 || clock.monotonicMillis() >= endMillis || !holdFound()) {
-      finish(page.setNext(Integer.toString(group)));
+    } else if (next != null
+        || room() == 0
+        || clock.monotonicMillis() >= endMillis
+        || !holdFound()) {
+      finish(page.setNext(cursor.format()));
     } else {
-      ask(fromStart());
+      ask();
     }
   }
 
@@ -142,15 +142,14 @@ final class Sweep implements Caller {
     return true;
   }
 
-  private Search.Builder fromStart() {
-    return request.getSearch().toBuilder().setGroup(group).setLimit(room()).clearAfter();
-  }
-
   private int room() {
     return limit - page.getQueuesCount() - page.getTasksCount();
   }
 
-  private void ask(Search.Builder part) {
+  private void ask() {
+    Search.Builder part =
+        request.getSearch().toBuilder().setGroup(cursor.group()).setLimit(room()).clearAfter();
+    Optional.ofNullable(cursor.within()).ifPresent(part::setAfter);
     router.accept(new ValidRequest(request.toBuilder().setSearch(part).build(), 0), this);
   }
 

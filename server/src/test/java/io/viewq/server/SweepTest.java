@@ -8,6 +8,7 @@ import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Clock;
 import io.viewq.protocol.Replies;
+import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.ReadEvents;
@@ -21,7 +22,6 @@ import io.viewq.server.security.Grant;
 import io.viewq.server.security.Role;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SweepTest {
@@ -129,7 +129,7 @@ class SweepTest {
     new Sweep(
             request,
             caller,
-            IntStream.range(0, TASKS_BY_GROUP.length).boxed().toList(),
+            () -> ZoneTable.of(TASKS_BY_GROUP.length),
             this::answer,
             memory,
             Clock.following(() -> nowMillis))

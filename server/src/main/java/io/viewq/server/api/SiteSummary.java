@@ -1,9 +1,9 @@
 package io.viewq.server.api;
 
 import io.viewq.group.NodeId;
-import io.viewq.protocol.SplitGroup;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.Site;
+import io.viewq.protocol.wire.SplitGroup;
 import java.util.List;
 import java.util.stream.IntStream;
 

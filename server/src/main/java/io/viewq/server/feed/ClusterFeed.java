@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 
 /**
  * Answers reads of the events of all zones with a prefix, each with a {@link FeedPage}. All but
@@ -35,6 +36,7 @@ public final class ClusterFeed {
   final Clock clock;
   final Executor loop;
   final LateParts lateParts;
+  final IntFunction<List<Integer>> childrenOf;
 
   private final Function<String, List<Integer>> groupsWithPrefix;
   private final Set<FeedPage> pages = new LinkedHashSet<>();
@@ -45,15 +47,18 @@ public final class ClusterFeed {
    * Takes what it shares with the rest of the node.
    *
    * @param groupsWithPrefix returns the groups that may have zones with a prefix
+   * @param childrenOf returns the groups that have been split off one, oldest first
    * @param memory for the events of all pages that wait for another group
    */
   public ClusterFeed(
       Function<String, List<Integer>> groupsWithPrefix,
+      IntFunction<List<Integer>> childrenOf,
       BiConsumer<ValidRequest, Caller> router,
       Budget memory,
       Clock clock,
       Executor loop) {
     this.groupsWithPrefix = groupsWithPrefix;
+    this.childrenOf = childrenOf;
     this.router = router;
     this.memory = memory;
     this.clock = clock;

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A group's place moves only when its events go on the page. So any answer may be dropped, be
  * late or never come, and the next page asks for the same events again.
+ *
+ * <p>A zone that has moved has its earlier events in the parent, and its later ones in the child.
+ * So a reader begins a child only once it has passed the split in the parent.
  */
 final class FeedPage {
   /** A round waits this long for a group, which is longer than a failover usually takes. */
@@ -51,7 +54,9 @@ final class FeedPage {
     LEVEL,
     /** It is level, and has been asked to wait for its next event. */
     WAITING,
-    FAILED
+    FAILED,
+    /** The reader has not begun it, and is not known to have passed its split. */
+    BEHIND_PARENT
   }
 
   private static final class Source {
@@ -59,8 +64,15 @@ final class FeedPage {
     State state = State.BEHIND;
     long sinceMillis;
 
+    /** How many of its own splits the reader has passed, as of its last answer. */
+    int childrenPassed;
+
+    /** The group behind whose events on this page its own must come, or else itself. */
+    int mergedWith;
+
     Source(int group) {
       this.group = group;
+      this.mergedWith = group;
     }
   }
 
@@ -111,7 +123,8 @@ final class FeedPage {
     }
     pastGone.putAll(places);
     groups.forEach(group -> sources.add(new Source(group)));
-    sources.forEach(this::takeLatePart);
+    holdBackChildrenAmong(sources);
+    sources.stream().filter(source -> source.state == State.BEHIND).forEach(this::takeLatePart);
     advance();
   }
 
@@ -123,6 +136,41 @@ final class FeedPage {
         places.putIfAbsent(group, Place.ORIGIN);
         pastGone.putIfAbsent(group, Place.ORIGIN);
         sources.add(new Source(group));
+      }
+    }
+    holdBackChildrenAmong(sources.subList(asked.size(), sources.size()));
+    sources.stream().filter(source -> source.childrenPassed > 0).forEach(this::beginChildrenOf);
+  }
+
+  private void holdBackChildrenAmong(List<Source> added) {
+    Set<Integer> children =
+        sources.stream().flatMap(it -> feed.childrenOf.apply(it.group).stream()).collect(toSet());
+    for (Source source : added) {
+      Place place = places.getOrDefault(source.group, Place.ORIGIN);
+      if (children.contains(source.group)
+          && (place.equals(Place.ORIGIN) || place.equals(Place.OLDEST))) {
+        source.state = State.BEHIND_PARENT;
+      }
+    }
+  }
+
+  private void beginChildrenOf(Source parent) {
+    List<Integer> children = feed.childrenOf.apply(parent.group);
+    for (Source child : children.isEmpty() ? List.<Source>of() : sources) {
+      int index = children.indexOf(child.group);
+      if (index < 0 || child.state != State.BEHIND_PARENT) {
+        continue;
+      }
+      if (index >= parent.childrenPassed) {
+        // A reader that begins at the present gets all events of a group that is yet to be made.
+        places.putIfAbsent(child.group, Place.ORIGIN);
+        beginChildrenOf(child);
+        continue;
+      }
+      child.mergedWith = parent.mergedWith;
+      child.state = State.BEHIND;
+      if (!places.containsKey(child.group)) {
+        ask(child, share(), 0);
       }
     }
   }
@@ -204,10 +252,12 @@ final class FeedPage {
       rounds = MOST_ROUNDS;
       return;
     }
-    gathered.add(source.group, part.getEventsList(), heldBytes);
+    gathered.add(source.mergedWith, part.getEventsList(), heldBytes);
     places.put(source.group, placeIn(part.getNext()));
     pastGone.putIfAbsent(source.group, placeIn(part.getNext()));
     source.state = part.getMore() ? State.BEHIND : State.LEVEL;
+    source.childrenPassed = part.getChildren();
+    beginChildrenOf(source);
   }
 
   private void advance() {
@@ -272,6 +322,7 @@ final class FeedPage {
     Request base = requestFor(source);
     ReadEvents.Builder read = base.getReadEvents().toBuilder();
     read.setLimit(most).setWaitMs(Math.clamp(waitMillis, 0, Limits.WAIT_MILLIS));
+    read.setChildren(source.childrenPassed);
     source.state = read.getWaitMs() > 0 ? State.WAITING : State.ASKED;
     source.sinceMillis = feed.clock.monotonicMillis();
     feed.router.accept(
@@ -298,11 +349,19 @@ final class FeedPage {
     for (Source source : sources) {
       if (source.state == State.BEHIND) {
         page.setMore(true);
-      } else if (source.state == State.FAILED || source.state == State.ASKED || isLate(source)) {
+      } else if (source.state == State.FAILED
+          || source.state == State.ASKED
+          || isLate(source)
+          || hasUnknownChild(source)) {
         page.addUnavailableGroups(source.group);
       }
     }
     return Reply.newBuilder().setEvents(page).build();
+  }
+
+  /** Whether some of its zones' events are in a group of which this node has yet to hear. */
+  private boolean hasUnknownChild(Source source) {
+    return source.childrenPassed > feed.childrenOf.apply(source.group).size();
   }
 
   /** The events that have been gathered come again after this cursor. */

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Errand implements Caller {
   /** Later than a dispatcher's own answer, and earlier than the API's limit. */
-  private static final int PATIENCE_MILLIS = 4_600;
+  static final int PATIENCE_MILLIS = 4_600;
 
   /** A request has as long to arrive from its client. */
   private static final int MOST_HELD_UP_MILLIS = 60_000;

@@ -4,7 +4,6 @@ import io.viewq.dispatch.Caller;
 import io.viewq.group.Clock;
 import io.viewq.group.detector.Waits;
 import io.viewq.protocol.Requests;
-import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.server.loop.Pauses;
@@ -18,14 +17,12 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the requests that one other node passes to this one. It never passes them further. */
 final class Guest implements RelayLinks.Listener {
   private final Scheduler loop;
   private final Replicas replicas;
-  private final Supplier<ZoneTable> zones;
   private final ReplyBacklog backlog;
   private final Pauses pauses;
   private final Clock clock;
@@ -45,7 +42,6 @@ final class Guest implements RelayLinks.Listener {
   Guest(
       Scheduler loop,
       Replicas replicas,
-      Supplier<ZoneTable> zones,
       ReplyBacklog backlog,
       Pauses pauses,
       Clock clock,
@@ -56,7 +52,6 @@ final class Guest implements RelayLinks.Listener {
     this.backlog = backlog;
     this.loop = loop;
     this.replicas = replicas;
-    this.zones = zones;
   }
 
   @Override
@@ -118,10 +113,8 @@ final class Guest implements RelayLinks.Listener {
 
   private void serve(End link, RelayFrame.Ask ask) {
     Request request = ask.request().request();
-    ZoneTable known = zones.get();
-    int group = known.groupOf(request);
-    if (known.lacksGroupNamedIn(request)
-        || !(ask.insists() ? replicas.holds(group) : replicas.serves(group))) {
+    int group = ask.group();
+    if (!(ask.insists() ? replicas.holds(group) : replicas.serves(group))) {
       new RelayFrame.Decline(ask.id()).sendOn(link);
     } else if (ask.stampMillis() == RelayFrame.UNSTAMPED && Requests.isBareOpening(request)) {
       // Held up on the link for a mere moment, it could end a session that was opened after it.

@@ -15,17 +15,24 @@ import java.nio.ByteBuffer;
 
 /** What a relay link carries: a one-byte kind, an id that the asking node chose, and the rest. */
 sealed interface RelayFrame {
-  int LONGEST_HEAD_BYTES = 2 + 3 * Long.BYTES;
+  int LONGEST_HEAD_BYTES = 2 + Integer.BYTES + 3 * Long.BYTES;
   long UNSTAMPED = Long.MIN_VALUE;
 
   /**
    * Passes a request on.
    *
+   * @param group the one to give it to. Around a split, two maps may name different ones
    * @param insists whether the replica should take it even though it is not serving
    * @param waitedMillis see {@link io.viewq.dispatch.Caller#waitedMillis}
    * @param stampMillis that of the {@link Stamp} which it answers, or {@link #UNSTAMPED}
    */
-  record Ask(long id, boolean insists, long waitedMillis, long stampMillis, ValidRequest request)
+  record Ask(
+      long id,
+      int group,
+      boolean insists,
+      long waitedMillis,
+      long stampMillis,
+      ValidRequest request)
       implements RelayFrame {}
 
   /**
@@ -70,9 +77,16 @@ sealed interface RelayFrame {
 
   default void sendOn(End link) {
     switch (this) {
-      case Ask(_, boolean insists, long waitedMillis, long stampMillis, ValidRequest request) ->
+      case Ask(
+              _,
+              int group,
+              boolean insists,
+              long waitedMillis,
+              long stampMillis,
+              ValidRequest request) ->
           link.send(
               head(1)
+                  .putInt(group)
                   .put((byte) (insists ? 1 : 0))
                   .putLong(waitedMillis)
                   .putLong(stampMillis)
@@ -107,6 +121,7 @@ sealed interface RelayFrame {
         case 1 ->
             new Ask(
                 id,
+                frame.getInt(),
                 frame.get() != 0,
                 Math.clamp(frame.getLong(), 0, Integer.MAX_VALUE),
                 frame.getLong(),

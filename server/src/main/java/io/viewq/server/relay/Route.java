@@ -235,7 +235,8 @@ final class Route implements RelayLinks.Dialler {
 
   private void send(End to, long id, Errand errand, long stampMillis) {
     ValidRequest request = errand.request(clock.monotonicMillis());
-    new RelayFrame.Ask(id, errand.insists(), errand.waitedMillis(), stampMillis, request)
+    new RelayFrame.Ask(
+            id, errand.group(), errand.insists(), errand.waitedMillis(), stampMillis, request)
         .sendOn(to);
   }
 

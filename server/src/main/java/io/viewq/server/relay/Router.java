@@ -105,12 +105,23 @@ public final class Router {
     loop.every(SWEEP_MILLIS, pauses::tick);
     WaitTrees trees = new WaitTrees(self, map, replicas.holderWaits(), links, clock);
     loop.every(WaitTree.PERIOD_MILLIS, trees::report);
-    links.acceptWith(() -> new Guest(loop, replicas, zones, backlog, pauses, clock, trees));
+    links.acceptWith(() -> new Guest(loop, replicas, backlog, pauses, clock, trees));
   }
 
   /** See {@link io.viewq.server.api.Backend#submit}. */
   public void submit(ValidRequest request, Caller caller) {
-    int group = zones().groupOf(request.request());
+    submitTo(zones().groupOf(request.request()), request, caller);
+  }
+
+  /** Whether this node has a seat in a group that a split is making, and cannot serve it yet. */
+  boolean awaitsFoundingOf(int group) {
+    Topology known = map.get();
+    return !replicas.serves(group)
+        && known.replicasOf(group).contains(self)
+        && !known.showsFounded(group);
+  }
+
+  void submitTo(int group, ValidRequest request, Caller caller) {
     Caller dated =
         caller instanceof Errand ? caller : DelayedCaller.of(caller, pauses.waitedMillis());
     if (replicas.serves(group)) {

@@ -39,6 +39,11 @@ class ClusterFeedTest {
   private final class Group {
     final String zone;
     final List<Event> events = new ArrayList<>();
+    final List<Integer> children = new ArrayList<>();
+
+    /** How many events it had at each of its splits. */
+    final List<Integer> splitAt = new ArrayList<>();
+
     int dropped;
     long delayMillis = 1;
     boolean refuses;
@@ -71,6 +76,7 @@ class ClusterFeedTest {
       }
       int to = Math.min(events.size(), from + read.getLimit());
       EventPage.Builder page = EventPage.newBuilder().addAllEvents(events.subList(from, to));
+      page.setChildren((int) splitAt.stream().filter(at -> at <= to).count());
       return from == to && mayWait
           ? null
           : Reply.newBuilder()
@@ -113,6 +119,7 @@ class ClusterFeedTest {
   private final ClusterFeed feed =
       new ClusterFeed(
           _ -> List.copyOf(groups.keySet()),
+          group -> groups.get(group).children,
           (request, caller) ->
               asked.add(new Asked(request.request().getReadEvents(), caller, nowMillis)),
           memory,
@@ -261,6 +268,61 @@ class ClusterFeedTest {
     groups.get(71).add(2, 0);
 
     assertThat(page(after(start)).getEventsCount()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void aZoneThatMovesAgainAndAgainKeepsItsOrderWhateverIsSlowOrDown(int seed) {
+    Random random = new Random(seed * 7_919L);
+    List<Group> owners = new ArrayList<>(List.of(a));
+    List<Event> got = new ArrayList<>();
+    ReadEvents.Builder read = ReadEvents.newBuilder();
+    for (int step = 0; step < 600; step++) {
+      boolean isCalm = step >= 100;
+      if (!isCalm && random.nextInt(12) == 0) {
+        owners.add(split(owners.getLast()));
+      }
+      owners.getLast().add(isCalm ? 0 : random.nextInt(6), owners.size());
+      groups.values().forEach(group -> group.refuses = !isCalm && random.nextInt(4) == 0);
+      EventPage page =
+          page(read.setLimit(1 + random.nextInt(12)).setWaitMs(random.nextInt(2) * 100));
+      got.addAll(page.getEventsList());
+      read.setAfter(page.getNext());
+    }
+
+    assertThat(got).isEqualTo(owners.stream().flatMap(owner -> owner.events.stream()).toList());
+  }
+
+  @Test
+  void thePresentSkipsWhatChildrenHaveHadAndAWaitEndsWithANewChildsEvent() {
+    Group last = a;
+    for (int depth = 0; depth < 5; depth++) {
+      last = split(last);
+      last.add(2, 0);
+    }
+    Reader reader = submit(after(page(after("now")).getNext()).setWaitMs(60_000));
+    pass(200);
+
+    Group newest = split(last);
+    newest.add(1, 7);
+    pass(200);
+
+    assertThat(reader.reply.getEvents().getEventsList()).isEqualTo(newest.events);
+  }
+
+  @Test
+  void aNodeThatHasNotHeardOfASplitSaysThatThePageIsIncomplete() {
+    a.splitAt.add(0);
+
+    assertThat(page(ReadEvents.newBuilder()).getUnavailableGroupsList()).containsExactly(0);
+  }
+
+  private Group split(Group parent) {
+    int number = 100 + groups.size();
+    groups.put(number, new Group(parent.zone));
+    parent.children.add(number);
+    parent.splitAt.add(parent.events.size());
+    return groups.get(number);
   }
 
   @Test

@@ -84,7 +84,7 @@ final class SimulatedProcess {
     rerouter =
         router == null || node.cluster.setup().sites().isEmpty()
             ? null
-            : new Rerouter(router::zones, router::submit, node.clock, relayLinks.lane);
+            : new Rerouter(router, node.clock, relayLinks.lane);
     intake = host.holderWaits().newIntake();
     clients.every(Intake.PERIOD_MILLIS, this::noteAllRead);
     maps.start();
