@@ -2,7 +2,7 @@ package io.viewq.dispatch.tasks;
 
 import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowWriter;
-import io.viewq.protocol.TaskState;
+import io.viewq.protocol.wire.TaskState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -52,6 +52,26 @@ public sealed interface Change {
   @JsonTypeName("rebalance")
   record Rebalance() implements Change {}
 
+  /**
+   * Gives the zones a group of their own, or one for each that they are in. The site may be empty.
+   */
+  @JsonTypeName("move_zones")
+  record MoveZones(List<String> zones, @JsonSetter(nulls = Nulls.AS_EMPTY) String site)
+      implements Change {}
+
+  /**
+   * Gives about half of a group's zones a new group.
+   *
+   * @param earlier how often that has been done to the group. If more often, this does nothing
+   * @param salt picks the half
+   */
+  @JsonTypeName("split")
+  record Halve(
+      int group,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) int earlier,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) int salt)
+      implements Change {}
+
   /** Has every node refuse the tokens with these ids. */
   @JsonTypeName("revoke")
   record Revoke(List<String> tokens) implements Change {}
@@ -88,6 +108,10 @@ public sealed interface Change {
   /** The newcomer of the wish with that version has long heard from no sequencer of the group. */
   @JsonTypeName("stalled")
   record Stalled(int group, long wish) implements Report {}
+
+  /** A replica of a group that is being split has its copy for the child ready. */
+  @JsonTypeName("copied")
+  record Copied(int child, NodeId node) implements Report {}
 
   /** A group has logged which of a site's zones it keeps. */
   @JsonTypeName("ceded")

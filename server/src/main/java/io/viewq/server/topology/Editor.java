@@ -46,6 +46,9 @@ public final class Editor {
               each(map, Pool.allOf(map), (m, pool) -> replan(m, pool, Double.POSITIVE_INFINITY));
           case Change.Revoke(var tokens) -> revoke(map, tokens);
           case Change.Upgrade(var programs) -> Upgrades.raise(map, programs);
+          case Change.MoveZones move -> new Splits(cluster).move(map, move, proposal.force());
+          case Change.Halve halve -> new Splits(cluster).halve(map, halve, proposal.force());
+          case Change.Copied report -> Splits.record(map, report);
           case Change.Ask() -> map;
           case Change.Started(var node) -> start(map, node);
           case Change.Moved(int group, Lineup lineup) -> record(map, group, lineup);
@@ -60,7 +63,7 @@ public final class Editor {
         requireRacksAsSafe(pool, map, next);
       }
     }
-    return newSites.advance(next);
+    return Splits.advance(newSites.advance(next));
   }
 
   /** Returns the next version of the map, in which the moves that there is room for have begun. */

@@ -61,7 +61,7 @@ record NewSites(ClusterConfig cluster) {
   }
 
   static boolean mayHaveZonesOf(Topology map, int group, String site) {
-    return Zones.isWithin(site, map.siteOf(map.firstAncestorOf(group)));
+    return Zones.isWithin(site, map.siteOf(Descent.of(map, group).line().getFirst()));
   }
 
   /** Whether the report says that a planned site cannot be made, since too many zones must stay. */

@@ -57,17 +57,18 @@ record Splits(ClusterConfig cluster) {
                   : "the cluster has no group %d; 'viewq status' lists them")
               .formatted(group));
     }
-    List<GroupSplit> halvings = map.halvingsOf(group);
+    List<GroupSplit> halvings = Descent.of(map, group).halvings();
     if (halvings.size() > Math.max(0, halve.earlier())) {
       return decideIfReady(map, halvings.getLast(), force);
     }
-    if (map.namedZonesOf(group).filter(zones -> zones.size() < 2).isPresent()) {
+    if (Descent.of(map, group).namedZones().filter(zones -> zones.size() < 2).isPresent()) {
       throw new ConfigException(
           "group %d has only one zone, and a zone cannot be split".formatted(group));
     }
     // The salt of an earlier split of these zones would pick all of them, or none.
     int salt = Math.max(0, halve.salt());
-    while (map.saltsOf(group).contains(salt)) {
+    List<Integer> used = Descent.of(map, group).decided().stream().map(GroupSplit::salt).toList();
+    while (used.contains(salt)) {
       salt = (salt + 1) & Integer.MAX_VALUE;
     }
     return begin(map, group, List.of(), salt, map.siteOf(group));
@@ -124,7 +125,8 @@ record Splits(ClusterConfig cluster) {
     if (underWay.isPresent()) {
       return relocate(decideIfReady(map, underWay.get(), force), underWay.get().child(), site);
     }
-    if (map.namedZonesOf(group).filter(zones::containsAll).isPresent() && !map.isSplitting(group)) {
+    if (Descent.of(map, group).namedZones().filter(zones::containsAll).isPresent()
+        && !map.isSplitting(group)) {
       return relocate(map, group, site);
     }
     return begin(map, group, zones, 0, site.isEmpty() ? map.siteOf(group) : site);
@@ -169,8 +171,8 @@ record Splits(ClusterConfig cluster) {
     return Collections.min(
         pool.ring(map, cluster.replicas()).windows(),
         comparing((List<NodeId> window) -> window.getFirst().equals(present.getFirst()))
-            .thenComparing(window -> Collections.frequency(homes, window.getFirst()))
-            .thenComparing(window -> Placement.without(window, present).size()));
+            .thenComparingInt(window -> Collections.frequency(homes, window.getFirst()))
+            .thenComparingInt(window -> Placement.without(window, present).size()));
   }
 
   private void requireReady(Topology map, int group) {

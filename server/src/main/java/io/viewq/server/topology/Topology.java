@@ -33,9 +33,10 @@ import org.jspecify.annotations.Nullable;
  * @param ring the nodes that take replicas of the shared groups, in the order that {@link Ring}
  *     explains
  * @param groups by number: the shared ones, then the directory, which keeps this map, then each
- *     site's
+ *     site's, and those that splits have made, in the order of their coming
  * @param sites in the order of their groups
  * @param plannedSites those that have been added, and have no groups
+ * @param splits all that have ever begun, in the order of their children
  * @param revoked the ids of the tokens that are no longer accepted, in ascending order
  * @param level see {@link Program}. The first is not written, since earlier releases refuse the
  *     field
@@ -50,6 +51,8 @@ public record Topology(
         List<Site> sites,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<PlannedSite> plannedSites,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<GroupSplit> splits,
     List<String> revoked,
     @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = FirstLevel.class)
         @JsonSetter(nulls = Nulls.AS_EMPTY)
@@ -74,6 +77,7 @@ public record Topology(
     groups = List.copyOf(groups);
     sites = List.copyOf(sites);
     plannedSites = List.copyOf(plannedSites);
+    splits = List.copyOf(splits);
     revoked = revoked.stream().distinct().sorted().toList();
   }
 
@@ -91,6 +95,7 @@ public record Topology(
         lastNumber,
         ring,
         groups,
+        List.of(),
         List.of(),
         List.of(),
         revoked,
@@ -136,24 +141,59 @@ public record Topology(
         sites,
         List.of(),
         List.of(),
+        List.of(),
         Program.FIRST_LEVEL);
   }
 
   /** Returns the directory's number, or -1 if the map has not been heard yet. */
   public int directory() {
-    return (sites.isEmpty() ? groups.size() : sites.getFirst().firstGroup()) - 1;
+    int end = sites.isEmpty() ? groups.size() : sites.getFirst().firstGroup();
+    return (splits.isEmpty() ? end : Math.min(end, splits.getFirst().child())) - 1;
   }
 
   /** Returns the numbers of the groups that have zones, in ascending order. */
   public IntStream dataGroups() {
-    return IntStream.range(0, groups.size()).filter(number -> number != directory());
+    return numbersInUse().filter(number -> number != directory());
+  }
+
+  /** Leaves out those that are only reserved for a split. */
+  private IntStream numbersInUse() {
+    List<Integer> reserved =
+        splits.stream().filter(split -> !split.isDecided()).map(GroupSplit::child).toList();
+    return IntStream.range(0, groups.size()).filter(number -> !reserved.contains(number));
   }
 
   /** Builds the table of a map that has been heard. {@link KnownZones} keeps one. */
   public ZoneTable zones() {
     Map<String, ZoneTable.Range> ranges = new LinkedHashMap<>();
     sites.forEach(it -> ranges.put(it.name(), new ZoneTable.Range(it.firstGroup(), it.groups())));
-    return new ZoneTable(directory(), ranges, keptZones());
+    List<ZoneTable.Child> children =
+        decidedSplits().stream()
+            .map(
+                it ->
+                    new ZoneTable.Child(
+                        it.child(), it.parent(), it.choice(), it.site(), showsFounded(it.child())))
+            .toList();
+    return new ZoneTable(directory(), ranges, keptZones(), children);
+  }
+
+  /** Returns the split that makes that group, if one does. */
+  public Optional<GroupSplit> splitOf(int child) {
+    return splits.stream().filter(split -> split.child() == child).findFirst();
+  }
+
+  public List<GroupSplit> decidedSplits() {
+    return splits.stream().filter(GroupSplit::isDecided).toList();
+  }
+
+  /** Returns those whose children have not been founded. */
+  public List<GroupSplit> splitsUnderWay() {
+    return splits.stream().filter(split -> !group(split.child()).founded()).toList();
+  }
+
+  /** Whether the group is the parent or the child of one of the {@link #splitsUnderWay}. */
+  public boolean isSplitting(int group) {
+    return splitsUnderWay().stream().anyMatch(it -> it.parent() == group || it.child() == group);
   }
 
   /** Returns the group of each zone that is not in the site that its name belongs to. */
@@ -182,10 +222,14 @@ public record Topology(
 
   /** Returns the name of the group's site, which is empty for a shared group. */
   public String siteOf(int group) {
-    return sites.reversed().stream()
-        .filter(site -> site.firstGroup() <= group)
-        .map(Site::name)
-        .findFirst()
+    return splitOf(group)
+        .map(GroupSplit::site)
+        .or(
+            () ->
+                sites.reversed().stream()
+                    .filter(site -> site.firstGroup() <= group)
+                    .map(Site::name)
+                    .findFirst())
         .orElse("");
   }
 
@@ -237,10 +281,7 @@ public record Topology(
 
   /** Returns the groups, the directory included, of which the node has or is getting a replica. */
   public List<Integer> groupsOf(NodeId node) {
-    return IntStream.range(0, groups.size())
-        .filter(number -> group(number).assignment().names(node))
-        .boxed()
-        .toList();
+    return numbersInUse().filter(number -> group(number).assignment().names(node)).boxed().toList();
   }
 
   /** Returns the data groups in which the node has a seat that it is not giving up. */
@@ -287,7 +328,10 @@ public record Topology(
 
   /** Whether the first nodes' configuration would mislead about where groups or zones are. */
   public boolean differsFromFirst() {
-    return hasMoved() || !plannedSites.isEmpty() || sites.stream().anyMatch(it -> it.added() > 0);
+    return hasMoved()
+        || !plannedSites.isEmpty()
+        || !splits.isEmpty()
+        || sites.stream().anyMatch(it -> it.added() > 0);
   }
 
   /** Returns the sites that have been added, and whose groups have not all been founded. */
@@ -303,7 +347,9 @@ public record Topology(
 
   /** Whether every group is where it should be. */
   public boolean isSettled() {
-    return groups.stream().allMatch(Placement::hasArrived) && unfinishedSites().isEmpty();
+    return groups.stream().allMatch(Placement::hasArrived)
+        && unfinishedSites().isEmpty()
+        && splitsUnderWay().isEmpty();
   }
 
   /** Whether, once all moves are over, every group keeps a majority when a whole rack fails. */
@@ -320,12 +366,12 @@ public record Topology(
 
   public Topology withLevel(int newLevel) {
     return new Topology(
-        version, nodes, lastNumber, ring, groups, sites, plannedSites, revoked, newLevel);
+        version, nodes, lastNumber, ring, groups, sites, plannedSites, splits, revoked, newLevel);
   }
 
   public Topology withVersion(long newVersion) {
     return new Topology(
-        newVersion, nodes, lastNumber, ring, groups, sites, plannedSites, revoked, level);
+        newVersion, nodes, lastNumber, ring, groups, sites, plannedSites, splits, revoked, level);
   }
 
   Topology withNodes(List<Member> newNodes) {
@@ -338,6 +384,7 @@ public record Topology(
         groups,
         sites,
         plannedSites,
+        splits,
         revoked,
         level);
   }
@@ -350,12 +397,12 @@ public record Topology(
 
   Topology withRing(List<NodeId> newRing) {
     return new Topology(
-        version, nodes, lastNumber, newRing, groups, sites, plannedSites, revoked, level);
+        version, nodes, lastNumber, newRing, groups, sites, plannedSites, splits, revoked, level);
   }
 
   public Topology withGroups(List<Placement> newGroups) {
     return new Topology(
-        version, nodes, lastNumber, ring, newGroups, sites, plannedSites, revoked, level);
+        version, nodes, lastNumber, ring, newGroups, sites, plannedSites, splits, revoked, level);
   }
 
   /** Puts the site in the place of the one of that name, or else last. It is no longer planned. */
@@ -370,6 +417,7 @@ public record Topology(
         groups,
         all,
         plannedBut(site.name()).toList(),
+        splits,
         revoked,
         level);
   }
@@ -377,7 +425,17 @@ public record Topology(
   /** Adds the planned site, or replaces the one of that name. */
   Topology with(PlannedSite site) {
     List<PlannedSite> all = Stream.concat(plannedBut(site.name()), Stream.of(site)).toList();
-    return new Topology(version, nodes, lastNumber, ring, groups, sites, all, revoked, level);
+    return new Topology(
+        version, nodes, lastNumber, ring, groups, sites, all, splits, revoked, level);
+  }
+
+  /** Adds the split, or replaces the one with that child. */
+  Topology with(GroupSplit split) {
+    List<GroupSplit> next = new ArrayList<>(splits);
+    splitOf(split.child())
+        .ifPresentOrElse(old -> next.set(next.indexOf(old), split), () -> next.add(split));
+    return new Topology(
+        version, nodes, lastNumber, ring, groups, sites, plannedSites, next, revoked, level);
   }
 
   private Stream<PlannedSite> plannedBut(String name) {
@@ -385,7 +443,8 @@ public record Topology(
   }
 
   public Topology withRevoked(List<String> ids) {
-    return new Topology(version, nodes, lastNumber, ring, groups, sites, plannedSites, ids, level);
+    return new Topology(
+        version, nodes, lastNumber, ring, groups, sites, plannedSites, splits, ids, level);
   }
 
   Member member(NodeId node) {

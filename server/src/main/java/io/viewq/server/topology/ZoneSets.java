@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Reads from a map which zones one of its data groups is to own. */
 public final class ZoneSets {
@@ -23,7 +22,8 @@ public final class ZoneSets {
    */
   public static ZoneSet first(Topology map, int group) {
     if (map.splitOf(group).isPresent()) {
-      return asked(map, group, map.splitsBefore(group));
+      Descent descent = Descent.of(map, group);
+      return asked(descent, descent.inherited());
     }
     Site home = homeOf(map, group);
     Map<String, Cession> cessions = new HashMap<>();
@@ -37,28 +37,28 @@ public final class ZoneSets {
 
   /** Returns those that the map asks for now. */
   public static ZoneSet wanted(Topology map, int group) {
-    Stream<GroupSplit> own =
-        map.splits().stream().filter(it -> it.parent() == group && it.isDecided());
-    return asked(map, group, Stream.concat(map.splitsBefore(group).stream(), own).toList());
+    Descent descent = Descent.of(map, group);
+    return asked(descent, descent.decided());
   }
 
-  private static ZoneSet asked(Topology map, int group, List<GroupSplit> splits) {
-    List<Integer> line = map.lineOf(group);
-    ZoneSet zones = beforeSplits(map, line);
+  private static ZoneSet asked(Descent descent, List<GroupSplit> splits) {
+    ZoneSet zones = beforeSplits(descent.map(), descent.line());
     for (GroupSplit split : splits) {
-      boolean forks = split.parent() == group && !map.group(split.child()).founded();
+      boolean forks =
+          split.parent() == descent.line().getLast()
+              && !descent.map().group(split.child()).founded();
       zones =
           zones.with(
               new Split(
                   split.version(),
                   split.choice(),
-                  line.contains(split.child()),
+                  descent.isChildIn(split),
                   forks ? split.child() : 0));
     }
     return zones;
   }
 
-  /** Takes a group's {@link Topology#lineOf}. */
+  /** Takes a group's {@link Descent#line}. */
   private static ZoneSet beforeSplits(Topology map, List<Integer> line) {
     int group = line.getFirst();
     Site home = homeOf(map, group);

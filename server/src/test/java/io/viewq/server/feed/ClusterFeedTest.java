@@ -77,7 +77,7 @@ class ClusterFeedTest {
       int to = Math.min(events.size(), from + read.getLimit());
       EventPage.Builder page = EventPage.newBuilder().addAllEvents(events.subList(from, to));
       page.setChildren((int) splitAt.stream().filter(at -> at <= to).count());
-      return from == to && mayWait
+      return from == to && mayWait && page.getChildren() <= read.getChildren()
           ? null
           : Reply.newBuilder()
               .setEvents(page.setNext(cursorAt(to)).setMore(to < events.size()))

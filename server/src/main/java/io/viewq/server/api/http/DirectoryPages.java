@@ -148,6 +148,8 @@ final class DirectoryPages {
       Body given = TopologyJson.MAPPER.readValue(body, Body.class);
       if (given == null
           || given.change() instanceof Change.Report
+          || given.change() instanceof Change.MoveZones
+          || given.change() instanceof Change.Halve
           || (given.change() instanceof Change.Upgrade(var programs) && !programs.isEmpty())) {
         throw InvalidRequestException.invalid(CHANGES);
       }
