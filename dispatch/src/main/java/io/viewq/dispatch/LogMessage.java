@@ -47,7 +47,8 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
             .unsigned(timer.leasesDueByMillis())
             .unsigned(timer.graceEndMillis())
             .unsigned(timer.mostRequeues())
-            .unsigned(timer.requeuesDueByMillis());
+            .unsigned(timer.requeuesDueByMillis())
+            .unsigned(timer.firstKeptEvent());
     return writeWallOffset(timer.wallOffsetMillis(), out).finish();
   }
 
@@ -162,6 +163,7 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
                   in.unsigned(),
                   in.unsignedInt(),
                   version.isAtLeast(LogVersion.V6) ? in.unsigned() : Long.MAX_VALUE,
+                  version.isAtLeast(LogVersion.V6) ? in.unsigned() : 0,
                   readWallOffset(version, in))
               : new Ordered.Timer(
                   version,
@@ -170,6 +172,7 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
                   0,
                   Integer.MAX_VALUE,
                   Long.MAX_VALUE,
+                  0,
                   WallClock.NO_OFFSET);
       case LEASE_NOTICE ->
           version == LogVersion.V5

@@ -59,6 +59,7 @@ sealed interface Ordered {
    * @param requeuesDueByMillis it requeues no task whose lease is due later
    * @param graceEndMillis no lease may end before this
    * @param mostRequeues it requeues no more tasks, and leaves the later leases due
+   * @param firstKeptEvent the number from which on the sender keeps events
    */
   record Timer(
       LogVersion version,
@@ -67,6 +68,7 @@ sealed interface Ordered {
       long graceEndMillis,
       int mostRequeues,
       long requeuesDueByMillis,
+      long firstKeptEvent,
       long wallOffsetMillis)
       implements Ordered {}
 

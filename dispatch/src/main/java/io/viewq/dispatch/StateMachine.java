@@ -172,6 +172,7 @@ final class StateMachine {
                 dueByMillis,
                 timer.requeuesDueByMillis(),
                 timer.mostRequeues());
+        board.dropFormerZones(timer.firstKeptEvent());
         rememberEnded(position);
         yield isUsedUp ? new Outcome.RequeuesUsedUp() : Outcome.NONE;
       }
@@ -217,9 +218,13 @@ final class StateMachine {
     return board.hasQueues(zone);
   }
 
+  long firstKeptEvent() {
+    return board.firstKeptEvent();
+  }
+
   private Stream<String> zonesWithState(String prefix) {
     return Stream.concat(
-        board.zonesWithQueues(prefix),
+        board.zonesWithState(prefix),
         sessions.zonesWithSessions(prefix, checkpoint.elapsedMillis()).stream());
   }
 

@@ -106,6 +106,7 @@ final class Timekeeper {
         graceEndMillis,
         disk.mostRequeues(),
         requeuesDueByMillis(),
+        state.firstKeptEvent(),
         hasWallClockDrifted() ? wallOffsetMillis() : wallOffsetIfNeeded());
   }
 

@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -26,19 +25,33 @@ class IdleZoneTest {
 
   private final FakeGroup owner = FakeGroup.keepingEventsFor(Duration.ofDays(7));
 
-  @BeforeEach
-  void theZoneIsGivenUpThoughItHasEvents() {
+  @Test
+  void theGroupThatHasItsEventsStillGivesThemToItsFeed() {
     finishAndIdle(owner, enqueue(owner));
+
+    assertThat(addSite(owner)).containsEntry(ZONE, new Cession(5, State.MADE, Set.of(ZONE)));
     assertThat(events()).hasSize(3);
-    assertThat(addSite(owner)).containsEntry(ZONE, new Cession(5, State.MADE));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only queues and sessions keep a zone in its group",
-      withExceptions = AssertionError.class)
-  void theGroupThatHasItsEventsStillGivesThemToItsFeed() {
-    assertThat(events()).hasSize(3);
+  void itStaysForItsNewerEventsOnceTheOlderAreDropped() {
+    for (int round = 0; round < 3; round++) {
+      finishAndIdle(owner, enqueue(owner));
+    }
+
+    assertThat(addSite(owner)).containsEntry(ZONE, new Cession(5, State.MADE, Set.of(ZONE)));
+    assertThat(events()).hasSize(6);
+  }
+
+  @Test
+  void itIsGivenUpOnceAllItsEventsAreDropped() {
+    finishAndIdle(owner, enqueue(owner));
+    for (int hour = 0; hour < 5 * 24; hour++) {
+      owner.leap(Duration.ofHours(1).toMillis());
+    }
+
+    assertThat(events()).isEmpty();
+    assertThat(addSite(owner)).containsEntry(ZONE, new Cession(5, State.MADE));
   }
 
   @Test

@@ -75,7 +75,7 @@ class LogMessageTest {
 
   @Test
   void refusesAnotherVersion() {
-    byte[] bytes = LogMessage.encode(new Ordered.Timer(LogVersion.CURRENT, 1, 0, 0, 1, 0, 8));
+    byte[] bytes = LogMessage.encode(new Ordered.Timer(LogVersion.CURRENT, 1, 0, 0, 1, 0, 0, 8));
     bytes[0] = 7;
 
     assertThatIllegalArgumentException()

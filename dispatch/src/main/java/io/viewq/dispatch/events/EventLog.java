@@ -147,7 +147,7 @@ public final class EventLog {
   }
 
   /** Returns the number from which on events are kept. */
-  long first() {
+  public long first() {
     return spans.isEmpty() ? end : spans.getFirst().first;
   }
 

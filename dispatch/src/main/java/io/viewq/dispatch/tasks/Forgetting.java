@@ -68,6 +68,7 @@ record Forgetting(Tables tables) {
     TaskQueue queue = tables.queues().get(alarm.target());
     if (answer(alarm, queue.idleness, queue.isIdle(), nowMillis)) {
       tables.queues().delete(queue);
+      tables.formerZones().add(queue);
     } else {
       tables.queues().changed(queue);
     }

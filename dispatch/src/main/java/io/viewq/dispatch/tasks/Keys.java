@@ -59,6 +59,16 @@ final class Keys {
     return Key.tagged(0x19).build();
   }
 
+  /** The index of {@link FormerZones}, in {@link ZoneOrder}. */
+  static Key formerZones() {
+    return Key.tagged(0x1A).build();
+  }
+
+  /** The index of forgotten queues, by the number of the first event after each was forgotten. */
+  static Key formerZonesByEvent() {
+    return Key.tagged(0x1B).build();
+  }
+
   static Key task(String zone, String id) {
     return Key.of(0x10, zone, id);
   }

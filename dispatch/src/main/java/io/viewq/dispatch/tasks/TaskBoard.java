@@ -207,17 +207,19 @@ public final class TaskBoard {
     return tables.indexes().first(Keys.queuesOf(zone)) != null;
   }
 
-  /** Returns the zone of each queue, for at least all zones with that prefix. */
-  public Stream<String> zonesWithQueues(String prefix) {
+  /** Returns at least all zones with that prefix that have queues or events, some of them twice. */
+  public Stream<String> zonesWithState(String prefix) {
+    return Stream.concat(zonesIn(Keys.allQueues(), prefix), zonesIn(Keys.formerZones(), prefix));
+  }
+
+  private Stream<String> zonesIn(Key index, String prefix) {
     Rank last = ZoneOrder.lastWith(prefix);
     return Stream.<@Nullable IndexEntry>iterate(
-            tables.indexes().ceiling(Keys.allQueues(), ZoneOrder.firstWith(prefix)),
+            tables.indexes().ceiling(index, ZoneOrder.firstWith(prefix)),
             queue -> queue != null && !last.isBefore(queue.rank()),
             queue -> {
               cache.trim();
-              return tables
-                  .indexes()
-                  .ceiling(Keys.allQueues(), requireNonNull(queue).rank().next());
+              return tables.indexes().ceiling(index, requireNonNull(queue).rank().next());
             })
         .map(queue -> requireNonNull(queue).target().fields().text());
   }
@@ -288,6 +290,16 @@ public final class TaskBoard {
       int mostRequeues) {
     beginOperation("", version, null); // Timers belong to no zone.
     return timers.run(nowMillis, leasesDueByMillis, requeuesDueByMillis, mostRequeues);
+  }
+
+  /** Returns the number from which on this replica keeps events. */
+  public long firstKeptEvent() {
+    return tables.events().log().first();
+  }
+
+  /** Follows {@link #runTimers}, with the sender's {@link #firstKeptEvent}. */
+  public void dropFormerZones(long firstKeptEvent) {
+    tables.formerZones().dropSome(firstKeptEvent);
   }
 
   /** Must follow each {@link #runTimers}, which ends one operation at most. */

@@ -38,6 +38,7 @@ final class Timers {
   long nextMillis() {
     if (tables.locks().hasLanesToReopen()
         || overdueEvents.areWaiting()
+        || tables.formerZones().hasAnyToDrop()
         || !tables.jobs().isEmpty()) {
       return 0;
     }

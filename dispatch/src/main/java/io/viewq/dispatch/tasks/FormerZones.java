@@ -1,0 +1,68 @@
+package io.viewq.dispatch.tasks;
+
+import io.viewq.dispatch.events.EventLog;
+import io.viewq.dispatch.store.Key;
+
+/**
+ * The zones of forgotten queues, for as long as events of those queues may be kept. Events have no
+ * index by zone, and a zone that has any must not pass to a new site.
+ *
+ * <p>Replicas may keep events for different times, but must agree on these zones. So a zone is
+ * dropped only by a timer message, which says where its sender's events begin.
+ */
+final class FormerZones {
+  /** Built once, since it is looked at after every entry. */
+  private final Key byEvent = Keys.formerZonesByEvent();
+
+  private final Indexes indexes;
+  private final EventLog log;
+  private final HeapRoom room;
+
+  FormerZones(Indexes indexes, EventLog log, HeapRoom room) {
+    this.indexes = indexes;
+    this.log = log;
+    this.room = room;
+  }
+
+  /** The queue replaces the zone's last forgotten one, so that listing zones stays cheap. */
+  void add(TaskQueue forgotten) {
+    IndexEntry former = indexes.ceiling(Keys.formerZones(), rank(forgotten.zone, 0));
+    if (former != null && zoneOf(former).equals(forgotten.zone)) {
+      indexes.remove(Keys.formerZones(), former.rank());
+    }
+    indexes.add(Keys.formerZones(), rank(forgotten.zone, forgotten.number), forgotten.key);
+    indexes.add(byEvent, Rank.of(log.end(), forgotten.number), forgotten.key);
+  }
+
+  /** Whether this replica has dropped all the events of some forgotten queue. */
+  boolean hasAnyToDrop() {
+    return hasAnyBefore(log.first());
+  }
+
+  /** Drops a bounded number of the queues whose events all came before that one. */
+  void dropSome(long firstKeptEvent) {
+    for (int left = Timers.ALARMS_PER_RUN; left > 0 && hasAnyBefore(firstKeptEvent); left--) {
+      IndexEntry oldest = Linked.row(indexes.first(byEvent), byEvent);
+      indexes.remove(byEvent, oldest.rank());
+      Rank rank = rank(zoneOf(oldest), oldest.rank().ticket());
+      if (indexes.contains(Keys.formerZones(), rank)) {
+        indexes.remove(Keys.formerZones(), rank);
+      }
+      room.make();
+    }
+  }
+
+  private boolean hasAnyBefore(long event) {
+    IndexEntry oldest = indexes.first(byEvent);
+    return oldest != null && oldest.rank().value() <= event;
+  }
+
+  /** The hash parts the zones whose names begin alike. */
+  private static Rank rank(String zone, long queueNumber) {
+    return ZoneOrder.rank(zone, queueNumber).readyAt(Integer.toUnsignedLong(zone.hashCode()));
+  }
+
+  private static String zoneOf(IndexEntry queue) {
+    return queue.target().fields().text();
+  }
+}
