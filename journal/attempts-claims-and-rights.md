@@ -18,7 +18,16 @@ so earlier entries keep their digests. The digest of the new version's fixed wor
 ## A freed lock
 
 No claim can come between a completion and its `next`, so a robot could keep one aisle for all of its routine tasks while an urgent one waited. Now none of 499 goes ahead of it.
-The rule looks at the front of each of the lock's lanes. With a bound of 1,000 lanes, the test of a cold claim's cost counted 101 accesses against its limit of 96, so the bound is 256. To be exact for any number, index pages would have to keep their lowest priority.
+At first the rule looked at the fronts of up to 256 of the lock's lanes, and so missed an urgent task in a newer queue.
+
+| to be exact for any number | verdict |
+|---|---|
+| Yield the lock if there are more | `next` then passes over a task that it should take. Not built. |
+| Index pages keep their lowest priority | Urgent tasks that are delayed or paused still have to be passed one by one, and stored pages lack the number. Not built. |
+| A scan that goes on in later entries | Every completion pays for every queue, and a delay that ends spoils the scan. Not built. |
+| An index across the lanes, built by the first `next` | That one cost 20,802 accesses of the store, where the test of a cold claim allows 303. It stays for locks from earlier releases. |
+| **The same, begun as a lock gets its ninth lane** | Chosen (`LockUrgency`). A paused queue's entries are set aside as they reach the front, and put back after the pause, a bounded number in each entry. |
+
 The exact models of a zone had to learn the rule. They require the lock to be passed over, and do not merely allow it.
 
 ## Rights

@@ -216,10 +216,7 @@ final class ClaimSearch {
   /** No other claim comes between a completion and its {@code next}, so one could starve them. */
   private boolean mustYield(String lock, Walk walk) {
     return freedLocks.contains(lock)
-        && tables
-            .locks()
-            .named(zone, lock)
-            .isNeededMoreUrgently(walk.priority(), freedLocks.size());
+        && tables.locks().named(zone, lock).isNeededMoreUrgently(walk.priority());
   }
 
   private void noteOffersOf(Locks.Lock lock, List<String> queues) {

@@ -206,9 +206,9 @@ record Command(
   private @Nullable Result complete(Instruction.Finish complete) throws Refusal {
     Instruction.Take next = complete.next();
     if (next != null && !tables.budget().isUnbounded()) {
-      heldWith(complete.task(), complete.token());
+      String lock = heldWith(complete.task(), complete.token()).lock;
       // Once the task is completed, it is too late to defer.
-      next = rehearse(next, List.of(complete.task()));
+      next = rehearse(next, List.of(complete.task()), lock == null ? Set.of() : Set.of(lock));
       if (next == null) {
         return null;
       }
@@ -233,7 +233,7 @@ record Command(
     }
     Instruction.Take next = many.next();
     if (next != null) {
-      next = rehearse(next, many.tasks().stream().map(Completion::getTask).toList());
+      next = rehearse(next, many.tasks().stream().map(Completion::getTask).toList(), locks);
       if (next == null) {
         return null;
       }
@@ -255,9 +255,19 @@ record Command(
   }
 
   /** Returns a completion's {@code next} as it can surely be made after that, or else null. */
-  private Instruction.@Nullable Take rehearse(Instruction.Take next, List<String> completing) {
+  private Instruction.@Nullable Take rehearse(
+      Instruction.Take next, List<String> completing, Set<String> freeing) {
     Instruction.Take cleared = clearWayFor(next, completing);
-    return cleared == null || search().find(cleared) == null ? null : cleared;
+    if (cleared == null || search().find(cleared) == null) {
+      return null;
+    }
+    for (String lock : freeing) {
+      tables.room().make();
+      if (!tables.locks().named(zone, lock).prepareToCompare()) {
+        return null;
+      }
+    }
+    return cleared;
   }
 
   /** Returns null if this entry has no room for that. */
@@ -348,6 +358,7 @@ record Command(
     tables.leases().resume(queue); // It may no longer requeue, and then has nothing to wait for.
     tables.queues().changed(queue);
     tables.forgetting().noteIfIdle(queue, nowMillis);
+    tables.locks().noteConfigured(queue);
     tables.offers().announce(queue);
     QueueSettings.Builder shown = queue.settings.toBuilder();
     return Configured.newBuilder()

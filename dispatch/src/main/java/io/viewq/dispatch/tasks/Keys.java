@@ -14,6 +14,7 @@ final class Keys {
   static final Key HOLDER_CENSUS = Key.tagged(0x09).build();
   static final Key NOTICE_CENSUS = Key.tagged(0x0A).build();
   static final Key REOPENING_CENSUS = Key.tagged(0x0B).build();
+  static final Key RANKING_CENSUS = Key.tagged(0x47).build();
   static final Key JOB_CENSUS = Key.tagged(0x60).build();
 
   static final Key ARCHIVE_HEAD = Key.tagged(0x0C).build();
@@ -224,6 +225,26 @@ final class Keys {
   /** The same, for one zone. */
   static Key reopeningIn(String zone) {
     return Key.tagged(0x46).text(zone).build();
+  }
+
+  /** How far a lock's {@linkplain LockUrgency ranking} is filled. Takes the key of its lanes. */
+  static Key unrankedFrom(Key lanes) {
+    return Key.tagged(0x48).fieldsOf(lanes).build();
+  }
+
+  /** That index, in claim order. Each entry points to the {@link #setAside} of its queue. */
+  static Key ranking(Key lanes) {
+    return Key.tagged(0x49).fieldsOf(lanes).build();
+  }
+
+  /** The index of the entries that a pause keeps out of rankings. Each points to its ranking. */
+  static Key setAside(long queue) {
+    return Key.tagged(0x4A).number(queue).build();
+  }
+
+  /** The index of those of a zone whose queues have been unpaused, by the queue's number. */
+  static Key toPutBack(String zone) {
+    return Key.tagged(0x4B).text(zone).build();
   }
 
   /** A {@link Job}, under the number of its next turn. */

@@ -33,15 +33,13 @@ final class Locks {
    */
   private record Holder(String worker, String task, boolean mayHaveParked) {}
 
-  /** A {@code next} compares the priorities of at most so many of a lock's lanes. */
-  static final int MOST_LANES_COMPARED = 256;
-
   private final Rows<Holder> holders;
 
   /** A lane with a notice shows the front that it had at this time, until it is next looked at. */
   private final Rows<Long> noticeTimes;
 
   private final ReopeningLocks reopening;
+  private final LockUrgency urgency;
   private final HeapRoom room;
   private final EntryBudget budget;
   private final Ledger ledger;
@@ -61,6 +59,7 @@ final class Locks {
     this.holders = cache.countedRows(Table.ROWS, new HolderCodec(), Keys.HOLDER_CENSUS);
     this.noticeTimes = cache.countedRows(Table.ROWS, new NumberCodec(), Keys.NOTICE_CENSUS);
     this.reopening = new ReopeningLocks(cache, indexes);
+    this.urgency = new LockUrgency(room, indexes, queues, budget);
     this.budget = budget;
     this.ledger = ledger;
     this.indexes = indexes;
@@ -77,6 +76,11 @@ final class Locks {
   boolean haveNoRows(List<Lock> all) {
     return indexes.areEmpty(all.stream().map(lock -> lock.lanes).toList())
         && holders.lacksAll(all.stream().map(lock -> lock.holder).toList());
+  }
+
+  /** Must follow each change to a queue's settings. */
+  void noteConfigured(TaskQueue queue) {
+    urgency.noteConfigured(queue);
   }
 
   boolean hasLanesToReopen() {
@@ -167,6 +171,7 @@ final class Locks {
       if (all.size() > most
           || all.stream().anyMatch(task -> task.rank().queue() != queue.number)
           || holder() != null
+          || urgency.hasRanking(lanes)
           || isParked(queue)) {
         return List.of();
       }
@@ -213,28 +218,14 @@ final class Locks {
       return shown == null || isParked(queue) ? null : shown.task();
     }
 
-    /**
-     * Whether a ready task of an unpaused queue needs it, and has a lower priority than that.
-     *
-     * @param freedLocks how many locks share the lanes that may be compared
-     */
-    boolean isNeededMoreUrgently(long priority, int freedLocks) {
-      int most = Math.max(budget.lanesPerLock(), MOST_LANES_COMPARED / freedLocks);
-      Rank from = Rank.LOWEST;
-      for (int seen = 0; seen < most; seen++) {
-        IndexEntry front = indexes.ceiling(lanes, from, ledger.delaysEndedMillis);
-        if (front == null) {
-          break;
-        }
-        room.make();
-        budget.spendOnTask();
-        if (front.rank().value() < priority
-            && !queues.numbered(zone, front.rank().queue()).settings.getPaused()) {
-          return true;
-        }
-        from = Rank.startOfQueue(front.rank().queue() + 1);
-      }
-      return false;
+    /** Readies a held lock for the next method. Returns false if the budget runs out first. */
+    boolean prepareToCompare() {
+      return !budget.version().isAtLeast(LogVersion.V6) || urgency.prepare(lanes);
+    }
+
+    /** Whether a ready task of an unpaused queue needs it, and has a lower priority than that. */
+    boolean isNeededMoreUrgently(long priority) {
+      return urgency.isNeededBefore(lanes, priority);
     }
 
     /** Parks a lane of a held lock, or else renews the offer of one whose notice has come due. */
@@ -251,6 +242,7 @@ final class Locks {
     void addWaiting(TaskQueue queue, IndexEntry task) {
       Lane.Front shown = shown(queue);
       lane(queue).add(task);
+      urgency.noteAdded(lanes, queue, task.rank(), /* isNewLane= */ shown == null);
       if (shown == null && holder() != null && hasFewParkedLanes()) {
         markParked(queue);
       }
@@ -267,6 +259,7 @@ final class Locks {
     void removeWaiting(TaskQueue queue, IndexEntry task) {
       Lane.Front shown = isParked(queue) ? null : shown(queue);
       lane(queue).remove(task);
+      urgency.noteRemoved(lanes, queue, task.rank());
       if (shown == null) {
         offers.unblock(queue, task);
         if (lane(queue).isEmpty()) {
