@@ -16,6 +16,7 @@ import java.security.Security;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -104,21 +105,15 @@ final class NodeCommand implements Callable<Integer> {
   /** Runs no shutdown hook: a node that has failed must not hand over or save anything. */
   private static void crash(Throwable cause) {
     try {
-      haltIfTooOld(cause);
-      LoggerFactory.getLogger(NodeCommand.class)
-          .error("halting: thread {} failed", Thread.currentThread().getName(), cause);
+      Logger log = LoggerFactory.getLogger(NodeCommand.class);
+      Optional<LevelException> tooOld = LevelException.behind(cause);
+      if (tooOld.isPresent()) {
+        log.error("halting: {}", tooOld.get().getMessage());
+        halt(ExitCode.USAGE); // No restart would mend it.
+      }
+      log.error("halting: thread {} failed", Thread.currentThread().getName(), cause);
     } finally {
       halt(ExitCode.FAILED);
-    }
-  }
-
-  /** That is a mistake, which no restart would mend. */
-  private static void haltIfTooOld(Throwable failure) {
-    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-      if (cause instanceof LevelException) {
-        LoggerFactory.getLogger(NodeCommand.class).error("halting: {}", cause.getMessage());
-        halt(ExitCode.USAGE);
-      }
     }
   }
 

@@ -1,9 +1,10 @@
 package io.viewq.dispatch;
 
+import io.viewq.dispatch.levels.Program;
 import io.viewq.dispatch.tasks.EntryLimits;
 
 /**
- * What one group's dispatcher is told. All but the last four must be the same on its replicas.
+ * What one group's dispatcher is told. All but the last five must be the same on its replicas.
  *
  * @param clusterId random; part of every session's name, so no other cluster's session is known
  * @param cacheBytes roughly bounds the heap that cached and unwritten rows take
@@ -19,7 +20,8 @@ public record DispatchConfig(
     long cacheBytes,
     long overrunBytes,
     long hashSalt,
-    long keepEventsMillis) {
+    long keepEventsMillis,
+    Program program) {
   /** For how long events are kept, unless the cluster's settings say otherwise. */
   public static final long KEEP_EVENTS_MILLIS = 24 * 3_600_000L;
 
@@ -47,7 +49,8 @@ public record DispatchConfig(
         cacheBytes,
         overrunBytes,
         hashSalt,
-        KEEP_EVENTS_MILLIS);
+        KEEP_EVENTS_MILLIS,
+        Program.CURRENT);
   }
 
   /** For benchmarks and tests: it has the limits of every real cluster, but no salt. */

@@ -1,6 +1,7 @@
 package io.viewq.dispatch;
 
 import io.viewq.dispatch.access.RevocationSource;
+import io.viewq.dispatch.levels.LevelSource;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.tasks.Stranded;
 import io.viewq.dispatch.validation.ValidRequest;
@@ -196,6 +197,11 @@ public final class Dispatcher implements Application {
   /** Whether a split is the reason for that, so that an earlier copy may have been applied. */
   public static boolean isSplitOffZone(Reply reply) {
     return reply.hasFailure() && reply.getFailure().equals(Refusals.SPLIT_OFF_ZONE.getFailure());
+  }
+
+  /** Sets from where the group learns the cluster's level. Call it before the first delivery. */
+  public void setLevelSource(LevelSource source) {
+    state.level().setSource(source, state.checkpoint().position());
   }
 
   /** Sets from where the group copies the revocations. Until it has, it takes no token. */

@@ -2,7 +2,6 @@ package io.viewq.dispatch;
 
 import io.viewq.dispatch.access.RevokedTokens;
 import io.viewq.dispatch.store.RowWriter;
-import io.viewq.dispatch.tasks.LogVersion;
 import io.viewq.dispatch.tasks.Novelty;
 import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.group.Clock;
@@ -71,6 +70,7 @@ final class Flights {
   private long timerTag;
   private long revocationsTag;
   private long zonesTag;
+  private long levelTag;
   private long resumedTag;
 
   /** Takes what to do with a call whose message this replica will never see delivered. */
@@ -109,7 +109,10 @@ final class Flights {
         new LogMessage(kind, ++sentTag, terms, state.fingerprintOf(call.valid()), call.request());
     Novelty novelty = call.takeNovelty();
     group.multicast(
-        message.encode(novelty != null ? novelty : state.checkNovelty(call.request()), encoder));
+        message.encode(
+            state.level().logVersion(),
+            novelty != null ? novelty : state.checkNovelty(call.request()),
+            encoder));
   }
 
   /** Whether a copy of that write is in flight, and it is too late to share its message. */
@@ -130,6 +133,15 @@ final class Flights {
     }
   }
 
+  /** Multicasts a rise to that level, unless one is in flight. */
+  void sendLevel(int level) {
+    if (levelTag <= endedTag) {
+      levelTag = ++sentTag;
+      group.multicast(
+          LogMessage.encode(new Ordered.Level(state.level().logVersion(), levelTag, level)));
+    }
+  }
+
   boolean hasZonesInFlight() {
     return zonesTag > endedTag;
   }
@@ -137,7 +149,8 @@ final class Flights {
   void sendZones(ZoneSet wanted, long confirmsEra) {
     zonesTag = ++sentTag;
     group.multicast(
-        LogMessage.encode(new Ordered.Zones(LogVersion.CURRENT, zonesTag, confirmsEra, wanted)));
+        LogMessage.encode(
+            new Ordered.Zones(state.level().logVersion(), zonesTag, confirmsEra, wanted)));
   }
 
   boolean hasRevocationsInFlight() {
@@ -148,7 +161,8 @@ final class Flights {
     revocationsTag = ++sentTag;
     group.multicast(
         LogMessage.encode(
-            new Ordered.Revocations(LogVersion.CURRENT, revocationsTag, completesEra, change)));
+            new Ordered.Revocations(
+                state.level().logVersion(), revocationsTag, completesEra, change)));
   }
 
   /**

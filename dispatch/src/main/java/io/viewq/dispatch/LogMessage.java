@@ -33,6 +33,7 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
   private static final int LEASE_NOTICE = 5;
   private static final int REVOCATIONS = 6;
   private static final int ZONES = 7;
+  private static final int LEVEL = 15;
 
   enum Kind {
     /** A write, a {@code resolve} or the opening of a session. */
@@ -43,7 +44,7 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
 
   static byte[] encode(Ordered.Timer timer) {
     RowWriter out =
-        begin(TIMER, timer.tag())
+        begin(TIMER, timer)
             .unsigned(timer.leasesDueByMillis())
             .unsigned(timer.graceEndMillis())
             .unsigned(timer.mostRequeues())
@@ -53,29 +54,33 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
   }
 
   static byte[] encode(Ordered.Revocations message) {
-    RowWriter out = begin(REVOCATIONS, message.tag()).signed(message.completesEra());
+    RowWriter out = begin(REVOCATIONS, message).signed(message.completesEra());
     return message.change().write(out).finish();
   }
 
   static byte[] encode(Ordered.Zones message) {
-    return message
-        .wanted()
-        .write(begin(ZONES, message.tag()).unsigned(message.confirmsEra()))
-        .finish();
+    return message.wanted().write(begin(ZONES, message).unsigned(message.confirmsEra())).finish();
   }
 
-  private static RowWriter begin(int form, long tag) {
-    return new RowWriter().unsigned(LogVersion.CURRENT.number).unsigned(form).unsigned(tag);
+  static byte[] encode(Ordered.Level message) {
+    return begin(LEVEL, message).unsigned(message.level()).finish();
+  }
+
+  private static RowWriter begin(int form, Ordered message) {
+    return new RowWriter()
+        .unsigned(message.version().number)
+        .unsigned(form)
+        .unsigned(message.tag());
   }
 
   /** Encodes it without the sender's word on whether its ids are free. */
   byte[] encode() {
-    return encode(Novelty.UNKNOWN, new RowWriter());
+    return encode(LogVersion.CURRENT, Novelty.UNKNOWN, new RowWriter());
   }
 
   /** Takes what {@link StateMachine#checkNovelty} said, and a writer to use and leave empty. */
-  byte[] encode(Novelty novelty, RowWriter out) {
-    out.unsigned(LogVersion.CURRENT.number);
+  byte[] encode(LogVersion version, Novelty novelty, RowWriter out) {
+    out.unsigned(version.number);
     if (request.hasWrite()) {
       Write write = request.getWrite();
       out.unsigned(kind == Kind.PROBE ? PROBING_OPERATION : OPERATION).unsigned(tag);
@@ -174,6 +179,10 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
                   Long.MAX_VALUE,
                   0,
                   WallClock.NO_OFFSET);
+      case LEVEL ->
+          version.isAtLeast(LogVersion.V6)
+              ? new Ordered.Level(version, tag, in.unsignedInt())
+              : null;
       case LEASE_NOTICE ->
           version == LogVersion.V5
               ? new Ordered.LeaseNotice(version, tag, in.text(), new Hold(in.text(), in.unsigned()))

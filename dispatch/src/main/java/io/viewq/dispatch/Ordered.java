@@ -48,6 +48,9 @@ sealed interface Ordered {
   /** Brings the {@link OwnedZones} up to a map, which is then confirmed in that era, unless 0. */
   record Zones(LogVersion version, long tag, long confirmsEra, ZoneSet wanted) implements Ordered {}
 
+  /** Raises the {@link GroupLevel}. */
+  record Level(LogVersion version, long tag, int level) implements Ordered {}
+
   /** A {@code resolve}, or the opening of a session. */
   record AboutSession(LogVersion version, long tag, Terms terms, Request request)
       implements Ordered {}

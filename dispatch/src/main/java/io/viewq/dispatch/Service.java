@@ -350,6 +350,9 @@ final class Service {
       expireCalls();
     }
     timekeeper.sendIfDueBy(standing.groupMillis());
+    if (standing.isServing() && standing.isSequencer()) {
+      state.level().sendIfBehind(flights);
+    }
     if (copier != null) {
       copier.giveToNode();
     }

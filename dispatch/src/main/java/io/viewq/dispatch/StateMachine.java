@@ -76,6 +76,7 @@ final class StateMachine {
   private final Listener listener;
   private final OwnedZones zones = new OwnedZones();
 
+  private final GroupLevel level;
   private final RowWriter resultWriter = new RowWriter();
 
   private long cacheBytes;
@@ -93,6 +94,7 @@ final class StateMachine {
     this.store = store;
     this.listener = listener;
 
+    this.level = new GroupLevel(config.program());
     this.cacheBytes = config.cacheBytes();
     load();
   }
@@ -158,6 +160,7 @@ final class StateMachine {
         yield Outcome.NONE;
       }
       case Ordered.Revocations change -> revocations.apply(change);
+      case Ordered.Level rise -> level.apply(rise, position);
       case Ordered.AboutSession about when hasExpired(about.terms()) -> new Outcome.Expired();
       case Ordered.AboutSession about ->
           about.request().hasResolve() ? resolve(about.request(), position) : open(about, position);
@@ -226,6 +229,10 @@ final class StateMachine {
     return Stream.concat(
         board.zonesWithState(prefix),
         sessions.zonesWithSessions(prefix, checkpoint.elapsedMillis()).stream());
+  }
+
+  GroupLevel level() {
+    return level;
   }
 
   RevocationTable revocations() {
@@ -475,6 +482,7 @@ final class StateMachine {
         checkpoint,
         changes -> {
           board.writeBack(changes);
+          level.writeBack(changes);
           revocations.writeBack(changes);
           zones.writeBack(changes);
           sessions.writeBack(changes, checkpoint.elapsedMillis());
@@ -488,6 +496,7 @@ final class StateMachine {
   }
 
   private void load() {
+    level.load(store);
     String cluster = Long.toUnsignedString(config.clusterId(), 36);
     LongFunction<String> namePrefix =
         number -> cluster + "-" + zones.lineage().groupOfSession(number, config.group()) + "-";

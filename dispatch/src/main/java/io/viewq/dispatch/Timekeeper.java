@@ -1,6 +1,5 @@
 package io.viewq.dispatch;
 
-import io.viewq.dispatch.tasks.LogVersion;
 import io.viewq.dispatch.tasks.WallClock;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
@@ -100,7 +99,7 @@ final class Timekeeper {
 
   private Ordered.Timer timer(long tag) {
     return new Ordered.Timer(
-        LogVersion.CURRENT,
+        state.level().logVersion(),
         tag,
         /* leasesDueByMillis= */ state.checkpoint().timeMillis(),
         graceEndMillis,

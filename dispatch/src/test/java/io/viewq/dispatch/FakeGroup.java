@@ -2,6 +2,7 @@ package io.viewq.dispatch;
 
 import io.viewq.dispatch.holders.HolderWaits;
 import io.viewq.dispatch.holders.Intake;
+import io.viewq.dispatch.levels.Program;
 import io.viewq.dispatch.tasks.EntryLimits;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
@@ -227,7 +228,8 @@ final class FakeGroup implements Clock {
               cacheBytes,
               DispatchConfig.OVERRUN_BYTES,
               0,
-              keepEventsMillis);
+              keepEventsMillis,
+              Program.CURRENT);
       start();
     }
 

@@ -63,6 +63,7 @@ public record Outcome(
     int millis = nemesis.campaignMillis();
     if (cluster.registry() instanceof EditedRegistry registry) {
       new SiteAddition(world, setup, registry, simulation.clients(), workload).schedule(millis);
+      new RollingUpgrade(world, cluster, registry).schedule(millis);
     }
     world.scheduler().runFor(millis);
     nemesis.stop();

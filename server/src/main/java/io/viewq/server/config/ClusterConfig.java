@@ -1,6 +1,7 @@
 package io.viewq.server.config;
 
 import io.viewq.dispatch.DispatchConfig;
+import io.viewq.dispatch.levels.Program;
 import io.viewq.dispatch.tasks.EntryLimits;
 import io.viewq.group.NodeId;
 import java.security.SecureRandom;
@@ -120,7 +121,8 @@ public record ClusterConfig(
         cacheBytes,
         DispatchConfig.OVERRUN_BYTES,
         new SecureRandom().nextLong(),
-        keepEvents.toMillis());
+        keepEvents.toMillis(),
+        Program.CURRENT);
   }
 
   /**

@@ -38,6 +38,7 @@ public final class HostedGroup {
   private final ToReplica toReplica;
   private final ToDispatcher toDispatcher;
   private final ViewLog views;
+  private final MapLevel level;
   private final FlushTimer flushes;
   private final Standing standing;
   private final Dispatcher dispatcher;
@@ -72,6 +73,8 @@ public final class HostedGroup {
             task -> execute(_ -> task.run()),
             applying.admitted());
     dispatcher.setZoneSource(new MapZones(group, node));
+    this.level = new MapLevel(group, node);
+    dispatcher.setLevelSource(level);
     // Another site's failures must not hold up this one's requeues, though its nodes are
     // neighbours.
     HolderWaits holders = applying.holders();
@@ -98,6 +101,11 @@ public final class HostedGroup {
   /** See {@link Dispatcher#unconfirmed}. */
   public Optional<Unconfirmed> unconfirmed() {
     return dispatcher.unconfirmed();
+  }
+
+  /** Returns the group's level, as far as this replica has applied. */
+  public int level() {
+    return level.current();
   }
 
   ViewLog views() {

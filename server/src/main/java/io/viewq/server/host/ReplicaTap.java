@@ -33,6 +33,9 @@ public interface ReplicaTap {
   /** Says that the group's replica has departed, and that the host has stopped it. */
   default void evicted(int group) {}
 
+  /** See {@link io.viewq.dispatch.levels.LevelSource#reached}. This one is for any thread. */
+  default void hasLevel(int group, long position, int level) {}
+
   /** See {@link io.viewq.dispatch.zones.ZoneSource#owned}. This one is for any thread. */
   default void owns(int group, long position, ZoneSet zones) {}
 }

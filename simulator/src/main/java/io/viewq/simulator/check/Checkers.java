@@ -37,6 +37,7 @@ public final class Checkers implements Observer {
             new OpeningChecker(history),
             new EventChecker(history),
             new OwnerChecker(history, setup.allZones()),
+            new LevelChecker(history),
             new ConvergenceChecker(history));
   }
 

@@ -4,15 +4,19 @@ import io.viewq.group.Assignment;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.ConfigException;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Editor;
 import io.viewq.server.topology.Placement;
 import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Topology;
 import io.viewq.simulator.core.World;
+import io.viewq.simulator.observe.Observation.LevelRose;
 import io.viewq.simulator.observe.Observation.Wished;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** The registry of a cluster with sites. The directory's own {@link Editor} makes its maps. */
@@ -51,6 +55,39 @@ public final class EditedRegistry extends Registry {
       world.trace().reach("site called off");
       change(new Change.Remove(setup.nodesOf(setup.sites().added())));
     }
+  }
+
+  /**
+   * Asks the nodes now what they run, as {@code viewq cluster upgrade} does.
+   *
+   * @return gives their answers to the directory, which may refuse to raise the level
+   */
+  public Runnable askForUpgrade(List<Node> nodes) {
+    List<Change.NodeProgram> answers = new ArrayList<>();
+    Map<NodeId, Integer> highest = new HashMap<>();
+    for (Node node : nodes) {
+      node.answeringProgram()
+          .ifPresent(
+              program -> {
+                answers.add(new Change.NodeProgram(node.id(), program));
+                highest.put(node.id(), program.highestLevel());
+              });
+    }
+    return () -> {
+      int before = map.level();
+      try {
+        change(new Change.Upgrade(answers));
+      } catch (ConfigException _) {
+        world.trace().reach("upgrade refused");
+      }
+      if (map.level() != before) {
+        world.trace().reach("level raised");
+        world.report(
+            new LevelRose(
+                map.level(),
+                map.nodes().stream().map(it -> highest.getOrDefault(it.node(), 0)).toList()));
+      }
+    };
   }
 
   /** Whether that site has its groups. */

@@ -2,6 +2,7 @@ package io.viewq.simulator.cluster;
 
 import static io.viewq.simulator.core.Scheduler.MICROS_PER_MILLI;
 
+import io.viewq.dispatch.levels.LevelException;
 import io.viewq.server.loop.Agenda;
 import io.viewq.server.loop.Scheduler;
 import io.viewq.simulator.core.Dice;
@@ -157,6 +158,8 @@ final class Lane implements Scheduler {
       }
     } catch (SimulatedDisk.Crash crash) {
       process.node.fail(crash);
+    } catch (RuntimeException failure) {
+      process.node.refuse(LevelException.behind(failure).orElseThrow(() -> failure));
     } finally {
       HostLog.leave(process.node);
     }

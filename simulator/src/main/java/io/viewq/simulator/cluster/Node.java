@@ -1,6 +1,8 @@
 package io.viewq.simulator.cluster;
 
 import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.levels.LevelException;
+import io.viewq.dispatch.levels.Program;
 import io.viewq.dispatch.store.MemoryStore;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Assignment;
@@ -62,6 +64,7 @@ public final class Node {
   private @Nullable Image otherPath;
 
   private @Nullable SimulatedProcess process;
+  private Program installed = Programs.OLDER;
   private Runnable onExit = () -> {};
   private Runnable onDiskCrash = this::crash;
   private long runningSinceMillis;
@@ -94,6 +97,23 @@ public final class Node {
 
   public boolean isRunning() {
     return process != null;
+  }
+
+  /** Sets what the next process runs. */
+  public void install(Program program) {
+    world.trace().print(id, () -> "gets " + program);
+    installed = program;
+  }
+
+  Program installed() {
+    return installed;
+  }
+
+  /** Returns what the node would say that it runs, if it were asked now. */
+  public Optional<Program> answeringProgram() {
+    return process == null || paused || cutFromRegistry
+        ? Optional.empty()
+        : Optional.of(process.program);
   }
 
   /** Returns what the replica last told its application. */
@@ -221,6 +241,10 @@ public final class Node {
       process = new SimulatedProcess(this);
     } catch (IOException | SimulatedDisk.Crash cause) {
       fail(cause);
+      onExit.run();
+      return;
+    } catch (LevelException refusal) {
+      refuse(refusal);
       onExit.run();
       return;
     }
@@ -467,6 +491,16 @@ public final class Node {
     } else {
       throw new IllegalStateException(id + " failed by itself", cause);
     }
+  }
+
+  /**
+   * Ends a process that is too old for one of its groups. Neither maps nor hellos keep it out here,
+   * so that only the groups' own rules stop it.
+   */
+  void refuse(LevelException refusal) {
+    world.trace().print(id, () -> "stops: " + refusal.getMessage());
+    world.trace().reach("a program was too old");
+    crash();
   }
 
   private void tamper(String fault) {

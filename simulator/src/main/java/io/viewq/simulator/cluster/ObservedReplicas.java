@@ -10,6 +10,7 @@ import io.viewq.group.GroupConfig;
 import io.viewq.group.local.Environment;
 import io.viewq.group.replica.Replica;
 import io.viewq.server.host.ReplicaTap;
+import io.viewq.simulator.observe.Observation.HasLevel;
 import io.viewq.simulator.observe.Observation.Owns;
 import io.viewq.simulator.observe.ReplicaId;
 import java.util.Map;
@@ -55,6 +56,13 @@ final class ObservedReplicas implements ReplicaTap {
   @Override
   public void owns(int group, long position, ZoneSet zones) {
     process.node.world.report(new Owns(new ReplicaId(process.node.id(), group), position, zones));
+  }
+
+  @Override
+  public void hasLevel(int group, long position, int level) {
+    ReplicaId replica = new ReplicaId(process.node.id(), group);
+    process.node.world.report(
+        new HasLevel(replica, position, level, process.program.highestLevel()));
   }
 
   void stop() {

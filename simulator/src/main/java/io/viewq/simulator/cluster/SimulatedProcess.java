@@ -3,6 +3,7 @@ package io.viewq.simulator.cluster;
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.DispatchConfig;
 import io.viewq.dispatch.holders.Intake;
+import io.viewq.dispatch.levels.Program;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.EntryMemory;
 import io.viewq.server.config.ClusterConfig;
@@ -30,6 +31,7 @@ final class SimulatedProcess {
   private static final MemoryPlan MEMORY = new MemoryPlan(4L << 30);
 
   final Node node;
+  final Program program;
   final Lane ordering;
   final Lane detecting;
   final Lane storing;
@@ -51,6 +53,7 @@ final class SimulatedProcess {
 
   SimulatedProcess(Node node) throws IOException {
     this.node = node;
+    program = node.installed();
     ordering = newCpuLane();
     detecting = newCpuLane();
     clients = newCpuLane();
@@ -61,7 +64,7 @@ final class SimulatedProcess {
     peers = new SimulatedPeers(this);
     replicas = new ObservedReplicas(this);
     RegistryClient maps = new RegistryClient(this);
-    NodeConfig config = new NodeConfig(node.id(), node.config);
+    NodeConfig config = new NodeConfig(node.id(), node.config, program);
     host =
         new Host(
             new Surroundings(
@@ -127,7 +130,8 @@ final class SimulatedProcess {
         // Its entries are small, so it would otherwise never crash with rows spilled.
         /* overrunBytes= */ node.dice.chance(0.5) ? 0 : DispatchConfig.OVERRUN_BYTES,
         /* hashSalt= */ node.dice.generator().nextLong(),
-        /* keepEventsMillis= */ cluster.keepFinished().toMillis());
+        /* keepEventsMillis= */ cluster.keepFinished().toMillis(),
+        program);
   }
 
   Lane newCpuLane() {

@@ -99,6 +99,13 @@ public sealed interface Observation {
   /** A replica answered a request, which another node may have passed to it. */
   record ReplicaAnswered(ReplicaId replica, long position) implements Observation {}
 
+  /** A replica is at that level at that position, under a program with that highest level. */
+  record HasLevel(ReplicaId replica, long position, int level, int highest)
+      implements Observation {}
+
+  /** The map's level rose, when each of its nodes had given that highest level, or else 0. */
+  record LevelRose(int level, List<Integer> answers) implements Observation {}
+
   /** A replica owns these zones at that position, at which it starts or has just changed them. */
   record Owns(ReplicaId replica, long position, ZoneSet zones) implements Observation {}
 

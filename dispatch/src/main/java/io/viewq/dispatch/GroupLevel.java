@@ -1,0 +1,77 @@
+package io.viewq.dispatch;
+
+import io.viewq.dispatch.levels.LevelSource;
+import io.viewq.dispatch.levels.Program;
+import io.viewq.dispatch.store.Changes;
+import io.viewq.dispatch.store.Key;
+import io.viewq.dispatch.store.RowReader;
+import io.viewq.dispatch.store.RowWriter;
+import io.viewq.dispatch.store.Store;
+import io.viewq.dispatch.store.Table;
+import io.viewq.dispatch.tasks.LogVersion;
+
+/**
+ * The level whose formats a group's messages, rows and results have. Nodes hear of the cluster's
+ * level at different times, so a group goes by its own, which rises at one position of its log.
+ *
+ * <p>The row and the entry keep their formats in all releases, so that a program that is too old
+ * stops at them, before it could misread anything else.
+ */
+final class GroupLevel {
+  /** Its tag is clear of those of tasks and of sessions. A group at the first level has no row. */
+  private static final Key ROW = Key.tagged(0xFA).build();
+
+  private final Program program;
+  private LevelSource source = LevelSource.NONE;
+  private int level = Program.FIRST_LEVEL;
+  private int writtenLevel = level;
+  private LogVersion logVersion = LogVersion.at(level);
+
+  GroupLevel(Program program) {
+    this.program = program;
+  }
+
+  /** Call it before any other row is read. It throws if the program is too old for them. */
+  void load(Store store) {
+    byte[] row = store.get(Table.ROWS, ROW.bytes());
+    writtenLevel = row == null ? Program.FIRST_LEVEL : new RowReader(row).unsignedInt();
+    set(writtenLevel, store.checkpoint().position());
+  }
+
+  void setSource(LevelSource newSource, long position) {
+    source = newSource;
+    source.reached(position, level);
+  }
+
+  /** Returns the version in which to send. Whatever is sent now is ordered after the rise. */
+  LogVersion logVersion() {
+    return logVersion;
+  }
+
+  /** For the sequencer. */
+  void sendIfBehind(Flights flights) {
+    int wanted = source.wanted();
+    if (wanted > level) {
+      flights.sendLevel(wanted);
+    }
+  }
+
+  Outcome apply(Ordered.Level message, long position) {
+    set(Math.max(level, message.level()), position);
+    return Outcome.NONE;
+  }
+
+  void writeBack(Changes changes) {
+    if (level != writtenLevel) {
+      changes.put(Table.ROWS, ROW.bytes(), new RowWriter().unsigned(level).finish());
+      writtenLevel = level;
+    }
+  }
+
+  private void set(int newLevel, long position) {
+    program.requireKnown(newLevel);
+    level = newLevel;
+    logVersion = LogVersion.at(level);
+    source.reached(position, level);
+  }
+}

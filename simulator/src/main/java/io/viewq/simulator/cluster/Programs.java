@@ -1,0 +1,14 @@
+package io.viewq.simulator.cluster;
+
+import io.viewq.dispatch.levels.Program;
+
+/** Two releases that follow each other. Both run today's code, and differ in their levels. */
+public final class Programs {
+  public static final Program OLDER =
+      new Program("older", Program.FIRST_LEVEL, Program.FIRST_LEVEL);
+
+  public static final Program NEWER =
+      new Program("newer", Program.FIRST_LEVEL, Program.CURRENT.highestLevel() + 1);
+
+  private Programs() {}
+}
