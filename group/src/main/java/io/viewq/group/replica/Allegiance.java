@@ -252,7 +252,11 @@ final class Allegiance {
       search.end();
       return;
     }
-    Search.Candidacy candidacy = search.step(isWilling());
+    boolean isStillServed =
+        phase.loss() == null
+            && phase instanceof Following(Follower follower)
+            && local.suspicions().paceOf(follower.leader().node()) == Pace.SLOW;
+    Search.Candidacy candidacy = search.step(isWilling(), isStillServed);
     if (candidacy == null) {
       return;
     }
