@@ -14,7 +14,7 @@
 The rule holds only if nothing else gives such a task an event first. So a command or a timer that meets one makes the operation's change before its own. That also gives "updated once" and "released only if unchanged" for nothing.
 Any new way to change a task must call `Lifecycle.catchUp`.
 
-Operations that could share tasks run one after the other, so no task is owed two changes. Those of different waves run together.
+A task that is owed several changes gets them all in one step: see [below](#operations-that-overlap).
 
 ## Counts
 
@@ -67,6 +67,25 @@ A test on real processes found three in the operations that wait behind another.
 | A claim on two queues took 102 to 159 tasks of a waiting recall | It was checked against the first queue's tasks, which another recall then took out of the claim | Each rehearsal is checked |
 | A waiting release took a task from a later holder | It took its ticket when it began | It keeps that of its first entry |
 | A waiting recall cancels later tasks | A task can be pending in only one operation, so the start must be renewed | A known issue |
+
+## Operations that overlap
+
+The waiting line left a wrong answer: reads, `extend` and `next` missed a waiting recall, and it cancelled tasks that came after it.
+
+| option | verdict |
+|---|---|
+| A later operation has no effect at all until the earlier has ended | The least code, and one position explains every answer. But robots would pick a recalled wave for as long as an update of it runs, which is the first problem again. Not built. |
+| A recall overtakes the others | A recall of a queue would cancel what an earlier update was moving out of it. Not built. |
+| **Every operation begins at its first entry, and a task meets all that it is owed in one step** | Chosen. It deletes the waiting line. |
+
+The belief that "no event since the start" can make a task pending in only one operation was wrong. That is so only if the changes are made one at a time. Made together, the task's last event divides the operations into those it has met and those it has not.
+Only the *walk* of a later operation still waits for an earlier one that could share tasks, since that may bring it more.
+
+Counts needed more. In one queue and tag, each operation finds pending all that the one before it does, and the tasks that came in between. Each such layer has one fate, and the indexes of spared tasks give its size. Moves and releases of dead tasks now keep such an index too; a change of priority needs none.
+A release usually spares a task that its holder touches. That would make the fate depend on who comes first, so it spares none that a recall or an update also covers.
+
+The checker used to search for any moment that explained one operation, and the checks of writes and counts gave way whenever one might be running. Now the simulator hears where each began. One model follows every task through all of them, and
+tells the other checks exactly which events and counts are theirs. `LateCopyChecker` uses the same position, and exempts nothing.
 
 ## At full load
 

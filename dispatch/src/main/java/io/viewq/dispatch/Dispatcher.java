@@ -42,6 +42,11 @@ public final class Dispatcher implements Application {
   /** Such an entry is worth a thread's waking, so the host must not put it off. */
   private static final int LARGE_ENTRY_BYTES = 4 << 10;
 
+  /** Hears where an operation of several entries took effect. Its reply has only where it ended. */
+  public interface FirstEntries {
+    void began(String session, long seq, long position);
+  }
+
   private final Store store;
   private final Group group;
   private final Executor thread;
@@ -57,6 +62,7 @@ public final class Dispatcher implements Application {
 
   private @Nullable ZoneSource zoneSource;
   private long reportedPosition;
+  private FirstEntries firstEntries = (_, _, _) -> {};
 
   /** Completes on the dispatcher's thread, once the latest restore has been committed. */
   private CompletableFuture<Void> restored = CompletableFuture.completedFuture(null);
@@ -159,6 +165,11 @@ public final class Dispatcher implements Application {
   public void depart() {
     deliveries.applyAll();
     service.depart();
+  }
+
+  /** For the simulator's checkers. */
+  public void reportTo(FirstEntries firstEntries) {
+    this.firstEntries = firstEntries;
   }
 
   /** Sets whether enqueues are refused for lack of disk space. */
@@ -283,6 +294,9 @@ public final class Dispatcher implements Application {
         continue; // Every replica skips it, and its position.
       }
       Outcome outcome = state.apply(message, delivery.positionOf(i));
+      if (outcome instanceof Outcome.Running(var session, long seq, var isFirst) && isFirst) {
+        firstEntries.began(session, seq, delivery.positionOf(i));
+      }
       hasDeferred |= outcome instanceof Outcome.Deferred;
       hasTimer |= message instanceof Ordered.Timer;
       service.observe(message, messages.get(i).remaining());

@@ -5,6 +5,7 @@ import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Write;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Begins {@linkplain BulkOperation bulk operations}, and changes their tasks. */
@@ -21,14 +22,7 @@ record BulkChanges(Tables tables, Lifecycle lifecycle, long nowMillis) {
     public @Nullable Job advance(Tables tables, Lifecycle lifecycle, long nowMillis) {
       BulkOperation operation = tables.bulk().numbered(number);
       BulkChanges changes = new BulkChanges(tables, lifecycle, nowMillis);
-      if (tables.bulk().isWaiting(operation)) {
-        if (changes.mustWait(operation)) {
-          return this;
-        }
-        operation = changes.afterWaiting(operation);
-        changes.start(operation);
-      }
-      if (!changes.advance(operation)) {
+      if (changes.followsAnother(operation) || !changes.advance(operation)) {
         return this;
       }
       tables.bulk().ended = new TaskBoard.Ended(number, operation.result());
@@ -42,19 +36,26 @@ record BulkChanges(Tables tables, Lifecycle lifecycle, long nowMillis) {
     }
   }
 
-  /** Returns null, having changed nothing, if too many commands wait already. */
+  /**
+   * Returns null, having changed nothing, if too many run already. So does a release of overdue
+   * tasks while some lack the event by which it knows them.
+   */
   @Nullable Result begin(String zone, String worker, Write command) {
-    BulkOperation operation =
-        new BulkOperation(
-            tables.ledger().nextQueueNumber(),
-            zone,
-            worker,
-            command,
-            startNow(tables.ledger().lastTicket()));
-    if (mustWait(operation)) {
-      return tables.bulk().addWaiting(operation) ? leaveToJob(operation) : null;
+    if (!tables.bulk().hasRoomIn(zone)
+        || (command.getRelease().getState() == TaskState.OVERDUE
+            && new OverdueEvents(tables).areWaiting())) {
+      return null;
     }
-    start(operation);
+    BulkOperation.Start start =
+        new BulkOperation.Start(
+            tables.events().log().end(), tables.ledger().lastTicket(), nowMillis);
+    BulkOperation operation =
+        new BulkOperation(tables.ledger().nextQueueNumber(), zone, worker, command, start);
+    operation.heldTasks = operation.isRecall() ? countHeld(operation) : 0;
+    tables.bulk().add(operation);
+    if (followsAnother(operation)) {
+      return leaveToJob(operation);
+    }
     EntryBudget budget = tables.budget();
     budget.allowSteps(EntryLimits.FIRST_STEPS);
     int allowed = budget.stepsLeft();
@@ -63,50 +64,30 @@ record BulkChanges(Tables tables, Lifecycle lifecycle, long nowMillis) {
     return isOver ? operation.result() : leaveToJob(operation);
   }
 
-  /** A release keeps the ticket of its first entry, so that it spares whoever claimed meanwhile. */
-  private BulkOperation afterWaiting(BulkOperation waited) {
-    long ticket =
-        waited.command.hasRelease() ? waited.start.ticket() : tables.ledger().lastTicket();
-    return new BulkOperation(
-        waited.number, waited.zone, waited.worker, waited.command, startNow(ticket));
-  }
-
-  private BulkOperation.Start startNow(long lastTicket) {
-    return new BulkOperation.Start(tables.events().log().end(), lastTicket, nowMillis);
-  }
-
-  private void start(BulkOperation operation) {
-    operation.heldTasks = operation.isRecall() ? countHeld(operation) : 0;
-    tables.bulk().add(operation);
-  }
-
   private Result leaveToJob(BulkOperation operation) {
     tables.jobs().add(new Rest(operation.number));
     return new Result.Running(operation.number);
   }
 
   /**
-   * Makes the change that a running recall or update owes the task, if any. This must come before
-   * any other change of a task. No row leaves the cache.
+   * Makes the changes that running operations owe the task. This must come before any other change
+   * of a task. A release spares it, unless a recall or an update must see it released. So a held
+   * task may be held no longer. No row leaves the cache.
    *
    * @return whether the task is still unfinished
    */
   boolean catchUp(Task task) {
-    BulkOperation operation = tables.bulk().awaiting(task);
-    if (operation != null && !operation.command.hasRelease()) {
-      change(operation, task);
+    if (tables.bulk().has(it -> it.isPending(task) && !it.command.hasRelease())) {
+      changeInOrder(task);
     }
     return task.state != TaskState.CANCELLED;
   }
 
-  /** A task's {@code overdue} event tells a release whether it was overdue at the start. */
-  private boolean mustWait(BulkOperation next) {
-    return !tables.bulk().hasRoomIn(next.zone)
-        || tables.bulk().waitingIn(next.zone).stream()
-            .anyMatch(it -> it.number < next.number && (next.tag == null || it.takesTag(next.tag)))
-        || tables.bulk().in(next.zone).stream().anyMatch(earlier -> mayShareTasks(earlier, next))
-        || (next.command.getRelease().getState() == TaskState.OVERDUE
-            && new OverdueEvents(tables).areWaiting());
+  /** An earlier operation may yet bring it tasks, so it does not look for its own until then. */
+  private boolean followsAnother(BulkOperation next) {
+    return tables
+        .bulk()
+        .has(it -> it.number < next.number && it.zone.equals(next.zone) && mayShareTasks(it, next));
   }
 
   private boolean mayShareTasks(BulkOperation earlier, BulkOperation next) {
@@ -159,10 +140,28 @@ record BulkChanges(Tables tables, Lifecycle lifecycle, long nowMillis) {
       boolean isPending = operation.isPending(task);
       wasFree = !isPending && task.isHeld() && freePasses-- > 0;
       if (isPending) {
-        change(operation, task);
+        changeInOrder(task);
       }
     }
     return false;
+  }
+
+  /** {@link Fate} must agree with this. */
+  private void changeInOrder(Task task) {
+    List<BulkOperation> operations = tables.bulk().newerThan(task);
+    String heldIn = task.isHeld() ? task.queue : null;
+    for (BulkOperation next : operations) {
+      if (heldIn != null
+          && !task.isHeld()
+          && next.isRecall()
+          && next.takesTag(task.tag)
+          && next.takesQueue(heldIn)) {
+        next.heldTasks--;
+      }
+      if (task.state != TaskState.CANCELLED && next.matches(task) && next.concerns(task.state)) {
+        change(next, task);
+      }
+    }
   }
 
   private void change(BulkOperation operation, Task task) {
@@ -171,7 +170,7 @@ record BulkChanges(Tables tables, Lifecycle lifecycle, long nowMillis) {
     boolean counts =
         switch (command.getCommandCase()) {
           case UPDATE -> update(command.getUpdate(), task);
-          case RELEASE -> release(command.getRelease(), operation.start, task);
+          case RELEASE -> release(operation, task);
           default -> cancel(task);
         };
     operation.changedTasks += counts ? 1 : 0;
@@ -184,9 +183,6 @@ record BulkChanges(Tables tables, Lifecycle lifecycle, long nowMillis) {
   }
 
   private boolean update(Update update, Task task) {
-    if (task.isHeld() || task.state == TaskState.DEAD) {
-      return false;
-    }
     lifecycle.update(
         task,
         update.hasQueue() ? update.getQueue() : task.queue,
@@ -195,17 +191,22 @@ record BulkChanges(Tables tables, Lifecycle lifecycle, long nowMillis) {
     return true;
   }
 
-  /** A restore gives a held task a new ticket. One that was overdue before 0.3.0 has no event. */
-  private boolean release(Release release, BulkOperation.Start start, Task task) {
+  private boolean release(BulkOperation operation, Task task) {
+    Release release = operation.command.getRelease();
     boolean isAsAtStart =
         tables.states().of(task) == release.getState()
-            && task.ticket <= start.ticket()
-            && (!task.isHeld()
-                || task.hasOverdueEvent
-                || (task.claimedAtMillis == 0 && task.dueMillis <= start.millis()));
+            && (!task.isHeld() || operation.foundOverdue(task));
     if (isAsAtStart) {
-      lifecycle.release(task, release.hasReason() ? release.getReason() : null, nowMillis);
+      lifecycle.release(
+          task, release.hasReason() ? release.getReason() : null, isAlone(operation), nowMillis);
     }
     return isAsAtStart;
+  }
+
+  /** Otherwise another operation, or a command that is catching up, may still need a task's row. */
+  private boolean isAlone(BulkOperation operation) {
+    return !tables
+        .bulk()
+        .has(it -> it.number != operation.number && it.zone.equals(operation.zone));
   }
 }

@@ -6,6 +6,7 @@ import io.viewq.dispatch.store.RowWriter;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Recalled;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.Write;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,10 @@ import org.jspecify.annotations.Nullable;
  * <p>It has no list of its tasks. Each change of a task is an event, so a task that matches, and
  * has had no event since the operation began, matched then and has not been dealt with. Such a task
  * is <em>pending</em>. Whatever would change a pending task {@linkplain BulkChanges#catchUp deals
- * with it} first, unless the operation is a release, which spares what has changed.
+ * with it} first.
+ *
+ * <p>Operations may overlap. A task gets all the changes that it is owed in one step and in the
+ * operations' order, so its last event still tells which of them it has yet to meet.
  */
 final class BulkOperation {
   /**
@@ -33,7 +37,7 @@ final class BulkOperation {
   final @Nullable String tag;
   final @Nullable String queue;
 
-  /** For a recall: the index of the tasks that have come to match since, but for held ones. */
+  /** The index of the tasks that it {@link #diverts}, but that have come to match only since. */
   final Key spared;
 
   /** See {@link BulkWalk}. */
@@ -41,7 +45,7 @@ final class BulkOperation {
 
   long changedTasks;
 
-  /** For a recall: how many of its tasks were held as it began. */
+  /** For a recall: how many of its tasks are held when their turn comes. */
   long heldTasks;
 
   BulkOperation(long number, String zone, String worker, Write command, Start start) {
@@ -73,7 +77,43 @@ final class BulkOperation {
   }
 
   boolean isPending(Task task) {
-    return task.lastEvent < start.event() && matches(task);
+    return isNewerThan(task) && matches(task);
+  }
+
+  /** Whether the task is of its zone, and has not changed since the operation began. */
+  boolean isNewerThan(Task task) {
+    return task.lastEvent < start.event() && zone.equals(task.zone);
+  }
+
+  /** Whether it can change a task whose row has that state. */
+  boolean concerns(TaskState state) {
+    if (command.hasRelease()) {
+      boolean isOfDead = command.getRelease().getState() == TaskState.DEAD;
+      return state == (isOfDead ? TaskState.DEAD : TaskState.CLAIMED);
+    }
+    return isRecall() || (state != TaskState.CLAIMED && state != TaskState.DEAD);
+  }
+
+  /** Returns the queue in which it leaves a task that it finds in that one. */
+  String queueAfter(String before) {
+    return command.getUpdate().hasQueue() ? command.getUpdate().getQueue() : before;
+  }
+
+  /** Whether it decides which recall gets a covered task that nobody holds. */
+  boolean diverts(String inQueue, TaskState state) {
+    return state != TaskState.CLAIMED
+        && concerns(state)
+        && (!command.hasUpdate() || !queueAfter(inQueue).equals(inQueue));
+  }
+
+  /**
+   * Whether a pending task that is held was overdue as the operation began. A restore gives it a
+   * new ticket. One that was overdue before 0.3.0 has no event.
+   */
+  boolean foundOverdue(Task held) {
+    return held.ticket <= start.ticket()
+        && (held.hasOverdueEvent
+            || (held.claimedAtMillis == 0 && held.dueMillis <= start.millis()));
   }
 
   Result result() {

@@ -39,14 +39,14 @@ record BulkWalk(Tables tables, BulkOperation operation) {
       return null;
     }
     Rank rank = entry.rank();
-    long state = operation.tag == null ? rank.queue() : rank.value();
-    boolean isAmongNew =
-        rank.ticket() > operation.start.ticket()
-            && !StateIndex.hasTimer(Invariant.present(TaskState.forNumber((int) state)));
+    TaskState state =
+        Invariant.present(
+            TaskState.forNumber((int) (operation.tag == null ? rank.queue() : rank.value())));
+    boolean isAmongNew = rank.ticket() > operation.start.ticket() && !StateIndex.hasTimer(state);
     // In claim order, that also passes older tasks whose delays ended later. They have delayed
     // rows.
     operation.cursor =
-        isAmongNew || !concerns(state)
+        isAmongNew || !operation.concerns(state)
             ? Rank.after(rank.value()).inQueue(rank.queue())
             : rank.next();
     return entry;
@@ -55,7 +55,7 @@ record BulkWalk(Tables tables, BulkOperation operation) {
   private @Nullable IndexEntry nextIn(TaskQueue queue) {
     Rank cursor = operation.cursor;
     for (TaskState state : FILED) {
-      if (state.getNumber() >= cursor.queue() && concerns(state.getNumber())) {
+      if (state.getNumber() >= cursor.queue() && operation.concerns(state)) {
         IndexEntry entry =
             firstFrom(
                 state.getNumber() == cursor.queue() ? cursor.inQueue(0) : Rank.LOWEST,
@@ -92,15 +92,5 @@ record BulkWalk(Tables tables, BulkOperation operation) {
             : operation.cursor;
     IndexEntry entry = tables.indexes().ceiling(tag.index, from);
     return entry == null || (queue != null && entry.rank().queue() != queue.number) ? null : entry;
-  }
-
-  /** Whether the operation can change a task whose row has that state. */
-  private boolean concerns(long state) {
-    if (operation.command.hasRelease()) {
-      boolean isOfDead = operation.command.getRelease().getState() == TaskState.DEAD;
-      return state == (isOfDead ? TaskState.DEAD_VALUE : TaskState.CLAIMED_VALUE);
-    }
-    return operation.isRecall()
-        || (state != TaskState.CLAIMED_VALUE && state != TaskState.DEAD_VALUE);
   }
 }

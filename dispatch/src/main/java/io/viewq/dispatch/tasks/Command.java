@@ -183,9 +183,6 @@ record Command(
   private @Nullable Result claimTask(ClaimTask claim) throws Refusal {
 
     Task task = unfinished(claim.getTask());
-    if (tables.bulk().isAboutToBeRecalled(task)) {
-      return null;
-    }
     QueueSettings settings = tables.queues().of(task).settings;
     boolean isReady = tables.states().of(task) == TaskState.READY;
     if (!isReady || holderOfLock(task.lock) != null || settings.getPaused()) {
@@ -326,7 +323,8 @@ record Command(
     if (!isReleasable || !meets(task, expected)) {
       throw unavailable(task);
     }
-    lifecycle.release(task, release.hasReason() ? release.getReason() : null, nowMillis);
+    lifecycle.release(
+        task, release.hasReason() ? release.getReason() : null, /* mayJoinRun= */ true, nowMillis);
     return stateOf(task);
   }
 
@@ -379,8 +377,9 @@ record Command(
     Key key = Keys.task(zone, id);
     Task task = tables.live().findHeld(key, token);
     if (task != null) {
-      lifecycle.catchUp(task, nowMillis);
-      return task;
+      if (lifecycle.catchUp(task, nowMillis) && task.isHeld()) {
+        return task;
+      }
     } else if (tables.live().find(key) == null && !tables.runs().has(key)) {
       finished(id); // A task that is not remembered either is refused as unknown.
     }

@@ -28,12 +28,6 @@ final class Counts {
     return this;
   }
 
-  Counts dropHeld() {
-    byState[TaskState.CLAIMED_VALUE] = 0;
-    byState[TaskState.OVERDUE_VALUE] = 0;
-    return this;
-  }
-
   /** Moves some of these tasks to the cancelled. */
   Counts cancel(Counts some) {
     return subtract(some).add(TaskState.CANCELLED, Arrays.stream(some.byState).sum());

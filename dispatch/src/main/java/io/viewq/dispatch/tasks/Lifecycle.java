@@ -201,8 +201,12 @@ final class Lifecycle {
     return reason == null || reason.isEmpty();
   }
 
-  /** Takes a held task from its holder, or revives a dead one. */
-  void release(Task task, @Nullable String reason, long nowMillis) {
+  /**
+   * Takes a held task from its holder, or revives a dead one.
+   *
+   * @param mayJoinRun whether the caller is done with the task's row
+   */
+  void release(Task task, @Nullable String reason, boolean mayJoinRun, long nowMillis) {
     overdue.recordIfOwed(task, nowMillis);
     task.reason = reason;
     if (task.cancelRequested) {
@@ -214,7 +218,13 @@ final class Lifecycle {
       task.uncountedAttempts = 0;
     }
     events.record(task, Kind.RELEASED, reason, null, nowMillis);
-    waitAgain(task, 0, nowMillis);
+    if (mayJoinRun) {
+      waitAgain(task, 0, nowMillis);
+    } else {
+      leave(task);
+      beginWaiting(task, 0, nowMillis);
+      filing.file(task, nowMillis);
+    }
   }
 
   private void bury(Task task, long nowMillis) {

@@ -23,11 +23,7 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, String zone, long nowM
    * @param completing the ids of the held tasks that are completed just before the claim
    */
   Instruction.@Nullable Take clearWayFor(Instruction.Take claim, List<String> completing) {
-    if (!tables.bulk().waitingIn(zone).isEmpty()
-        && mustWait(new ClaimSearch(tables, zone).find(claim))) {
-      return null;
-    }
-    if (tables.bulk().recallsIn(zone).isEmpty()) {
+    if (!tables.bulk().hasRecallIn(zone)) {
       return claim;
     }
     tables.budget().allowSteps(STEPS_PER_TASK * (claim.max() + completing.size()));
@@ -57,7 +53,7 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, String zone, long nowM
                   .filter(name -> refilled.contains(name) || hasReadyTask(name))
                   .toList());
       List<IndexEntry> offers = new ClaimSearch(tables, zone).find(claim);
-      if (offers == null || mustWait(offers)) {
+      if (offers == null) {
         return null;
       }
       int stepsBefore = tables.budget().stepsLeft();
@@ -71,13 +67,6 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, String zone, long nowM
         return null;
       }
     }
-  }
-
-  /** Whether the search was cut short, or found a task of a recall that has yet to begin. */
-  private boolean mustWait(@Nullable List<IndexEntry> offers) {
-    return offers == null
-        || offers.stream()
-            .anyMatch(it -> tables.bulk().isAboutToBeRecalled(tables.live().peek(it)));
   }
 
   private boolean hasReadyTask(String name) {
@@ -99,11 +88,16 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, String zone, long nowM
     return next == null;
   }
 
-  /** Returns whether it is recalled. It stays as it is if no step is left. */
+  /**
+   * Returns whether it is recalled, or would be but for an earlier update that takes it out of its
+   * queue. It stays as it is if no step is left.
+   */
   private boolean cancelIfRecalled(IndexEntry offer) {
     tables.room().make();
     Task task = tables.live().get(offer);
-    boolean isRecalled = tables.bulk().isRecalled(task);
+    boolean isRecalled =
+        tables.bulk().has(it -> it.isRecall() && it.isPending(task))
+            || tables.bulk().isRecalled(task);
     if (isRecalled && tables.budget().takeStep()) {
       tables.budget().spendOnSteps(1);
       lifecycle.catchUp(task, nowMillis);

@@ -1,7 +1,10 @@
 package io.viewq.dispatch.tasks;
 
 import io.viewq.protocol.wire.TaskState;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts a queue's or a tag's tasks as users see them. Those that a running recall has yet to reach
@@ -9,6 +12,9 @@ import java.util.List;
  * BulkOperation#spared spares}.
  */
 record Tallies(Tables tables) {
+  private static final List<TaskState> UNHELD =
+      List.of(TaskState.READY, TaskState.DELAYED, TaskState.BLOCKED, TaskState.DEAD);
+
   Counts of(TaskQueue queue) {
     return filedIn(queue).cancel(recalledIn(queue));
   }
@@ -20,8 +26,6 @@ record Tallies(Tables tables) {
       return new Counts();
     }
     StateIndex tasks = tables.tags().tasksOf(tag);
-    List<BulkOperation> recalls =
-        tables.bulk().recallsIn(zone).stream().filter(it -> it.takesTag(name)).toList();
     Counts all =
         new Counts()
             .add(TaskState.COMPLETED, tag.completed)
@@ -36,21 +40,61 @@ record Tallies(Tables tables) {
       TaskQueue queue = tables.queues().numbered(zone, part);
       Counts counts = countIn(tasks, queue);
       all.add(counts);
-      recalls.stream().filter(it -> it.takesQueue(queue.name)).forEach(_ -> recalled.add(counts));
+      recalled.add(recalledAmong(counts, queue, tag, name));
     }
-    recalls.forEach(recall -> recalled.subtract(sparedBy(recall, tag.number)));
-    return all.cancel(recalled.dropHeld());
+    return all.cancel(recalled);
   }
 
   /** Counts the queue's tasks that are cancelled in all but their rows. */
   Counts recalledIn(TaskQueue queue) {
-    Counts recalled = new Counts();
-    for (BulkOperation recall : tables.bulk().recallsIn(queue.zone)) {
-      if (recall.takesQueue(queue.name)) {
-        recalled.add(matching(recall, queue)).subtract(sparedBy(recall, queue.number));
+    if (!tables.bulk().hasRecallIn(queue.zone)) {
+      return new Counts();
+    }
+    // First as if no task had a tag. Then each tag that an operation names is put right.
+    Counts recalled = recalledAmong(unfinishedIn(queue), queue, null, null);
+    Set<String> seen = new HashSet<>();
+    for (BulkOperation operation : tables.bulk().in(queue.zone)) {
+      String name = operation.tag;
+      Tag tag = name != null && seen.add(name) ? tables.tags().peek(queue.zone, name) : null;
+      if (tag != null) {
+        Counts tagged = countIn(tables.tags().tasksOf(tag), queue);
+        recalled
+            .add(recalledAmong(tagged, queue, tag, name))
+            .subtract(recalledAmong(tagged, queue, tag, null));
       }
     }
-    return recalled.dropHeld();
+    return recalled;
+  }
+
+  /**
+   * Each operation finds pending all that the one before it does, and those that came in between.
+   * Those that first meet the same operation share their {@link Fate}.
+   *
+   * @param all the queue's tasks, or only those with the tag
+   * @param judgedAs the tag that the operations take them to have
+   */
+  private Counts recalledAmong(
+      Counts all, TaskQueue queue, @Nullable Tag tag, @Nullable String judgedAs) {
+    List<BulkOperation> operations = tables.bulk().in(queue.zone);
+    Counts recalled = new Counts();
+    Counts judged = new Counts();
+    for (int i = 0; i < operations.size(); i++) {
+      BulkOperation first = operations.get(i);
+      if (!first.takesTag(judgedAs) || !first.takesQueue(queue.name)) {
+        continue;
+      }
+      Counts spared = sparedBy(first, tag != null && first.tag == null ? tag.number : queue.number);
+      for (TaskState state : UNHELD) {
+        long count = all.of(state) - spared.of(state) - judged.of(state);
+        if (count > 0 && first.diverts(queue.name, state)) {
+          judged.add(state, count);
+          Fate fate = new Fate(judgedAs, queue.name, state, _ -> false);
+          recalled.add(
+              state, fate.isRecalledBy(operations.subList(i, operations.size())) ? count : 0);
+        }
+      }
+    }
+    return recalled;
   }
 
   /** Counts the queue's unfinished tasks that have the operation's tag, if it has one. */
@@ -85,10 +129,10 @@ record Tallies(Tables tables) {
         queue.number, tables.ledger().delaysEndedMillis, queue.passedMillis(TaskState.CLAIMED));
   }
 
-  private Counts sparedBy(BulkOperation recall, long part) {
+  private Counts sparedBy(BulkOperation operation, long part) {
     return tables
         .bulk()
-        .sparedBy(recall)
+        .sparedBy(operation)
         .count(part, tables.ledger().delaysEndedMillis, /* leasesEndedMillis= */ 0);
   }
 }

@@ -244,11 +244,6 @@ public final class TaskBoard {
     return tables.events().log().end();
   }
 
-  /** Whether one of the zone's operations with a {@code where} has yet to begin. */
-  boolean hasWaitingOperation(String zone) {
-    return !tables.bulk().waitingIn(zone).isEmpty();
-  }
-
   public Stranded stranded() {
     return tables.ledger().stranded;
   }

@@ -144,8 +144,9 @@ final class Timers {
       tables.leases().postpone(queue);
     } else {
       Task task = tables.live().get(next);
-      lifecycle.catchUp(task, nowMillis);
-      lifecycle.lapse(task, nowMillis);
+      if (lifecycle.catchUp(task, nowMillis) && task.isHeld()) {
+        lifecycle.lapse(task, nowMillis);
+      }
       requeuesLeft--;
     }
   }

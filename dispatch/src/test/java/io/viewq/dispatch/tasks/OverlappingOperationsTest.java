@@ -5,12 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.ClaimTask;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Extend;
+import io.viewq.protocol.wire.Recalled;
 import io.viewq.protocol.wire.Release;
+import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Where;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OverlappingOperationsTest {
   @Test
@@ -30,7 +38,6 @@ class OverlappingOperationsTest {
   }
 
   @Test
-  @ExpectedToFail("A task can be pending in only one operation")
   void aRecallThatWaitsIsSeenAtOnce() {
     TestBoard board = new TestBoard(1_000, new EntryLimits(8, 8, 8), 1 << 20);
     board.enqueue("q", task("a"), task(), task(), task(), task(), task());
@@ -50,8 +57,15 @@ class OverlappingOperationsTest {
     assertThat(board.applyInThisEntry(board.send(Cancel.newBuilder().setWhere(all))))
         .isEqualTo(TestBoard.RUNNING);
     board.board.beginEntry();
-    assertThat(board.applyInThisEntry(board.send(TestBoard.claimOf("q")))).isNull();
-    assertThat(board.applyInThisEntry(board.send(ClaimTask.newBuilder().setTask("a")))).isNull();
+    assertThat(
+            board.applyInThisEntry(board.send(TestBoard.claimOf("q"))).getClaims().getTasksList())
+        .isEmpty();
+    assertThat(
+            board
+                .applyInThisEntry(board.send(ClaimTask.newBuilder().setTask("a")))
+                .getFailure()
+                .getState())
+        .isEqualTo(TaskState.CANCELLED);
     board.pass(0);
     assertThat(board.ended.getLast().getRecalled().getCancelled()).isEqualTo(6);
   }
@@ -69,7 +83,12 @@ class OverlappingOperationsTest {
     assertThat(board.apply(Cancel.newBuilder().setWhere(all))).isEqualTo(TestBoard.RUNNING);
 
     board.board.beginEntry();
-    assertThat(board.applyInThisEntry(board.send(TestBoard.claimOf("first", "q")))).isNull();
+    assertThat(
+            board
+                .applyInThisEntry(board.send(TestBoard.claimOf("first", "q")))
+                .getClaims()
+                .getTasksList())
+        .isEmpty();
   }
 
   @Test
@@ -94,7 +113,6 @@ class OverlappingOperationsTest {
   }
 
   @Test
-  @ExpectedToFail("It covers what matches when it begins")
   void aRecallThatWaitsSparesALaterTask() {
     TestBoard board = new TestBoard(1_000, new EntryLimits(8, 8, 8), 1 << 20);
     for (int i = 0; i < 20; i++) {
@@ -106,5 +124,93 @@ class OverlappingOperationsTest {
     board.enqueue("q", task("later"));
     board.pass(0);
     assertThat(board.state("later")).isEqualTo(TaskState.READY);
+  }
+
+  @Test
+  void extendAndNextSeeARecallThatWaits() {
+    TestBoard board = boardWithBacklog();
+    board.enqueue("q", task("held").setLock("aisle"), task("behind").setLock("aisle"));
+    ClaimedTask held = claim(board, "held", 60_000);
+    board.apply(Update.newBuilder().setWhere(in("q")).setPriority(1));
+    assertThat(board.apply(Cancel.newBuilder().setWhere(in("q")))).isEqualTo(TestBoard.RUNNING);
+
+    assertThat(board.apply(extension(held)).getChanged().getCancelRequested()).isTrue();
+    Reply done = board.apply(TestBoard.completion(held).setNext(TestBoard.claimOf("q")));
+    assertThat(done.hasCompleted()).isTrue();
+    assertThat(done.getCompleted().getNext().getTasksList()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"q, 0, READY", "express, 20, CANCELLED"})
+  void aRecallCoversTasksWhereAnEarlierUpdateLeavesThem(String queue, int count, TaskState state) {
+    TestBoard board = boardWithBacklog();
+    board.apply(Update.newBuilder().setWhere(in("q")).setQueue("express"));
+    board.apply(Cancel.newBuilder().setWhere(in(queue)));
+
+    assertThat(board.state("t19")).isEqualTo(state);
+    assertThat(board.queue("q").getCancelled() + board.queue("express").getCancelled())
+        .isEqualTo(count);
+    assertThat(board.claim(1, "q")).isEmpty();
+    board.pass(0);
+    assertThat(board.ended.getFirst().getUpdated()).isEqualTo(20);
+    assertThat(board.ended.getLast().getRecalled().getCancelled()).isEqualTo(count);
+  }
+
+  @Test
+  void aRecallCoversTasksAsAnEarlierReleaseLeavesThem() {
+    TestBoard board = boardWithBacklog();
+    List<ClaimedTask> held =
+        IntStream.range(0, 20).mapToObj(i -> claim(board, "t" + i, 1)).toList();
+    board.pass(10);
+    board.apply(Release.newBuilder().setWhere(in("q")).setState(TaskState.OVERDUE));
+    board.apply(Cancel.newBuilder().setWhere(in("q")));
+
+    assertThat(board.apply(extension(held.get(10))).getFailure().getCode())
+        .isEqualTo(ErrorCode.STALE_TOKEN);
+    board.pass(0);
+    assertThat(board.ended.getFirst().getReleased()).isEqualTo(20);
+    assertThat(board.ended.getLast().getRecalled())
+        .isEqualTo(Recalled.newBuilder().setCancelled(20).build());
+  }
+
+  @Test
+  void deadTasksAreFollowedThroughAReleaseAndAMove() {
+    TestBoard board = boardWithBacklog();
+    board.claim(20, "q").forEach(task -> board.apply(TestBoard.requeueOf(task).setDead(true)));
+    board.apply(Release.newBuilder().setWhere(in("q")).setState(TaskState.DEAD));
+    board.enqueue("q", task("later"));
+    board.apply(TestBoard.requeueOf(claim(board, "later", 1)).setDead(true));
+    board.apply(Update.newBuilder().setWhere(in("q")).setQueue("express"));
+    board.apply(Cancel.newBuilder().setWhere(in("express")));
+
+    assertThat(board.state("t19")).isEqualTo(TaskState.CANCELLED);
+    assertThat(board.queue("q").getDead()).isOne();
+    assertThat(board.queue("q").getCancelled()).isEqualTo(20);
+    board.pass(0);
+    assertThat(board.queue("express").getCancelled()).isEqualTo(20);
+    assertThat(board.state("later")).isEqualTo(TaskState.DEAD);
+  }
+
+  private static TestBoard boardWithBacklog() {
+    TestBoard board = new TestBoard(1_000, new EntryLimits(8, 8, 8), 1 << 20);
+    for (int i = 0; i < 20; i++) {
+      board.enqueue("q", task("t" + i));
+    }
+    return board;
+  }
+
+  private static Where.Builder in(String queue) {
+    return Where.newBuilder().setQueue(queue);
+  }
+
+  private static ClaimedTask claim(TestBoard board, String id, long leaseMillis) {
+    return board
+        .apply(ClaimTask.newBuilder().setTask(id).setLeaseMs(leaseMillis))
+        .getClaims()
+        .getTasks(0);
+  }
+
+  private static Extend.Builder extension(ClaimedTask held) {
+    return Extend.newBuilder().setTask(held.getId()).setToken(held.getToken());
   }
 }

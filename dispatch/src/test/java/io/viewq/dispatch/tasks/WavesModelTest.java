@@ -77,7 +77,7 @@ class WavesModelTest {
     for (int step = 0; step < STEPS; step++) {
       switch (random.nextInt(60)) {
         case 0 -> recall(where());
-        case 1 -> updateAll();
+        case 1 -> overlapOperations();
         case 2, 3 -> completionOf(reference.held(commands.worker())).ifPresent(this::compare);
         case 4, 5, 6, 7, 8, 9 -> runTimers(random.nextInt(50));
         default -> {
@@ -290,16 +290,47 @@ class WavesModelTest {
                 : 0;
       }
       expect(reply, Reply.newBuilder().setUpdated(changed));
-      finishJobs();
     }
+  }
+
+  /** An update shows only as it goes. What is cancelled must be exact all along. */
+  private void overlapOperations() {
+    for (int left = 1 + random.nextInt(6); left > 0; left--) {
+      switch (random.nextInt(4)) {
+        case 0 -> recall(where());
+        case 1 ->
+            compare(
+                Enqueue.newBuilder()
+                    .setQueue(commands.queue())
+                    .addTasks(TestBoard.task("late-" + tags.size())));
+        default -> updateAll();
+      }
+      runTimers(0);
+      checkWhatIsCancelled();
+    }
+    finishJobs();
+  }
+
+  private void checkWhatIsCancelled() {
+    List<Item> cancelled =
+        tags.keySet().stream().filter(item -> item.info.getState() == TaskState.CANCELLED).toList();
+    assertThat(
+            harried.read(ListQueues.newBuilder()).getQueues().getQueuesList().stream()
+                .mapToLong(QueueInfo::getCancelled)
+                .sum())
+        .isEqualTo(cancelled.size());
+    String tag = tag();
+    assertThat(harried.read(GetTag.newBuilder().setTag(tag)).getTag().getCancelled())
+        .isEqualTo(cancelled.stream().filter(item -> tag.equals(tags.get(item))).count());
+    reference.items.forEach(
+        (id, item) ->
+            assertThat(calm.state(id) == TaskState.CANCELLED)
+                .isEqualTo(item.info.getState() == TaskState.CANCELLED));
   }
 
   private void expect(Reply first, Reply.Builder result) {
     if (first.equals(TestBoard.RUNNING)) {
       awaited.add(result.build());
-      if (calm.board.hasWaitingOperation(calm.zone)) {
-        finishJobs();
-      }
     } else {
       assertThat(first).isEqualTo(result.build());
     }

@@ -156,7 +156,7 @@ class WavesTest {
   @Test
   void onlySoManyRunInAZone() {
     List<Reply> replies = new ArrayList<>();
-    int most = BulkOperations.MOST_PER_ZONE + BulkOperations.MOST_WAITING_PER_ZONE;
+    int most = BulkOperations.MOST_PER_ZONE;
     for (int wave = 0; wave <= most; wave++) {
       String tag = "wave-" + wave;
       IntStream.range(0, 9).forEach(_ -> board.enqueue("pick", task().setTag(tag)));
@@ -167,8 +167,7 @@ class WavesTest {
     }
     assertThat(replies.removeLast()).isNull();
     assertThat(replies).containsOnly(TestBoard.RUNNING);
-    assertThat(board.queue("pick").getReady())
-        .isEqualTo(9 * (BulkOperations.MOST_WAITING_PER_ZONE + 1));
+    assertThat(board.queue("pick").getReady()).isEqualTo(9);
     end();
     assertThat(board.ended).hasSize(most);
   }

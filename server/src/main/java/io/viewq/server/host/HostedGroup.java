@@ -72,6 +72,7 @@ public final class HostedGroup {
             clock,
             task -> execute(_ -> task.run()),
             applying.admitted());
+    dispatcher.reportTo(node.tap()::began);
     dispatcher.setZoneSource(new MapZones(group, node));
     this.level = new MapLevel(group, node);
     dispatcher.setLevelSource(level);

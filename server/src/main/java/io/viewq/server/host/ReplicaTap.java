@@ -38,4 +38,7 @@ public interface ReplicaTap {
 
   /** See {@link io.viewq.dispatch.zones.ZoneSource#owned}. This one is for any thread. */
   default void owns(int group, long position, ZoneSet zones) {}
+
+  /** See {@link io.viewq.dispatch.Dispatcher.FirstEntries}. This one is for any thread too. */
+  default void began(String session, long seq, long position) {}
 }

@@ -1,7 +1,6 @@
 package io.viewq.simulator.check;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toCollection;
 
 import io.viewq.dispatch.tasks.Instruction.Hold;
 import io.viewq.protocol.Limits;
@@ -22,7 +21,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -98,18 +96,24 @@ final class EventChecker extends Checker {
   @Override
   void finish() {
     feeds.forEach((zone, feed) -> new StepsChecker(history, zone).check(feed.events));
+    Map<String, WaveChecker> wavesOfZones = new HashMap<>();
     for (History.Result result : history.results()) {
-      Feed feed = feedOf(result.operation().request().getZone());
+      String zone = result.operation().request().getZone();
+      Feed feed = feedOf(zone);
       Reply reply = result.reply();
       if (reply.getPosition() > feed.wholeUpTo) {
         continue;
       }
+      WaveChecker waves =
+          wavesOfZones.computeIfAbsent(zone, _ -> new WaveChecker(history, zone, feed.events));
+      waves.advanceTo(reply.getPosition());
       if (Requests.whereOf(result.write()).isPresent()) {
-        new WaveChecker(history).check(result, feed.upTo(reply.getPosition()));
-      } else if (result.operation().request().hasWrite()) {
-        checkWrite(result, feed);
+        waves.checkEnd(result);
+      }
+      if (result.operation().request().hasWrite()) {
+        checkWrite(result, feed, waves);
       } else if (reply.hasQueues()) {
-        checkCounts(result, feed.upTo(reply.getPosition()));
+        checkCounts(result, feed.upTo(reply.getPosition()), waves);
       } else if (reply.hasHistory()) {
         checkHistory(result, feed.upTo(reply.getPosition()));
       }
@@ -117,21 +121,18 @@ final class EventChecker extends Checker {
   }
 
   /** Leaves out what the write's result does not tell: replies, and what timers had left to do. */
-  private void checkWrite(History.Result result, Feed feed) {
+  private void checkWrite(History.Result result, Feed feed, WaveChecker waves) {
     List<Told> expected = expectedOf(result);
-    boolean mayCatchUp = history.mayBeAmid(result, write -> !write.hasRelease());
+    long position = history.fateOf(result.operation()).firstPosition();
     List<Told> told =
         feed.events.stream()
-            .filter(event -> event.getPosition() == result.reply().getPosition())
+            .filter(event -> event.getPosition() == position && !waves.isOfAnOperation(event))
             .filter(event -> event.getKind() != Kind.OVERDUE && !StepsChecker.isPassedOn(event))
             .filter(
                 event ->
                     event.getKind() != Kind.ENQUEUED || !event.getQueue().equals(Queues.OUTCOMES))
             .map(event -> new Told(event.getKind(), event.getTask()))
-            .collect(toCollection(ArrayList::new));
-    if (mayCatchUp) {
-      dropCatchingUp(told, expected);
-    }
+            .toList();
     boolean mayBeRepeatedCancel =
         result.write().hasCancel() && result.reply().getChanged().getState() != TaskState.CANCELLED;
     require(
@@ -142,20 +143,11 @@ final class EventChecker extends Checker {
         told);
   }
 
-  /** A write first does what a running recall or update owes the tasks that it meets. */
-  private static void dropCatchingUp(List<Told> told, List<Told> expected) {
-    List<Told> unseen = new ArrayList<>(expected);
-    told.removeIf(
-        it ->
-            !unseen.remove(it)
-                && Set.of(Kind.CANCELLED, Kind.CANCEL_REQUESTED, Kind.UPDATED).contains(it.kind()));
-  }
-
   private static List<Told> expectedOf(History.Result result) {
     Write write = result.write();
     Reply reply = result.reply();
     List<Told> events = new ArrayList<>();
-    if (reply.hasFailure()) {
+    if (reply.hasFailure() || Requests.whereOf(write).isPresent()) {
       return events;
     }
     TaskState state = reply.getChanged().getState();
@@ -186,9 +178,8 @@ final class EventChecker extends Checker {
   }
 
   /** An extension is no event either, so this counts the overdue among the claimed. */
-  private void checkCounts(History.Result read, List<Event> events) {
+  private void checkCounts(History.Result read, List<Event> events, WaveChecker waves) {
     Reply reply = read.reply();
-    boolean isAmidRecall = history.mayBeAmid(read, Write::hasCancel);
     Map<String, Stage> stages = new HashMap<>();
     Map<String, String> queues = new HashMap<>();
     Map<List<Object>, Long> counts = new HashMap<>();
@@ -202,6 +193,14 @@ final class EventChecker extends Checker {
       stages.put(event.getTask(), after);
       queues.put(event.getTask(), event.getQueue());
     }
+    stages.forEach(
+        (task, stage) -> {
+          if (waves.isRecalled(task)) { // It counts at once, and its event follows.
+            String queue = queues.getOrDefault(task, "");
+            counts.merge(List.of(queue, stage), -1L, Long::sum);
+            counts.merge(List.of(queue, Stage.CANCELLED), 1L, Long::sum);
+          }
+        });
     for (QueueInfo queue : reply.getQueues().getQueuesList()) {
       List<Long> told =
           Stream.of(Stage.values())
@@ -214,29 +213,8 @@ final class EventChecker extends Checker {
               queue.getDead(),
               queue.getCompleted(),
               queue.getCancelled());
-      require(
-          isAmidRecall ? isAheadByCancels(held, told) : told.equals(held),
-          "the events do not add up to a queue's counts",
-          queue,
-          told);
+      require(told.equals(held), "the events do not add up to a queue's counts", queue, told);
     }
-  }
-
-  /** A recall counts at once, and its events follow. */
-  private static boolean isAheadByCancels(List<Long> counts, List<Long> told) {
-    List<Long> ahead =
-        Stream.of(Stage.values())
-            .map(stage -> counts.get(indexOf(stage)) - told.get(indexOf(stage)))
-            .toList();
-    long waiting = ahead.get(indexOf(Stage.WAITING));
-    long dead = ahead.get(indexOf(Stage.DEAD));
-    return waiting <= 0
-        && dead <= 0
-        && ahead.equals(List.of(waiting, 0L, dead, 0L, -waiting - dead));
-  }
-
-  private static int indexOf(Stage stage) {
-    return List.of(Stage.values()).indexOf(stage);
   }
 
   private Stage stageAfter(@Nullable Stage before, Event event) {

@@ -19,6 +19,7 @@ import io.viewq.simulator.observe.Attempt;
 import io.viewq.simulator.observe.MessageId;
 import io.viewq.simulator.observe.Observation;
 import io.viewq.simulator.observe.Observation.Answered;
+import io.viewq.simulator.observe.Observation.Began;
 import io.viewq.simulator.observe.Observation.Delivered;
 import io.viewq.simulator.observe.Observation.Installing;
 import io.viewq.simulator.observe.Observation.Multicast;
@@ -43,7 +44,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -75,9 +75,17 @@ final class History implements Observer {
     @Nullable Reply result;
     boolean ruledOut;
 
+    /** For an operation of several entries: the position of the first. */
+    private long beganAt;
+
     private Fate(Operation operation, Departure began) {
       this.operation = operation;
       this.began = began;
+    }
+
+    /** Returns where it took effect, or 0 if that is not known. */
+    long firstPosition() {
+      return beganAt != 0 || result == null ? beganAt : result.getPosition();
     }
   }
 
@@ -119,6 +127,14 @@ final class History implements Observer {
       case ViewDelivered delivered -> advance(delivered.replica(), delivered.after());
       case Multicast multicast -> multicastMillis.put(multicast.message(), nowMillis());
       case Requested(var attempt) -> depart(attempt);
+      case Began(String session, long seq, long position) -> {
+        for (Fate fate : bulkFates) {
+          Write write = fate.operation.request().getWrite();
+          if (write.getSession().equals(session) && write.getSeq() == seq) {
+            fate.beganAt = position;
+          }
+        }
+      }
       case Answered answered -> {
         Fate fate = fateOf(answered.attempt().operation());
         fate.ruledOut |= answered.rulesOut();
@@ -286,24 +302,15 @@ final class History implements Observer {
         request.toBuilder().setWrite(command.apply(request.getWrite().toBuilder())).build());
   }
 
-  /**
-   * Whether such a write with a {@code where} may have been running in the result's zone at its
-   * position.
-   */
-  boolean mayBeAmid(Result result, Predicate<Write> kind) {
-    long position = result.reply.getPosition();
-    return bulkFates.stream()
-        .anyMatch(
-            fate ->
-                kind.test(fate.operation.request().getWrite())
-                    && fate.operation
-                        .request()
-                        .getZone()
-                        .equals(result.operation.request().getZone())
-                    && fate.began.head.position() < position
-                    && (fate.result == null
-                        ? !fate.ruledOut
-                        : position < fate.result.getPosition()));
+  /** Returns those with a {@code where}, by the positions at which they began. */
+  NavigableMap<Long, Operation> bulkOperationsIn(String zone) {
+    NavigableMap<Long, Operation> begun = new TreeMap<>();
+    for (Fate fate : bulkFates) {
+      if (fate.firstPosition() != 0 && fate.operation.request().getZone().equals(zone)) {
+        begun.put(fate.firstPosition(), fate.operation);
+      }
+    }
+    return begun;
   }
 
   /** Returns the writes of which no reply said whether they happened. */

@@ -1,6 +1,5 @@
 package io.viewq.simulator.check;
 
-import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Request;
 import io.viewq.simulator.observe.Observation;
 import io.viewq.simulator.observe.Observation.Arrived;
@@ -64,14 +63,12 @@ final class LateCopyChecker extends Checker {
   void finish() {
     history.results().stream()
         .filter(result -> result.operation().request().hasWrite())
-        // One with a `where` has the position of its last entry, not its first.
-        .filter(result -> Requests.whereOf(result.write()).isEmpty())
         .forEach(this::check);
   }
 
   private void check(History.Result result) {
     int group = result.operation().group();
-    History.Step step = history.stepAt(group, result.reply().getPosition());
+    History.Step step = history.stepAt(group, history.fateOf(result.operation()).firstPosition());
     long atMillis =
         placedMillis.getOrDefault(new Place(group, step.after().index()), step.realMillis());
     long ageMillis =

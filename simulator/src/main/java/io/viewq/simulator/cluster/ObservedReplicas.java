@@ -10,6 +10,7 @@ import io.viewq.group.GroupConfig;
 import io.viewq.group.local.Environment;
 import io.viewq.group.replica.Replica;
 import io.viewq.server.host.ReplicaTap;
+import io.viewq.simulator.observe.Observation.Began;
 import io.viewq.simulator.observe.Observation.HasLevel;
 import io.viewq.simulator.observe.Observation.Owns;
 import io.viewq.simulator.observe.ReplicaId;
@@ -63,6 +64,11 @@ final class ObservedReplicas implements ReplicaTap {
     ReplicaId replica = new ReplicaId(process.node.id(), group);
     process.node.world.report(
         new HasLevel(replica, position, level, process.program.highestLevel()));
+  }
+
+  @Override
+  public void began(String session, long seq, long position) {
+    process.node.world.report(new Began(session, seq, position));
   }
 
   void stop() {

@@ -106,6 +106,9 @@ public sealed interface Observation {
   /** The map's level rose, when each of its nodes had given that highest level, or else 0. */
   record LevelRose(int level, List<Integer> answers) implements Observation {}
 
+  /** A replica has begun an operation that takes further entries. */
+  record Began(String session, long seq, long position) implements Observation {}
+
   /** A replica owns these zones at that position, at which it starts or has just changed them. */
   record Owns(ReplicaId replica, long position, ZoneSet zones) implements Observation {}
 
