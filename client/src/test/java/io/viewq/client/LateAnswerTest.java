@@ -100,6 +100,23 @@ class LateAnswerTest extends ScriptedTest {
   }
 
   @Test
+  void theAnswerToAHedgedCheckIsNoOlderThanTheCheck() throws Exception {
+    cluster.upgrade();
+    Session session = open(cluster.client().minHedgeDelay(HEDGE).pingInterval(Duration.ofHours(1)));
+    var claim = session.claim(Duration.ofMinutes(10), "pick").start();
+    Received parked = cluster.next(copy -> copy.request().hasWrite());
+    Thread.sleep(4_500); // Too long for a first check, if that were as old as the claim.
+    parked.answer(claimed("t"));
+    Received check = cluster.next(copy -> copy.request().getWithoutPayloads());
+    check.node().silent = true;
+    cluster.next(copy -> copy.request().getWithoutPayloads());
+
+    check.answer(Reply.newBuilder().setResolved(Resolved.newBuilder().setOriginal(claimed("t"))));
+
+    assertThat(claim).succeedsWithin(Duration.ofSeconds(30));
+  }
+
+  @Test
   void aLateClaimIsChecked() throws Exception {
     var claim = session().claim(Duration.ofMinutes(1), "pick");
     assertThat(answerLate(claim, claimed("kept", "t"), 1).get())

@@ -250,7 +250,7 @@ final class Courier implements Link.Listener {
     if (!exchange.waits() && !exchange.isReported() && exchange.refusals == 0) {
       hedgeDelay.onAnswer(exchange.startedAt(), loop.polledAt());
     }
-    long askedAt = latest.id == received.getId() ? latest.sentAt : exchange.startedAt();
+    long askedAt = latest.id == received.getId() ? latest.sentAt : exchange.askedAt();
     // A node that answers pings may be cut off from its group, or wait for another's answer.
     long ageMillis = EventLoop.now() - askedAt;
     Reply reply = exchange.answerFrom(received);

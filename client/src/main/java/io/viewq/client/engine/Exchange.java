@@ -55,6 +55,7 @@ public final class Exchange {
   private @Nullable Listener listener;
   private long number;
   private long startedAt;
+  private long askedAt;
   private int copies;
   private int outdatedCopies;
   private @Nullable Route countedOn;
@@ -130,6 +131,7 @@ public final class Exchange {
   void begin(long number) {
     this.number = number;
     this.startedAt = EventLoop.now();
+    this.askedAt = startedAt;
   }
 
   long number() {
@@ -138,6 +140,11 @@ public final class Exchange {
 
   long startedAt() {
     return startedAt;
+  }
+
+  /** Returns when the first of the copies that are not outdated was sent, at the earliest. */
+  long askedAt() {
+    return askedAt;
   }
 
   Request request() {
@@ -215,6 +222,8 @@ public final class Exchange {
   /** From now on, only a later copy's answer is recent enough. */
   void beginCheck(Reply late, Abilities nodes) {
     outdatedCopies = copies;
+    askedAt = EventLoop.now();
+    hedges = 0;
     if (hasSmallCheck(nodes)) {
       check = new GrantCheck(request, late);
     }
