@@ -221,7 +221,8 @@ public final class ClusterOptions {
 
   /** Returns the cluster's map, or fails soon if no node answers. */
   public static ClusterMap reach(ViewqClient client) {
-    return explaining(client.describeCluster().deadline(FIRST_ANSWER)::run);
+    return explaining(
+        () -> OwnDelay.allowedFor(() -> client.describeCluster().deadline(FIRST_ANSWER).run()));
   }
 
   private static <T> T explaining(Supplier<T> firstCall) {

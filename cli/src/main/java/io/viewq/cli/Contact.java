@@ -22,6 +22,10 @@ record Contact(ViewqClient client, ClusterMap map) {
 
   /** Returns the first contact with any of the nodes, or throws what a client of all does. */
   static Contact with(List<String> nodes, Credentials credentials, Duration patience) {
+    return OwnDelay.allowedFor(() -> tryOnce(nodes, credentials, patience));
+  }
+
+  private static Contact tryOnce(List<String> nodes, Credentials credentials, Duration patience) {
     List<ViewqClient> clients = new ArrayList<>(List.of(credentials.javaClient(nodes).build()));
     CompletableFuture<Contact> first = new CompletableFuture<>();
     var _ =
