@@ -36,6 +36,7 @@ interface NodeHealth {
   address: string;
   state: "joining" | "active" | "draining" | "drained" | "leaving";
   problem?: string;
+  program?: { version: string; level: number };
   rates?: Rates;
   vitals?: {
     ready: boolean;

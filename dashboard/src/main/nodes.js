@@ -29,11 +29,14 @@ const COLUMNS = [
     isNumber: true,
     cell: ({ vitals }) => vitals && size(vitals.disk_free_bytes),
   },
+  { title: "Version", cell: ({ program }) => program?.version },
 ];
 
 /** @param {Overview} overview */
 export function showNodes({ nodes, groups, sites = [] }) {
   const rows = rowsOf(nodes, groups, sites);
+  const level = Math.max(0, ...nodes.map(({ program }) => program?.level ?? 0));
+  show("level", level, () => [level > 0 && `at level ${level}`]);
   const filter = inputById("node-filter");
   const isLarge = rows.length > MAX_ROWS;
   filter.hidden = !isLarge;

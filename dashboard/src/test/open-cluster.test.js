@@ -38,6 +38,13 @@ test("a task is found by its id, its worker and its lock, with its digits", asyn
   await sees(page, "#found", "Nothing is held or dead under this name");
 });
 
+test("the nodes show their version and the cluster's level", async (t) => {
+  const page = await openDashboard(t);
+
+  await sees(page, "#level", /at level [1-9]/);
+  await sees(page, "#nodes tr", /n1.*B\s*\d+\.\d+\.\d+/);
+});
+
 test("users' text stays text", async (t) => {
   cluster.strand(MARKUP, MARKUP, MARKUP, MARKUP);
   const page = await openDashboard(t);

@@ -946,11 +946,12 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [node, groups, suspected, arrival_obstacle]
+                required: [node, groups, suspected, program, arrival_obstacle]
                 properties:
                   node: { type: string }
                   groups: { type: array, items: { $ref: "#/components/schemas/Replica" } }
                   suspected: { type: array, items: { type: string }, description: The nodes that share a group with it and that it does not trust just now. }
+                  program: { $ref: "#/components/schemas/Program" }
                   arrival_obstacle: { type: string, description: "Why no group may move to the node, or empty." }
         default: { $ref: "#/components/responses/Error" }
 
@@ -1142,7 +1143,7 @@ paths:
         | `add` | `nodes: [{address, rack?, site?}]` |
         | `drain`, `undrain`, `remove` | `nodes: [NAME]` |
         | `replace` | `node`, `address` |
-        | `rebalance` | |
+        | `rebalance`, `upgrade` | |
         | `revoke` | `tokens: [ID]` |
       requestBody:
         required: true
@@ -1756,6 +1757,7 @@ components:
         address: { type: string }
         state: { type: string, enum: [joining, active, draining, drained, leaving] }
         problem: { type: string, description: Why it gave no report. }
+        program: { $ref: "#/components/schemas/Program" }
         rates: { $ref: "#/components/schemas/Rates" }
         vitals:
           type: object
@@ -1766,6 +1768,15 @@ components:
             disk_low: { type: boolean }
             disk_free_bytes: { $ref: "#/components/schemas/Count" }
             connections: { $ref: "#/components/schemas/Count" }
+    Program:
+      description: What a node runs.
+      type: object
+      required: [version, highest_level, level, replicas_behind]
+      properties:
+        version: { type: string }
+        highest_level: { type: integer, description: The highest at which that version can work. }
+        level: { type: integer, description: "The cluster's, as far as the node knows. Above 1, the map has it too." }
+        replicas_behind: { type: integer, description: How many of the node's replicas have yet to reach it. }
     GroupHealth:
       type: object
       required: [group, state, can_lose, view, ready, not_ready]

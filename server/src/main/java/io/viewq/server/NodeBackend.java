@@ -2,6 +2,7 @@ package io.viewq.server;
 
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.holders.HolderWaits;
+import io.viewq.dispatch.levels.Program;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.NodeId;
 import io.viewq.group.Snapshot;
@@ -10,6 +11,7 @@ import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.server.api.Administration;
 import io.viewq.server.api.Backend;
+import io.viewq.server.api.NodeVersion;
 import io.viewq.server.api.RecoveryOrder;
 import io.viewq.server.api.RecoveryResult;
 import io.viewq.server.config.NodeConfig;
@@ -105,6 +107,14 @@ final class NodeBackend implements Backend {
   @Override
   public Optional<String> arrivalObstacle() {
     return node.arrivalObstacle().or(host::arrivalObstacle);
+  }
+
+  @Override
+  public NodeVersion version() {
+    Program program = node.config().program();
+    int level = node.directory().map().level();
+    long behind = host.groups().stream().filter(group -> group.level() < level).count();
+    return new NodeVersion(program.version(), program.highestLevel(), level, behind);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.viewq.server;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.viewq.dispatch.levels.Program;
 import io.viewq.group.NodeId;
 import io.viewq.group.Status;
 import io.viewq.group.View;
@@ -35,6 +36,7 @@ final class NodeMetrics {
     metrics.addNode(router);
     metrics.addGroups();
     metrics.addMap(directory);
+    metrics.addLevels(Program.CURRENT, directory);
     metrics.addPeers(host.suspicions());
     metrics.addStorage(storage, storage.directory().log());
     metrics.addJvm(Runtime.getRuntime());
@@ -85,6 +87,19 @@ final class NodeMetrics {
         "viewq_directory_replicas",
         "Replicas of the directory, in the whole cluster.",
         () -> directory.map().directoryReplicas().size());
+  }
+
+  private void addLevels(Program program, Directory directory) {
+    gauge(
+        "viewq_level",
+        "The cluster's level, as far as this node knows.",
+        () -> directory.map().level());
+    GaugeWithCallback.builder()
+        .name("viewq_highest_level")
+        .help("The highest level at which the version that this node runs can work.")
+        .labelNames("version")
+        .callback(sample -> sample.call(program.highestLevel(), program.version()))
+        .register(registry);
   }
 
   private void addGroups() {

@@ -3,11 +3,14 @@ package io.viewq.cli.admin;
 import static java.util.stream.Collectors.toMap;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.viewq.cli.admin.NodeReport.Replica;
+import io.viewq.dispatch.levels.Program;
 import io.viewq.protocol.Placements;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;
+import io.viewq.server.api.NodeVersion;
 import io.viewq.server.api.SiteSummary;
 import io.viewq.server.config.Address;
 import io.viewq.server.host.Host;
@@ -20,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster's condition, put together from its nodes' reports. It is also what --json prints. */
@@ -35,6 +39,7 @@ record Health(
    * @param state {@code ready}, {@code not ready}, or why it did not answer
    * @param suspected the neighbours that it does not trust just now
    * @param arrivalObstacle why no group may move to it; empty if one may
+   * @param program null if it did not answer, or runs a release before 0.3.0
    */
   record Node(
       String node,
@@ -45,7 +50,8 @@ record Health(
       long sequences,
       boolean diskLow,
       List<String> suspected,
-      String arrivalObstacle) {
+      String arrivalObstacle,
+      @Nullable NodeVersion program) {
     boolean answered() {
       return state.equals("ready") || state.equals("not ready");
     }
@@ -53,7 +59,16 @@ record Health(
     private Node asNotReady() {
       String now = answered() ? "not ready" : state;
       return new Node(
-          node, address, now, replicas, ready, sequences, diskLow, suspected, arrivalObstacle);
+          node,
+          address,
+          now,
+          replicas,
+          ready,
+          sequences,
+          diskLow,
+          suspected,
+          arrivalObstacle,
+          program);
     }
   }
 
@@ -149,11 +164,29 @@ record Health(
                         it.sequences(),
                         low.contains(it.node()),
                         it.suspected(),
-                        it.arrivalObstacle()))
+                        it.arrivalObstacle(),
+                        it.program()))
             .toList(),
         groups,
         directory,
         sites);
+  }
+
+  /** Returns the cluster's level. It only rises, and a node that is too old never hears of that. */
+  @JsonProperty
+  int level() {
+    return programs().mapToInt(NodeVersion::level).max().orElse(Program.FIRST_LEVEL);
+  }
+
+  Stream<NodeVersion> programs() {
+    return nodes.stream().flatMap(node -> Stream.ofNullable(node.program()));
+  }
+
+  List<String> nodesWhose(Predicate<NodeVersion> program) {
+    return nodes.stream()
+        .filter(node -> Stream.ofNullable(node.program()).anyMatch(program))
+        .map(Node::node)
+        .toList();
   }
 
   Links links() {
@@ -227,7 +260,8 @@ record Health(
         report.replicas().stream().filter(Replica::sequences).count(),
         /* diskLow= */ false,
         report.notes().suspected(),
-        report.notes().arrivalObstacle());
+        report.notes().arrivalObstacle(),
+        report.notes().program());
   }
 
   private static Group group(int group, List<NodeReport> roster) {

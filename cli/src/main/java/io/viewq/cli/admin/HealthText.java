@@ -10,11 +10,13 @@ import io.viewq.cli.admin.Health.Group;
 import io.viewq.cli.admin.Health.Unready;
 import io.viewq.cli.text.Table;
 import io.viewq.cli.text.Terminal;
+import io.viewq.server.api.NodeVersion;
 import io.viewq.server.api.SiteSummary;
 import java.io.PrintWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,7 @@ final class HealthText {
 
   private static final String DIRECTORY = "directory";
   private static final String SITE = "SITE";
+  private static final String VERSION = "VERSION";
 
   private record Condition(String site, boolean serves, int canLose, String reasons) {
     Condition(Group group, Health health) {
@@ -65,6 +68,9 @@ final class HealthText {
         .map(Health.Node::arrivalObstacle)
         .filter(why -> !why.isEmpty())
         .forEach(why -> out.println(Terminal.escape(why) + "."));
+    if (health.programs().findAny().isPresent()) {
+      level(out, health);
+    }
   }
 
   /** A command that is run from a site cannot tell another that is down from a broken link. */
@@ -88,7 +94,7 @@ final class HealthText {
   }
 
   static void nodes(PrintWriter out, Health health) {
-    Table table = new Table("NODE", "ADDRESS", SITE, "STATE", "READY", "SEQUENCES");
+    Table table = new Table("NODE", "ADDRESS", SITE, "STATE", "READY", "SEQUENCES", VERSION);
     for (Health.Node node : health.nodes()) {
       table.row(
           node.node(),
@@ -96,9 +102,24 @@ final class HealthText {
           health.siteOf(node),
           node.state(),
           node.ready() + "/" + node.replicas(),
-          node.sequences());
+          node.sequences(),
+          Optional.ofNullable(node.program()).map(NodeVersion::version).orElse(""));
     }
-    table.withoutEmpty(SITE).print(out);
+    table.withoutEmpty(SITE).withoutEmpty(VERSION).print(out);
+  }
+
+  private static void level(PrintWriter out, Health health) {
+    int level = health.level();
+    List<String> tooOld = health.nodesWhose(program -> program.highestLevel() < level);
+    String advice = "";
+    if (!tooOld.isEmpty()) {
+      advice =
+          " Too old for that, and refused until upgraded: %s.".formatted(String.join(", ", tooOld));
+    } else if (health.programs().anyMatch(program -> program.highestLevel() > level)) {
+      advice =
+          " Once every node runs the new version, run 'viewq cluster upgrade'. Until then any can go back.";
+    }
+    out.println(Terminal.escape("It is at level " + level + "." + advice));
   }
 
   static void eachGroup(PrintWriter out, Health health) {

@@ -1,6 +1,7 @@
 package io.viewq.cli.admin;
 
 import io.viewq.protocol.wire.NodeAddress;
+import io.viewq.server.api.NodeVersion;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +24,8 @@ record NodeReport(NodeAddress address, String problem, List<Replica> replicas, N
    * @param suspected the neighbours that it does not trust just now
    * @param arrivalObstacle why no group may move to it
    */
-  record Notes(List<String> suspected, String arrivalObstacle) {
-    static final Notes NONE = new Notes(List.of(), "");
+  record Notes(List<String> suspected, String arrivalObstacle, @Nullable NodeVersion program) {
+    static final Notes NONE = new Notes(List.of(), "", null);
   }
 
   /** One entry of {@code GET /v1/node}. */

@@ -14,6 +14,7 @@ import io.viewq.group.log.Mark;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.server.api.LogEnds;
+import io.viewq.server.api.NodeVersion;
 import io.viewq.server.config.Address;
 import io.viewq.server.topology.MapPage;
 import io.viewq.server.topology.Topology;
@@ -57,10 +58,13 @@ final class Nodes implements AutoCloseable {
       String node,
       List<NodeReport.Replica> groups,
       @Nullable List<String> suspected,
-      @Nullable String arrivalObstacle) {
+      @Nullable String arrivalObstacle,
+      @Nullable NodeVersion program) {
     NodeReport.Notes notes() {
       return new NodeReport.Notes(
-          requireNonNullElse(suspected, List.of()), requireNonNullElse(arrivalObstacle, ""));
+          requireNonNullElse(suspected, List.of()),
+          requireNonNullElse(arrivalObstacle, ""),
+          program);
     }
   }
 

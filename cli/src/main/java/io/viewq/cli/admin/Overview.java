@@ -3,6 +3,7 @@ package io.viewq.cli.admin;
 import static java.util.Objects.requireNonNullElse;
 
 import io.viewq.cli.CommandException;
+import io.viewq.server.api.NodeVersion;
 import io.viewq.server.api.SiteSummary;
 import java.time.Duration;
 import java.time.Instant;
@@ -24,7 +25,12 @@ record Overview(
   record Vitals(boolean stuck, boolean diskLow) {}
 
   /** A node has vitals or a problem once it has been asked. */
-  record Finding(String node, String address, @Nullable Vitals vitals, @Nullable String problem) {
+  record Finding(
+      String node,
+      String address,
+      @Nullable Vitals vitals,
+      @Nullable String problem,
+      @Nullable NodeVersion program) {
     boolean hasReported() {
       return vitals != null;
     }
@@ -81,6 +87,7 @@ record Overview(
         groups.stream().filter(group -> name.equals(group.sequencer())).count(),
         Stream.ofNullable(found.vitals()).anyMatch(Vitals::diskLow),
         /* suspected= */ List.of(),
-        /* arrivalObstacle= */ "");
+        /* arrivalObstacle= */ "",
+        found.program());
   }
 }

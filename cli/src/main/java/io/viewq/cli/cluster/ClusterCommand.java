@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
       MoveCommands.UndrainCommand.class,
       MoveCommands.RemoveCommand.class,
       MoveCommands.RebalanceCommand.class,
+      UpgradeCommand.class,
       MapCommands.WaitCommand.class,
       MapCommands.RecoverCommand.class,
       FoundCommand.class,

@@ -92,7 +92,7 @@ final class MapText {
     return lineup.recruit() == null ? "copying" : "taking a seat";
   }
 
-  private static String list(List<?> names) {
+  static String list(List<?> names) {
     return names.stream().limit(NAMES_LISTED).map(Object::toString).collect(joining(", "))
         + (names.size() > NAMES_LISTED
             ? " and %d more".formatted(names.size() - NAMES_LISTED)

@@ -31,7 +31,7 @@ public record Program(String version, int lowestLevel, int highestLevel) {
   }
 
   public String whyTooOldFor(int level) {
-    return "the cluster has been upgraded to level %s, and this is viewq %s, whose highest is %s. Use the version that the cluster's nodes run; nothing is lost"
+    return "the cluster's nodes have been upgraded to level %s, and this is viewq %s, whose highest is %s. Use the version that they run; nothing is lost"
         .formatted(level, version, highestLevel);
   }
 

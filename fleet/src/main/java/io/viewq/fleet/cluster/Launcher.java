@@ -43,6 +43,11 @@ public record Launcher(List<String> command, Map<String, String> environment) {
     return withJavaOptions("-XX:TieredStopAtLevel=1 -Xms128m");
   }
 
+  /** Returns a launcher of this process's own build, with this one's options. */
+  public Launcher forCurrentBuild() {
+    return new Launcher(current().command(), environment);
+  }
+
   /** Returns a launcher that also gives the JVM these options. */
   public Launcher withJavaOptions(String options) {
     Map<String, String> changed = new HashMap<>(environment);

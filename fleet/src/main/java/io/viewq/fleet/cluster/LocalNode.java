@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class LocalNode {
   private static final int LOG_LINES_SHOWN = 5;
 
-  private final Launcher launcher;
   private final Path home;
   private final NodeConfig config;
+  private Launcher launcher;
   private @Nullable Child child;
   private boolean retired;
 
@@ -62,6 +62,15 @@ public final class LocalNode {
 
   public long pid() {
     return started().pid();
+  }
+
+  public synchronized Launcher launcher() {
+    return launcher;
+  }
+
+  /** Sets the build that its next process runs. */
+  public synchronized void install(Launcher build) {
+    launcher = build;
   }
 
   /** Starts a process, without waiting for it to be ready. */

@@ -28,16 +28,21 @@ enum Restarts implements Script {
           for (LocalNode node : nodes) {
             restart(stage, trial, outage, node);
           }
-          trial.restoreAndRest();
-          outage.end();
-          stage
-              .gauge("takeovers, where handovers were due")
-              .atMost(0)
-              .count(trial.views().takeoversExceptFrom(Set.of()));
+          end(stage, trial, outage);
         });
   }
 
-  private static void restart(Stage stage, Trial trial, Outage outage, LocalNode node)
+  static void end(Stage stage, Trial trial, Outage outage)
+      throws IOException, InterruptedException {
+    trial.restoreAndRest();
+    outage.end();
+    stage
+        .gauge("takeovers, where handovers were due")
+        .atMost(0)
+        .count(trial.views().takeoversExceptFrom(Set.of()));
+  }
+
+  static void restart(Stage stage, Trial trial, Outage outage, LocalNode node)
       throws IOException, InterruptedException {
     // The node's own counters end with its process, so it starts again from none.
     List<Address> addresses = stage.groups().allBut(node).stream().map(LocalNode::address).toList();

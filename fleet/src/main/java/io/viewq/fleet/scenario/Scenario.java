@@ -22,6 +22,7 @@ public enum Scenario {
   KILLED_MANY_GROUPS(SequencerFault.KILLED_WITH_MANY_GROUPS, 10, "10s"),
   SIGTERM(Restarts.BUSIEST_SEQUENCER, 10, "1s"),
   ROLLING_RESTART(Restarts.ALL_IN_TURN, 10, "1s"),
+  ROLLING_UPGRADE(new RollingUpgrade(), 3, "1s"),
   FOLLOWER_KILLED(FollowerFault.KILLED, 5, "10s"),
   FOLLOWER_SLOW_DISK(FollowerFault.SLOW_DISK, 5, "10s"),
   TWO_SILENT(DoubleFault.BOTH_SILENT, 10, "10s"),

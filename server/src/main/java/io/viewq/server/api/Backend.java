@@ -2,6 +2,7 @@ package io.viewq.server.api;
 
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.holders.HolderWaits;
+import io.viewq.dispatch.levels.Program;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.NodeId;
@@ -105,6 +106,11 @@ public interface Backend {
   /** Says why no group may move to this node, and what to do about it. */
   default Optional<String> arrivalObstacle() {
     return Optional.empty();
+  }
+
+  default NodeVersion version() {
+    Program program = Program.CURRENT;
+    return new NodeVersion(program.version(), program.highestLevel(), program.highestLevel(), 0);
   }
 
   /** Whether a load balancer should send requests here: some of them can be served. */

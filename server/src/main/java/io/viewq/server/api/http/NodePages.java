@@ -18,6 +18,7 @@ import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.server.api.Backend;
 import io.viewq.server.api.Backend.ReplicaState;
 import io.viewq.server.api.LogEnds;
+import io.viewq.server.api.NodeVersion;
 import io.viewq.server.api.SiteSummary;
 import io.viewq.server.api.survey.Surveyor;
 import io.viewq.server.security.Grant;
@@ -126,6 +127,7 @@ final class NodePages {
                     ownName(json)
                         .objects("groups", replicas, NodePages::replica)
                         .strings("suspected", backend.suspected())
+                        .object("program", out -> program(out, backend.version()))
                         .put("arrival_obstacle", backend.arrivalObstacle().orElse(""))));
   }
 
@@ -213,6 +215,13 @@ final class NodePages {
     json.put("node", nameOf(node.getNumber()))
         .put("host", node.getHost())
         .put("port", node.getPort());
+  }
+
+  private static void program(JsonWriter json, NodeVersion version) {
+    json.put("version", version.version())
+        .put("highest_level", version.highestLevel())
+        .put("level", version.level())
+        .put("replicas_behind", version.replicasBehind());
   }
 
   private static void site(JsonWriter json, SiteSummary site) {

@@ -8,6 +8,7 @@ import io.viewq.protocol.Placements;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.NodeAddress;
+import io.viewq.server.api.NodeVersion;
 import io.viewq.server.api.SiteSummary;
 import io.viewq.server.config.Address;
 import io.viewq.server.topology.Links;
@@ -49,7 +50,8 @@ record Overview(
       String state,
       Report.@Nullable Vitals vitals,
       @Nullable Rates rates,
-      @Nullable String problem) {}
+      @Nullable String problem,
+      @Nullable NodeVersion program) {}
 
   static Overview of(ClusterMap map, Roles roles, Map<String, Finding> known) {
     Function<String, Finding> findings = node -> known.getOrDefault(node, new Finding.Unasked());
@@ -110,11 +112,18 @@ record Overview(
     String name = nameOf(node.getNumber());
     String address = new Address(node.getHost(), node.getPort()).toString();
     return switch (findings.apply(name)) {
-      case Finding.Unasked _ -> new Node(name, address, state, null, null, null);
-      case Finding.Failed(String problem) -> new Node(name, address, state, null, null, problem);
+      case Finding.Unasked _ -> new Node(name, address, state, null, null, null, null);
+      case Finding.Failed(String problem) ->
+          new Node(name, address, state, null, null, problem, null);
       case Finding.Reported(Report report, Traffic rates) ->
           new Node(
-              name, address, state, report.vitals(), rates == null ? null : Rates.of(rates), null);
+              name,
+              address,
+              state,
+              report.vitals(),
+              rates == null ? null : Rates.of(rates),
+              null,
+              report.program());
     };
   }
 }

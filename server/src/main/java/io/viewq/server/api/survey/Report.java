@@ -2,6 +2,7 @@ package io.viewq.server.api.survey;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.viewq.server.api.NodeVersion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param suspected the neighbours that it does not trust just now
  * @param replicas with the directory's, whose number follows the last group's
  * @param changes the newest view changes that it has seen since it started
+ * @param program absent from releases before 0.3.0
  */
 record Report(
     String clusterId,
@@ -21,7 +23,8 @@ record Report(
     Traffic traffic,
     List<String> suspected,
     List<Replica> replicas,
-    List<Change> changes) {
+    List<Change> changes,
+    @Nullable NodeVersion program) {
 
   Report {
     suspected = requireNonNullElse(suspected, List.of()); // Earlier releases do not say.

@@ -73,7 +73,8 @@ final class Reporter {
             .flatMap(replica -> replica.recent().stream().map(seen -> changeOf(replica, seen)))
             .sorted(comparingLong(Report.Change::atMs).reversed())
             .limit(MAX_CHANGES)
-            .toList());
+            .toList(),
+        backend.version());
   }
 
   private long gauge(String name) {

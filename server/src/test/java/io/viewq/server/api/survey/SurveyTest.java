@@ -199,7 +199,8 @@ class SurveyTest {
                 .mapToObj(
                     group -> new Report.Replica(group, replicasAreReady, 1, "n1", "a majority"))
                 .toList(),
-            List.of()));
+            List.of(),
+            /* program= */ null));
   }
 
   private static ClusterMap ring(int nodes, int groups) {

@@ -1,0 +1,77 @@
+package io.viewq.cli.cluster;
+
+import io.viewq.cli.CommandException;
+import io.viewq.cli.ExitCode;
+import io.viewq.cli.admin.LevelSpread;
+import io.viewq.dispatch.levels.Program;
+import io.viewq.fleet.cluster.DirectoryClient;
+import io.viewq.server.topology.Change;
+import io.viewq.server.topology.MapPage;
+import io.viewq.server.topology.Proposal;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code viewq cluster upgrade}. */
+@Command(
+    name = "upgrade",
+    description =
+        "Turns a release's new formats and verbs on, once every node runs it. No node can go back after that.")
+final class UpgradeCommand extends DirectoryCommand {
+  /**
+   * What {@code --json} prints.
+   *
+   * @param unconfirmed the nodes that have yet to show that they have the level
+   */
+  private record Result(int formerLevel, int level, List<String> unconfirmed) {}
+
+  @Option(names = "--dry-run", description = "Only check that every node is ready for it.")
+  private boolean dryRun;
+
+  @Override
+  void run(DirectoryClient directory) throws IOException, InterruptedException {
+    Proposal proposal = Proposal.of(new Change.Upgrade(List.of()));
+    int former = MapCommands.newest(directory).level();
+    int planned = directory.propose(proposal.asDryRun()).map().level();
+    if (planned < Program.CURRENT.highestLevel()) {
+      throw new CommandException(
+          ExitCode.REFUSED,
+          "the cluster stays at level %s, since its nodes do not run viewq %s yet. Upgrade them one at a time, and run this again"
+              .formatted(former, Program.CURRENT.version()));
+    }
+    if (dryRun) {
+      output.print(
+          new Result(former, planned, List.of()), out -> out.println(describe(former, planned)));
+      return;
+    }
+    MapPage made = commit(directory, proposal);
+    int level = made.map().level();
+    if (level > Program.FIRST_LEVEL) {
+      updateMaps(made);
+    }
+    List<String> unconfirmed =
+        reached.tunnel().isEmpty() && level > Program.FIRST_LEVEL
+            ? LevelSpread.nodesBelow(level, reached)
+            : List.of();
+    if (!unconfirmed.isEmpty()) {
+      output.warn(
+          "some replicas on %s have yet to show that they have the level. They follow by themselves once they run and are in reach"
+              .formatted(MapText.list(unconfirmed)));
+    }
+    output.print(
+        new Result(former, level, unconfirmed), out -> out.println(describe(former, level)));
+  }
+
+  private String describe(int former, int level) {
+    if (level == former) {
+      return "The cluster is at level %s already, the highest of viewq %s. Nothing was changed."
+          .formatted(level, Program.CURRENT.version());
+    }
+    return dryRun
+        ? "Every node is ready to go from level %s to %s. Nothing was changed."
+            .formatted(former, level)
+        : "The cluster has gone from level %s to %s. No node can go back now."
+            .formatted(former, level);
+  }
+}
