@@ -122,6 +122,14 @@ class Lanes:
         for name, options in _FAULT_RUNS.items():
             yield self._timed(name, ["./viewq", "faults", *options.split()], ROOT)
 
+    def upgrade(self) -> Iterator[Step]:
+        """The earlier build is made apart, since a timed step has no network to fetch jars on."""
+        build = Step("upgrade-build", ["scripts/check-upgrade", "build"], ROOT, 2, _FIRST)
+        yield build
+        for name in ("roll", "faults"):
+            step = self._timed(f"upgrade-{name}", ["scripts/check-upgrade", name], ROOT)
+            yield replace(step, after=[build], expected_s=_FIRST)
+
     @cached_property
     def _tests(self) -> dict[Module, list[Test]]:
         modules = Module.all_with_tests(ROOT)
@@ -165,4 +173,5 @@ LANES: dict[str, Callable[[Lanes], Iterator[Step]]] = {
     "python": Lanes.python,
     "dashboard": Lanes.dashboard,
     "faults": Lanes.faults,
+    "upgrade": Lanes.upgrade,
 }

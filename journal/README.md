@@ -87,6 +87,7 @@ When you add an entry, list it here.
 - [Old files counted as permission to begin](old-files-found-nothing.md)
 - [Sites](sites.md)
 - [Adding a site to a running cluster](adding-a-site.md)
+- [Rolling upgrades](rolling-upgrades.md)
 - [Splits: a design, not yet built](splits.md)
 
 ### Tools

@@ -14,8 +14,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -139,13 +137,7 @@ final class TemporaryOptions {
   }
 
   private Launcher launcher() {
-    if (launcher != null && !(Files.isRegularFile(launcher) && Files.isExecutable(launcher))) {
-      throw usage(launcher + " is not a program; give --launcher another build's viewq");
-    }
-    Launcher plain =
-        launcher == null
-            ? Launcher.current()
-            : new Launcher(List.of(launcher.toAbsolutePath().toString()), Map.of());
+    Launcher plain = launcher == null ? Launcher.current() : Launcher.of(launcher);
     // A heap that grows stalls its node. One on loopback claims no memory ahead, though a node with
     // a machine of its own does; with 100 GB or more, this lets it have all from the start.
     return plain.withJavaOptions("-XX:InitialRAMPercentage=3");

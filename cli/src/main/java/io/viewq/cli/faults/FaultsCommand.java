@@ -11,6 +11,7 @@ import io.viewq.fleet.audit.Audit;
 import io.viewq.fleet.audit.Findings;
 import io.viewq.fleet.audit.Findings.Evidence;
 import io.viewq.fleet.cluster.Directories;
+import io.viewq.fleet.cluster.Launcher;
 import io.viewq.fleet.cluster.LocalCluster;
 import io.viewq.fleet.cluster.PrivateNetwork;
 import io.viewq.fleet.faults.FaultRun;
@@ -24,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -119,6 +121,13 @@ public final class FaultsCommand implements Callable<Integer> {
         names = "--moves",
         description = "Add, drain, remove and replace nodes just before the faults.")
     boolean moves;
+
+    @Option(
+        names = "--launcher",
+        paramLabel = "FILE",
+        description =
+            "Begin on another build's viewq. At each restart, a node switches between that and this one.")
+    Optional<Path> launcher = Optional.empty();
   }
 
   @Override
@@ -127,8 +136,7 @@ public final class FaultsCommand implements Callable<Integer> {
       return report(earlier).number();
     }
     if (temporary != null && running != null) {
-      throw usage(
-          "--groups, --retry-window, --no-partitions, --moves and --secure do not apply to a running cluster");
+      throw usage("the options of a temporary cluster do not apply to a running cluster");
     }
     if (!Files.isDirectory(parent)) {
       throw usage(parent + " is not a directory; name one with --data");
@@ -157,10 +165,14 @@ public final class FaultsCommand implements Callable<Integer> {
                       : " They need unshare, ip and nft, and user namespaces."));
     }
     Protection protection = options.secure ? Protection.SECURE : Protection.LOOPBACK;
-    return execute(
-        plan,
-        run ->
-            run.locally(options.groups, options.retryWindow, protection, network, options.moves));
+    FaultRun.Local local =
+        new FaultRun.Local(
+            options.groups,
+            options.retryWindow,
+            protection,
+            options.moves,
+            options.launcher.map(Launcher::of).orElseGet(Launcher::current));
+    return execute(plan, run -> run.locally(local, network));
   }
 
   private FaultRun.Plan plan() {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import io.viewq.fleet.audit.Findings.Evidence;
 import io.viewq.fleet.audit.model.Rule;
 import io.viewq.fleet.history.Entry.Fault;
+import io.viewq.fleet.history.Entry.Regrouped;
 import io.viewq.fleet.history.Entry.Replica;
 import io.viewq.fleet.history.Entry.Settled;
 import io.viewq.fleet.history.Entry.Trouble;
@@ -35,12 +36,20 @@ public final class Audit {
     if (settledNanos == Long.MAX_VALUE) {
       findings.violation(Rule.PROGRESS, "the run did not reach its final state");
     }
+    Regrouped end =
+        history.notes(Regrouped.class).stream()
+            .findAny()
+            .orElse(new Regrouped(Map.of(), history.setup().lastGroup()));
     for (int group : history.groups()) {
-      new GroupAudit(history, findings).check(history.exchanges(group));
+      // Zones that end in one group have always shared one, and positions go on across a split.
+      history.exchanges(group).stream()
+          .collect(groupingBy(it -> end.groupsByZone().getOrDefault(it.request().getZone(), group)))
+          .values()
+          .forEach(exchanges -> new GroupAudit(history, findings).check(exchanges));
     }
     Map<Integer, List<Replica>> reports =
         history.notes(Replica.class).stream().collect(groupingBy(Replica::group));
-    for (int group = 0; group <= history.setup().lastGroup(); group++) {
+    for (int group = 0; group <= end.lastGroup(); group++) {
       new ReplicaAudit(group, history.setup().replicas(), findings)
           .check(reports.getOrDefault(group, List.of()), settledNanos);
     }

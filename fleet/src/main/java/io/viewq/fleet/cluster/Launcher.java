@@ -5,8 +5,10 @@ import static java.util.stream.Collectors.joining;
 
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.Durations;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +34,19 @@ public record Launcher(List<String> command, Map<String, String> environment) {
             System.getProperty("java.class.path"),
             "io.viewq.cli.Viewq"),
         Map.of());
+  }
+
+  /**
+   * Returns the launcher of another build.
+   *
+   * @throws ConfigException if that is no program
+   */
+  public static Launcher of(Path script) {
+    if (!(Files.isRegularFile(script) && Files.isExecutable(script))) {
+      throw new ConfigException(
+          script + " is not a program; give --launcher another build's viewq");
+    }
+    return new Launcher(List.of(script.toAbsolutePath().toString()), Map.of());
   }
 
   /**

@@ -187,7 +187,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Another build may not read this one's files, so it writes its own. */
-  private static void createFor(Launcher launcher, Path directory, ClusterConfig config)
+  public static void createFor(Launcher launcher, Path directory, ClusterConfig config)
       throws IOException {
     if (launcher.command().equals(Launcher.current().command())) {
       create(directory, config);

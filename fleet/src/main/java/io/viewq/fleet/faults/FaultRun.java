@@ -11,6 +11,7 @@ import io.viewq.fleet.cluster.Ports;
 import io.viewq.fleet.cluster.PrivateNetwork;
 import io.viewq.fleet.history.Entry.Fault;
 import io.viewq.fleet.history.Entry.FeedsRead;
+import io.viewq.fleet.history.Entry.Regrouped;
 import io.viewq.fleet.history.Entry.Settled;
 import io.viewq.fleet.history.Entry.Setup;
 import io.viewq.fleet.history.Entry.Trouble;
@@ -53,6 +54,19 @@ public final class FaultRun {
   /** What to run. The seed fixes the faults and the devices' dice, but not the timing. */
   public record Plan(long seed, Duration duration, Traffic.Load load) {}
 
+  /**
+   * A cluster that the run starts.
+   *
+   * @param moves whether nodes also come and go, for which there are two more than replicas
+   * @param firstBuild on which the nodes begin
+   */
+  public record Local(
+      int groups,
+      Duration retryWindow,
+      Protection protection,
+      boolean moves,
+      Launcher firstBuild) {}
+
   private interface Weather {
     void last(long untilNanos, Watcher watcher) throws IOException, InterruptedException;
   }
@@ -86,29 +100,27 @@ public final class FaultRun {
     }
   }
 
-  /**
-   * Runs against new processes, which are partitioned too if there is a network to cut.
-   *
-   * @param moves whether nodes also come and go, for which there are two more than replicas
-   */
-  public void locally(
-      int groups,
-      Duration retryWindow,
-      Protection protection,
-      @Nullable PrivateNetwork network,
-      boolean moves)
+  /** Runs against new processes, which are partitioned too if there is a network to cut. */
+  public void locally(Local local, @Nullable PrivateNetwork network)
       throws IOException, InterruptedException {
-    int count = moves ? Shuffler.NODES : REPLICAS;
+    int count = local.moves() ? Shuffler.NODES : REPLICAS;
     List<Address> nodes = network == null ? Ports.free(count) : network.addresses(count);
     Path home = directory.resolve("cluster");
     long id = new SecureRandom().nextLong();
-    LocalCluster.create(
+    LocalCluster.createFor(
+        local.firstBuild(),
         home,
         new ClusterConfig(
-            id, nodes, groups, REPLICAS, retryWindow, Duration.ofDays(1), protection));
-    Setup setup = new Setup(groups, REPLICAS, retryWindow.toMillis());
+            id,
+            nodes,
+            local.groups(),
+            REPLICAS,
+            local.retryWindow(),
+            Duration.ofDays(1),
+            local.protection()));
+    Setup setup = new Setup(local.groups(), REPLICAS, local.retryWindow().toMillis());
     Path images = Files.createDirectory(directory.resolve("images"));
-    Launcher launcher = Launcher.current().shortLived().withJavaOptions(SHORT_LOG);
+    Launcher launcher = local.firstBuild().shortLived().withJavaOptions(SHORT_LOG);
     try (LocalCluster cluster = LocalCluster.open(launcher, home);
         Recorder recorder = new Recorder(directory.resolve(RECORD), setup)) {
       Saboteur saboteur = new Saboteur(cluster.nodes(), network, images, recorder);
@@ -119,7 +131,7 @@ public final class FaultRun {
             cluster.credentials(),
             setup,
             recorder,
-            storm(cluster, saboteur, recorder, moves));
+            storm(cluster, saboteur, recorder, local.moves()));
         say(recorder, "the nodes installed " + countSnapshots(cluster) + " snapshots");
       } finally {
         for (LocalNode node : cluster.nodes()) {
@@ -184,7 +196,9 @@ public final class FaultRun {
       require(traffic.readFeeds(RECOVERY_LIMIT), "some reader of events never caught up");
       recorder.add(new FeedsRead(Traffic.READERS_PER_ZONE));
       stop(watching);
-      watcher.awaitAgreement(setup, AGREEMENT_LIMIT);
+      Regrouped end = watcher.findGroupsOf(traffic.zones(), setup);
+      recorder.add(end);
+      watcher.awaitAgreement(end.lastGroup(), setup.replicas(), AGREEMENT_LIMIT);
     } catch (FleetException e) {
       recorder.add(new Trouble(recorder.nowNanos(), String.valueOf(e.getMessage())));
     } finally {

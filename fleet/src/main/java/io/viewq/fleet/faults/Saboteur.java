@@ -2,6 +2,7 @@ package io.viewq.fleet.faults;
 
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.cluster.Directories;
+import io.viewq.fleet.cluster.Launcher;
 import io.viewq.fleet.cluster.LocalNode;
 import io.viewq.fleet.cluster.PrivateNetwork;
 import io.viewq.fleet.cluster.PrivateNetwork.Hop;
@@ -29,6 +30,7 @@ final class Saboteur {
   private final @Nullable PrivateNetwork network;
   private final Path images;
   private final Recorder recorder;
+  private final Launcher firstBuild;
   private final Set<LocalNode> stopped = new LinkedHashSet<>();
   private final Set<LocalNode> paused = new LinkedHashSet<>();
   private final Set<LocalNode> excused = new HashSet<>();
@@ -40,6 +42,7 @@ final class Saboteur {
     this.network = network;
     this.images = images;
     this.recorder = recorder;
+    firstBuild = nodes.getFirst().launcher();
   }
 
   List<LocalNode> nodes() {
@@ -68,7 +71,10 @@ final class Saboteur {
     }
   }
 
-  /** Restarts and resumes the nodes, and heals the network. */
+  /**
+   * Restarts and resumes the nodes, and heals the network. If the cluster began on another build
+   * than this one, each restart switches between the two.
+   */
   void mend() throws IOException, InterruptedException {
     if (blackoutFromNanos < recorder.nowNanos()) {
       recorder.add(new Blackout(blackoutFromNanos, recorder.nowNanos()));
@@ -79,6 +85,7 @@ final class Saboteur {
       node.resume();
     }
     for (LocalNode node : stopped) {
+      node.install(node.launcher().equals(firstBuild) ? firstBuild.forCurrentBuild() : firstBuild);
       node.start();
     }
     paused.clear();

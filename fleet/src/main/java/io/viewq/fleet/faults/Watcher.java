@@ -3,6 +3,7 @@ package io.viewq.fleet.faults;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.viewq.fleet.FleetException;
+import io.viewq.fleet.history.Entry.Regrouped;
 import io.viewq.fleet.history.Entry.Replica;
 import io.viewq.fleet.history.Entry.Setup;
 import io.viewq.fleet.history.Entry.View;
@@ -16,8 +17,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -86,19 +89,33 @@ final class Watcher {
     }
   }
 
+  /** A node's map may be behind, but a split only ever gives a zone a group of a higher number. */
+  Regrouped findGroupsOf(List<String> zones, Setup setup) throws InterruptedException {
+    Map<String, Integer> groups = new TreeMap<>();
+    for (Address node : nodes) {
+      for (String zone : zones) {
+        get(node, "/v1/zones/" + zone)
+            .ifPresent(page -> groups.merge(zone, page.required("group").intValue(), Math::max));
+      }
+    }
+    return new Regrouped(
+        groups,
+        survey(_ -> true).stream().mapToInt(Replica::group).reduce(setup.lastGroup(), Math::max));
+  }
+
   /**
    * Records each group's replicas until they are at one position, or the time is up. Timers still
    * move the groups on, so there may be no moment at which all of them rest.
    */
-  void awaitAgreement(Setup setup, Duration limit) throws InterruptedException {
+  void awaitAgreement(int lastGroup, int replicas, Duration limit) throws InterruptedException {
     long deadlineNanos = recorder.nowNanos() + limit.toNanos();
-    Set<Integer> open = new HashSet<>(IntStream.rangeClosed(0, setup.lastGroup()).boxed().toList());
+    Set<Integer> open = new HashSet<>(IntStream.rangeClosed(0, lastGroup).boxed().toList());
     while (!open.isEmpty() && recorder.nowNanos() < deadlineNanos) {
       survey(open::contains).stream()
           .collect(groupingBy(Replica::group))
           .forEach(
               (group, reports) -> {
-                if (areLevel(reports, setup.replicas())) {
+                if (areLevel(reports, replicas)) {
                   open.remove(group);
                 }
               });

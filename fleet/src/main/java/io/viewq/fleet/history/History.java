@@ -5,6 +5,7 @@ import io.viewq.fleet.history.Entry.Blackout;
 import io.viewq.fleet.history.Entry.Exchange;
 import io.viewq.fleet.history.Entry.Fault;
 import io.viewq.fleet.history.Entry.FeedsRead;
+import io.viewq.fleet.history.Entry.Regrouped;
 import io.viewq.fleet.history.Entry.Replica;
 import io.viewq.fleet.history.Entry.Settled;
 import io.viewq.fleet.history.Entry.Setup;
@@ -49,7 +50,8 @@ public final class History {
           Trouble.class,
           Settled.class,
           Replica.class,
-          FeedsRead.class);
+          FeedsRead.class,
+          Regrouped.class);
   private static final int MAX_FRAME_BYTES = 16 << 20;
 
   private final Path file;

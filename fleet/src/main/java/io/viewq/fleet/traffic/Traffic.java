@@ -99,6 +99,10 @@ public final class Traffic implements AutoCloseable {
     readers.forEach(reader -> crew.start(() -> reader.follow(crew)));
   }
 
+  public List<String> zones() {
+    return sites.stream().map(site -> site.request().getZone()).toList();
+  }
+
   /** Ends the load, and returns whether every operation was decided within the limit. */
   public boolean finish(Duration limit) throws InterruptedException {
     return crew.finish(limit);

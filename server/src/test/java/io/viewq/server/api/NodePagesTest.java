@@ -4,6 +4,7 @@ import static io.viewq.server.api.HttpSocket.head;
 import static io.viewq.server.api.HttpSocket.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.dispatch.levels.Program;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Checkpoint.DeliveredView;
 import io.viewq.group.Epoch;
@@ -94,8 +95,10 @@ class NodePagesTest {
             {"node":"n1","groups":[
               {"group":0,"role":"joining","view":null,"delivered":0,"digest":"0000000000000000",
                "ready":false,"waiting_for":"start-up"}, {%s}],
-             "suspected":[],"arrival_obstacle":""}"""
-                .formatted(follower));
+             "suspected":[],
+             "program":{"version":"%s","highest_level":%3$s,"level":%3$s,"replicas_behind":0},
+             "arrival_obstacle":""}"""
+                .formatted(follower, Program.CURRENT.version(), Program.CURRENT.highestLevel()));
     assertThat(client.get("/v1/node/groups/4").body())
         .isEqualToIgnoringWhitespace(
             """
