@@ -1,13 +1,21 @@
 package io.viewq.group;
 
+import io.viewq.group.local.Inheritance;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What a replica is told about its group as it starts.
  *
  * @param assignment the newest that the host knows
+ * @param inheritance if the group was split off one that runs on this node
  */
-public record GroupConfig(NodeId self, Assignment assignment, Tuning tuning) {
+public record GroupConfig(
+    NodeId self, Assignment assignment, Tuning tuning, Optional<Inheritance> inheritance) {
+  public GroupConfig(NodeId self, Assignment assignment, Tuning tuning) {
+    this(self, assignment, tuning, Optional.empty());
+  }
+
   /** For a group that never moves from these replicas, which are in order of preference. */
   public GroupConfig(NodeId self, List<NodeId> replicas, Tuning tuning) {
     this(self, Assignment.founding(replicas), tuning);

@@ -57,7 +57,9 @@ public record View(
     /** A replica that is not wanted gave up its seat. */
     RELEASED,
     /** Stands for all that went before a backup, in a group that is restored from one. */
-    RESTORED
+    RESTORED,
+    /** Stands for the parent's history, in a group that was split off. See {@link Split}. */
+    SPLIT
   }
 
   public View {

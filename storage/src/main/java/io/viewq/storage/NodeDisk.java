@@ -16,6 +16,8 @@ public interface NodeDisk {
   /** Returns a group's store, the same one each time. For any thread. */
   Store store(int group);
 
+  Forks forks();
+
   /** Returns the groups of which the log or the store holds anything. Call it at start-up. */
   SortedSet<Integer> recoveredGroups();
 

@@ -174,6 +174,11 @@ public final class NodeStorage implements NodeDisk, AutoCloseable {
   }
 
   @Override
+  public Forks forks() {
+    return state.stores();
+  }
+
+  @Override
   public SortedSet<Integer> recoveredGroups() {
     SortedSet<Integer> groups = directory.log().groups();
     groups.addAll(state.stores().recoveredGroups());

@@ -29,6 +29,9 @@ public final class MemoryStore implements Store {
   private NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
 
   private Checkpoint checkpoint = Checkpoint.ORIGIN;
+  private final List<Fork> forks = new ArrayList<>();
+
+  private record Fork(long position, Runnable make) {}
 
   /** Returns an independent store with the same contents, as a crash could leave this one. */
   public MemoryStore copy() {
@@ -36,6 +39,25 @@ public final class MemoryStore implements Store {
     copy.rows = new TreeMap<>(rows);
     copy.checkpoint = checkpoint;
     return copy;
+  }
+
+  /**
+   * Has the next write at the position of {@code first} also make a copy, which has that checkpoint
+   * and the differences that are added during this call.
+   */
+  public void forkAt(Checkpoint first, Consumer<Changes> differences, Consumer<MemoryStore> made) {
+    MemoryStore child = new MemoryStore();
+    Batch batch = child.new Batch();
+    differences.accept(batch);
+    forks.add(
+        new Fork(
+            first.position(),
+            () -> {
+              child.rows = new TreeMap<>(rows);
+              child.checkpoint = first;
+              batch.steps.forEach(Runnable::run);
+              made.accept(child);
+            }));
   }
 
   /** Returns how many rows a table has. */
@@ -64,6 +86,9 @@ public final class MemoryStore implements Store {
     writer.accept(batch);
     batch.steps.forEach(Runnable::run);
     this.checkpoint = checkpoint;
+    while (!forks.isEmpty() && forks.getFirst().position == checkpoint.position()) {
+      forks.removeFirst().make.run();
+    }
   }
 
   @Override

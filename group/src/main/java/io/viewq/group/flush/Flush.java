@@ -320,7 +320,8 @@ public final class Flush {
 
   private String reason(Cut cut) {
     View last = log.lastView();
-    if (last != null && last.cause() == Cause.RESTORED) {
+    if (last != null
+        && (last.cause() == Cause.RESTORED || (last.cause() == Cause.SPLIT && !cut.isWide()))) {
       return last.reason();
     }
     return switch (cut.cause()) {

@@ -9,14 +9,16 @@ import io.viewq.group.NodeId;
 import io.viewq.group.View;
 import io.viewq.group.log.Mark;
 import io.viewq.group.message.Standing;
-import java.util.random.RandomGenerator;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * What a replica must remember besides its log. It is written to the journal in order with the
  * entries, so whatever is acknowledged after a later sync can rely on it.
  */
 public final class DurableState {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
+  private static final int VERSION_WITHOUT_SPLITS = 2;
   private static final int VERSION_WITHOUT_UPTIME = 1;
 
   /**
@@ -29,13 +31,21 @@ public final class DurableState {
     WallAnchor(Epoch epoch, long offsetMillis) {
       this(epoch, offsetMillis, NO_BOOT, 0);
     }
+
+    WallAnchor datedNoLaterThan(Epoch latest) {
+      return epoch.isAfter(latest)
+          ? new WallAnchor(latest, offsetMillis, boot, uptimeOffsetMillis)
+          : this;
+    }
   }
 
   private final Journal journal;
   private final HostRecords records;
-  private final Incarnation incarnation;
-
+  private final Incarnation ofNode;
+  private final List<Integer> children = new ArrayList<>();
+  private Incarnation incarnation;
   private long tenure;
+  private boolean isTenureInherited;
   private Epoch promised = Epoch.NONE;
   private Incarnation admitted = Incarnation.NONE;
   private Incarnation durablyAdmitted = Incarnation.NONE;
@@ -46,13 +56,53 @@ public final class DurableState {
   DurableState(Environment environment) {
     journal = environment.journal();
     records = environment.records();
-    journal.recoveredState().ifPresentOrElse(this::load, () -> beginTenure(environment.random()));
-    incarnation = environment.incarnation().during(tenure);
+    ofNode = environment.incarnation();
+    journal
+        .recoveredState()
+        .ifPresentOrElse(this::load, () -> tenure = environment.random().nextLong());
+    incarnation = ofNode.during(tenure);
   }
 
-  private void beginTenure(RandomGenerator random) {
-    tenure = random.nextLong();
+  /** Whether the journal had none, so that it must be saved before anything else is. */
+  boolean isNew() {
+    return journal.recoveredState().isEmpty();
+  }
+
+  /**
+   * See {@link Inheritance}.
+   *
+   * @param shared an epoch of both groups. The parent's later ones mean nothing in the child
+   */
+  void inherit(DurableState parent, Epoch shared) {
+    tenure = parent.tenure;
+    incarnation = ofNode.during(tenure);
+    isTenureInherited = true;
+    wallAnchor = parent.wallAnchor.datedNoLaterThan(shared);
     save();
+  }
+
+  boolean hasPassedTenureTo(int child) {
+    return children.contains(child);
+  }
+
+  void notePassedTenureTo(int child) {
+    children.add(child);
+    save();
+  }
+
+  /**
+   * Takes up the standing that a stable view, of any replica's log, gives to an inherited tenure.
+   * That replica has forgotten nothing of this group, even if it has none of its state yet.
+   */
+  public void claimInheritedSeat(View stableView, NodeId self) {
+    Incarnation seat = stableView.roster().incarnationOf(self);
+    if (isTenureInherited
+        && admitted.equals(Incarnation.NONE)
+        && seat.disk() == incarnation.disk()) {
+      admit(seat);
+      save();
+      journal.sync(() -> durablyAdmitted = seat);
+    }
   }
 
   /** Returns the node's incarnation in this group. */
@@ -108,13 +158,19 @@ public final class DurableState {
   public void noteStable(View view, NodeId self) {
     boolean admits = view.roster().incarnationOf(self).equals(incarnation);
     if (admits) {
-      records.admitted();
-      admitted = incarnation;
+      admit(incarnation);
     }
     noteStable(Mark.of(view));
     if (admits && standing() != Standing.VOTER) {
       journal.sync(() -> durablyAdmitted = incarnation);
     }
+  }
+
+  private void admit(Incarnation seat) {
+    if (seat.equals(incarnation)) {
+      records.admitted();
+    }
+    admitted = seat;
   }
 
   /** Notes an entry of this replica's log that is stable. */
@@ -133,7 +189,9 @@ public final class DurableState {
     Encoder out = new Encoder(128).number(VERSION).epoch(promised).incarnation(admitted);
     out.epoch(stable.epoch()).number(stable.index()).text(divergence).number(tenure);
     out.epoch(wallAnchor.epoch).number(wallAnchor.offsetMillis);
-    journal.saveState(out.number(wallAnchor.boot).number(wallAnchor.uptimeOffsetMillis).toArray());
+    out.number(wallAnchor.boot).number(wallAnchor.uptimeOffsetMillis);
+    journal.saveState(
+        out.flag(isTenureInherited).list(children, (list, child) -> list.number(child)).toArray());
   }
 
   private void load(byte[] bytes) {
@@ -146,9 +204,13 @@ public final class DurableState {
     divergence = in.text();
     tenure = in.number();
     wallAnchor =
-        in.end(
-            version == VERSION_WITHOUT_UPTIME
-                ? new WallAnchor(in.epoch(), in.number())
-                : new WallAnchor(in.epoch(), in.number(), in.number(), in.number()));
+        version == VERSION_WITHOUT_UPTIME
+            ? new WallAnchor(in.epoch(), in.number())
+            : new WallAnchor(in.epoch(), in.number(), in.number(), in.number());
+    if (version > VERSION_WITHOUT_SPLITS) {
+      isTenureInherited = in.flag();
+      children.addAll(in.list(list -> list.upTo(Integer.MAX_VALUE)));
+    }
+    var _ = in.end(this);
   }
 }

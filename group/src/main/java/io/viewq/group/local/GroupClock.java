@@ -1,5 +1,6 @@
 package io.viewq.group.local;
 
+import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
 import io.viewq.group.Epoch;
 import io.viewq.group.View;
@@ -89,6 +90,17 @@ public final class GroupClock {
 
   public void served(long atMillis) {
     servedAtMillis = Math.max(servedAtMillis, atMillis);
+  }
+
+  /**
+   * Goes on with the clock of the group that this one was split off at that checkpoint. If that has
+   * begun another epoch since, this one starts as after a restart.
+   */
+  void inherit(GroupClock parent, Checkpoint split) {
+    if (split.view().filter(view -> view.epoch().equals(parent.epoch)).isPresent()) {
+      long servedMillis = Math.min(parent.vouchedServiceMillis(), split.timeMillis());
+      begin(parent.epoch, new Times(parent.now(), parent.downtimeMillis, servedMillis));
+    }
   }
 
   /** Follows the word of that epoch's sequencer. */

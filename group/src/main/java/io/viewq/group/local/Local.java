@@ -31,12 +31,18 @@ public record Local(
     MemoryAccounts memory = MemoryAccounts.open(environment);
     GroupLog log = new GroupLog(environment.journal(), config.tuning(), memory.tail(), saved);
     DurableState state = new DurableState(environment);
+    Clock clock = environment.clock();
+    GroupClock groupClock = new GroupClock(clock, state);
+    config.inheritance().ifPresent(it -> it.passTo(state, groupClock, saved));
+    if (state.isNew()) {
+      state.save();
+    }
+    saved.view().ifPresent(view -> state.claimInheritedSeat(view, config.self()));
     if (log.outline().holds(state.stable())) {
       log.stabilize(state.stable().index());
       log.evict(0);
     }
     state.promise(log.outline().end().epoch());
-    Clock clock = environment.clock();
     AwakeClock awake = new AwakeClock(clock);
     Suspicions suspicions = new Suspicions(config.self(), awake);
     return new Local(
@@ -47,7 +53,7 @@ public record Local(
         log,
         new Whereabouts(config.self(), log, config.assignment()),
         state,
-        new GroupClock(clock, state),
+        groupClock,
         awake,
         suspicions,
         new Outranked(environment, log, state, awake));

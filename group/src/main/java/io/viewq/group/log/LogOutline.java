@@ -5,6 +5,7 @@ import io.viewq.group.Checkpoint.DeliveredView;
 import io.viewq.group.Epoch;
 import io.viewq.group.View;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,10 @@ public record LogOutline(long floor, long stable, long last, List<View> views) {
 
   public @Nullable View lastView() {
     return views.isEmpty() ? null : views.getLast();
+  }
+
+  public Optional<View> stableView() {
+    return viewsFrom(stable).stream().findFirst().filter(view -> view.index() <= stable);
   }
 
   public Mark end() {
@@ -57,7 +62,9 @@ public record LogOutline(long floor, long stable, long last, List<View> views) {
     long index = last;
     for (View view : views.reversed()) {
       boolean standsForMore =
-          view.cause() == View.Cause.RESTORED || (view.id() > 1 && view.equals(views.getFirst()));
+          view.cause() == View.Cause.RESTORED
+              || view.cause() == View.Cause.SPLIT
+              || (view.id() > 1 && view.equals(views.getFirst()));
       if (view.index() != index || standsForMore) {
         break;
       }
@@ -99,7 +106,8 @@ public record LogOutline(long floor, long stable, long last, List<View> views) {
     return common >= floor && common >= other.stable ? common : UNKNOWN;
   }
 
-  private long commonPrefix(LogOutline other) {
+  /** Returns up to which index the two logs are known to be the same. */
+  public long commonPrefix(LogOutline other) {
     for (View view : other.views.reversed()) {
       long end = endOf(view.epoch());
       if (end != UNKNOWN) {

@@ -16,6 +16,7 @@ import io.viewq.group.flush.Flush;
 import io.viewq.group.flush.Participant;
 import io.viewq.group.flush.Search;
 import io.viewq.group.local.Environment;
+import io.viewq.group.local.Inheritance;
 import io.viewq.group.local.Leader;
 import io.viewq.group.local.Local;
 import io.viewq.group.log.Entry;
@@ -167,6 +168,11 @@ public final class Replica implements Group {
   }
 
   private void onProbe(NodeId from, Probe probe) {
+    probe
+        .report()
+        .log()
+        .stableView()
+        .ifPresent(view -> local.state().claimInheritedSeat(view, local.self()));
     allegiance.onProbe(from, probe);
     if (probe.asks()) {
       resendTo(from);
@@ -353,6 +359,11 @@ public final class Replica implements Group {
   /** Passes on the host's record of where the group lives and should. Old news does no harm. */
   public void assign(Assignment assignment) {
     local.whereabouts().assign(assignment);
+  }
+
+  /** Returns what goes into the {@link GroupConfig} of a group that was split off this one. */
+  public Inheritance inheritanceOf(int child) {
+    return new Inheritance(local, child);
   }
 
   /** Says that no later assignment will come, and that none will ever name this node again. */

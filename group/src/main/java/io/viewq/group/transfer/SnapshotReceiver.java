@@ -221,7 +221,9 @@ public final class SnapshotReceiver {
     if (current.restore != null
         && !(isAhead(current.checkpoint) && local.outranked().mayInstall(current.checkpoint))) {
       abandon();
-    } else if (current.step == Step.AWAITING_APPLICATION && deliverer.pause()) {
+    } else if (current.step == Step.AWAITING_APPLICATION
+        && hasDeliveredOwnPartOf(current.checkpoint)
+        && deliverer.pause()) {
       commit(current);
     } else if (current.step == Step.AWAITING_CHUNK) {
       if (current.hasStalled(GIVE_UP_MILLIS)) {
@@ -254,6 +256,17 @@ public final class SnapshotReceiver {
     LogOutline log = local.log().outline();
     Mark mark = Mark.of(checkpoint);
     return mark.isAfter(log.markAt(log.stable())) && !log.holds(mark);
+  }
+
+  /**
+   * Delivering an entry may make what no snapshot has: this node's copy of a {@linkplain
+   * io.viewq.group.Split child}. The child is on a majority of disks only if all that hold the
+   * entry deliver it.
+   */
+  private boolean hasDeliveredOwnPartOf(Checkpoint snapshot) {
+    long shared = local.log().outline().commonPrefix(LogOutline.of(snapshot));
+    local.log().stabilize(shared);
+    return deliverer.delivered().index() >= local.log().stable();
   }
 
   /** A commit mostly waits for a flush, which many can share, so the next copy begins meanwhile. */

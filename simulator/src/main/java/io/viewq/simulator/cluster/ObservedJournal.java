@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reports what a replica writes to the real log, and when the log calls it durable. */
 final class ObservedJournal extends ForwardingJournal {
-  private static final int STATE_VERSION = 2;
+  private static final int STATE_VERSION = 3;
 
   private final World world;
   private final ReplicaId id;

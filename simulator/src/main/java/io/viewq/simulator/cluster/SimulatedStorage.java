@@ -6,6 +6,7 @@ import io.viewq.simulator.observe.Observation.Erased;
 import io.viewq.simulator.observe.ReplicaId;
 import io.viewq.storage.DataDirectory;
 import io.viewq.storage.DiskSpace;
+import io.viewq.storage.Forks;
 import io.viewq.storage.NodeDisk;
 import io.viewq.storage.OutrankedCopies;
 import io.viewq.storage.disk.DiskFullException;
@@ -24,6 +25,7 @@ final class SimulatedStorage implements NodeDisk, DiskSpace {
   private final Node node;
   private final Lane storing;
   private final DataDirectory directory;
+  private final SimulatedForks forks;
 
   /** The groups whose stores this process has used, and so may have to flush. */
   private final SortedSet<Integer> inUse = new TreeSet<>();
@@ -31,6 +33,7 @@ final class SimulatedStorage implements NodeDisk, DiskSpace {
   SimulatedStorage(SimulatedProcess process) throws IOException {
     node = process.node;
     storing = process.storing;
+    forks = new SimulatedForks(node, storing);
     LogHost host =
         new LogHost(
             process.ordering,
@@ -66,6 +69,11 @@ final class SimulatedStorage implements NodeDisk, DiskSpace {
   }
 
   @Override
+  public Forks forks() {
+    return forks;
+  }
+
+  @Override
   public SortedSet<Integer> recoveredGroups() {
     SortedSet<Integer> groups = directory.log().groups();
     groups.addAll(node.stores.savedGroups());
@@ -73,7 +81,9 @@ final class SimulatedStorage implements NodeDisk, DiskSpace {
   }
 
   boolean holds(int group) {
-    return directory.log().groups().contains(group) || node.stores.savedIndex(group) > 0;
+    return directory.log().groups().contains(group)
+        || node.stores.savedIndex(group) > 0
+        || forks.hasCopyFor(group);
   }
 
   @Override

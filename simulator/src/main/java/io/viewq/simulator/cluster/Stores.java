@@ -18,6 +18,11 @@ final class Stores implements SavedState {
   /** Empty while no store has been created. Its elements are never changed, only replaced. */
   private List<MemoryStore> durable = new ArrayList<>();
 
+  /** A real store flushes all groups at once. These keep the part of that on which forks rely. */
+  private final List<Fork> forks = new ArrayList<>();
+
+  private record Fork(int parent, long position, Runnable makeDurable) {}
+
   Stores(int groups) {
     this.groups = groups;
   }
@@ -48,6 +53,7 @@ final class Stores implements SavedState {
   @Override
   public void close() {
     live.clear();
+    forks.clear();
   }
 
   MemoryStore of(int group) {
@@ -63,11 +69,26 @@ final class Stores implements SavedState {
       if (store.equals(of(group))
           && !Mark.of(durable.get(group).checkpoint()).isAfter(Mark.of(frozen.checkpoint()))) {
         durable.set(group, frozen);
+        flushForksOf(group, frozen.checkpoint().position());
       }
     };
   }
 
+  /** The child is durable as soon as the parent is, from that position on. */
+  void fork(int parent, int child, MemoryStore rows) {
+    live.set(child, rows);
+    forks.add(new Fork(parent, rows.checkpoint().position(), beginFlush(child)));
+  }
+
+  private void flushForksOf(int parent, long position) {
+    List<Fork> due =
+        forks.stream().filter(it -> it.parent == parent && it.position <= position).toList();
+    forks.removeAll(due);
+    due.forEach(fork -> fork.makeDurable.run());
+  }
+
   void erase(int group) {
+    flushForksOf(group, Long.MAX_VALUE);
     live.set(group, new MemoryStore());
     durable.set(group, new MemoryStore());
   }

@@ -10,6 +10,7 @@ import io.viewq.simulator.core.Trace;
 import io.viewq.simulator.observe.Observation.Answered;
 import io.viewq.simulator.observe.Observation.Delivered;
 import io.viewq.simulator.observe.Observation.Departed;
+import io.viewq.simulator.observe.Observation.Forked;
 import io.viewq.simulator.observe.Observation.Installing;
 import io.viewq.simulator.observe.Observation.Owns;
 import io.viewq.simulator.observe.Observation.Requested;
@@ -49,6 +50,8 @@ public final class Narrator implements Observer {
         trace.reach("snapshot installed");
         trace.print(replica, () -> "INSTALLS a snapshot at " + describe(checkpoint));
       }
+      case Forked(var parent, int child, var first) ->
+          trace.print(parent, () -> "FORKS group %d at %s".formatted(child, describe(first)));
       case Departed(var replica) -> {
         trace.reach("replica departed");
         trace.print(replica, () -> "DEPARTS");

@@ -59,6 +59,9 @@ public sealed interface Observation {
   /** A replica has heard that the snapshot is in place, and may have given up its multicasts. */
   record Installed(ReplicaId replica) implements Observation {}
 
+  /** A replica's next write to its store also creates that of a child, which starts there. */
+  record Forked(ReplicaId parent, int child, Checkpoint first) implements Observation {}
+
   /** A host has a copy of a replica's history up to that index, which a recovery has outranked. */
   record SetAside(ReplicaId replica, long index) implements Observation {}
 

@@ -1,34 +1,23 @@
 package io.viewq.storage.store;
 
-import io.viewq.dispatch.store.Cursor;
 import io.viewq.dispatch.store.Table;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Snapshot;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.rocksdb.ReadOptions;
 
-/**
- * Streams one group's rows. Each chunk opens its own iterator: one that lasted would pin memtables
- * for the whole transfer.
- */
+/** Streams one group's rows. */
 final class RocksSnapshot implements Snapshot {
-  private static final int CHUNK_BYTES = 1 << 20;
-
-  private static final byte[] FIRST_KEY = new byte[0];
 
   private final Database database;
   private final Catalog.Head head;
   private final Executor sender;
   private final Throttle throttle;
   private final CompletableFuture<org.rocksdb.Snapshot> frozen;
-  private final Deque<Table> tablesLeft;
-  private byte[] nextKey = FIRST_KEY;
+  private final RowWalk walk;
   private long chunks;
   private boolean closed;
 
@@ -40,7 +29,9 @@ final class RocksSnapshot implements Snapshot {
       StoreThreads threads) {
     this.database = database;
     this.head = head;
-    this.tablesLeft = new ArrayDeque<>(tables);
+    this.walk =
+        new RowWalk(
+            database, head.space(), tables, () -> new ReadOptions().setSnapshot(frozen.join()));
     this.sender = threads.sender();
     this.throttle = threads.throttle();
     this.frozen = frozen;
@@ -60,42 +51,15 @@ final class RocksSnapshot implements Snapshot {
     if (closed) {
       throw new IllegalStateException("the snapshot is closed");
     }
-    if (tablesLeft.isEmpty()) {
+    if (walk.hasEnded()) {
       return Optional.empty();
     }
-    List<Chunk.Row> rows = new ArrayList<>();
-    int roomBytes = CHUNK_BYTES;
-    while (roomBytes > 0 && !tablesLeft.isEmpty()) {
-      roomBytes = readTable(rows, roomBytes);
-    }
+    List<Chunk.Row> rows = walk.nextPart();
     byte[] chunk =
-        new Chunk(checkpoint().index(), checkpoint().digest(), chunks++, tablesLeft.isEmpty(), rows)
+        new Chunk(checkpoint().index(), checkpoint().digest(), chunks++, walk.hasEnded(), rows)
             .encode();
     throttle.pass(chunk.length);
     return Optional.of(chunk);
-  }
-
-  /** Adds rows until the table or the room ends, and returns the room that is left. */
-  private int readTable(List<Chunk.Row> rows, int roomBytes) {
-    Table table = tablesLeft.getFirst();
-    ReadOptions options = new ReadOptions().setSnapshot(frozen.join()).setFillCache(false);
-    int leftBytes = roomBytes;
-    try (Cursor cursor =
-        new RocksCursor(
-            database, table, options, head.space().qualify(nextKey), head.space().end())) {
-      while (cursor.next()) {
-        Chunk.Row row = new Chunk.Row(table, cursor.key(), cursor.value());
-        if (row.sizeBytes() > leftBytes && !rows.isEmpty()) {
-          nextKey = row.key();
-          return 0;
-        }
-        rows.add(row);
-        leftBytes -= row.sizeBytes();
-      }
-    }
-    tablesLeft.removeFirst();
-    nextKey = FIRST_KEY;
-    return leftBytes;
   }
 
   @Override

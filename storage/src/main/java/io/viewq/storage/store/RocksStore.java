@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,8 @@ final class RocksStore implements Store {
   /** The writes that the database may lack, newest first. {@link Writers} bounds them. */
   private final Deque<PendingWrite> pending = new ConcurrentLinkedDeque<>();
 
-  private int lastGeneration;
+  private final AtomicInteger lastGeneration;
+  private final Mirrors mirrors;
   private boolean isRehearsing;
 
   /** The results that it has written, less its part of those that have left the disk since. */
@@ -61,7 +63,8 @@ final class RocksStore implements Store {
     this.database = database;
     this.threads = threads;
     this.head = head;
-    this.lastGeneration = head.space().generation();
+    this.lastGeneration = new AtomicInteger(head.space().generation());
+    this.mirrors = new Mirrors(database, threads, this);
   }
 
   @Override
@@ -165,7 +168,7 @@ final class RocksStore implements Store {
                 lastWrite,
                 write.sizeBytes(),
                 () -> {
-                  commit(next, batch -> write.addTo(batch, next.space()));
+                  mirrors.write(next, write);
                   pending.removeLast();
                 });
   }
@@ -201,8 +204,25 @@ final class RocksStore implements Store {
   @Override
   public Restore restore(Checkpoint checkpoint) {
     inTheWay = false;
-    KeySpace space = new KeySpace(head.space().group(), ++lastGeneration);
-    return new RocksRestore(database, this, new Catalog.Head(space, checkpoint), threads);
+    return new RocksRestore(database, this, new Catalog.Head(newSpace(), checkpoint), threads);
+  }
+
+  KeySpace space() {
+    return head.space();
+  }
+
+  /** Returns an empty generation. For any thread. */
+  KeySpace newSpace() {
+    return new KeySpace(head.space().group(), lastGeneration.incrementAndGet());
+  }
+
+  Mirrors mirrors() {
+    return mirrors;
+  }
+
+  /** Takes up the rows that a fork has written. */
+  void beginAt(Catalog.Head forked) {
+    head = forked;
   }
 
   /** Notes that a snapshot did not fit on the disk. */
@@ -243,31 +263,32 @@ final class RocksStore implements Store {
   /** Switches to a generation that has been received, and deletes the old one, in one step. */
   void replace(Catalog.Head received) {
     lastWrite.join();
-    commit(
-        received,
-        batch -> {
-          batch.drop(head.space());
-          Catalog.deleteRestoring(batch, received.space());
+    mirrors.replaceRows(
+        () -> {
+          database.write(
+              batch -> {
+                batch.drop(head.space());
+                Catalog.deleteRestoring(batch, received.space());
+                Catalog.putHead(batch, received);
+              });
+          head = received;
         });
-    head = received;
   }
 
   /** Deletes all rows and the checkpoint, in one step. */
   void erase() {
     lastWrite.join();
     KeySpace space = head.space();
-    database.write(
-        batch -> {
-          batch.drop(space);
-          Catalog.deleteHead(batch, space.group());
-        });
+    mirrors.replaceRows(
+        () ->
+            database.write(
+                batch -> {
+                  batch.drop(space);
+                  Catalog.deleteHead(batch, space.group());
+                }));
     head = new Catalog.Head(space, Checkpoint.ORIGIN);
     resultBytes.set(0);
     tasks = 0;
     inTheWay = false;
-  }
-
-  private void commit(Catalog.Head next, Consumer<AtomicWrite> rows) {
-    database.write(rows.andThen(batch -> Catalog.putHead(batch, next)));
   }
 }

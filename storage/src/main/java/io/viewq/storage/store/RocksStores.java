@@ -2,8 +2,11 @@ package io.viewq.storage.store;
 
 import static java.util.stream.Collectors.joining;
 
+import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.store.Table;
+import io.viewq.group.Checkpoint;
+import io.viewq.storage.Forks;
 import io.viewq.storage.disk.DamageException;
 import io.viewq.storage.disk.IoThreads;
 import io.viewq.storage.identity.RefusedException;
@@ -22,7 +25,7 @@ import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 
 /** The node's RocksDB, as one {@link Store} for each group. Any thread may call it. */
-public final class RocksStores implements AutoCloseable {
+public final class RocksStores implements Forks, AutoCloseable {
   /**
    * What the store is given.
    *
@@ -125,6 +128,27 @@ public final class RocksStores implements AutoCloseable {
         ? open
         : stores.computeIfAbsent(
             group, _ -> new RocksStore(database, threads, catalog.head(group)));
+  }
+
+  @Override
+  public boolean prepare(int parent, int child) {
+    return rocksStore(parent).mirrors().prepare(rocksStore(child));
+  }
+
+  @Override
+  public void discard(int parent, int child) {
+    rocksStore(parent).mirrors().discard(rocksStore(child));
+  }
+
+  @Override
+  public CompletableFuture<Void> fork(
+      int parent, int child, Checkpoint first, Consumer<Changes> differences) {
+    PendingWrite rows = new PendingWrite();
+    differences.accept(rows);
+    return rocksStore(parent)
+        .mirrors()
+        .fork(rocksStore(child), first, rows)
+        .thenCompose(_ -> threads.flusher().flush());
   }
 
   /** Makes all writes so far to every store durable. It waits out a full disk. */

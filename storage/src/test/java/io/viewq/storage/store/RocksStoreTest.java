@@ -23,6 +23,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -244,6 +245,84 @@ class RocksStoreTest {
         assertSame(stores.store(checked), models.get(checked));
       }
     }
+  }
+
+  /** How far a fork's copy has come. */
+  enum Copy {
+    NONE,
+    BEGUN,
+    LEVEL,
+    SPOILED_BY_A_SNAPSHOT,
+    WITHOUT_ROOM
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aForkHasItsParentsRowsAtItsPosition(Copy copy) throws IOException {
+    Store parent = stores.store(1);
+    fill(parent, 1);
+    stores.takeSnapshotsWhile(bytes -> copy != Copy.WITHOUT_ROOM || bytes < 2 << 20, () -> true);
+    long index = 10;
+    boolean awaitsCopy = copy == Copy.LEVEL || copy == Copy.SPOILED_BY_A_SNAPSHOT;
+    while ((copy != Copy.NONE && !stores.prepare(1, 2) && awaitsCopy) || index < 20) {
+      writeSomething(parent, index++);
+      stores.flush().join();
+    }
+    if (copy == Copy.SPOILED_BY_A_SNAPSHOT) {
+      Restore restore = parent.restore(at(7));
+      donorChunks().forEach(chunk -> restore.write(chunk).join());
+      restore.commit().join();
+    }
+    byte[] own = {7};
+    Checkpoint first = new Checkpoint(1, index + 1, 0, 0, List.of());
+
+    CompletableFuture<Void> forked =
+        stores.fork(1, 2, first, changes -> changes.put(Table.ROWS, own, own));
+    writeSomething(parent, index);
+    writeSomething(parent, index + 1);
+    parent.write(at(index + 2), changes -> changes.put(Table.ROWS, own, own));
+    List<String> expected = rows(parent);
+    fill(parent, index + 3);
+    forked.join();
+    stores.discard(1, 2);
+
+    assertThat(rows(stores.store(2))).isEqualTo(expected);
+    reopen();
+    assertThat(stores.store(2).checkpoint()).isEqualTo(first);
+    assertThat(rows(stores.store(2))).isEqualTo(expected);
+  }
+
+  @Test
+  void aCopyThatIsNotForkedIsGoneAfterARestart() throws IOException {
+    fill(stores.store(1), 1);
+    int count = rows(stores.store(1)).size();
+    while (!stores.prepare(1, 2)) {
+      stores.flush().join();
+    }
+
+    assertThat(reopenAndCountRows()).isEqualTo(2 * count);
+    assertThat(stores.recoveredGroups()).containsExactly(1);
+    assertThat(reopenAndCountRows()).isEqualTo(count);
+  }
+
+  @Test
+  void aCopyThatIsDiscardedLeavesNoRows() throws IOException {
+    fill(stores.store(1), 1);
+    while (!stores.prepare(1, 2)) {
+      stores.flush().join();
+    }
+
+    stores.discard(1, 2);
+    fill(stores.store(1), 2);
+
+    int count = rows(stores.store(1)).size();
+    assertThat(reopenAndCountRows()).isEqualTo(count);
+  }
+
+  private void writeSomething(Store store, long index) {
+    store.write(
+        at(index),
+        into -> Stream.generate(this::someChange).limit(50).forEach(it -> it.accept(into)));
   }
 
   private void assertSame(Store store, Store model) {

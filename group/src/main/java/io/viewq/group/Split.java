@@ -1,0 +1,37 @@
+package io.viewq.group;
+
+import java.util.List;
+
+/**
+ * Lets a new group, the child, go on from a point in the order of another, its parent.
+ *
+ * <p>The child is not founded. It begins as if all its replicas had just lost their sequencer, with
+ * the voters that the parent had at that point. So it survives the faults that the parent does.
+ */
+public final class Split {
+  private Split() {}
+
+  /** Returns where the child's replicas start. It has no log before that point. */
+  public static Checkpoint checkpointOfChild(Checkpoint parent) {
+    View last = parent.view().orElseThrow();
+    View first =
+        new View(
+            1,
+            1,
+            last.epoch(),
+            last.sequencer(),
+            last.members(),
+            last.roster().with(Lineup.founding(last.lineup().replicas())),
+            View.Cause.SPLIT,
+            "the group was split off another",
+            /* founded= */ true,
+            0,
+            last.downtimeMillis());
+    return new Checkpoint(
+        1,
+        parent.position(),
+        parent.timeMillis(),
+        parent.digest(),
+        List.of(new Checkpoint.DeliveredView(first, parent.position(), parent.digest())));
+  }
+}

@@ -1,0 +1,63 @@
+package io.viewq.simulator.cluster;
+
+import io.viewq.dispatch.store.Changes;
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Invariant;
+import io.viewq.simulator.observe.Observation.Forked;
+import io.viewq.simulator.observe.ReplicaId;
+import io.viewq.storage.Forks;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Forks stores in memory. A copy that is made ahead only takes time, as it changes no outcome. */
+final class SimulatedForks implements Forks {
+  private static final int LONGEST_COPY_MILLIS = 1_000;
+
+  private final Node node;
+  private final Lane storing;
+  private final Map<Integer, Long> levelAtMillis = new HashMap<>();
+
+  SimulatedForks(Node node, Lane storing) {
+    this.node = node;
+    this.storing = storing;
+  }
+
+  @Override
+  public boolean prepare(int parent, int child) {
+    long nowMillis = node.world.scheduler().nowMillis();
+    return nowMillis
+        >= levelAtMillis.computeIfAbsent(
+            child, _ -> nowMillis + node.dice.spread(1, LONGEST_COPY_MILLIS));
+  }
+
+  @Override
+  public void discard(int parent, int child) {
+    levelAtMillis.remove(child);
+  }
+
+  boolean hasCopyFor(int child) {
+    return levelAtMillis.containsKey(child);
+  }
+
+  @Override
+  public CompletableFuture<Void> fork(
+      int parent, int child, Checkpoint first, Consumer<Changes> differences) {
+    Invariant.check(node.stores.savedIndex(child) == 0, "a fork would replace a group's state");
+    node.world.trace().reach(hasCopyFor(child) ? "fork" : "fork without a copy");
+    node.world.report(new Forked(new ReplicaId(node.id(), parent), child, first));
+    CompletableFuture<Void> durable = new CompletableFuture<>();
+    node.stores
+        .of(parent)
+        .forkAt(
+            first,
+            differences,
+            rows -> {
+              node.stores.fork(parent, child, rows);
+              storing.execute(node.stores.beginFlush(parent));
+              storing.execute(() -> durable.complete(null));
+            });
+    return durable;
+  }
+}

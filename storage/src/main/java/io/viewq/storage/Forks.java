@@ -1,0 +1,35 @@
+package io.viewq.storage;
+
+import io.viewq.dispatch.store.Changes;
+import io.viewq.group.Checkpoint;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Makes the store of a new group, the child, from that of a running one. For any thread. */
+public interface Forks {
+  /**
+   * Begins to copy the parent's rows, unless that has begun, and keeps the copy level from then on.
+   * This only makes the {@link #fork} quick. The copy is lost in a restart, when a snapshot
+   * replaces the parent's rows, and if the disk has no room for it.
+   *
+   * @return whether the copy is level
+   */
+  boolean prepare(int parent, int child);
+
+  /** Deletes such a copy, unless it is being forked. */
+  void discard(int parent, int child);
+
+  /**
+   * Has the parent's next write at the position of {@code first} also create the child, in the same
+   * atomic step. So no crash leaves a parent that is past that position without its child. What has
+   * not been copied by then is copied first, and the parent's later writes wait for that.
+   *
+   * <p>Nothing may use the child's store meanwhile, and it must be empty.
+   *
+   * @param first the child's checkpoint
+   * @param differences adds what the child has otherwise than the parent, during this call
+   * @return completes once both stores are durable
+   */
+  CompletableFuture<Void> fork(
+      int parent, int child, Checkpoint first, Consumer<Changes> differences);
+}
