@@ -1,7 +1,7 @@
 package io.viewq.server.host;
 
-import io.viewq.group.Assignment;
 import io.viewq.group.Group;
+import io.viewq.group.GroupConfig;
 import io.viewq.server.api.Backend.ReplicaState;
 import io.viewq.server.directory.Register;
 import java.util.List;
@@ -11,9 +11,9 @@ final class HostedDirectory implements Register.Seat {
   private final Register register;
   private final ReplicaHost replica;
 
-  HostedDirectory(Surroundings node, OrderingThread thread, Assignment assignment) {
+  HostedDirectory(Surroundings node, OrderingThread thread, GroupConfig config) {
     register = node.directory().seat(this);
-    replica = new ReplicaHost(node.cluster().directory(), assignment, node, thread, register);
+    replica = new ReplicaHost(node.cluster().directory(), config, node, thread, register);
   }
 
   ReplicaHost replica() {

@@ -7,15 +7,16 @@ import io.viewq.dispatch.Unconfirmed;
 import io.viewq.dispatch.holders.HolderWaits;
 import io.viewq.dispatch.tasks.Stranded;
 import io.viewq.dispatch.validation.ValidRequest;
-import io.viewq.group.Assignment;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
+import io.viewq.group.GroupConfig;
 import io.viewq.group.Status;
 import io.viewq.protocol.Requests;
 import io.viewq.server.loop.Alarms;
 import io.viewq.server.loop.Budget;
 import io.viewq.server.loop.Strand;
 import io.viewq.server.loop.Workers.Haste;
+import io.viewq.server.topology.GroupSplit;
 import io.viewq.server.topology.SiteNodes;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
@@ -42,6 +43,7 @@ public final class HostedGroup {
   private final FlushTimer flushes;
   private final Standing standing;
   private final Dispatcher dispatcher;
+  private final MapZones zones;
   private final ReplicaHost replica;
 
   private volatile Checkpoint delivered = Checkpoint.ORIGIN;
@@ -50,7 +52,8 @@ public final class HostedGroup {
 
   HostedGroup(
       DispatchConfig config,
-      Assignment assignment,
+      GroupConfig replicaConfig,
+      MapZones zones,
       Surroundings node,
       OrderingThread thread,
       Applying applying) {
@@ -73,9 +76,10 @@ public final class HostedGroup {
             task -> execute(_ -> task.run()),
             applying.admitted());
     dispatcher.reportTo(node.tap()::began);
-    dispatcher.setZoneSource(new MapZones(group, node));
     this.level = new MapLevel(group, node);
     dispatcher.setLevelSource(level);
+    this.zones = zones;
+    dispatcher.setZoneSource(zones);
     // Another site's failures must not hold up this one's requeues, though its nodes are
     // neighbours.
     HolderWaits holders = applying.holders();
@@ -92,7 +96,7 @@ public final class HostedGroup {
     node.directory().revocations().ifPresent(dispatcher::setRevocationSource);
     this.toDispatcher =
         new ToDispatcher(dispatcher, strand, thread.loop().output(), views, flushes, standing);
-    this.replica = new ReplicaHost(group, assignment, node, thread, toDispatcher);
+    this.replica = new ReplicaHost(group, replicaConfig, node, thread, toDispatcher);
   }
 
   public int number() {
@@ -107,6 +111,11 @@ public final class HostedGroup {
   /** Returns the group's level, as far as this replica has applied. */
   public int level() {
     return level.current();
+  }
+
+  /** Whether the replica's state is from after that split of its group. */
+  boolean hasPassed(GroupSplit split) {
+    return zones.owned().has(split.version());
   }
 
   ViewLog views() {

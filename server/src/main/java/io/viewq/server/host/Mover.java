@@ -13,7 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,8 +35,9 @@ final class Mover {
   private final OrderingThread ordering;
   private final DetectorThread detector;
   private final Tenants tenants;
-  // What the disk held at start-up. Each runs, named by the map or not, until it has departed.
-  private final Set<Integer> recovered;
+  // What the disk holds of groups that have not started. Each runs, named by the map or not, until
+  // it has departed. A group that was split off may have to wait for a map that knows of it.
+  private final Set<Integer> stored;
   private final Map<NodeId, Long> lastNeededMillis = new TreeMap<>();
   private final ArrivalWatch arrivals;
   private Topology map;
@@ -50,9 +51,16 @@ final class Mover {
     this.ordering = ordering;
     this.detector = detector;
     this.tenants = tenants;
-    this.recovered = node.storage().recoveredGroups();
+    this.stored = node.storage().recoveredGroups();
     this.arrivals = new ArrivalWatch(node.self(), this::trusts);
     this.map = node.directory().map();
+    tenants
+        .splitter()
+        .onForked(
+            child -> {
+              stored.add(child);
+              check();
+            });
     follow(map);
   }
 
@@ -60,14 +68,7 @@ final class Mover {
   void follow(Topology saved) {
     map = saved;
     assigned = map.groupsOf(node.self());
-    if (!map.groups().isEmpty()) {
-      tenants.start(
-          Stream.concat(assigned.stream().filter(this::seatsThisNode), recovered.stream())
-              .distinct()
-              .toList(),
-          map);
-      recovered.clear();
-    }
+    start(this::seatsThisNode);
     ordering.replicas().forEach(host -> host.assign(map.group(host.group()).assignment()));
     if (map.find(node.self()).isEmpty()) {
       // A removed node hears of no later map, so a replica must not wait for one.
@@ -77,10 +78,11 @@ final class Mover {
   }
 
   void check() {
-    tenants.start(assigned.stream().filter(this::seatsThisNode).toList(), map);
+    start(this::seatsThisNode);
     if (mayTakeArrivals()) {
-      tenants.start(assigned, map);
+      start(_ -> true);
     }
+    tenants.splitter().check(map);
     Set<NodeId> peers = new TreeSet<>();
     for (ReplicaHost host : List.copyOf(ordering.replicas())) {
       RosterStatus status = host.peek().rosterStatus();
@@ -95,6 +97,18 @@ final class Mover {
     }
     peers.addAll(neighboursInUnsavedMap());
     link(peers);
+  }
+
+  /** Starts the stored groups and those assigned ones, each parent before its children. */
+  private void start(Predicate<Integer> isWanted) {
+    Set<Integer> due = new TreeSet<>(stored);
+    due.removeIf(group -> group >= map.groups().size());
+    stored.removeAll(due);
+    assigned.stream()
+        .filter(isWanted)
+        .filter(group -> !tenants.splitter().awaitsFork(map, group))
+        .forEach(due::add);
+    tenants.start(List.copyOf(due), map);
   }
 
   /**
@@ -167,6 +181,7 @@ final class Mover {
         .deferFounding(
             node.founded()
                 .obstacle()
+                .or(() -> hasData ? Optional.empty() : Splitter.foundingAwaits(map, host.group()))
                 .or(() -> node.directory().foundingAwaits(host.group(), map, hasData)));
   }
 

@@ -29,13 +29,13 @@ final class ReplicaHost {
 
   ReplicaHost(
       int group,
-      Assignment assignment,
+      GroupConfig config,
       Surroundings node,
       OrderingThread thread,
       Application application) {
     this.group = group;
     this.self = node.self();
-    setAssignment(assignment);
+    setAssignment(config.assignment());
     this.loop = thread.loop();
     this.drain = loop.work().item(this::drain);
     Environment environment =
@@ -50,7 +50,7 @@ final class ReplicaHost {
             thread.transferSlots(group),
             node.tuning().entries());
     Checkpoint saved = node.storage().store(group).checkpoint();
-    GroupConfig config = new GroupConfig(node.self(), assignment, node.tuning().replicas());
+
     this.replica = node.tap().start(group, config, environment, application, saved);
     this.input = node.tap().inputOf(group, replica);
   }

@@ -5,12 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.DispatchConfig;
 import io.viewq.dispatch.validation.ValidRequest;
-import io.viewq.group.Assignment;
+import io.viewq.group.GroupConfig;
 import io.viewq.server.topology.Topology;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +31,9 @@ final class Tenants {
   private final long cacheBytes;
   private final List<HostedGroup> groups = new CopyOnWriteArrayList<>();
   private final GroupTable<HostedGroup> byNumber = new GroupTable<>();
-  // The groups that run here, and those whose data is still being deleted.
-  private final BitSet occupied = new BitSet();
+  // The groups that run here, and those whose data is still being made or deleted.
+  private final Set<Integer> occupied = ConcurrentHashMap.newKeySet();
+  private final Splitter splitter;
   private @Nullable HostedDirectory directory;
   private @Nullable BiConsumer<ValidRequest, Caller> router;
   private CacheShares shares;
@@ -40,6 +42,7 @@ final class Tenants {
     this.node = node;
     this.ordering = ordering;
     this.applying = applying;
+    this.splitter = new Splitter(node, this);
     this.cacheBytes = node.tuning().rowBytes();
 
     this.shares = new CacheShares(cacheBytes, new long[0]);
@@ -59,12 +62,31 @@ final class Tenants {
     return Optional.ofNullable(directory);
   }
 
-  /** Starts a replica of each of those groups, unless one is running or being deleted. */
+  Splitter splitter() {
+    return splitter;
+  }
+
+  /** Claims a group's store, and returns false if it is in use. For any thread. */
+  boolean reserve(int number) {
+    return occupied.add(number);
+  }
+
+  /** For any thread. */
+  void release(int number) {
+    occupied.remove(number);
+  }
+
+  /** Starts a replica of each of those groups, unless its store is in use. */
   void start(List<Integer> numbers, Topology map) {
     for (int number : numbers) {
-      if (!occupied.get(number)) {
-        occupied.set(number);
-        ordering.add(open(number, map.group(number).assignment(), cacheBytes / numbers.size()));
+      if (reserve(number)) {
+        GroupConfig config =
+            new GroupConfig(
+                node.self(),
+                map.group(number).assignment(),
+                node.tuning().replicas(),
+                splitter.inheritanceOf(map, number));
+        ordering.add(open(number, config, cacheBytes / numbers.size()));
       }
     }
   }
@@ -115,13 +137,15 @@ final class Tenants {
     shares.rebalance(groups);
   }
 
-  private ReplicaHost open(int number, Assignment assignment, long firstCacheBytes) {
+  private ReplicaHost open(int number, GroupConfig replica, long firstCacheBytes) {
     if (number == node.cluster().directory()) {
-      directory = new HostedDirectory(node, ordering, assignment);
+      directory = new HostedDirectory(node, ordering, replica);
       return directory.replica();
     }
     DispatchConfig config = node.tuning().dispatchers().configOf(number, firstCacheBytes);
-    HostedGroup group = new HostedGroup(config, assignment, node, ordering, applying);
+    HostedGroup group =
+        new HostedGroup(
+            config, replica, new MapZones(number, node, splitter), node, ordering, applying);
     groups.add((int) groups.stream().filter(other -> other.number() < number).count(), group);
     byNumber.put(number, group);
     reshare();
@@ -144,7 +168,7 @@ final class Tenants {
       node.failed().accept(failure);
       return;
     }
-    occupied.clear(number);
+    release(number);
     LOG.info(
         "{} has left this node, and its data here is deleted",
         number == node.cluster().directory() ? "the directory" : "group " + number);

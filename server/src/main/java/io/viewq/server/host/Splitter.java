@@ -1,0 +1,131 @@
+package io.viewq.server.host;
+
+import io.viewq.dispatch.store.Changes;
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Split;
+import io.viewq.group.local.Inheritance;
+import io.viewq.server.topology.Change;
+import io.viewq.server.topology.GroupSplit;
+import io.viewq.server.topology.Topology;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's part in splitting groups. It has the parent's store copied ahead of the split, forks
+ * it when the parent's replica applies the split, and says when and how the child's replica starts.
+ * Its methods are for the ordering thread, unless they say otherwise.
+ */
+final class Splitter {
+  private static final Logger LOG = LoggerFactory.getLogger(Splitter.class);
+
+  private final Surroundings node;
+  private final Tenants tenants;
+  private IntConsumer onForked = _ -> {};
+
+  Splitter(Surroundings node, Tenants tenants) {
+    this.node = node;
+    this.tenants = tenants;
+  }
+
+  /** Names who hears of each child whose store has been made, and is durable. */
+  void onForked(IntConsumer listener) {
+    onForked = listener;
+  }
+
+  /** Keeps a copy for each fork that is still to come here, and reports those that are level. */
+  void check(Topology map) {
+    for (GroupSplit split : map.splits()) {
+      HostedGroup parent = tenants.group(split.parent());
+      if (parent == null
+          || parent.hasPassed(split)
+          || tenants.group(split.child()) != null
+          || hasLeft(map, split.child())) {
+        node.storage().forks().discard(split.parent(), split.child());
+      } else if (parent.replica().peek().logEnd().isPresent()
+          && node.storage().forks().prepare(split.parent(), split.child())
+          && parent.status().ready()
+          && !split.isDecided()
+          && !split.copied().contains(node.self())) {
+        node.directory().report(new Change.Copied(split.child(), node.self()));
+      }
+    }
+  }
+
+  /**
+   * Whether a replica of the group must not start empty, since the parent's replica may yet fork
+   * it. A child is on a majority of disks only if every replica that holds the split does. Once it
+   * has served, waiting only spares it a transfer.
+   */
+  boolean awaitsFork(Topology map, int group) {
+    return map.splitOf(group)
+        .filter(
+            split -> {
+              HostedGroup parent = tenants.group(split.parent());
+              boolean hasData = parent != null && parent.replica().peek().logEnd().isPresent();
+              return !(parent != null && parent.hasPassed(split))
+                  && (hasData || !map.showsFounded(group));
+            })
+        .isPresent();
+  }
+
+  Optional<Inheritance> inheritanceOf(Topology map, int group) {
+    return map.splitOf(group)
+        .map(split -> tenants.group(split.parent()))
+        .map(parent -> parent.replica().peek().inheritanceOf(group));
+  }
+
+  /** Says why empty replicas of the group may never found it, if it is a child. */
+  static Optional<String> foundingAwaits(Topology map, int group) {
+    return map.splitOf(group)
+        .map(split -> "a replica that has its data from group " + split.parent());
+  }
+
+  /**
+   * See {@link io.viewq.dispatch.zones.ZoneSource#fork}. For the parent's dispatcher. A replica
+   * that replays an old log may find that the child is here already, or has left.
+   */
+  void fork(int parent, int child, Checkpoint at, Consumer<Changes> differences) {
+    if (hasLeft(node.directory().map(), child) || !tenants.reserve(child)) {
+      return;
+    }
+    if (node.storage().store(child).checkpoint().index() > 0) {
+      tenants.release(child);
+      return;
+    }
+    long beganMillis = node.clock().monotonicMillis();
+    var _ =
+        node.storage()
+            .forks()
+            .fork(parent, child, Split.checkpointOfChild(at), differences)
+            .whenComplete(
+                (_, failure) ->
+                    node.threads()
+                        .ordering()
+                        .execute(() -> forked(parent, child, beganMillis, failure)));
+  }
+
+  /** Only now may the child have a journal: one that begins after its store looks like damage. */
+  private void forked(int parent, int child, long beganMillis, @Nullable Throwable failure) {
+    if (failure != null) {
+      node.failed().accept(failure);
+      return;
+    }
+    LOG.info(
+        "group {} was split off group {} here, in {} ms",
+        child,
+        parent,
+        node.clock().monotonicMillis() - beganMillis);
+    tenants.release(child);
+    onForked.accept(child);
+  }
+
+  private boolean hasLeft(Topology map, int child) {
+    return map.splitOf(child).isPresent()
+        && map.showsFounded(child)
+        && !map.group(child).assignment().names(node.self());
+  }
+}
