@@ -109,11 +109,14 @@ final class OwnedZones {
       long position,
       Lineage.Point now,
       Function<String, Stream<String>> zonesWithState) {
+    ZoneSet before = share;
     changeTo(share.following(message.wanted(), zonesWithState), now);
     dueFork = share.forkAskedBy(message.wanted()).orElse(dueFork);
     confirmedEra = Math.max(confirmedEra, message.confirmsEra());
     isWritten = false;
-    listener.accept(share, position);
+    if (!share.equals(before)) {
+      listener.accept(share, position);
+    }
   }
 
   /**
@@ -130,8 +133,9 @@ final class OwnedZones {
     changeTo(share.with(split.made(/* isForChild= */ false)), now);
     byte[] childRow = encode(childShare, lineage.ofChild(now));
     isWritten = false;
-    listener.accept(share, at.position());
     source.fork(split.forkInto(), at, changes -> changes.put(Table.ROWS, ROW.bytes(), childRow));
+    // A host that hears of the split without a fork starts the child empty.
+    listener.accept(share, at.position());
     return true;
   }
 

@@ -32,6 +32,9 @@ public record Outcome(
   /** The seeds from this one on draw clusters with sites. */
   public static final long FIRST_SEED_WITH_SITES = 1_000_000_000;
 
+  /** The seeds from this one on split groups. */
+  public static final long FIRST_SEED_WITH_SPLITS = 2_000_000_000;
+
   private static final int TRACE_LEAD_MILLIS = 3_000;
 
   /** Runs the cluster, clients and faults that the seed draws. */
@@ -39,7 +42,7 @@ public record Outcome(
     World world = new World(seed, printing);
     Throwable failure = null;
     try {
-      run(world, seed >= FIRST_SEED_WITH_SITES);
+      run(world, seed);
     } catch (RuntimeException | Error e) {
       failure = e;
     }
@@ -47,9 +50,12 @@ public record Outcome(
     return new Outcome(seed, trace.hash(), world.scheduler().nowMillis(), trace.reached(), failure);
   }
 
-  private static void run(World world, boolean hasSites) {
+  private static void run(World world, long seed) {
     Dice dice = world.newDice();
-    Setup setup = hasSites ? Setup.drawWithSites(dice) : Setup.draw(dice);
+    Setup setup =
+        seed >= FIRST_SEED_WITH_SPLITS
+            ? Setup.drawWithSplits(dice)
+            : seed >= FIRST_SEED_WITH_SITES ? Setup.drawWithSites(dice) : Setup.draw(dice);
     Simulation simulation = new Simulation(world, setup, Habits.draw(dice));
     Cluster cluster = simulation.cluster();
     Workload workload = new Workload(simulation.clients());
@@ -62,7 +68,12 @@ public record Outcome(
     nemesis.start();
     int millis = nemesis.campaignMillis();
     if (cluster.registry() instanceof EditedRegistry registry) {
-      new SiteAddition(world, setup, registry, simulation.clients(), workload).schedule(millis);
+      if (!setup.sites().added().isEmpty()) {
+        new SiteAddition(world, setup, registry, simulation.clients(), workload).schedule(millis);
+      }
+      if (setup.sites().splits() > 0) {
+        new SplitOrders(world, setup, registry).schedule(millis);
+      }
       new RollingUpgrade(world, cluster, registry).schedule(millis);
     }
     world.scheduler().runFor(millis);

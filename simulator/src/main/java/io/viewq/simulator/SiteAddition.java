@@ -16,7 +16,7 @@ record SiteAddition(
   void schedule(int millis) {
     Dice dice = world.newDice();
     int addMillis = dice.between(0, millis / 2);
-    world.scheduler().afterMillis(addMillis, registry::addSite);
+    world.scheduler().afterMillis(addMillis, this::addOnceAllowed);
     if (dice.chance(0.2)) {
       int offMillis = Math.min(millis, addMillis + dice.spread(10, 3_000));
       world.scheduler().afterMillis(offMillis, registry::callSiteOff);
@@ -30,6 +30,15 @@ record SiteAddition(
               Math.clamp((long) addMillis + offset, 0, millis), () -> clients.settle(zone));
     }
     workOnceOpen();
+  }
+
+  /** The directory refuses a site whose zones may be in a split. */
+  private void addOnceAllowed() {
+    if (registry.map().splitsUnderWay().isEmpty()) {
+      registry.addSite();
+    } else {
+      world.scheduler().afterMillis(POLL_MILLIS, this::addOnceAllowed);
+    }
   }
 
   private void workOnceOpen() {

@@ -16,10 +16,13 @@ final class MapZones implements ZoneSource {
   private final int group;
   private final MapSource maps;
   private final ReplicaTap tap;
+  private final Splitter splitter;
+  private volatile ZoneSet owned = ZoneSet.ALL;
   private long version = -1;
   private ZoneSet wanted = ZoneSet.ALL;
 
-  MapZones(int group, Surroundings node) {
+  MapZones(int group, Surroundings node, Splitter splitter) {
+    this.splitter = splitter;
     this.group = group;
     this.maps = node.directory();
     this.tap = node.tap();
@@ -57,11 +60,17 @@ final class MapZones implements ZoneSource {
 
   @Override
   public void fork(int child, Checkpoint at, Consumer<Changes> childRows) {
-    throw new UnsupportedOperationException("this node cannot clone a group");
+    splitter.fork(group, child, at, childRows);
   }
 
   @Override
   public void owned(long position, ZoneSet zones) {
+    owned = zones;
     tap.owns(group, position, zones);
+  }
+
+  /** Returns the replica's share, as far as it has applied. For any thread. */
+  ZoneSet owned() {
+    return owned;
   }
 }

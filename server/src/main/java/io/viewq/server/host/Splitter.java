@@ -62,14 +62,16 @@ final class Splitter {
    */
   boolean awaitsFork(Topology map, int group) {
     return map.splitOf(group)
-        .filter(
-            split -> {
-              HostedGroup parent = tenants.group(split.parent());
-              boolean hasData = parent != null && parent.replica().peek().logEnd().isPresent();
-              return !(parent != null && parent.hasPassed(split))
-                  && (hasData || !map.showsFounded(group));
-            })
-        .isPresent();
+            .filter(
+                split -> {
+                  HostedGroup parent = tenants.group(split.parent());
+                  boolean hasData = parent != null && parent.replica().peek().logEnd().isPresent();
+                  return !(parent != null && parent.hasPassed(split))
+                      && (hasData || !map.showsFounded(group));
+                })
+            .isPresent()
+        // A restored cluster begins with its backup's children.
+        && node.directory().firstMap().splitOf(group).isEmpty();
   }
 
   Optional<Inheritance> inheritanceOf(Topology map, int group) {

@@ -69,7 +69,7 @@ final class DeadlineChecker extends Checker {
 
   private void check(TaskName task, History.Result result) {
     Operation operation = result.operation();
-    long seenMillis = history.stepAt(operation.group(), result.reply().getPosition()).realMillis();
+    long seenMillis = history.stepAt(operation, result.reply().getPosition()).realMillis();
     long earlyMillis = dueMillis.getOrDefault(task, 0L) - seenMillis;
     require(
         earlyMillis <= GroupTimeChecker.ROUNDING_MILLIS,

@@ -67,7 +67,8 @@ final class ExactlyOnceChecker extends Checker {
       Operation operation = result.operation();
       String zone = operation.request().getZone();
       if (operation.request().hasWrite()) {
-        Place place = new Place(operation.group(), result.reply().getPosition());
+        long position = result.reply().getPosition();
+        Place place = new Place(history.groupAt(operation, position), position);
         require(places.add(place), "two writes share a position", operation, place);
         checkWrite(result);
         if (!result.reply().hasFailure()) {

@@ -3,6 +3,7 @@ package io.viewq.simulator.check;
 import io.viewq.group.Checkpoint;
 import io.viewq.simulator.observe.Observation;
 import io.viewq.simulator.observe.Observation.Delivered;
+import io.viewq.simulator.observe.Observation.Forked;
 import io.viewq.simulator.observe.Observation.ViewDelivered;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,7 +18,12 @@ final class GroupTimeChecker extends Checker {
   /** Allows for clocks that count whole milliseconds. */
   static final long ROUNDING_MILLIS = 5;
 
+  private record Place(int group, long position) {}
+
   private final Map<Integer, Long> provenLagMillis = new HashMap<>();
+
+  /** A group that is split off goes on from what had been proven by then. */
+  private final Map<Place, Long> lagsByEntry = new HashMap<>();
 
   GroupTimeChecker(History history) {
     super(history);
@@ -32,8 +38,12 @@ final class GroupTimeChecker extends Checker {
           when history.isNews(replica, after) -> {
         check(replica.group(), after);
         long lagMillis = history.multicastMillis(messages.getLast()) - after.timeMillis();
-        provenLagMillis.merge(replica.group(), lagMillis, Math::max);
+        lagsByEntry.put(
+            new Place(replica.group(), after.position()),
+            provenLagMillis.merge(replica.group(), lagMillis, Math::max));
       }
+      case Forked(var parent, int child, var first) when history.forkOf(child).isEmpty() ->
+          provenLagMillis.put(child, lagsByEntry.get(new Place(parent.group(), first.position())));
       default -> {}
     }
   }

@@ -2,6 +2,7 @@ package io.viewq.simulator.check;
 
 import static java.util.Objects.requireNonNull;
 
+import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Incarnation;
 import io.viewq.group.View;
@@ -21,8 +22,10 @@ import io.viewq.simulator.observe.Observation;
 import io.viewq.simulator.observe.Observation.Answered;
 import io.viewq.simulator.observe.Observation.Began;
 import io.viewq.simulator.observe.Observation.Delivered;
+import io.viewq.simulator.observe.Observation.Forked;
 import io.viewq.simulator.observe.Observation.Installing;
 import io.viewq.simulator.observe.Observation.Multicast;
+import io.viewq.simulator.observe.Observation.Owns;
 import io.viewq.simulator.observe.Observation.Requested;
 import io.viewq.simulator.observe.Observation.Started;
 import io.viewq.simulator.observe.Observation.Stopped;
@@ -53,7 +56,14 @@ final class History implements Observer {
   record Step(Checkpoint after, long realMillis) {}
 
   /** When an attempt was sent, and how far its group had delivered by then. */
-  record Departure(long realMillis, Checkpoint head) {}
+  record Departure(long realMillis, Checkpoint head) {
+    Departure noLaterThan(Checkpoint split) {
+      return head.position() > split.position() ? new Departure(realMillis, split) : this;
+    }
+  }
+
+  /** A group that was split off, with the zones that it took along. */
+  private record Child(Forked fork, ZoneSet zones) {}
 
   /** An operation and the first result that any node gave for it. */
   record Result(Operation operation, Reply reply) {
@@ -71,7 +81,7 @@ final class History implements Observer {
   /** One operation's fate, as far as replies have told it. */
   static final class Fate {
     final Operation operation;
-    final Departure began;
+    Departure began;
     @Nullable Reply result;
     boolean ruledOut;
 
@@ -96,12 +106,15 @@ final class History implements Observer {
   private final LongSupplier nowMillis;
   private final Set<Fate> bulkFates = new LinkedHashSet<>();
   private final Map<Integer, NavigableMap<Long, Step>> steps = new HashMap<>();
+  private final Map<Integer, Forked> forks = new HashMap<>();
+  private final Map<Integer, Child> children = new TreeMap<>();
   private final Map<Integer, View> stableViews = new HashMap<>();
   private final Map<ReplicaId, Checkpoint> reached = new LinkedHashMap<>();
   private final Map<ReplicaId, Incarnation> incarnations = new HashMap<>();
   private final Set<ReplicaId> running = new HashSet<>();
   private final Map<MessageId, Long> multicastMillis = new HashMap<>();
-  private final Map<Integer, Departure> departures = new HashMap<>();
+  private final Map<Attempt, Departure> departures =
+      new TreeMap<>(Comparator.comparingInt(Attempt::serial));
   private final Map<Integer, Fate> fates = new LinkedHashMap<>();
 
   /** The events that have taken a task from its holder with a reason. */
@@ -121,6 +134,8 @@ final class History implements Observer {
       }
       case Tenured(var replica, long tenure) ->
           incarnations.put(replica, incarnationOf(replica).during(tenure));
+      case Forked fork when forkOf(fork.child()).isEmpty() -> begin(fork);
+      case Owns owns when isFirstOfChild(owns) -> handOver(owns.replica().group(), owns.zones());
       case Stopped(var replica) -> running.remove(replica);
       case Installing(var replica, var checkpoint) -> reached.put(replica, checkpoint);
       case Delivered delivered -> advance(delivered.replica(), delivered.after());
@@ -149,6 +164,59 @@ final class History implements Observer {
     }
   }
 
+  private void begin(Forked fork) {
+    forks.put(fork.child(), fork);
+    long position = fork.first().position();
+    stepsOf(fork.child())
+        .put(
+            position, new Step(fork.first(), stepAt(fork.parent().group(), position).realMillis()));
+  }
+
+  /** What the parent delivered after the split says nothing about the zones that had left. */
+  private void handOver(int child, ZoneSet zones) {
+    Forked fork = forkOf(child).orElseThrow();
+    children.put(child, new Child(fork, zones));
+    departures.replaceAll(
+        (attempt, it) -> groupOf(attempt.operation()) == child ? it.noLaterThan(fork.first()) : it);
+    fates.values().stream()
+        .filter(fate -> groupOf(fate.operation) == child)
+        .forEach(fate -> fate.began = fate.began.noLaterThan(fork.first()));
+  }
+
+  /** Returns the first fork that made the group, if it was split off. */
+  Optional<Forked> forkOf(int child) {
+    return Optional.ofNullable(forks.get(child));
+  }
+
+  /** Whether this is the first word of which zones a split has given to its child. */
+  boolean isFirstOfChild(Owns owns) {
+    int group = owns.replica().group();
+    return owns.position() > 0 && forks.containsKey(group) && !children.containsKey(group);
+  }
+
+  /** Returns the group that has the operation's zone now. */
+  int groupOf(Operation operation) {
+    return groupAt(operation, Long.MAX_VALUE);
+  }
+
+  /** Returns the group that orders that position for the operation's zone. */
+  int groupAt(Operation operation, long position) {
+    int group = operation.group();
+    for (Child child : children.values()) {
+      if (child.fork.parent().group() == group
+          && child.fork.first().position() < position
+          && child.zones.owns(operation.request().getZone())) {
+        group = child.fork.child();
+      }
+    }
+    return group;
+  }
+
+  /** Returns the delivery that covered a position in the operation's zone. */
+  Step stepAt(Operation operation, long position) {
+    return stepAt(groupAt(operation, position), position);
+  }
+
   private void advance(ReplicaId replica, Checkpoint after) {
     reached.put(replica, after);
     if (isNews(replica, after)) {
@@ -158,8 +226,8 @@ final class History implements Observer {
 
   private void depart(Attempt attempt) {
     Operation operation = attempt.operation();
-    Departure departure = new Departure(nowMillis(), head(operation.group()));
-    departures.put(attempt.serial(), departure);
+    Departure departure = new Departure(nowMillis(), head(groupOf(operation)));
+    departures.put(attempt, departure);
     Fate fate = fates.computeIfAbsent(operation.serial(), _ -> new Fate(operation, departure));
     if (Requests.whereOf(operation.request().getWrite()).isPresent()) {
       bulkFates.add(fate);
@@ -222,7 +290,7 @@ final class History implements Observer {
   }
 
   Departure departureOf(Attempt attempt) {
-    return requireNonNull(departures.get(attempt.serial()));
+    return requireNonNull(departures.get(attempt));
   }
 
   Fate fateOf(Operation operation) {

@@ -67,8 +67,9 @@ final class LateCopyChecker extends Checker {
   }
 
   private void check(History.Result result) {
-    int group = result.operation().group();
-    History.Step step = history.stepAt(group, history.fateOf(result.operation()).firstPosition());
+    long position = history.fateOf(result.operation()).firstPosition();
+    int group = history.groupAt(result.operation(), position);
+    History.Step step = history.stepAt(group, position);
     long atMillis =
         placedMillis.getOrDefault(new Place(group, step.after().index()), step.realMillis());
     long ageMillis =

@@ -1,5 +1,7 @@
 package io.viewq.simulator.check;
 
+import static java.util.stream.Collectors.toCollection;
+
 import io.viewq.group.Checkpoint;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Reply;
@@ -8,6 +10,7 @@ import io.viewq.protocol.wire.TaskState;
 import io.viewq.simulator.observe.Observation;
 import io.viewq.simulator.observe.Observation.Answered;
 import io.viewq.simulator.observe.Observation.Delivered;
+import io.viewq.simulator.observe.Observation.Forked;
 import io.viewq.simulator.observe.Observation.Requested;
 import io.viewq.simulator.observe.Observation.ViewDelivered;
 import io.viewq.simulator.observe.Operation;
@@ -66,6 +69,13 @@ final class LeaseChecker extends Checker {
     switch (observation) {
       case Delivered delivered -> noteDelivery(delivered.replica(), delivered.after());
       case ViewDelivered delivered -> noteDelivery(delivered.replica(), delivered.after());
+      case Forked(var parent, int child, var first) ->
+          outages.computeIfAbsent(
+              child,
+              _ ->
+                  outages.getOrDefault(parent.group(), List.of()).stream()
+                      .filter(it -> it.after().position() < first.position())
+                      .collect(toCollection(ArrayList::new)));
       case Requested(var attempt) ->
           touched.addAll(TaskName.allHeldIn(attempt.operation().request()));
       case Answered answered ->
@@ -123,8 +133,9 @@ final class LeaseChecker extends Checker {
     if (lease == null || position <= lease.position || touched.contains(task)) {
       return;
     }
-    long seenMillis = history.stepAt(operation.group(), position).after().timeMillis();
-    for (History.Step outage : outages.getOrDefault(operation.group(), List.of())) {
+    int group = history.groupAt(operation, position);
+    long seenMillis = history.stepAt(group, position).after().timeMillis();
+    for (History.Step outage : outages.getOrDefault(group, List.of())) {
       boolean fellDueInIt =
           lease.position <= outage.after().position()
               && lease.dueMillis > outage.realMillis() + GroupTimeChecker.ROUNDING_MILLIS;

@@ -64,7 +64,7 @@ final class RetryChecker extends Checker {
       require(
           fate.result.equals(result), "a retry got another result", attempt, fate.result, result);
     }
-    Checkpoint ordered = history.stepAt(fate.operation.group(), result.getPosition()).after();
+    Checkpoint ordered = history.stepAt(fate.operation, result.getPosition()).after();
     long ageMillis = history.departureOf(attempt).head().elapsedMillis() - ordered.elapsedMillis();
     require(
         ageMillis <= windowMillis + EXPIRY_GRACE_MILLIS,

@@ -27,11 +27,14 @@ import java.util.function.Predicate;
  * those to what the operator asked for.
  */
 final class RosterChecker extends Checker {
+  /** A parent and its child have the same incarnation on a node. */
+  private record Voter(ReplicaId replica, Incarnation incarnation) {}
+
   private final int size;
   private final Set<Wished> wishes = new HashSet<>();
   private final Map<ReplicaId, Long> heldAsVoter = new HashMap<>();
   private final Map<ReplicaId, Incarnation> admitted = new HashMap<>();
-  private final Set<Incarnation> erased = new HashSet<>();
+  private final Set<Voter> erased = new HashSet<>();
 
   /** An old disk may bring back a replica that was about to depart, or one that was erased. */
   private final Set<NodeId> harmed = new HashSet<>();
@@ -56,7 +59,7 @@ final class RosterChecker extends Checker {
       case Wished wish -> wishes.add(wish);
       case Departed(var replica) when !harmed.contains(replica.node()) -> checkDeparture(replica);
       case Erased(var replica) when admitted.containsKey(replica) ->
-          erased.add(admitted.remove(replica));
+          erased.add(new Voter(replica, admitted.remove(replica)));
       case StateSynced state when !state.admitted().equals(Incarnation.NONE) -> check(state);
       default -> {}
     }
@@ -114,7 +117,8 @@ final class RosterChecker extends Checker {
   private void check(StateSynced state) {
     admitted.put(state.replica(), state.admitted());
     require(
-        !erased.contains(state.admitted()) || harmed.contains(state.replica().node()),
+        !erased.contains(new Voter(state.replica(), state.admitted()))
+            || harmed.contains(state.replica().node()),
         "a replica took up the vote of one that was erased",
         state);
   }

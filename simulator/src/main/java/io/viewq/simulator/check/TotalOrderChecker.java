@@ -1,13 +1,16 @@
 package io.viewq.simulator.check;
 
 import io.viewq.group.Checkpoint;
+import io.viewq.group.log.Mark;
 import io.viewq.simulator.observe.Observation;
 import io.viewq.simulator.observe.Observation.Delivered;
+import io.viewq.simulator.observe.Observation.Forked;
 import io.viewq.simulator.observe.Observation.Installing;
 import io.viewq.simulator.observe.Observation.Started;
 import io.viewq.simulator.observe.Observation.ViewDelivered;
 import io.viewq.simulator.observe.ReplicaId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +30,7 @@ final class TotalOrderChecker extends Checker {
       case ViewDelivered(var replica, var view, var after) -> check(replica, List.of(view), after);
       case Started started -> checkKnown(started.replica(), started.saved());
       case Installing(var replica, var checkpoint) -> checkKnown(replica, checkpoint);
+      case Forked fork -> check(fork);
       default -> {}
     }
   }
@@ -52,6 +56,30 @@ final class TotalOrderChecker extends Checker {
     if (!history.isNews(replica, after)) {
       checkKnown(replica, after);
     }
+  }
+
+  private void check(Forked fork) {
+    Checkpoint first = fork.first();
+    Checkpoint parent = history.stepAt(fork.parent().group(), first.position()).after();
+    require(
+        first.position() == parent.position()
+            && first.timeMillis() == parent.timeMillis()
+            && first.elapsedMillis() == parent.elapsedMillis()
+            && Mark.of(first).epoch().era() == Mark.of(parent).epoch().era(),
+        "a child does not go on from its parent",
+        fork.parent(),
+        parent,
+        first);
+    require(
+        history.forkOf(fork.child()).orElse(fork).first().equals(first),
+        "two replicas made different children",
+        fork.parent(),
+        first);
+    orders.computeIfAbsent(
+        fork.child(),
+        _ ->
+            new ArrayList<>(
+                Collections.nCopies(Math.toIntExact(first.position()), "the parent's")));
   }
 
   private void checkKnown(ReplicaId replica, Checkpoint checkpoint) {

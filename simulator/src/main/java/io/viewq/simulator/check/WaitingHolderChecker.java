@@ -60,10 +60,11 @@ final class WaitingHolderChecker extends Checker {
   private void noteArrival(Attempt attempt) {
     Operation operation = attempt.operation();
     NodeId node = attempt.node();
-    View view = history.head(operation.group()).view().orElse(null);
+    int group = history.groupOf(operation);
+    View view = history.head(group).view().orElse(null);
     if (view != null
         && view.members().contains(node)
-        && running.contains(new ReplicaId(node, operation.group()))) {
+        && running.contains(new ReplicaId(node, group))) {
       arrivals
           .computeIfAbsent(operation.serial(), _ -> new ArrayList<>())
           .add(new Arrival(history.nowMillis(), node, view));
@@ -110,12 +111,13 @@ final class WaitingHolderChecker extends Checker {
   /** Takes the refusal of a command whose claim nothing but a timer has ended. */
   private void check(History.Result refusal, Lease lease) {
     Operation operation = refusal.operation();
-    History.Step decided = history.stepAt(operation.group(), refusal.reply().getPosition());
+    int group = history.groupAt(operation, refusal.reply().getPosition());
+    History.Step decided = history.stepAt(group, refusal.reply().getPosition());
     for (Arrival arrival : arrivals.getOrDefault(operation.serial(), List.of())) {
       require(
           arrival.millis >= lease.dueMillis - GroupTimeChecker.ROUNDING_MILLIS
               || decided.realMillis() - arrival.millis > PURSUIT_MILLIS
-              || !wasWatched(operation.group(), arrival, decided),
+              || !wasWatched(group, arrival, decided),
           "a holder that asked in time lost its task",
           operation,
           "reached " + arrival.node + " " + (lease.dueMillis - arrival.millis) + " ms before");

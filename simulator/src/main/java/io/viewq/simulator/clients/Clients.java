@@ -75,7 +75,7 @@ public final class Clients {
 
   /** Makes a request an operation, of which nothing has been sent yet. */
   public Operation number(Request request) {
-    return new Operation(operations++, groupOf(request.getZone()), request);
+    return new Operation(operations++, cluster.registry().firstGroupOf(request.getZone()), request);
   }
 
   private int groupOf(String zone) {

@@ -90,6 +90,15 @@ public final class EditedRegistry extends Registry {
     };
   }
 
+  /**
+   * Does what {@code viewq zone move} or {@code viewq cluster split} does.
+   *
+   * @throws io.viewq.server.config.ConfigException if the directory refuses
+   */
+  public void split(Change command, boolean force) {
+    change(new Proposal(command, /* dryRun= */ false, force));
+  }
+
   /** Whether that site has its groups. */
   public boolean isSiteOpen() {
     return map.site(setup.sites().added()).isPresent();
@@ -111,8 +120,18 @@ public final class EditedRegistry extends Registry {
   }
 
   @Override
+  public int firstGroupOf(String zone) {
+    int group = groupOf(zone);
+    while (zones.parentOf(group).isPresent()) {
+      group = zones.parentOf(group).orElseThrow();
+    }
+    return group;
+  }
+
+  @Override
   boolean isAtRest() {
     return map.sitesUnderWay().isEmpty()
+        && map.splitsUnderWay().isEmpty()
         && groups().stream().map(map::group).allMatch(Placement::hasArrived);
   }
 
@@ -143,12 +162,17 @@ public final class EditedRegistry extends Registry {
   }
 
   private void change(Change change) {
-    Topology edited =
-        editor.apply(map, new Proposal(change, /* dryRun= */ false, /* force= */ true));
+    change(new Proposal(change, /* dryRun= */ false, /* force= */ true));
+  }
+
+  private void change(Proposal proposal) {
+    Topology edited = editor.apply(map, proposal);
     if (!edited.equals(map)) {
       map = Editor.publish(edited);
       zones = map.zones();
-      world.trace().print("all", () -> "MAP %d after %s".formatted(map.version(), change));
+      world
+          .trace()
+          .print("all", () -> "MAP %d after %s".formatted(map.version(), proposal.change()));
       groups().forEach(group -> world.report(new Wished(group, of(group).wish())));
     }
   }

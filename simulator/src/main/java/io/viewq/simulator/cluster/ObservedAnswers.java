@@ -64,7 +64,7 @@ record ObservedAnswers(Node node, Replicas replicas) implements Replicas {
     public void reply(Reply reply) {
       world.report(new ReplicaAnswered(replica, reply.getPosition()));
       if (reply.getPosition() > 0 && Requests.mayChangeState(request)) {
-        world.report(new Wrote(replica, request.getZone()));
+        world.report(new Wrote(replica, request.getZone(), reply.getPosition()));
       }
       caller.reply(reply);
     }

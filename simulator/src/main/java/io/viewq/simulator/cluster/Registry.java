@@ -19,6 +19,11 @@ public abstract sealed class Registry permits WishedRegistry, EditedRegistry {
 
   public abstract int groupOf(String zone);
 
+  /** Returns the group that had the zone before any split. */
+  public int firstGroupOf(String zone) {
+    return groupOf(zone);
+  }
+
   /** Whether it is going to ask for nothing beyond what {@link #of} shows. */
   abstract boolean isAtRest();
 

@@ -124,6 +124,12 @@ public record Setup(
     return draw(dice).with(3, Sites.draw(dice));
   }
 
+  /** Draws a cluster whose groups are split. Half of them have sites. */
+  public static Setup drawWithSplits(Dice dice) {
+    Setup drawn = dice.chance(0.5) ? drawWithSites(dice) : draw(dice).with(Sites.ONLY_SHARED);
+    return drawn.with(drawn.sites.withSplits(dice.between(1, 4)));
+  }
+
   public Setup with(Sites newSites) {
     return with(size, newSites);
   }
@@ -241,7 +247,9 @@ public record Setup(
 
   /** Returns a number above that of every group that the run can come to have. */
   int groupLimit() {
-    return sites.isEmpty() ? groups : groups + 1 + sites.all().size() * config().groupsOfASite();
+    return sites.isEmpty()
+        ? groups
+        : groups + 1 + sites.all().size() * config().groupsOfASite() + sites.splits();
   }
 
   boolean isPlaced() {
@@ -260,17 +268,23 @@ public record Setup(
     return IntStream.range(0, size).mapToObj(i -> new NodeId((group + i) % size + 1)).toList();
   }
 
-  /** Returns one zone of each shared group, and one of each first site. */
+  /**
+   * Returns one zone of each shared group and of each first site, and more if groups may be split.
+   */
   public List<String> zones() {
-    return Stream.concat(
+    Stream<String> first =
+        Stream.concat(
             IntStream.range(0, groups).mapToObj(this::zoneIn),
-            sites.first().stream().filter(site -> !site.isEmpty()))
+            sites.first().stream().filter(site -> !site.isEmpty()));
+    String site =
+        sites.isEmpty() || sites.first().getFirst().isEmpty() ? "bay" : sites.first().getFirst();
+    return Stream.concat(first, IntStream.range(0, sites.splits()).mapToObj(it -> site + "-" + it))
         .toList();
   }
 
   /** Returns some that no client uses before the added site has its groups. */
   public List<String> zonesOfAddedSite() {
-    return sites.isEmpty() ? List.of() : List.of(sites.added(), sites.added() + "-dock");
+    return sites.added().isEmpty() ? List.of() : List.of(sites.added(), sites.added() + "-dock");
   }
 
   public List<String> allZones() {

@@ -82,6 +82,9 @@ public final class Nemesis {
     if (!cluster.setup().sites().isEmpty()) {
       new SiteFaults(world, campaign, cluster, partitions, this::strike).start();
     }
+    if (cluster.setup().sites().splits() > 0) {
+      world.watch(new SplitFaults(world, cluster, feed, this::strike));
+    }
     takeImage();
     injectNext();
   }

@@ -116,7 +116,7 @@ public sealed interface Observation {
   record Owns(ReplicaId replica, long position, ZoneSet zones) implements Observation {}
 
   /** A replica gave the result of a write or an opening in that zone. */
-  record Wrote(ReplicaId replica, String zone) implements Observation {}
+  record Wrote(ReplicaId replica, String zone, long position) implements Observation {}
 
   /** A node replied. The reply may yet be lost on its way. */
   record Answered(Attempt attempt, Reply reply) implements Observation {

@@ -7,6 +7,7 @@ import io.viewq.protocol.wire.Write;
  * Something that a client wants done, however often it has to ask.
  *
  * @param serial counts a run's operations from 0
+ * @param group the one that had its zone before any split
  */
 public record Operation(int serial, int group, Request request) {
   @Override

@@ -47,13 +47,13 @@ final class OwnerCheckerTest {
 
   @Test
   void aZoneWithStateStays() {
-    run.see(new Wrote(A, "yard-a"));
+    run.see(new Wrote(A, "yard-a", 1));
     run.assertBreaks("zone with state", () -> run.see(new Owns(A, 5, ALL_BUT_YARD)));
   }
 
   @Test
   void onlyOneGroupWritesToAZone() {
-    run.see(new Wrote(A, "yard-a"));
-    run.assertBreaks("two groups wrote", () -> run.see(new Wrote(HEIR, "yard-a")));
+    run.see(new Wrote(A, "yard-a", 1));
+    run.assertBreaks("two groups wrote", () -> run.see(new Wrote(HEIR, "yard-a", 1)));
   }
 }
