@@ -71,7 +71,7 @@ public final class ZoneSets {
       State state =
           site.calledOff()
               ? State.CALLED_OFF
-              : site.awaited().contains(group) ? State.ASKED : State.MADE;
+              : site.awaited().contains(line.getLast()) ? State.ASKED : State.MADE;
       cessions.put(site.name(), new Cession(site.version(), state, keptBy(line, site.keptZones())));
     }
     cessions.keySet().removeIf(site -> !takesFrom(site, home));
