@@ -6,6 +6,7 @@ import io.viewq.simulator.core.Trace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,8 +16,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class SeedsTest {
   static LongStream seeds() {
     long withSites = Outcome.FIRST_SEED_WITH_SITES;
-    return LongStream.concat(
-        LongStream.rangeClosed(1, 100), LongStream.range(withSites, withSites + 12));
+    long withSplits = Outcome.FIRST_SEED_WITH_SPLITS;
+    return Stream.of(
+            LongStream.rangeClosed(1, 100),
+            LongStream.range(withSites, withSites + 12),
+            LongStream.range(withSplits, withSplits + 16))
+        .flatMapToLong(range -> range);
   }
 
   @ParameterizedTest
