@@ -1386,7 +1386,7 @@ components:
     Cause:
       enum:
         [failover, handover, cold_start, full_roster, recovered, founded, resumed, joined, removed,
-         wished, enlisted, seated, released, restored]
+         wished, enlisted, seated, released, restored, split]
 
     Where:
       description: >-
