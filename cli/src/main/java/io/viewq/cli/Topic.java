@@ -13,6 +13,7 @@ import io.viewq.cli.bulk.ImportCommand;
 import io.viewq.cli.cluster.ClusterCommand;
 import io.viewq.cli.cluster.RenewCommand;
 import io.viewq.cli.cluster.RevokeCommand;
+import io.viewq.cli.cluster.SplitCommands;
 import io.viewq.cli.demo.DemoCommand;
 import io.viewq.cli.faults.FaultsCommand;
 import io.viewq.cli.zone.DeviceCommands;
@@ -54,6 +55,7 @@ enum Topic {
       ViewsCommand.class,
       CanStopCommand.class,
       ClusterCommand.class,
+      SplitCommands.ZoneCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
       ResumeCommand.class,

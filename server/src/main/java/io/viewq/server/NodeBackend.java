@@ -11,6 +11,7 @@ import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.server.api.Administration;
 import io.viewq.server.api.Backend;
+import io.viewq.server.api.DiskUse;
 import io.viewq.server.api.NodeVersion;
 import io.viewq.server.api.RecoveryOrder;
 import io.viewq.server.api.RecoveryResult;
@@ -28,7 +29,9 @@ import io.viewq.server.relay.Rerouter;
 import io.viewq.server.relay.Router;
 import io.viewq.server.security.TokenVerifier;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -115,6 +118,14 @@ final class NodeBackend implements Backend {
     int level = node.directory().map().level();
     long behind = host.groups().stream().filter(group -> group.level() < level).count();
     return new NodeVersion(program.version(), program.highestLevel(), level, behind);
+  }
+
+  @Override
+  public DiskUse diskUse() {
+    Map<Integer, Long> groupBytes = new TreeMap<>();
+    host.groups()
+        .forEach(it -> groupBytes.put(it.number(), node.storage().storedBytes(it.number())));
+    return new DiskUse(node.storage().space().spareBytes(), groupBytes);
   }
 
   @Override

@@ -74,7 +74,7 @@ final class NodeMetrics {
     gauge(
         "viewq_groups",
         "The cluster's groups, without the directory. It is 0 until a new node has the map.",
-        () -> Math.max(0, directory.map().groups().size() - 1));
+        () -> directory.map().dataGroups().count());
     gauge(
         "viewq_moves_left",
         "Replicas that have yet to move, in the whole cluster.",

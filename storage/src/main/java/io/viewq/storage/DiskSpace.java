@@ -10,6 +10,11 @@ public interface DiskSpace {
   /** Returns how much more room the disk needs in order not to be low, or 0. */
   long lackingBytes();
 
+  /** Returns how much more the disk can take before it is low. */
+  default long spareBytes() {
+    return lackingBytes() > 0 ? 0 : roomBytes();
+  }
+
   /** See {@link Reserve#shortageAt}. */
   int shortage();
 

@@ -128,6 +128,11 @@ public final class SpaceWatch implements DiskSpace, Closeable {
     return Math.max(0, lowBytes() - roomBytes());
   }
 
+  @Override
+  public long spareBytes() {
+    return Math.max(0, roomBytes() - lowBytes());
+  }
+
   /** Sees to it that a full disk does not hold that drop of a group up. */
   void makeWayFor(CompletableFuture<Void> drop) {
     dropsUnderWay.incrementAndGet();

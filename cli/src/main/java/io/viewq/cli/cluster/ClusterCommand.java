@@ -5,7 +5,7 @@ import picocli.CommandLine.Command;
 /** {@code viewq cluster}. */
 @Command(
     name = "cluster",
-    description = "Adds, drains, removes and replaces nodes, with no downtime.",
+    description = "Adds, drains, removes and replaces nodes, and splits groups, with no downtime.",
     subcommands = {
       MapCommands.ShowCommand.class,
       ArrivalCommands.AddCommand.class,
@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
       MoveCommands.RemoveCommand.class,
       MoveCommands.RebalanceCommand.class,
       UpgradeCommand.class,
+      SplitCommands.HalveCommand.class,
       MapCommands.WaitCommand.class,
       MapCommands.RecoverCommand.class,
       FoundCommand.class,

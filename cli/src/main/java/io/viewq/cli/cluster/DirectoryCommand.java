@@ -24,13 +24,14 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import picocli.CommandLine.Mixin;
 
 /** A command that deals with a cluster's directory. */
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 abstract class DirectoryCommand implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
-  private static final Duration POLL = Duration.ofMillis(500);
+  static final Duration POLL = Duration.ofMillis(500);
 
   /** Progress is shown at most this often, and at least ten times less often. */
   private static final Duration LINE_INTERVAL = Duration.ofSeconds(2);
@@ -152,10 +153,16 @@ abstract class DirectoryCommand implements Callable<Integer> {
   /** Shows the moves' progress, from that version of the map on, until all are over. */
   Topology awaitSettled(DirectoryClient directory, long version)
       throws IOException, InterruptedException {
+    return awaitSettled(directory, version, Topology::isSettled);
+  }
+
+  /** The same, until those that matter are over. */
+  Topology awaitSettled(DirectoryClient directory, long version, Predicate<Topology> isOver)
+      throws IOException, InterruptedException {
     MapPage page = directory.map(version);
     String shown = "";
     Instant shownAt = Instant.MIN;
-    while (!page.map().isSettled()) {
+    while (!isOver.test(page.map())) {
       String line = MapText.progress(page.map());
       Duration due = line.equals(shown) ? LINE_INTERVAL.multipliedBy(10) : LINE_INTERVAL;
       if (Instant.now().isAfter(shownAt.plus(due))) {

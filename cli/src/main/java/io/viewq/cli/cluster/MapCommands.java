@@ -42,6 +42,10 @@ final class MapCommands {
     private static void print(PrintWriter out, Topology map, Table roles) {
       out.printf("Version %d of the map. %s%n%n", map.version(), MapText.progress(map));
       MapText.nodes(out, map);
+      if (!map.splits().isEmpty()) {
+        out.println();
+        MapText.splits(out, map);
+      }
       MapText.moves(out, map);
       out.println();
       roles.print(out);

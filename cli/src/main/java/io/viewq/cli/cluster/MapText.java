@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.joining;
 import io.viewq.cli.text.Table;
 import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
+import io.viewq.server.topology.Descent;
+import io.viewq.server.topology.GroupSplit;
 import io.viewq.server.topology.Member;
 import io.viewq.server.topology.Placement;
 import io.viewq.server.topology.PlannedSite;
@@ -33,6 +35,10 @@ final class MapText {
     return "Replicas left to move: %d. Groups that are moving: %d."
             .formatted(map.movesLeft(), underWay)
         + map.unfinishedSites().stream().map(site -> stepOf(site, map)).collect(joining())
+        + map.splitsUnderWay().stream()
+            .limit(NAMES_LISTED)
+            .map(split -> stepOf(split, map))
+            .collect(joining())
         + (absent.isEmpty() ? "" : " Waiting for %s to start.".formatted(list(absent)));
   }
 
@@ -42,6 +48,28 @@ final class MapText {
         ? " The new site %s begins once all its nodes run.".formatted(site)
         : " The new site %s waits for groups %s to give up its zones."
             .formatted(site, list(awaited));
+  }
+
+  private static String stepOf(GroupSplit split, Topology map) {
+    List<NodeId> copying =
+        map.replicasOf(split.parent()).stream().filter(it -> !split.copied().contains(it)).toList();
+    return split.isDecided() || copying.isEmpty()
+        ? " Group %d is handing zones to the new group %d.".formatted(split.parent(), split.child())
+        : " Group %d is being copied on %s.".formatted(split.parent(), list(copying));
+  }
+
+  /** Lists the groups that have been split off others. */
+  static void splits(PrintWriter out, Topology map) {
+    Table table = new Table("GROUP", "SPLIT-OFF", "SITE", "NODES", "ZONES");
+    for (GroupSplit split : map.splits()) {
+      table.row(
+          split.child(),
+          split.parent(),
+          split.site(),
+          list(map.group(split.child()).target()),
+          Descent.of(map, split.child()).namedZones().map(MapText::list).orElse("about half"));
+    }
+    table.withoutEmpty("SITE").print(out);
   }
 
   static void nodes(PrintWriter out, Topology map) {

@@ -16,6 +16,7 @@ import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.server.SystemClock;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
@@ -111,6 +112,11 @@ public interface Backend {
   default NodeVersion version() {
     Program program = Program.CURRENT;
     return new NodeVersion(program.version(), program.highestLevel(), program.highestLevel(), 0);
+  }
+
+  /** Measures the data disk. It may block for a moment. */
+  default DiskUse diskUse() {
+    return new DiskUse(0, Map.of());
   }
 
   /** Whether a load balancer should send requests here: some of them can be served. */

@@ -42,7 +42,7 @@ public record Descent(Topology map, List<Integer> line) {
   }
 
   /** Returns all the group's zones, if it has only some that were moved by name. */
-  Optional<List<String>> namedZones() {
+  public Optional<List<String>> namedZones() {
     return inherited().reversed().stream()
         .filter(split -> isChildIn(split) && !split.zones().isEmpty())
         .findFirst()

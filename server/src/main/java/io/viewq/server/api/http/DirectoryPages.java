@@ -31,7 +31,7 @@ import tools.jackson.databind.exc.UnrecognizedPropertyException;
 /** The paths with which operators read and change the cluster's map. */
 final class DirectoryPages {
   private static final String CHANGES =
-      "Send {change: {action, ...}, dry_run?, force?}, where `action` is add, drain, undrain, remove, replace, rebalance, revoke or upgrade.";
+      "Send {change: {action, ...}, dry_run?, force?}, where `action` is add, drain, undrain, remove, replace, rebalance, move_zones, split, revoke or upgrade.";
 
   private static final int GROUPS_NAMED = 10;
 
@@ -148,8 +148,6 @@ final class DirectoryPages {
       Body given = TopologyJson.MAPPER.readValue(body, Body.class);
       if (given == null
           || given.change() instanceof Change.Report
-          || given.change() instanceof Change.MoveZones
-          || given.change() instanceof Change.Halve
           || (given.change() instanceof Change.Upgrade(var programs) && !programs.isEmpty())) {
         throw InvalidRequestException.invalid(CHANGES);
       }

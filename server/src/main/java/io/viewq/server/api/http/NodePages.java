@@ -131,6 +131,20 @@ final class NodePages {
                         .put("arrival_obstacle", backend.arrivalObstacle().orElse(""))));
   }
 
+  CompletableFuture<Response> disk() {
+    return inTime(
+        CompletableFuture.supplyAsync(backend::diskUse),
+        use ->
+            Response.ok(
+                json ->
+                    json.put("spare_bytes", use.spareBytes())
+                        .objects(
+                            "groups",
+                            List.copyOf(use.groupBytes().entrySet()),
+                            (out, it) ->
+                                out.put("group", it.getKey()).put("bytes", it.getValue()))));
+  }
+
   CompletableFuture<Response> checkup() {
     return inTime(
         backend.findTrouble(),
