@@ -3,6 +3,7 @@ package io.viewq.dispatch;
 import io.viewq.dispatch.holders.HolderWaits;
 import io.viewq.dispatch.holders.Intake;
 import io.viewq.dispatch.levels.Program;
+import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.tasks.EntryLimits;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Three dispatchers on a perfect total order, whose links a test can stall. {@code a} is the
@@ -53,6 +55,7 @@ final class FakeGroup implements Clock {
   private final List<Entry> log = new ArrayList<>();
   private List<Checkpoint.DeliveredView> views = List.of();
   private Epoch epoch = Epoch.NONE;
+  private final int groupNumber;
   private long position;
   private long groupMillis;
 
@@ -70,10 +73,11 @@ final class FakeGroup implements Clock {
 
   /** Makes a group whose replica {@code a} shares its node's memory with other groups. */
   FakeGroup(RequestMemory memoryOfA) {
-    this(memoryOfA, DispatchConfig.KEEP_EVENTS_MILLIS);
+    this(memoryOfA, DispatchConfig.KEEP_EVENTS_MILLIS, 7);
   }
 
-  private FakeGroup(RequestMemory memoryOfA, long keepEventsMillis) {
+  private FakeGroup(RequestMemory memoryOfA, long keepEventsMillis, int groupNumber) {
+    this.groupNumber = groupNumber;
     a = new Node(1, 1 << 20, memoryOfA, keepEventsMillis);
     b = new Node(2, 64 << 20, plenty(), keepEventsMillis);
     c = new Node(3, 0, plenty(), keepEventsMillis);
@@ -81,7 +85,38 @@ final class FakeGroup implements Clock {
   }
 
   static FakeGroup keepingEventsFor(Duration time) {
-    return new FakeGroup(plenty(), time.toMillis());
+    return new FakeGroup(plenty(), time.toMillis(), 7);
+  }
+
+  /**
+   * Returns a clone with the next number, which goes on from the stores as they are, with those
+   * rows.
+   */
+  FakeGroup fork(Consumer<Changes> childRows) {
+    FakeGroup child = new FakeGroup(plenty(), DispatchConfig.KEEP_EVENTS_MILLIS, groupNumber + 1);
+    Checkpoint at = b.store.checkpoint();
+    child.log.addAll(log.subList(0, Math.toIntExact(at.index())));
+    child.position = at.position();
+    child.groupMillis = groupMillis;
+    child.epoch = epoch;
+    for (Node node : child.nodes) {
+      Restore restore = node.store.restore(at);
+      try (Snapshot snapshot = b.store.snapshot()) {
+        copy(snapshot, restore);
+      }
+      restore.commit().join();
+      node.store.write(at, childRows);
+      node.start();
+    }
+    child.resume(0, 0);
+    return child;
+  }
+
+  private static void copy(Snapshot snapshot, Restore restore) {
+    Optional<byte[]> next = snapshot.next().join();
+    for (; next.isPresent(); next = snapshot.next().join()) {
+      restore.write(next.get()).join();
+    }
   }
 
   private static RequestMemory plenty() {
@@ -221,7 +256,7 @@ final class FakeGroup implements Clock {
       config =
           new DispatchConfig(
               42,
-              7,
+              groupNumber,
               RETRY_WINDOW_MILLIS,
               DAY_MILLIS,
               EntryLimits.DEFAULT,
@@ -287,10 +322,7 @@ final class FakeGroup implements Clock {
     CompletableFuture<Void> rebuildFrom(Node donor) {
       try (Snapshot snapshot = donor.dispatcher.snapshot().join()) {
         Restore restore = dispatcher.restore(snapshot.checkpoint()).join();
-        Optional<byte[]> chunk = snapshot.next().join();
-        for (; chunk.isPresent(); chunk = snapshot.next().join()) {
-          restore.write(chunk.get()).join();
-        }
+        copy(snapshot, restore);
         hearing = false;
         era++;
         CompletableFuture<Void> done =

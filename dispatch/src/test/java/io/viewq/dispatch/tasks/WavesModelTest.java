@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.MessageLite;
 import io.viewq.dispatch.store.Table;
 import io.viewq.dispatch.tasks.ReferenceZone.Item;
+import io.viewq.dispatch.zones.Lineage;
+import io.viewq.dispatch.zones.Split;
+import io.viewq.dispatch.zones.SplitHistory;
+import io.viewq.dispatch.zones.ZoneSet;
+import io.viewq.protocol.ZoneChoice;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Claims;
@@ -16,6 +21,7 @@ import io.viewq.protocol.wire.GetTag;
 import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Recalled;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Reply;
@@ -99,6 +105,63 @@ class WavesModelTest {
   @MethodSource("seeds")
   void replicasAgreeOnAnyMixOfOperationsWhichLeavesNothingBehind(long seed) {
     begin(seed);
+    applyAnyMix();
+    finishJobs();
+    assertThat(harried.board.eventDigest()).isEqualTo(calm.board.eventDigest());
+    cancelEverything();
+    for (TestBoard board : List.of(calm, harried)) {
+      board.pass(3 * KEEP_MILLIS);
+      board.writeBack();
+      assertThat(board.store.contents(Table.ROWS)).noneMatch(row -> row.startsWith("6"));
+      assertThat(board.store.contents(Table.INDEXES))
+          .noneMatch(row -> row.startsWith("6") || row.startsWith("50") || row.startsWith("7"));
+    }
+  }
+
+  /** Jobs and timers are left running, and go on beside the purge. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aZoneThatIsSplitOffAmidAnyMixIsNeverSeenAndLeavesNothingBehind(long seed) {
+    begin(seed);
+    applyAnyMix();
+    Split split = new Split(1, new ZoneChoice(List.of("zone"), 0), /* isChild= */ false, 0);
+    SplitHistory splits =
+        new SplitHistory(
+            ZoneSet.ALL.with(split),
+            Lineage.NONE.withChild(new Lineage.Point(0, 0, calm.board.eventsEnd())));
+    calm.zone = "";
+    String present = calm.read(ReadEvents.newBuilder().setAfter("now")).getEvents().getNext();
+
+    for (TestBoard board : List.of(calm, harried)) {
+      board.board.noteSplits(splits);
+      board.board.beginPurge();
+    }
+    while (calm.board.taskCount() > 0) {
+      assertThat(calm.board.nextTimerMillis()).isZero();
+      runTimers(random.nextInt(500));
+      harried.restart();
+      harried.board.noteSplits(splits);
+      assertThat(harried.board.taskCount()).isEqualTo(calm.board.taskCount());
+      assertThat(harried.board.stranded()).isEqualTo(Stranded.NONE);
+    }
+
+    assertThat(harried.board.eventDigest()).isEqualTo(calm.board.eventDigest());
+    assertThat(calm.read(ReadEvents.newBuilder().setAfter(present)).getEvents().getEventsList())
+        .isEmpty();
+    for (TestBoard board : List.of(calm, harried)) {
+      board.pass(0);
+      board.pass(3 * KEEP_MILLIS);
+      board.writeBack();
+      // Tags from 0x20 are those of queues, holders, locks, pages, jobs, tags and steps.
+      assertThat(board.store.contents(Table.ROWS))
+          .noneMatch(row -> row.matches("(?s)(10|[2-7]).*"));
+      assertThat(board.store.contents(Table.INDEXES)).noneMatch(row -> row.matches("(?s)[2-7].*"));
+      assertThat(board.store.contents(Table.RUNS)).isEmpty();
+      assertThat(board.store.contents(Table.PAYLOADS)).isEmpty();
+    }
+  }
+
+  private void applyAnyMix() {
     for (int step = 0; step < STEPS; step++) {
       switch (random.nextInt(30)) {
         case 0 -> apply(Cancel.newBuilder().setWhere(where()));
@@ -114,16 +177,6 @@ class WavesModelTest {
         case 5, 6, 7, 8, 9, 10 -> runTimers(random.nextInt(50));
         default -> applyWithSteps(tagged(commands.next()));
       }
-    }
-    finishJobs();
-    assertThat(harried.board.eventDigest()).isEqualTo(calm.board.eventDigest());
-    cancelEverything();
-    for (TestBoard board : List.of(calm, harried)) {
-      board.pass(3 * KEEP_MILLIS);
-      board.writeBack();
-      assertThat(board.store.contents(Table.ROWS)).noneMatch(row -> row.startsWith("6"));
-      assertThat(board.store.contents(Table.INDEXES))
-          .noneMatch(row -> row.startsWith("6") || row.startsWith("50") || row.startsWith("7"));
     }
   }
 

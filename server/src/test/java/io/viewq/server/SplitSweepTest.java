@@ -1,0 +1,103 @@
+package io.viewq.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.Clock;
+import io.viewq.protocol.ZoneChoice;
+import io.viewq.protocol.ZoneTable;
+import io.viewq.protocol.wire.Found;
+import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Search;
+import io.viewq.server.loop.Budget;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Searches made-up groups that are split between any two of their answers. */
+class SplitSweepTest {
+  private static final List<String> ZONES =
+      IntStream.range(100, 160).mapToObj(number -> "z" + number).toList();
+
+  private final Random random = new Random(1);
+  private final List<ZoneTable.Child> children = new ArrayList<>();
+
+  @Test
+  void eachZoneIsListedOnce() throws Exception {
+    for (int run = 0; run < 200; run++) {
+      children.clear();
+      List<String> listed = new ArrayList<>();
+      Found page = Found.newBuilder().setNext("0").build();
+      while (page.hasNext()) {
+        page =
+            sweep(
+                this::table,
+                Search.newBuilder().setAfter(page.getNext()).setLimit(1 + random.nextInt(9)));
+        page.getQueuesList().forEach(queue -> listed.add(queue.getZone()));
+      }
+
+      assertThat(listed).containsExactlyInAnyOrderElementsOf(ZONES);
+    }
+  }
+
+  @Test
+  void aNodeThatHasNotHeardOfASplitSaysThatTheListIsIncomplete() throws Exception {
+    split(1);
+
+    assertThat(sweep(() -> ZoneTable.of(2), Search.newBuilder()).getUnavailableGroupsList())
+        .contains(1);
+  }
+
+  private Found sweep(Supplier<ZoneTable> known, Search.Builder search)
+      throws InterruptedException {
+    RecordingCaller caller = new RecordingCaller();
+    new Sweep(
+            Request.newBuilder().setSearch(search).build(),
+            caller,
+            known,
+            this::answer,
+            new Budget(1 << 20),
+            Clock.following(() -> 0))
+        .begin();
+    return caller.await().getFound();
+  }
+
+  private ZoneTable table() {
+    return new ZoneTable(2, Map.of(), Map.of(), children);
+  }
+
+  private void split(int parent) {
+    int number = 3 + children.size();
+    children.add(new ZoneTable.Child(number, parent, new ZoneChoice(List.of(), number), "", true));
+  }
+
+  private void answer(ValidRequest request, Caller caller) {
+    Search part = request.request().getSearch();
+    ZoneTable table = table();
+    List<String> left =
+        ZONES.stream()
+            .filter(
+                zone ->
+                    table.groupOf(zone) == part.getGroup() && zone.compareTo(part.getAfter()) >= 0)
+            .toList();
+    Found.Builder found = Found.newBuilder().setChildren(table.childrenOf(part.getGroup()).size());
+    left.stream()
+        .limit(part.getLimit())
+        .forEach(zone -> found.addQueues(QueueInfo.newBuilder().setZone(zone)));
+    left.stream().skip(part.getLimit()).findFirst().ifPresent(found::setNext);
+    if (random.nextInt(3) == 0) {
+      split(
+          random.nextBoolean()
+              ? part.getGroup()
+              : table.groups().get(random.nextInt(table.groups().size())));
+    }
+    caller.reply(Reply.newBuilder().setFound(found).build());
+  }
+}
