@@ -41,6 +41,7 @@ final class Reports {
   static void write(DataOutputStream out, Sample sample) throws IOException {
     out.writeInt(sample.device());
     out.writeInt(sample.group());
+    out.writeInt(sample.zoneHash());
     out.writeByte(VERBS.indexOf(sample.verb()));
     out.writeBoolean(sample.empty());
     out.writeBoolean(sample.replayed());
@@ -60,6 +61,7 @@ final class Reports {
       observer.accept(
           new Sample(
               device,
+              in.readInt(),
               in.readInt(),
               VERBS.get(in.readByte()),
               in.readBoolean(),

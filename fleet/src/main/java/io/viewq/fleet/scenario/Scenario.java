@@ -40,6 +40,7 @@ public enum Scenario {
   DEDUP_GROWTH(new DedupGrowth(), 1, "30m"),
   REBUILD(new Rebuild(), 1, "30s"),
   GROW(new Grow(), 1, "30m"),
+  ZONE_MOVE(new ZoneMove(), 1, "20s"),
   OVERLOAD(new Overload(), 1, "1m"),
   WAVE(new Wave(), 3, "1s"),
   RECALL(new Recall(), 3, "1s"),

@@ -93,6 +93,7 @@ public final class PythonDevices implements Waiters, AutoCloseable {
         new Sample(
             device,
             group,
+            /* zoneHash= */ 0,
             Verb.valueOf(words[1]),
             /* empty= */ false,
             /* replayed= */ false,

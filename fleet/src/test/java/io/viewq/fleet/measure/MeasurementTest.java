@@ -29,6 +29,6 @@ class MeasurementTest {
 
   private static Sample claim(long dueMillis, long answeredMillis) {
     return new Sample(
-        0, 0, Operation.Verb.CLAIM, false, false, dueMillis * MILLI, answeredMillis * MILLI);
+        0, 0, 0, Operation.Verb.CLAIM, false, false, dueMillis * MILLI, answeredMillis * MILLI);
   }
 }

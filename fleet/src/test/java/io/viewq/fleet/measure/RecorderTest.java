@@ -28,6 +28,6 @@ class RecorderTest {
   }
 
   private static Sample claim(int group, long dueNanos, long answeredNanos) {
-    return new Sample(0, group, Verb.CLAIM, false, false, dueNanos, answeredNanos);
+    return new Sample(0, group, 0, Verb.CLAIM, false, false, dueNanos, answeredNanos);
   }
 }

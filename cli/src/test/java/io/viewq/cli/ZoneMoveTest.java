@@ -1,0 +1,89 @@
+package io.viewq.cli;
+
+import static io.viewq.cli.InProcessCluster.succeed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import tools.jackson.databind.JsonNode;
+
+/** Zones get new groups in a running cluster. */
+@Tag("slow")
+@Timeout(180)
+class ZoneMoveTest extends InProcessClusterScenario {
+  @Test
+  void aZoneMovesToAnotherSiteWithItsTasksAndCursorsAndThenWorksThereAlone() throws Exception {
+    serve(2, "--replicas=1", "--groups=1", "--site-groups=1", "--sites=east,west");
+    List.of("east-a", "east-b").forEach(cluster::enqueue);
+    List<String> feeds =
+        List.of(
+            "/v1/zones/east-a/events?after=",
+            "/v1/events?zone_prefix=east-&after=",
+            "/v1/events?after=");
+    List<String> reads = new ArrayList<>();
+    for (String feed : feeds) {
+      reads.add(feed + cluster.get(1, feed + "now").get("next").asString());
+    }
+    cluster.enqueue("east-a");
+    String present = cluster.get(2, "/v1/events?after=now").get("next").asString();
+    FutureTask<JsonNode> waiting =
+        new FutureTask<>(() -> cluster.get(2, "/v1/events?wait_ms=60000&after=" + present));
+    Thread.ofVirtual().start(waiting);
+
+    assertThat(succeed(cluster.viewq("zone move east-a --site=west")).out())
+        .containsPattern("east-a +4 +west +n2");
+    cluster.enqueue("east-a");
+
+    assertThat(succeed(cluster.viewq("zone move east-a --site=west")).out())
+        .contains("Nothing was changed");
+    assertThat(cluster.get(1, "/v1/zones/east-a").get("site").asString()).isEqualTo("west");
+    assertThat(cluster.get(1, "/v1/queues").get("queues")).hasSize(2);
+    assertThat(waiting.get().path("events")).hasSize(1);
+    for (String read : reads) {
+      assertThat(cluster.get(2, read).path("events")).as(read).hasSize(2);
+    }
+    cluster.crash(1, 2);
+    cluster.start(2);
+    assertThat(cluster.readyIn("east-a", 2)).isEqualTo(3);
+  }
+
+  @Test
+  void aSplitHalvesTheZonesInUseAndIsRepeatedOnlyOnRequest() throws Exception {
+    serve(3, "--groups=1");
+    List<String> zones = IntStream.range(0, 4).mapToObj(number -> "zone" + number).toList();
+    zones.forEach(cluster::enqueue);
+
+    succeed(cluster.viewq("cluster split 0"));
+    assertThat(succeed(cluster.viewq("cluster split 0")).out()).contains("--again");
+    succeed(cluster.viewq("cluster split 0 --again"));
+
+    cluster.crash(1, 2, 3);
+    cluster.start(2, 3);
+    for (String zone : zones) {
+      assertThat(cluster.readyIn(zone, 2)).isOne();
+    }
+    assertThat(zones).map(cluster.mapAt(2).zones()::groupOf).containsExactlyInAnyOrder(0, 2, 2, 3);
+  }
+
+  @Test
+  void aMoveWithoutOneOfItsReplicasNeedsForce() throws Exception {
+    serve(3, "--groups=1");
+    cluster.enqueue("dock");
+    cluster.crash(3);
+
+    Outcome refused = cluster.viewq("zone move dock");
+    assertThat(refused.exitCode()).isEqualTo(ExitCode.REFUSED.number());
+    assertThat(refused.err()).contains("n3", "--force");
+    assertThat(cluster.mapAt(1).splits()).isEmpty();
+
+    succeed(cluster.viewq("zone move dock --force"));
+    assertThat(cluster.readyIn("dock", 1)).isOne();
+    cluster.start(3);
+    cluster.awaitReady();
+  }
+}
