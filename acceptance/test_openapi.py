@@ -249,7 +249,9 @@ class OpenApiTest(unittest.TestCase):
             add = {"action": "add", "nodes": [{"address": "127.0.0.1:1100", "site": "wh03"}]}
             self.call("changeCluster", {"change": add, "dry_run": True})
             cluster.add_site("wh02")
-            self.call("getMap")
+            move = {"change": {"action": "move_zones", "zones": ["wh01"], "site": "wh02"}}
+            eventually(lambda: "map" in self.call("changeCluster", move))
+            eventually(lambda: "decided" in str(self.call("getMap")))
 
     def tour_a_revocation(self) -> None:
         with Cluster(1, "--secure") as cluster, patch.object(self, "cluster", cluster):

@@ -987,6 +987,31 @@ paths:
               schema: { $ref: "#/components/schemas/History" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/node/disk:
+    get:
+      tags: [Inspection]
+      operationId: getDisk
+      summary: Read what the node's data disk has, and can still take
+      responses:
+        "200":
+          description: Commands that move zones read it first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [spare_bytes, groups]
+                properties:
+                  spare_bytes: { type: integer, description: How much may be added before enqueues are refused. }
+                  groups:
+                    type: array
+                    items:
+                      type: object
+                      required: [group, bytes]
+                      properties:
+                        group: { type: integer }
+                        bytes: { type: integer, description: An estimate. }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/node/report:
     get:
       tags: [Inspection]
@@ -1144,6 +1169,8 @@ paths:
         | `drain`, `undrain`, `remove` | `nodes: [NAME]` |
         | `replace` | `node`, `address` |
         | `rebalance`, `upgrade` | |
+        | `move_zones` | `zones: [NAME]`, `site?`. Unlike `viewq zone move`, it does not check the disks' room |
+        | `split` | `group`; `earlier?`, how often it has been halved before; `salt?`, which picks the half. Likewise |
         | `revoke` | `tokens: [ID]` |
       requestBody:
         required: true
@@ -1703,8 +1730,26 @@ components:
                     type: array
                     items: { type: integer }
                   kept_zones: { type: object }
+            splits:
+              description: Each that has ever begun. One is over once its child is `founded`.
+              type: array
+              items:
+                type: object
+                required: [version, parent, child, zones, salt, site, stage, copied]
+                properties:
+                  version: { type: integer }
+                  parent: { type: integer }
+                  child: { type: integer }
+                  zones:
+                    description: Those that the child takes. If there are none, it takes the half that `salt` picks.
+                    type: array
+                    items: { type: string }
+                  salt: { type: integer }
+                  site: { type: string }
+                  stage: { enum: [copying, decided] }
+                  copied: { $ref: "#/components/schemas/Nodes" }
             groups:
-              description: "By number: the shared groups, the directory, and each site's."
+              description: "By number: the shared groups, the directory, and those of sites and splits."
               type: array
               items:
                 type: object

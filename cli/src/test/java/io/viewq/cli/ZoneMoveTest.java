@@ -3,6 +3,7 @@ package io.viewq.cli;
 import static io.viewq.cli.InProcessCluster.succeed;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.cli.CommandTest.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;

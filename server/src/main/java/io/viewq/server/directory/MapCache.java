@@ -6,6 +6,7 @@ import io.viewq.group.NodeId;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.NodeConfig;
+import io.viewq.server.topology.GroupSplit;
 import io.viewq.server.topology.Member;
 import io.viewq.server.topology.Site;
 import io.viewq.server.topology.Topology;
@@ -122,7 +123,7 @@ public final class MapCache implements Supplier<Topology> {
     }
     Topology offered = unpack(content.map());
     program.requireKnown(offered.level());
-    if (losesOwnSite(offered) || !isRecentEnough(offered)) {
+    if (losesOwnSite(offered) || losesOwnSplit(offered) || !isRecentEnough(offered)) {
       return false;
     }
     Topology before = map;
@@ -257,6 +258,28 @@ public final class MapCache implements Supplier<Topology> {
           "%s is %s in node.toml, but the cluster was created with %s; set it back"
               .formatted(setting, given, created));
     }
+  }
+
+  /** A recovered directory may lack a split, whose parent would never take the zones back. */
+  private boolean losesOwnSplit(Topology offered) {
+    List<Integer> lost =
+        map.decidedSplits().stream()
+            .filter(own -> map.group(own.child()).assignment().names(self))
+            .filter(
+                own ->
+                    offered
+                        .splitOf(own.child())
+                        .filter(it -> it.isDecided() && it.version() == own.version())
+                        .isEmpty())
+            .map(GroupSplit::child)
+            .toList();
+    if (!lost.isEmpty()) {
+      LOG.error(
+          "version {} of the cluster's map lacks this node's groups {}, so the node keeps its own. See \"Limits\" in docs/moving-zones.md",
+          offered.version(),
+          lost);
+    }
+    return !lost.isEmpty();
   }
 
   /** A directory that was recovered from old maps may lack a site that serves. That goes on. */
