@@ -24,7 +24,6 @@ record Applying(
     RequestMemory admitted,
     Alarms deadlines,
     HolderWaits holders,
-    KnownZones zones,
     LongAdder requests) {
   Applying(HostThreads threads, MemoryPlan memory, int groups, KnownZones zones, Clock clock) {
     this(
@@ -36,7 +35,6 @@ record Applying(
             memory.largeInFlightBytes()),
         threads.deadlines(),
         new HolderWaits(clock, zones),
-        zones,
         new LongAdder());
   }
 }

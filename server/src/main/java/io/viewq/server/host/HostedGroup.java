@@ -4,7 +4,6 @@ import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.DispatchConfig;
 import io.viewq.dispatch.Dispatcher;
 import io.viewq.dispatch.Unconfirmed;
-import io.viewq.dispatch.holders.HolderWaits;
 import io.viewq.dispatch.tasks.Stranded;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Checkpoint;
@@ -17,7 +16,6 @@ import io.viewq.server.loop.Budget;
 import io.viewq.server.loop.Strand;
 import io.viewq.server.loop.Workers.Haste;
 import io.viewq.server.topology.GroupSplit;
-import io.viewq.server.topology.SiteNodes;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
@@ -80,19 +78,8 @@ public final class HostedGroup {
     dispatcher.setLevelSource(level);
     this.zones = zones;
     dispatcher.setZoneSource(zones);
-    // Another site's failures must not hold up this one's requeues, though its nodes are
-    // neighbours.
-    HolderWaits holders = applying.holders();
-    SiteNodes near =
-        applying
-            .zones()
-            .get()
-            .siteOf(group)
-            .map(site -> new SiteNodes(site, node.directory()::map))
-            .orElse(null);
     dispatcher.setRequeueLag(
-        () ->
-            near == null ? holders.requeueLagMillis(group) : holders.requeueLagMillis(group, near));
+        new RequeueLag(group, applying.holders(), node.directory()::map, node.clock()));
     node.directory().revocations().ifPresent(dispatcher::setRevocationSource);
     this.toDispatcher =
         new ToDispatcher(dispatcher, strand, thread.loop().output(), views, flushes, standing);
