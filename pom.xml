@@ -294,6 +294,9 @@
               <compilerArgs>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
+                <!-- Otherwise the first message of each kind is linked just when a failure calls for
+                     it, and costs the method around it its compiled code. -->
+                <arg>-XDstringConcat=inline</arg>
                 <!-- Each compiler lives for seconds, too short for the optimising JIT to pay. -->
                 <arg>-J-XX:TieredStopAtLevel=1</arg>
                 <arg>-J-XX:+UseParallelGC</arg>

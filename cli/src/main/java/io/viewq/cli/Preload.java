@@ -10,9 +10,11 @@ import io.viewq.storage.NodeStorage;
 import java.io.File;
 import java.io.IOException;
 import java.net.URISyntaxException;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.jar.JarFile;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -26,6 +28,12 @@ final class Preload {
 
   /** With fewer, the threads would only take turns. */
   private static final int LEAST_CORES = 3;
+
+  /** The first links the flush's code, and so many have it compiled, which is six times as fast. */
+  private static final int REHEARSALS = 24;
+
+  /** The later ones should not compete with the node's start. */
+  private static final Duration REHEARSAL_GAP = Duration.ofSeconds(1);
 
   private static volatile CompletableFuture<?> libraries = CompletableFuture.completedFuture(null);
 
@@ -67,7 +75,14 @@ final class Preload {
     } catch (ClassNotFoundException e) {
       throw damaged(e);
     }
-    var _ = inBackground(() -> Rehearsal.play(new SplittableRandom(1)));
+    var _ = inBackground(Preload::rehearse);
+  }
+
+  private static void rehearse() {
+    for (int round = 0; round < REHEARSALS; round++) {
+      var _ = Rehearsal.play(new SplittableRandom(1));
+      LockSupport.parkNanos(REHEARSAL_GAP.toNanos());
+    }
   }
 
   /** A failure is left for the thread that needs the code, which meets it too and reports it. */
