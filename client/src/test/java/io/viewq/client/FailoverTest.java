@@ -191,6 +191,19 @@ class FailoverTest extends ScriptedTest {
   }
 
   @Test
+  void aSilentNodesCopyIsCalledOffOnceAnotherNodeHasAnswered() throws Exception {
+    Session session = open(cluster.client().minHedgeDelay(HEDGE));
+    cluster.node(1).silent = true;
+    var _ = session.cancel("t").start();
+    Received stale = cluster.next(copy -> copy.node().number == 1);
+
+    cluster.next(copy -> copy.node().number != 1).answer(cancelled());
+
+    Received next = cluster.next(copy -> copy.node().number == 1);
+    assertThat(next.request().getAbandon().getId()).isEqualTo(stale.request().getId());
+  }
+
+  @Test
   void aLateAnswerToAnEarlierCopyCounts() throws Exception {
     var cancel = open(cluster.client().minHedgeDelay(HEDGE)).cancel("t").start();
     Received first = cluster.next();

@@ -70,7 +70,24 @@ final class Copy {
 
   /** Ends the copy's wait for a task, if it is waiting. */
   void abandon() {
-    if (waitMillis() > 0 && !abandoned && !isLost()) {
+    if (waitMillis() > 0) {
+      callOff();
+    }
+  }
+
+  /**
+   * Spares a silent node a write that another has answered. When it wakes it has one from nearly
+   * every device. The ping is then all that it answers, and shows that it is back.
+   */
+  void callOffIfUnheard() {
+    if (request.hasWrite() && !isLost() && link.isSilent()) {
+      callOff();
+      link.ping();
+    }
+  }
+
+  private void callOff() {
+    if (!abandoned && !isLost()) {
       abandoned = true;
       Request abandon = Request.newBuilder().setAbandon(Abandon.newBuilder().setId(id)).build();
       connection.send(new Frame(abandon).withId(ABANDON_ID));

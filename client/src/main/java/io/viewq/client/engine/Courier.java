@@ -122,8 +122,12 @@ final class Courier implements Link.Listener {
       onGeneration(exchange, latest, from, reply.getFailure().getGeneration());
     } else if (!Replies.asksForRetry(reply.getFailure().getCode())) {
       latest.route.onServedBy(from);
+      boolean isDecided = !Fate.refusesOneCopy(reply);
+      if (isDecided) {
+        exchange.onDecided();
+      }
       exchange.abandonCopiesExcept(reply.getId());
-      if (!Fate.refusesOneCopy(reply)) {
+      if (isDecided) {
         onAnswer(exchange, latest, from, reply);
       } else if (!exchange.isReported()) {
         onFinalRefusal(exchange, reply);

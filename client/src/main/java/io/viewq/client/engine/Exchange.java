@@ -275,6 +275,14 @@ public final class Exchange {
     kept = null;
   }
 
+  /** Notes that the operation has its result, so that no other copy's answer matters. */
+  void onDecided() {
+    // A node looks only a short way ahead, which is of no use to a pipeline.
+    if (kept != null && successor == null) {
+      kept.callOffIfUnheard();
+    }
+  }
+
   boolean wasHedged() {
     return hedgedFrom != null;
   }

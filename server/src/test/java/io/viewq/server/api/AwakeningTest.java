@@ -9,9 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.DefaultChannelPipeline;
 import io.viewq.group.Clock;
 import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.Abandon;
+import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Write;
 import io.viewq.server.api.FakeBackend.Call;
 import io.viewq.server.api.connection.PortLimits;
 import java.io.IOException;
@@ -96,6 +99,29 @@ class AwakeningTest {
     } finally {
       loopGoesOn.complete(null);
     }
+  }
+
+  @Test
+  void aWriteThatWasAbandonedInThePauseIsSkipped() throws Exception {
+    NativeSocket kept = node.greeted();
+    node.settle();
+    CompletableFuture<Void> loopGoesOn = holdLoop();
+    try {
+      for (int id = 1; id <= 2; id++) {
+        Write.Builder write =
+            Write.newBuilder()
+                .setSession("s")
+                .setSeq(id)
+                .setClaim(Claim.newBuilder().addQueues("q"));
+        kept.send(Request.newBuilder().setId(id).setZone("z").setWrite(write));
+      }
+      kept.send(Request.newBuilder().setId(3).setAbandon(Abandon.newBuilder().setId(1)));
+      pass(PAUSE_MILLIS);
+    } finally {
+      loopGoesOn.complete(null);
+    }
+
+    assertThat(node.backend.nextCall().request().getWrite().getSeq()).isEqualTo(2);
   }
 
   @Test

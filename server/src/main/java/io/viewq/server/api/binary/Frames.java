@@ -4,6 +4,8 @@ import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Cancel;
@@ -88,6 +90,26 @@ final class Frames {
     } catch (IOException e) {
       throw invalid("The frame is not a Request of viewq.proto: " + e.getMessage());
     }
+  }
+
+  /** Whether one of the whole frames in the buffer abandons that request. It consumes none. */
+  static boolean abandon(ByteBuf frames, Request request) {
+    ByteBuf rest = frames.duplicate();
+    try {
+      while (rest.readableBytes() >= Integer.BYTES) {
+        long length = rest.readUnsignedInt();
+        if (length > rest.readableBytes()) {
+          break;
+        }
+        Request later = decode(ByteBufUtil.getBytes(rest.readSlice((int) length)));
+        if (later.hasAbandon() && later.getAbandon().getId() == request.getId()) {
+          return true;
+        }
+      }
+    } catch (InvalidRequestException _) {
+      // That frame is refused in its turn.
+    }
+    return false;
   }
 
   /** Returns the id of a frame that cannot be decoded, if it is the first field; otherwise 0. */

@@ -139,7 +139,10 @@ public final class NativeConnection extends Connection {
                 .formatted(length, Limits.REQUEST_BYTES));
       }
       if (mayDecode(frame)) {
-        serve(Frames.decode(frame));
+        Request request = Frames.decode(frame);
+        if (!(hasLittleOldInput() && request.hasWrite() && Frames.abandon(input, request))) {
+          serve(request);
+        }
       } else {
         noteRefusal(frame);
         refuse(Frames.idOf(frame), NO_TIME);

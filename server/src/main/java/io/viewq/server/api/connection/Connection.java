@@ -164,6 +164,11 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     return inputDate.arrivedMillis();
   }
 
+  /** Whether the input gathered while the node stood still, and is short enough to look through. */
+  protected final boolean hasLittleOldInput() {
+    return inputDate.isFromPause() && input.readableBytes() <= UNCOUNTED_BYTES;
+  }
+
   /** See {@link InputDate#excuseWait}. */
   protected final void excuseWait(long beganMillis, long waitMillis) {
     inputDate.excuseWait(beganMillis, waitMillis);
@@ -370,7 +375,10 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   private void take(ByteBuf bytes) {
     inputDate.noteRead();
     input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(channel.alloc(), input, bytes);
-    takeRequests();
+    // What gathered in a pause is taken when the read ends, since its end may call its start off.
+    if (unreachable || !hasLittleOldInput()) {
+      takeRequests();
+    }
   }
 
   private void end() {

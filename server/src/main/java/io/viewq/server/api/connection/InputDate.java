@@ -25,6 +25,7 @@ final class InputDate {
   private long emptiedAtPauseCount;
 
   private long arrivedMillis;
+  private boolean isFromPause;
   private long notBeforeMillis = Long.MIN_VALUE;
 
   /** Whether the socket has been left unread, so that bytes may have waited in it. */
@@ -38,10 +39,15 @@ final class InputDate {
 
   void noteRead() {
     long waitedMillis = unread.waitedMillis(emptiedAtPauseCount);
+    isFromPause = waitedMillis > 0;
     if (wasLeftUnread) {
       waitedMillis = Math.max(waitedMillis, silentMillis());
     }
     arrivedMillis = clock.monotonicMillis() - waitedMillis;
+  }
+
+  boolean isFromPause() {
+    return isFromPause;
   }
 
   void noteEndOfRead() {
