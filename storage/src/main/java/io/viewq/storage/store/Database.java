@@ -66,6 +66,8 @@ final class Database implements AutoCloseable {
   private final TableFiles files;
   private final List<BlobStart> blobStarts;
   private final Map<Table, BlobCache> blobCaches = BlobCache.byTable(StoreMemory.hashCacheBytes());
+  private final ReadTimes blobReads = new ReadTimes();
+
   private final LongAdder incomingBytes = new LongAdder();
   private final Consumer<Throwable> failed;
   private volatile LongPredicate hasRoomForSnapshot = _ -> true;
@@ -176,9 +178,19 @@ final class Database implements AutoCloseable {
     return blobCaches.get(table);
   }
 
+  /** Whether reading a blob ahead, into its {@link BlobCache}, is worth another thread's work. */
+  boolean areBlobsSlow() {
+    return blobReads.areSlow();
+  }
+
   private byte @Nullable [] read(Table table, byte[] key) {
     try {
-      return rocks.get(family(table), key);
+      long startNanos = System.nanoTime();
+      byte[] row = rocks.get(family(table), key);
+      if (row != null && cacheOf(table) != null) {
+        blobReads.note(System.nanoTime() - startNanos);
+      }
+      return row;
     } catch (RocksDBException e) {
       throw fail(e);
     }

@@ -95,6 +95,9 @@ final class RocksStore implements Store {
    */
   @Override
   public @Nullable CompletableFuture<?> rehearse(Runnable lookUps) {
+    if (!database.areBlobsSlow()) {
+      return null;
+    }
     isRehearsing = true;
     try {
       lookUps.run();
@@ -128,6 +131,9 @@ final class RocksStore implements Store {
 
   @Override
   public void prefetch(Table table, List<Key> keys) {
+    if (database.cacheOf(table) != null && !database.areBlobsSlow()) {
+      return;
+    }
     KeySpace space = head.space();
     threads
         .prefetcher()
