@@ -30,6 +30,9 @@ final class SlicedWriteBack {
   }
 
   void begin() {
+    if (!isUnderWay) {
+      state.beginCarrying();
+    }
     isUnderWay = true;
   }
 
@@ -44,12 +47,16 @@ final class SlicedWriteBack {
 
   void step() {
     if (!state.draft(SLICE_BYTES * (1 + slices++ / SLICES_PER_GROWTH))) {
-      finish();
+      state.writeBack();
+      end();
     }
   }
 
-  /** Writes back all that is left at once, whether or not any slice came before. */
+  /**
+   * Writes back all that is left at once, whether or not any slice came before. It carries no row.
+   */
   void finish() {
+    state.stopCarrying();
     state.writeBack();
     end();
   }

@@ -463,6 +463,17 @@ final class StateMachine {
     return sessions.needsWriteBackSoon() || board.needsWriteBackSoon();
   }
 
+  /** See {@link io.viewq.dispatch.store.RowCache#beginCarrying}. */
+  void beginCarrying() {
+    board.beginCarrying();
+    sessions.beginCarrying();
+  }
+
+  void stopCarrying() {
+    board.stopCarrying();
+    sessions.stopCarrying();
+  }
+
   /**
    * Encodes rows of about that much heap for the next write-back, and returns whether any may be
    * left.
@@ -473,7 +484,7 @@ final class StateMachine {
 
   /** Brings the store up to the checkpoint. Tasks and results must get there in one step. */
   void writeBack() {
-    if (checkpoint.equals(writtenBack)) {
+    if (checkpoint.equals(writtenBack) && board.unwrittenBytes() + sessions.unwrittenBytes() == 0) {
       return;
     }
     board.settleClaims();

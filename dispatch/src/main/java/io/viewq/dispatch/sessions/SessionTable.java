@@ -199,8 +199,22 @@ public final class SessionTable {
     return cache.needsWriteBackSoon();
   }
 
+  /** See {@link RowCache#beginCarrying}. */
+  public void beginCarrying() {
+    cache.beginCarrying();
+  }
+
+  public void stopCarrying() {
+    cache.stopCarrying();
+  }
+
+  public long unwrittenBytes() {
+    return cache.unwrittenBytes();
+  }
+
   /** See {@link RowCache#draft}. */
   public long draft(long budgetBytes) {
+    cache.stopCarryingIfFull();
     return cache.draft(budgetBytes);
   }
 
@@ -243,7 +257,7 @@ public final class SessionTable {
   }
 
   private static long resultsShare(long cacheBytes) {
-    return cacheBytes / 4;
+    return cacheBytes / 8;
   }
 
   /**

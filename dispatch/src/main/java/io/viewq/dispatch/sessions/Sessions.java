@@ -51,7 +51,10 @@ final class Sessions {
   Sessions(LongFunction<String> namePrefix, RetryWindow window, RowCache cache) {
     this.namePrefix = namePrefix;
     this.lifetimeMillis = Math.max(IDLE_MILLIS, window.lengthMillis());
-    this.byName = cache.rows(Table.ROWS, Session.CODEC);
+    this.byName =
+        cache
+            .rows(Table.ROWS, Session.CODEC)
+            .carriedUnder(Key.tagged(Tags.CARRIED_SESSIONS).build());
     this.newestOfWorker = cache.rows(Table.ROWS, new NameCodec());
     this.openKeys = new RecentIndex(Tags.OPEN_KEY, window, cache);
     RetryWindow lifetime = new RetryWindow(lifetimeMillis);

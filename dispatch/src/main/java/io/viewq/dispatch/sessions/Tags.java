@@ -12,6 +12,7 @@ final class Tags {
   static final int LASTING_OPEN_KEY = 0x87;
   static final int LAST_OPENING = 0x88;
   static final int RUNNING = 0x8C;
+  static final int CARRIED_SESSIONS = 0x8D;
 
   private Tags() {}
 }

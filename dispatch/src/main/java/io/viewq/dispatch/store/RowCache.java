@@ -26,7 +26,10 @@ public final class RowCache {
   /** Rows that equal the store's, in the order in which {@link #trim} considers them. */
   final Ring clean = new Ring();
 
-  final Ring dirty = new Ring();
+  Ring dirty = new Ring();
+
+  /** Like {@link #drafted}, for the rows that the next write-back carries. */
+  private Ring carried = new Ring();
 
   /** Unwritten rows that have not changed since they were {@linkplain #draft drafted}. */
   private Ring drafted = new Ring();
@@ -44,6 +47,7 @@ public final class RowCache {
 
   private final List<Rows<?>> kinds = new ArrayList<>();
   private long capacityBytes;
+  private boolean isCarrying;
 
   public RowCache(Store store, long capacityBytes) {
     this.store = store;
@@ -84,22 +88,50 @@ public final class RowCache {
   }
 
   /**
+   * Lets the next write-back <em>carry</em> the rows that are likely to change again or to go soon,
+   * such as sessions and held tasks. They reach the store together, in a few {@linkplain
+   * CarriedRows blocks}, and still count as unwritten. That spares the store an insertion and its
+   * compactions for each. It must come before the first {@link #draft}. See
+   * journal/carried-rows.md.
+   */
+  public void beginCarrying() {
+    isCarrying = true;
+  }
+
+  /** Makes the next write-back store each row under its own key after all. */
+  public void stopCarrying() {
+    isCarrying = false;
+  }
+
+  /** Does so if that write-back is needed to make room. */
+  public void stopCarryingIfFull() {
+    isCarrying &= !needsWriteBackSoon();
+  }
+
+  public boolean isCarrying() {
+    return isCarrying;
+  }
+
+  /**
    * Encodes the oldest unwritten rows ahead of the write-back, which then need not visit them
    * unless they change again. Returns how much of the budget, in bytes of heap, is left or
    * overdrawn.
    */
   public long draft(long budgetBytes) {
-    long endBytes = dirty.bytes - budgetBytes;
-    for (Slot<?> slot; dirty.bytes > endBytes && (slot = dirty.oldest()) != null; ) {
-      slot.draft();
-      slot.moveTo(drafted);
+    return draft(dirty, isCarrying ? budgetBytes : draft(carried, budgetBytes));
+  }
+
+  private long draft(Ring ring, long budgetBytes) {
+    long endBytes = ring.bytes - budgetBytes;
+    for (Slot<?> slot; ring.bytes > endBytes && (slot = ring.oldest()) != null; ) {
+      slot.moveTo(slot.draft(isCarrying) ? carried : drafted);
     }
-    return dirty.bytes - endBytes;
+    return ring.bytes - endBytes;
   }
 
   /** Returns by how much the rows that {@link #spill} would take exceed the budget. */
   public long overrunBytes() {
-    return dirty.bytes + drafted.bytes + packedBytes - Math.min(capacityBytes, MAX_DIRTY_BYTES);
+    return unwrittenBytes() - doomed.bytes - Math.min(capacityBytes, MAX_DIRTY_BYTES);
   }
 
   public Store store() {
@@ -111,7 +143,7 @@ public final class RowCache {
   }
 
   public long unwrittenBytes() {
-    return dirty.bytes + drafted.bytes + doomed.bytes + packedBytes;
+    return dirty.bytes + drafted.bytes + carried.bytes + doomed.bytes + packedBytes;
   }
 
   /**
@@ -140,12 +172,30 @@ public final class RowCache {
 
   /** Hands over all unwritten changes. The store must have them before the next call. */
   public void writeBack(Changes changes) {
-    spill(changes);
+    if (isCarrying) {
+      draft(dirty, dirty.bytes);
+      writeDrafted(changes);
+      Ring empty = dirty;
+      dirty = carried;
+      carried = empty;
+      stopCarrying();
+    } else {
+      spill(changes);
+    }
+    kinds.forEach(rows -> rows.writeCarried(changes));
     writeAll(doomed, changes);
   }
 
   /** The same, but for the deletions of {@linkplain Rows#discardLarge large rows}. */
   public void spill(Changes changes) {
+    stopCarrying();
+    kinds.forEach(Rows::clearCarried);
+    writeDrafted(changes);
+    writeAll(carried, changes);
+    writeAll(dirty, changes);
+  }
+
+  private void writeDrafted(Changes changes) {
     kinds.forEach(rows -> rows.writeEncoded(changes));
     while (written.bytes > 0) {
       fileOldestWritten();
@@ -154,7 +204,6 @@ public final class RowCache {
     written = drafted;
     drafted = empty;
     packedBytes = 0;
-    writeAll(dirty, changes);
   }
 
   private void writeAll(Ring ring, Changes changes) {

@@ -12,6 +12,12 @@ import org.jspecify.annotations.Nullable;
  * those that are {@linkplain #pack packed}, and then in the store.
  */
 public final class Rows<V> {
+  /** Chooses the rows that are {@linkplain RowCache#beginCarrying carried}. */
+  public interface CarryRule<V> {
+    /** Takes whether the row has changed since the last write-back. */
+    boolean carries(V row, boolean hasChanged);
+  }
+
   /** A slot, its map entry and its key, without the key's bytes. */
   private static final int SLOT_BYTES = 160;
 
@@ -27,11 +33,46 @@ public final class Rows<V> {
 
   private long draftedBytes;
 
+  private @Nullable CarriedRows carried;
+  private CarryRule<V> carryRule = (_, _) -> false;
+
   Rows(RowCache cache, Table table, RowCodec<V> codec, Census census) {
     this.cache = cache;
     this.table = table;
     this.codec = codec;
     this.census = census;
+  }
+
+  /** Carries each row for as long as it changes between every two write-backs. */
+  public Rows<V> carriedUnder(Key name) {
+    return carriedUnder(name, (_, hasChanged) -> hasChanged);
+  }
+
+  /** Lets rows be carried, and takes in those that were. It must come before any other call. */
+  public Rows<V> carriedUnder(Key name, CarryRule<V> rule) {
+    carryRule = rule;
+    carried = new CarriedRows(name);
+    carried.load(cache.store, this::resume);
+    census.uncached -= census.cached;
+    return this;
+  }
+
+  private void resume(Key key, CarriedRows.Kind kind, RowReader row) {
+    Slot<V> slot = slot(key, false);
+    if (kind == CarriedRows.Kind.WITHDRAWN) {
+      drop(slot);
+    } else {
+      set(slot, codec.read(slot.key, row), cache.dirty);
+      slot.stored = kind == CarriedRows.Kind.CHANGED;
+    }
+  }
+
+  /** Must hear of an unchanged row that its {@link CarryRule} has ceased to choose. */
+  public void stopCarrying(Key key) {
+    Slot<V> slot = find(key);
+    if (slot != null && withdraw(slot)) {
+      slot.moveTo(cache.dirty);
+    }
   }
 
   /** Returns the row, and caches it, or its absence if that took a look-up. */
@@ -197,11 +238,48 @@ public final class Rows<V> {
     census.writeBack(changes);
   }
 
+  void writeCarried(Changes changes) {
+    if (carried != null) {
+      carried.writeBack(changes);
+    }
+  }
+
+  void clearCarried() {
+    if (carried != null) {
+      carried.clear();
+    }
+  }
+
   void write(Slot<V> slot, Changes changes) {
     changes.add(table, encode(slot));
   }
 
-  void draft(Slot<V> slot) {
+  boolean draft(Slot<V> slot, boolean mayCarry) {
+    V kept = mayCarry ? slot.row : null;
+    if (carried == null || kept == null || !carryRule.carries(kept, slot.hasChanged)) {
+      withdraw(slot);
+      draftUnderOwnKey(slot);
+      return false;
+    }
+    codec.write(kept, cache.out);
+    carried.add(
+        slot.key.bytes(), slot.stored ? CarriedRows.Kind.CHANGED : CarriedRows.Kind.NEW, cache.out);
+    slot.carriedRound = carried.round;
+    slot.hasChanged = false;
+    return true;
+  }
+
+  /** Returns whether the next write-back would have carried it. */
+  private boolean withdraw(Slot<V> slot) {
+    if (slot.carriedRound == 0 || carried == null || slot.carriedRound != carried.round) {
+      return false;
+    }
+    carried.add(slot.key.bytes(), CarriedRows.Kind.WITHDRAWN, cache.out);
+    slot.carriedRound = 0;
+    return true;
+  }
+
+  private void draftUnderOwnKey(Slot<V> slot) {
     Changes.Row row = encode(slot);
     Changes.Row former = drafted.put(slot.key, row);
     draftedBytes += row.sizeBytes() - (former == null ? 0 : former.sizeBytes());
@@ -222,12 +300,16 @@ public final class Rows<V> {
   private void set(Slot<V> slot, @Nullable V row, Ring ring) {
     setRow(slot, row);
     slot.isCold = false;
+    slot.hasChanged = true;
     slot.weigh(weightOf(slot.key, row), ring);
   }
 
   private void setRow(Slot<V> slot, @Nullable V row) {
     census.cached += (row == null ? 0 : 1) - (slot.row == null ? 0 : 1);
     slot.row = row;
+    if (row == null) {
+      withdraw(slot);
+    }
   }
 
   /** Other keys may still remember the slot, so it must not keep its row on the heap. */

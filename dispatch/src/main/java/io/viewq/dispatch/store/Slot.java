@@ -16,6 +16,12 @@ final class Slot<V> extends Ring.Link {
   /** Whether to drop it as soon as it has been written. */
   boolean isCold;
 
+  /** Whether its row has changed since the last write-back. */
+  boolean hasChanged;
+
+  /** The {@link CarriedRows#round} in which it last got a record there, or 0. */
+  int carriedRound;
+
   private @Nullable Ring ring;
   private int bytes;
 
@@ -57,8 +63,9 @@ final class Slot<V> extends Ring.Link {
     rows.write(this, changes);
   }
 
-  void draft() {
-    rows.draft(this);
+  /** Returns whether it is carried. */
+  boolean draft(boolean mayCarry) {
+    return rows.draft(this, mayCarry);
   }
 
   void evict() {

@@ -1,38 +1,42 @@
 package io.viewq.dispatch.tasks;
 
+import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The claims that are not in the indexes yet, oldest first. A claimed task belongs in two, and one
- * that is completed at once would be entered and removed without anyone having looked.
+ * The claims that are not in the indexes of {@link HeldTasks} yet. Most are completed within
+ * seconds, and would be entered and removed without anyone having looked.
  *
- * <p>Whoever needs those indexes calls {@link HeapRoom#settleClaims} first, and so does a
- * write-back. Until then these tasks are unwritten rows, which stay in the cache.
+ * <p>Whoever needs those indexes has {@link HeapRoom} <em>settle</em> the claims that concern it
+ * first. Until then these tasks are unwritten rows, which stay in the cache. A write-back settles
+ * them all, unless it carries them.
  */
 final class FreshClaims {
-  /** Older claims are settled as new ones come, so that a write-back finds few left to do. */
-  static final long FRESH_MILLIS = 250;
+  static final int NOWHERE = -1;
 
+  /** Carrying a claim for longer would cost more than its indexes do. */
+  private static final long FRESH_MILLIS = 30_000;
+
+  /** Bounds the time that settling them all takes. */
   private static final int MOST_CLAIMS = 8_192;
 
-  /** A task's place in the list. */
-  static final class Entry {
-    private final Task task;
-    private final long sinceMillis;
-    private @Nullable Entry older;
-    private @Nullable Entry newer;
-
-    private Entry(Task task, long sinceMillis) {
-      this.task = task;
-      this.sinceMillis = sinceMillis;
-    }
-  }
-
   private final Consumer<Task> index;
-  private @Nullable Entry oldest;
-  private @Nullable Entry newest;
+
+  // By place. Searches read these arrays alone, since each task would be a miss in the processor's
+  // cache.
+  private @Nullable Task[] tasks = {};
+  private long[] sinceMillis = {};
+  private long[] dueMillis = {};
+  private int[] holderHashes = {};
+
+  /** The places without a task are those from {@link #size} on. */
+  private int[] freePlaces = {};
+
   private int size;
+  private int sweptPlace;
   private long firstDueMillis = Long.MAX_VALUE;
 
   /** Takes what enters a task in its indexes. */
@@ -41,30 +45,39 @@ final class FreshClaims {
   }
 
   void add(Task task, long nowMillis) {
-    // Two for each that is added, so that the list shrinks without any claim paying for it all.
-    for (int i = 0; i < 2 && oldest != null && isStale(oldest, nowMillis); i++) {
-      settle(oldest.task);
+    if (size == tasks.length && size < MOST_CLAIMS) {
+      resize(Math.max(4, 2 * size));
     }
-    Entry entry = new Entry(task, nowMillis);
-    task.freshClaim = entry;
-    link(newest, entry);
-    link(entry, null);
-    size++;
-    firstDueMillis = Math.min(firstDueMillis, task.dueMillis);
+    sweep(nowMillis);
+    put(task, nowMillis);
+  }
+
+  /** Looks at one more place, and settles its claim if that is old or there is no room left. */
+  void sweep(long nowMillis) {
+    if (size > 0) {
+      sweptPlace = (sweptPlace + 1) & (tasks.length - 1);
+      if (size == MOST_CLAIMS || nowMillis - sinceMillis[sweptPlace] > FRESH_MILLIS) {
+        settle(sweptPlace);
+      }
+    }
   }
 
   /** Takes the task out, and returns whether it was here rather than in the indexes. */
   boolean remove(Task task) {
-    Entry entry = task.freshClaim;
-    if (entry == null) {
+    if (task.freshPlace == NOWHERE) {
       return false;
     }
-    task.freshClaim = null;
-    link(entry.older, entry.newer);
-    if (--size == 0) {
+    tasks[task.freshPlace] = null;
+    freePlaces[--size] = task.freshPlace;
+    task.freshPlace = NOWHERE;
+    if (size == 0) {
       firstDueMillis = Long.MAX_VALUE;
     }
     return true;
+  }
+
+  int size() {
+    return size;
   }
 
   /** Returns a time before which none of these leases ends. */
@@ -72,41 +85,69 @@ final class FreshClaims {
     return firstDueMillis;
   }
 
-  /** Moves one to the indexes, and returns whether there was any. */
-  boolean settleOldest() {
-    if (oldest == null) {
-      return false;
-    }
-    settle(oldest.task);
-    return true;
+  /** Moves up to that many to the indexes. Like the next two, it runs the action after each. */
+  void settleSome(int most, Runnable afterEach) {
+    int sizeLeft = size - most;
+    settleIf(_ -> size > sizeLeft, afterEach);
   }
 
-  /** Moves them all, and lets no row leave the cache. */
-  void settleAll() {
-    while (oldest != null) {
-      settle(oldest.task);
+  /** It may settle others' claims too. */
+  void settleHeldBy(String worker, Runnable afterEach) {
+    int hash = worker.hashCode();
+    settleIf(place -> holderHashes[place] == hash, afterEach);
+  }
+
+  void settleDueBy(long millis, Runnable afterEach) {
+    if (firstDueMillis > millis) {
+      return;
+    }
+    settleIf(place -> dueMillis[place] <= millis, afterEach);
+    firstDueMillis = Long.MAX_VALUE;
+    for (int place = 0; place < tasks.length; place++) {
+      if (tasks[place] != null) {
+        firstDueMillis = Math.min(firstDueMillis, dueMillis[place]);
+      }
     }
   }
 
-  private void settle(Task task) {
-    remove(task);
-    index.accept(task);
+  private void put(Task task, long nowMillis) {
+    int place = freePlaces[size++];
+    task.freshPlace = place;
+    tasks[place] = task;
+    sinceMillis[place] = nowMillis;
+    dueMillis[place] = task.dueMillis;
+    holderHashes[place] = Objects.hashCode(task.holder);
+    firstDueMillis = Math.min(firstDueMillis, task.dueMillis);
   }
 
-  private boolean isStale(Entry entry, long nowMillis) {
-    return size >= MOST_CLAIMS || nowMillis - entry.sinceMillis > FRESH_MILLIS;
+  private void settleIf(IntPredicate isWanted, Runnable afterEach) {
+    for (int place = 0; size > 0 && place < tasks.length; place++) {
+      if (isWanted.test(place) && settle(place)) {
+        afterEach.run();
+      }
+    }
+    if (size == 0 && tasks.length > 0) {
+      resize(0); // No share of the heap allows for the arrays of a group that was once busy.
+    }
   }
 
-  private void link(@Nullable Entry older, @Nullable Entry newer) {
-    if (older == null) {
-      oldest = newer;
-    } else {
-      older.newer = newer;
+  /** Returns whether the place had a claim. */
+  private boolean settle(int place) {
+    Task task = tasks[place];
+    if (task != null) {
+      remove(task);
+      index.accept(task);
     }
-    if (newer == null) {
-      newest = older;
-    } else {
-      newer.older = older;
-    }
+    return task != null;
+  }
+
+  /** All places must be in use, or none. */
+  private void resize(int places) {
+    tasks = Arrays.copyOf(tasks, places);
+    sinceMillis = Arrays.copyOf(sinceMillis, places);
+    dueMillis = Arrays.copyOf(dueMillis, places);
+    holderHashes = Arrays.copyOf(holderHashes, places);
+    freePlaces = new int[places];
+    Arrays.setAll(freePlaces, place -> place);
   }
 }

@@ -33,9 +33,22 @@ record HeapRoom(
    * the cache on the way, as nothing changes those before the last is settled.
    */
   void settleClaims() {
-    while (freshClaims.settleOldest()) {
-      spillOrTrim();
-    }
+    freshClaims.settleSome(Integer.MAX_VALUE, this::spillOrTrim);
+  }
+
+  /** The same, for at least that many, if there are so many. */
+  void settleSomeClaims(int count) {
+    freshClaims.settleSome(count, this::make);
+  }
+
+  /** The same, for at least those of that worker. */
+  void settleClaimsOf(String worker) {
+    freshClaims.settleHeldBy(worker, this::make);
+  }
+
+  /** The same, for at least those whose leases end by that time. */
+  void settleClaimsDueBy(long millis) {
+    freshClaims.settleDueBy(millis, this::make);
   }
 
   private boolean needsSpill() {

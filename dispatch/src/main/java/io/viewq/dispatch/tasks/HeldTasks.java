@@ -13,14 +13,17 @@ import io.viewq.protocol.wire.TaskState;
 final class HeldTasks {
   final FreshClaims fresh = new FreshClaims(this::index);
 
+  private final LiveTasks live;
   private final Queues queues;
   private final Timetable leases;
   private final Indexes indexes;
 
-  HeldTasks(Queues queues, Timetable leases, Indexes indexes) {
+  HeldTasks(LiveTasks live, Queues queues, Timetable leases, Indexes indexes) {
     this.queues = queues;
     this.leases = leases;
     this.indexes = indexes;
+    this.live = live;
+    live.cached().forEach(task -> fresh.add(task, /* nowMillis= */ 0));
   }
 
   /**
@@ -92,6 +95,7 @@ final class HeldTasks {
   }
 
   private void index(Task task) {
+    live.noteSettled(task);
     TaskQueue queue = queues.of(task);
     addLease(queue, task);
     indexes.add(heldBy(task), Rank.ofTicket(task.ticket), task.key);

@@ -31,7 +31,10 @@ final class Indexes {
   private final Ledger ledger;
 
   Indexes(RowCache cache, Ledger ledger) {
-    this.pages = cache.countedRows(Table.INDEXES, IndexPage.CODEC, Keys.PAGE_CENSUS);
+    this.pages =
+        cache
+            .countedRows(Table.INDEXES, IndexPage.CODEC, Keys.PAGE_CENSUS)
+            .carriedUnder(Keys.CARRIED_PAGES);
     this.ledger = ledger;
   }
 

@@ -20,6 +20,15 @@ final class Keys {
   static final Key ARCHIVE_HEAD = Key.tagged(0x0C).build();
   static final Key BULK_OPERATIONS = Key.tagged(0x64).build();
 
+  /** The names under which some kinds of row are carried. */
+  static final Key CARRIED_TASKS = Key.tagged(0x7C).number(1).build();
+
+  static final Key CARRIED_PAGES = Key.tagged(0x7C).number(2).build();
+  static final Key CARRIED_HOLDERS = Key.tagged(0x7C).number(3).build();
+  static final Key CARRIED_QUEUES = Key.tagged(0x7C).number(4).build();
+  static final Key CARRIED_RUNS = Key.tagged(0x7C).number(5).build();
+  static final Key CARRIED_GAPS = Key.tagged(0x7C).number(6).build();
+
   /** The tags of the rows of two hash indexes. */
   static final int RUN_HASHES = 0x0D;
 

@@ -59,6 +59,9 @@ final class Listing {
         request.hasAfter()
             ? PageCursor.parse(kind, request.getAfter())
             : new PageCursor(end, Rank.LOWEST);
+    if (request.getState() == TaskState.CLAIMED) {
+      tables.room().settleClaims();
+    }
     TaskQueue queue = tables.queues().find(zone, request.getQueue());
     Rank rest = null;
     if (queue != null) {

@@ -23,7 +23,10 @@ final class LiveTasks {
 
   LiveTasks(RowCache cache, Ledger ledger) {
     this.ledger = ledger;
-    tasks = cache.countedRows(Table.ROWS, Task.CODEC, Keys.TASK_CENSUS);
+    tasks =
+        cache
+            .countedRows(Table.ROWS, Task.CODEC, Keys.TASK_CENSUS)
+            .carriedUnder(Keys.CARRIED_TASKS, (task, _) -> task.freshPlace != FreshClaims.NOWHERE);
     payloads = cache.rows(Table.PAYLOADS, new PayloadCodec());
     formerPayloads = cache.rows(Table.ROWS, new PayloadCodec());
   }
@@ -107,6 +110,16 @@ final class LiveTasks {
 
   void changed(Task task) {
     tasks.put(task.key, task);
+  }
+
+  /** At the start, returns the tasks that were carried, which are the {@link FreshClaims}. */
+  List<Task> cached() {
+    return tasks.cachedKeys().stream().sorted().map(key -> Linked.row(find(key), key)).toList();
+  }
+
+  /** Must hear of each task that leaves the {@link FreshClaims} unchanged. */
+  void noteSettled(Task task) {
+    tasks.stopCarrying(task.key);
   }
 
   /** Makes the object the task's row again, after the cache may have dropped it. */

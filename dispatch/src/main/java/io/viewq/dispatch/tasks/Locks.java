@@ -56,7 +56,10 @@ final class Locks {
       EntryBudget budget) {
     RowCache cache = room.cache();
     this.room = room;
-    this.holders = cache.countedRows(Table.ROWS, new HolderCodec(), Keys.HOLDER_CENSUS);
+    this.holders =
+        cache
+            .countedRows(Table.ROWS, new HolderCodec(), Keys.HOLDER_CENSUS)
+            .carriedUnder(Keys.CARRIED_HOLDERS);
     this.noticeTimes = cache.countedRows(Table.ROWS, new NumberCodec(), Keys.NOTICE_CENSUS);
     this.reopening = new ReopeningLocks(cache, indexes);
     this.urgency = new LockUrgency(room, indexes, queues, budget);

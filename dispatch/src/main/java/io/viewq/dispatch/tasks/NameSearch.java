@@ -48,6 +48,7 @@ final class NameSearch {
     this.nowMillis = nowMillis;
     this.page = page;
     this.limit = limit;
+    tables.room().settleClaims();
     name.spellings().forEach(id -> lookUps.add(zone -> withId(zone, id)));
     lookUps.add(zone -> withId(zone, tables.locks().named(zone, typed).heldTask()));
     lookUps.add(zone -> firstHeldBy(zone, typed));

@@ -22,7 +22,7 @@ final class Queues {
   private final Ledger ledger;
 
   Queues(RowCache cache, Indexes indexes, Ledger ledger) {
-    this.rows = cache.rows(Table.ROWS, TaskQueue.CODEC);
+    this.rows = cache.rows(Table.ROWS, TaskQueue.CODEC).carriedUnder(Keys.CARRIED_QUEUES);
     this.indexes = indexes;
     this.ledger = ledger;
   }

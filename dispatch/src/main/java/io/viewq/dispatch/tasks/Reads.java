@@ -63,6 +63,7 @@ final class Reads {
 
   /** Too long a list is cut, not refused, or the worker could not open a session to work it off. */
   WorkerInfo worker(String zone, String worker, long nowMillis) {
+    tables.room().settleClaimsOf(worker);
     WorkerInfo.Builder info = WorkerInfo.newBuilder().setWorker(worker);
     int bytes = 0;
     Key index = Keys.heldBy(zone, worker);

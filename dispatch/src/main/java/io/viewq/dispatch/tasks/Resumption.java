@@ -85,7 +85,7 @@ record Resumption(String zone, String worker, long number, long fromTicket, long
 
   /** Returns the first claim for which no step was left. */
   private @Nullable IndexEntry countSome(Tables tables) {
-    tables.room().settleClaims();
+    tables.room().settleClaimsOf(worker);
     Key index = Keys.heldBy(zone, worker);
     IndexEntry claim = tables.indexes().ceiling(index, Rank.ofTicket(fromTicket));
     while (claim != null && claim.rank().ticket() < endTicket) {

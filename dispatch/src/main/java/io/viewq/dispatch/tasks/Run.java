@@ -9,8 +9,9 @@ import io.viewq.dispatch.store.RowWriter;
 import java.util.Arrays;
 
 /**
- * Ready tasks of one queue and priority, in claim order, as one row. It grows until it is first
- * written. It stays in its stored form, since most of the time only one of its tasks is wanted.
+ * Ready tasks of one queue and priority, in claim order, as one row. It grows until it is stored
+ * under its own key. It stays in its stored form, since most of the time only one of its tasks is
+ * wanted.
  *
  * <p>Each task has a <em>slot</em>, and a set of slots is a long with a bit for each.
  */
@@ -27,6 +28,11 @@ final class Run {
 
   /** A look-up by id reads the whole run, so the task that reaches this size fills it. */
   private static final int FULL_BYTES = 16 << 10;
+
+  /** A run costs the store as much as carrying this many tasks, or bytes, for a minute. */
+  private static final int MOST_CARRIED_TASKS = 24;
+
+  private static final int MOST_CARRIED_BYTES = 4 << 10;
 
   // Where a slot's numbers are.
   private static final int READY = 0;
@@ -45,6 +51,9 @@ final class Run {
 
   /** Not stored: whether the store has been told to fetch the run after it. */
   boolean hasAskedForNext;
+
+  /** Not stored: whether it has got a task since the last write-back. */
+  boolean hasGrown;
 
   /**
    * The header, and each task: its rank as a step from the last, its id, its lock and its details.
@@ -78,6 +87,7 @@ final class Run {
 
   /** Takes a task that ranks after the others, and two writers to use and leave empty. */
   void append(Task task, RowWriter out, RowWriter details) {
+    hasGrown = true;
     TaskCodec.writeDetails(task, details);
     out.unsigned(task.dueMillis - ofPrevious(size, READY, start.readyMillis()));
     out.unsigned(task.ticket - ofPrevious(size, TICKET, start.ticket()));
@@ -100,6 +110,11 @@ final class Run {
   /** Gives back the room for further tasks. */
   void seal() {
     bytes = length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
+  }
+
+  /** Whether it should go on growing across a write-back. */
+  boolean isWorthCarrying() {
+    return hasGrown && size < MOST_CARRIED_TASKS && length < MOST_CARRIED_BYTES;
   }
 
   boolean hasRoom() {

@@ -40,8 +40,11 @@ final class RunRows implements HashIndex.Blocks {
   private final RowWriter details = new RowWriter();
 
   RunRows(RowCache cache, Indexes indexes, Ledger ledger, long hashSalt) {
-    this.runs = cache.rows(Table.RUNS, Run.CODEC);
-    this.gaps = cache.rows(Table.INDEXES, new NumberCodec());
+    this.runs =
+        cache
+            .rows(Table.RUNS, Run.CODEC)
+            .carriedUnder(Keys.CARRIED_RUNS, (run, _) -> run.isWorthCarrying());
+    this.gaps = cache.rows(Table.INDEXES, new NumberCodec()).carriedUnder(Keys.CARRIED_GAPS);
     this.numbers = new RunNumbers(cache, ledger);
     this.byKey = new HashIndex(cache, Keys.RUN_HASHES, hashSalt, this, ledger::lastTicket);
     this.indexes = indexes;
@@ -160,6 +163,7 @@ final class RunRows implements HashIndex.Blocks {
       shrunk.append(run.task(Long.numberOfTrailingZeros(left)), out, details);
     }
     open.remove(new QueuePriority(queue.number, run.start.value()), run);
+    shrunk.hasGrown = false;
     runs.putAway(run.key, shrunk);
     gaps.delete(run.gapsKey);
     return true;
@@ -200,13 +204,18 @@ final class RunRows implements HashIndex.Blocks {
   }
 
   /** Must come before each write-back of the cache. */
-  void flush() {
-    closeAll();
+  void flush(boolean isCarrying) {
+    if (isCarrying) {
+      open.values().removeIf(run -> !run.isWorthCarrying());
+    } else {
+      closeAll();
+    }
     byKey.flush();
   }
 
   /** Must follow each write-back of the cache. */
   void writeBack(Changes changes) {
     byKey.writeBack(changes);
+    open.values().forEach(run -> run.hasGrown = false);
   }
 }

@@ -235,8 +235,8 @@ final class Runs {
   }
 
   /** Must come before each write-back of the cache. */
-  void flush() {
-    rows.flush();
+  void flush(boolean isCarrying) {
+    rows.flush(isCarrying);
   }
 
   /** Must follow each write-back of the cache. */

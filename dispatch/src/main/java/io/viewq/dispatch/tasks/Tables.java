@@ -46,7 +46,7 @@ record Tables(
     Runs runs = new Runs(new RunRows(cache, indexes, ledger, hashSalt), indexes, live, queues);
     Offers offers = new Offers(indexes, runs, queues, delays, ledger, listener);
     Timetable leases = new Timetable(TaskState.CLAIMED, indexes);
-    HeldTasks held = new HeldTasks(queues, leases, indexes);
+    HeldTasks held = new HeldTasks(live, queues, leases, indexes);
     HeapRoom room = new HeapRoom(cache, overrunBytes, undo, ledger, runs, held.fresh);
     EventLog log = new EventLog(cache, Keys.EVENTS, keepEventsMillis);
     FinishedTasks finished = new FinishedTasks(cache, ledger, log, hashSalt);

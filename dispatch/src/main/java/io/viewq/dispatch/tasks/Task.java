@@ -75,8 +75,8 @@ final class Task {
   /** Whether {@link OverdueEvents} has recorded the end of its present lease. */
   boolean hasOverdueEvent;
 
-  /** Not stored, and null once the claim is in the indexes. */
-  FreshClaims.@Nullable Entry freshClaim;
+  /** Not stored: where it is among the {@link FreshClaims}. */
+  int freshPlace = FreshClaims.NOWHERE;
 
   /** The key of the queue that it is filed under, unless that has not been needed yet. */
   private @Nullable Key queueKey;

@@ -42,6 +42,9 @@ public final class TaskBoard {
   /** The result of an operation that was {@link Result.Running} under that number. */
   public record Ended(long number, Result result) {}
 
+  /** Settling a claim takes about as long as drafting rows of this size. */
+  private static final long DRAFTED_BYTES_PER_CLAIM = 2 << 10;
+
   private final RowCache cache;
   private final UndoLog undo;
   private final Tables tables;
@@ -162,7 +165,6 @@ public final class TaskBoard {
   /** Answers a valid read, without {@code position}. */
   public Reply.Builder read(Request request, long nowMillis) {
     cache.trim();
-    settleClaims();
     try {
       return reads.answer(request, nowMillis);
     } catch (Refusal refusal) {
@@ -173,7 +175,6 @@ public final class TaskBoard {
   /** Returns what the worker holds. */
   public WorkerInfo worker(String zone, String worker, long nowMillis) {
     cache.trim();
-    settleClaims();
     return reads.worker(zone, worker, nowMillis);
   }
 
@@ -394,9 +395,26 @@ public final class TaskBoard {
     return cache.needsWriteBackSoon();
   }
 
+  /** See {@link RowCache#beginCarrying}. */
+  public void beginCarrying() {
+    cache.beginCarrying();
+  }
+
+  public void stopCarrying() {
+    cache.stopCarrying();
+  }
+
   /** See {@link RowCache#draft}. */
   public long draft(long budgetBytes) {
-    return cache.draft(budgetBytes);
+    cache.stopCarryingIfFull();
+    long leftBytes = budgetBytes;
+    if (!cache.isCarrying()) {
+      int claims =
+          (int) Math.min(tables.held().fresh.size(), budgetBytes / DRAFTED_BYTES_PER_CLAIM);
+      tables.room().settleSomeClaims(claims);
+      leftBytes -= claims * DRAFTED_BYTES_PER_CLAIM;
+    }
+    return cache.draft(leftBytes);
   }
 
   /** Returns the size of the changes that the store does not have yet. */
@@ -411,13 +429,17 @@ public final class TaskBoard {
 
   /** Should come before {@link #writeBack}, which would do the same without a bound on the heap. */
   public void settleClaims() {
-    tables.room().settleClaims();
+    if (!cache.isCarrying()) {
+      tables.room().settleClaims();
+    }
   }
 
   /** Hands over all unwritten changes. The store has them before the next call. */
   public void writeBack(Changes changes) {
-    tables.held().fresh.settleAll();
-    tables.runs().flush();
+    if (!cache.isCarrying()) {
+      tables.held().fresh.settleSome(Integer.MAX_VALUE, () -> {});
+    }
+    tables.runs().flush(cache.isCarrying());
     tables.finished().flush();
     cache.writeBack(changes);
     tables.runs().writeBack(changes);

@@ -20,6 +20,9 @@ final class Timers {
   /** A step can take 20 microseconds, and every claim of the group waits for the whole run. */
   private static final int STEPS_PER_RUN = 512;
 
+  /** New claims sweep the {@link FreshClaims} too, but a quiet group has none. */
+  private static final int CLAIMS_SWEPT_PER_RUN = 16;
+
   private final Tables tables;
 
   private final Lifecycle lifecycle;
@@ -69,7 +72,7 @@ final class Timers {
           tables.delays()::firstAlarm, nowMillis, queue -> announceDelays(queue, nowMillis));
     }
     if (leasesDueByMillis >= tables.ledger().leasesHeldUntilMillis) {
-      tables.room().settleClaims();
+      tables.room().settleClaimsDueBy(leasesDueByMillis);
       Timetable leases = tables.leases();
       answerAlarms(leases::firstPostponed, requeuesDueByMillis, leases::resume);
       answerAlarms(
@@ -82,6 +85,10 @@ final class Timers {
               markOverdue(queue, leasesDueByMillis);
             }
           });
+    }
+    for (int i = 0; i < CLAIMS_SWEPT_PER_RUN; i++) {
+      tables.held().fresh.sweep(nowMillis);
+      tables.room().make();
     }
     overdueEvents.recordSome(lifecycle, nowMillis);
     tables.locks().reopenSome();

@@ -74,6 +74,9 @@ class SessionTableModelTest {
       } else if (draw < 130) {
         shaken.writeBack();
       } else if (draw < 140) {
+        if (draw % 2 == 0) {
+          shaken.table.beginCarrying();
+        }
         shaken.reload(random.nextInt(20_000));
       } else {
         operate();

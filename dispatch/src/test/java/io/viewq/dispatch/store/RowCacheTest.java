@@ -6,6 +6,7 @@ import io.viewq.group.Checkpoint;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class RowCacheTest {
@@ -33,7 +34,16 @@ class RowCacheTest {
           return ROW_BYTES;
         }
       };
-  private final Rows<String> rows = cache.rows(Table.ROWS, codec);
+  private final Rows<String> rows = rowsIn(cache);
+
+  private Rows<String> rowsIn(RowCache home) {
+    return home.rows(Table.ROWS, codec).carriedUnder(Key.tagged(2).build());
+  }
+
+  @BeforeEach
+  void forgetTheLookUpOfCarriedRows() {
+    store.resetCounts();
+  }
 
   private static Key key(int number) {
     return Key.tagged(1).number(number).build();
@@ -134,9 +144,10 @@ class RowCacheTest {
         }
         case 8 -> {
           writeBack();
-          assertThat(new RowCache(store, 0).rows(Table.ROWS, codec).get(key(number)))
-              .isEqualTo(model.get(number));
+          assertThat(rowsIn(new RowCache(store, 0)).get(key(number))).isEqualTo(model.get(number));
+          cache.beginCarrying();
         }
+        case 9 -> cache.stopCarrying();
         default -> cache.draft(random.nextInt(3 * ROW_BYTES));
       }
       if (change <= 5) {
@@ -144,6 +155,29 @@ class RowCacheTest {
       }
       cache.trim();
     }
+  }
+
+  @Test
+  void aRowIsCarriedWhileItChangesAndThenGetsItsOwnKey() {
+    rows.put(key(1), "old");
+    writeBack();
+    rows.put(key(1), "a");
+    rows.create(key(2), "b");
+    cache.beginCarrying();
+    writeBack();
+    assertThat(store.contents(Table.ROWS)).hasSize(1);
+
+    RowCache restarted = new RowCache(store, 0);
+    Rows<String> resumed = rowsIn(restarted);
+    assertThat(resumed.get(key(1))).isEqualTo("a");
+    resumed.discard(key(1));
+    for (int i = 0; i < 2; i++) {
+      restarted.beginCarrying();
+      store.write(Checkpoint.ORIGIN, restarted::writeBack);
+    }
+
+    assertThat(store.contents(Table.INDEXES)).isEmpty();
+    assertThat(store.contents(Table.ROWS)).singleElement().asString().startsWith(key(2) + "=");
   }
 
   @Test

@@ -243,8 +243,20 @@ class ModelTest {
       case 14 -> convertSome();
       case 23 -> checkListing(commands.queue(), TaskState.BLOCKED);
       case 15 -> checkFeed(commands.oneOf(1, 7));
+      case 16, 17, 18 -> harried.draft(random.nextInt(20_000));
+      case 19, 20 -> carry();
+      case 21 -> {
+        carry();
+        harried.open();
+        beginEntry();
+      }
       default -> {}
     }
+  }
+
+  private void carry() {
+    harried.draft(0);
+    harried.endWriteBack();
   }
 
   private void convertSome() {

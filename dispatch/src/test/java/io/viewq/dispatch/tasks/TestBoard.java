@@ -79,6 +79,7 @@ final class TestBoard {
   private final EntryLimits limits;
   private final long cacheBytes;
   private long position;
+  private boolean isDrafting;
 
   TestBoard(long keepFinishedMillis, long cacheBytes) {
     this(keepFinishedMillis, EntryLimits.DEFAULT, cacheBytes);
@@ -108,8 +109,23 @@ final class TestBoard {
   }
 
   void writeBack() {
+    board.stopCarrying();
+    endWriteBack();
+  }
+
+  void endWriteBack() {
+    isDrafting = false;
     board.settleClaims();
     store.write(Checkpoint.ORIGIN, board::writeBack);
+  }
+
+  /** Takes a slice of a write-back that may carry rows. */
+  void draft(long bytes) {
+    if (!isDrafting) {
+      board.beginCarrying();
+    }
+    isDrafting = true;
+    board.draft(bytes);
   }
 
   /** Goes on with an empty cache. */
