@@ -33,3 +33,11 @@ The benchmark of applying once found its two nodes' digests unequal. It never ti
 On three real nodes at 5,000 operations a second with `--evict-every 1s`, every answer was right, and the fetching threads took 0.04 cores a node, beside 0.31 for applying. **The gain in claims' p99 has not been measured.**
 
 With a warm page cache it costs CPU. In one run of the benchmark of applying beside the build before, a follower's apply thread went from 21.9 to 21.0 µs an operation, and the store's threads from 3.2 to 6.1.
+
+## Only while reads are slow
+
+On three warm nodes at 15,000 operations a second, the fetching threads took 0.09 cores a node, beside 0.83 for applying. Half of it was wasted outright: a queue's next run is fetched when its last is begun,
+which is mostly longer ago than the 250 ms for which it is kept, so the apply thread read it again.
+
+`ReadTimes` now keeps an average over about 64 reads of blobs. Below 150 µs nothing is rehearsed or prefetched. Reads go on being timed on whichever thread makes them, so a cache that turns cold is noticed within some dozens of reads.
+In one pair of runs of the benchmark of applying, on a busy machine, the store's threads went from 7.4 to 2.3 µs an operation, and the apply thread, which now makes those reads, from 19.0 to 20.3.
