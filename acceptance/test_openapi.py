@@ -15,7 +15,7 @@ from urllib.parse import quote, urlencode
 import yaml
 from openapi_spec_validator import validate
 
-from cluster import ROOT, Cluster, eventually
+from cluster import ROOT, Cluster, eventually, viewq
 from contract import FILE, Contract, Json
 
 HTTP_SOURCES = ROOT / "server/src/main/java/io/viewq/server/api/http"
@@ -207,6 +207,7 @@ class OpenApiTest(unittest.TestCase):
 
     def tour_inspection(self) -> None:
         self.assertFalse(self.call("awaitDoubt", node="n99", wait_ms=10)["doubted"])
+        self.tour_loads()
         for name, operation in self.contract.operations.items():
             if operation.method == "GET" and not operation.parameters:
                 self.call(name)
@@ -221,6 +222,12 @@ class OpenApiTest(unittest.TestCase):
         rehearsal = {"change": {"action": "rebalance"}, "dry_run": True, "force": False}
         self.call("changeCluster", rehearsal)
         self.call("changeCluster", {"change": {"action": "drain", "nodes": ["n1"]}})
+
+    def tour_loads(self) -> None:
+        zones = (f"busy{number}" for number in range(100))
+        zone = next(it for it in zones if self.cluster.sequencer_of(it) == "n1")
+        viewq("enqueue", zone, "q", "1", "--nodes", self.cluster.nodes)
+        self.assertIn(zone, [it["zone"] for it in self.call("getZoneLoads")["zones"]])
 
     def tour_a_node_without_data(self) -> None:
         """It never becomes ready, so it is started apart from its cluster."""

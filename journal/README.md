@@ -89,6 +89,7 @@ When you add an entry, list it here.
 - [Sites](sites.md)
 - [Adding a site to a running cluster](adding-a-site.md)
 - [Rolling upgrades](rolling-upgrades.md)
+- [Placing sequencers by load](placing-by-load.md)
 - [Splits: a design, not yet built](splits.md)
 
 ### Tools

@@ -732,6 +732,11 @@ paths:
                     type: array
                     items:
                       allOf: [$ref: "#/components/schemas/InZone", $ref: "#/components/schemas/Queue"]
+                      required: [group, site, zone_writes_per_second]
+                      properties:
+                        group: { type: integer }
+                        site: { type: string, description: On whose nodes that group lives. Empty for a shared group. }
+                        zone_writes_per_second: { $ref: "#/components/schemas/Count", description: "In the whole zone, over the last 10 to 20 seconds." }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/tasks:
@@ -971,6 +976,32 @@ paths:
                 properties:
                   node: { type: string }
                   trouble: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/node/zones:
+    get:
+      tags: [Inspection]
+      operationId: getZoneLoads
+      summary: Read the loads of the zones that the node sequences
+      responses:
+        "200":
+          description: It covers the same queues as `/metrics`, and leaves out idle zones.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [node, zones]
+                properties:
+                  node: { type: string }
+                  zones:
+                    type: array
+                    items:
+                      type: object
+                      required: [zone, group, writes_per_second]
+                      properties:
+                        zone: { type: string }
+                        group: { type: integer }
+                        writes_per_second: { $ref: "#/components/schemas/Count" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/node/groups/{group}:

@@ -105,7 +105,12 @@ final class ArchitectureTest {
     noClasses()
         .that()
         .resideInAnyPackage(
-            "io.viewq.group..", "io.viewq.dispatch..", "io.viewq.server.topology..", HOST, RELAY)
+            "io.viewq.group..",
+            "io.viewq.dispatch..",
+            "io.viewq.server.topology..",
+            "io.viewq.server.balance..",
+            HOST,
+            RELAY)
         .should()
         .dependOnClassesThat()
         .haveNameMatching(

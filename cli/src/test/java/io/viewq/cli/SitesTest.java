@@ -63,6 +63,9 @@ class SitesTest extends InProcessClusterScenario {
     succeed(cluster.viewq("revoke --name=x"));
     assertThat(cluster.get(1, "/v1/zones/wh02-a").get("site").asString()).isEqualTo("wh02");
     assertThat(cluster.get(1, "/v1/zones/office").has("site")).isFalse();
+    cluster.enqueue("wh02-busy");
+    assertThat(cluster.viewq("zones wh02-busy").out())
+        .containsPattern("GROUP +SITE +ZONE-WRITES/S\n.* [45] +wh02 +1\n");
 
     cluster.crash(1, 2, 3, 4, 5, 6);
     cluster.start(4, 5, 6);

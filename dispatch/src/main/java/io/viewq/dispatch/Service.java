@@ -76,6 +76,7 @@ final class Service {
   private final Pipelines pipelines = new Pipelines();
   private final Consumer<Call> sendAgain = this::sendAgain;
 
+  private final ZoneLoads loads = new ZoneLoads();
   private @Nullable RevocationCopier copier;
   private @Nullable ZoneFollower zoneFollower;
   private volatile @Nullable Unconfirmed unconfirmed;
@@ -211,6 +212,9 @@ final class Service {
   /** Takes note of any sender's message, which has just been applied. */
   void observe(Ordered message, int messageBytes) {
     answerSizes.delivered(message, messageBytes);
+    if (message instanceof Ordered.Operation write) {
+      loads.count(write.zone(), state.checkpoint().timeMillis());
+    }
     if (message instanceof Ordered.Zones) {
       zonesChanged();
     }
@@ -442,7 +446,11 @@ final class Service {
     } else if (request.hasListQueues()) {
       reads.add(call, () -> listQueues(call));
     } else if (Call.isRead(request)) {
-      fetching.add(call, _ -> answerLater(call, () -> state.read(request, groupMillis())));
+      fetching.add(
+          call,
+          _ ->
+              answerLater(
+                  call, () -> loads.addedTo(state.read(request, groupMillis()), groupMillis())));
     } else if ((queue.isEmpty() ? maySend() : mayPass(call))
         && (disk.hasRoomInFlight() || disk.isSlight(request))) {
       send(call, nowMillis);

@@ -11,6 +11,7 @@ import io.viewq.group.View;
 import io.viewq.protocol.AddressBook;
 import io.viewq.server.api.Backend;
 import io.viewq.server.api.ClientPorts;
+import io.viewq.server.balance.Balancer;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ConfigException;
@@ -189,6 +190,8 @@ public final class Node implements AutoCloseable {
         new Router(
             config, cache, new HostedReplicas(host), sizing.memory(), clock, relay, relayLinks);
     host.passWaitsTo(router::submit);
+    new Balancer(Balancer.Tuning.DEFAULT, surroundings, host, router::submit, directory.scheduler())
+        .start();
     TokenVerifier tokens = security == null ? null : security.tokens();
     RelayCheck relaying =
         new RelayCheck(() -> !cache.get().dataGroupsSeating(config.self()).isEmpty(), newScout());

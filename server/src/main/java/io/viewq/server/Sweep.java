@@ -8,6 +8,7 @@ import io.viewq.protocol.Limits;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Found;
+import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Search;
@@ -109,7 +110,11 @@ final class Sweep implements Caller {
   }
 
   private void take(Found part) {
-    page.addAllQueues(part.getQueuesList()).addAllTasks(part.getTasksList());
+    String site = zones.get().siteOf(cursor.group()).orElse("");
+    for (QueueInfo queue : part.getQueuesList()) {
+      page.addQueues(queue.toBuilder().setGroup(cursor.group()).setSite(site));
+    }
+    page.addAllTasks(part.getTasksList());
     foundBytes +=
         part.getSerializedSize()
             + (long) ENTRY_BYTES * (part.getQueuesCount() + part.getTasksCount());

@@ -221,6 +221,15 @@ final class Nodes implements AutoCloseable {
         .collect(toSet());
   }
 
+  /** Asks all nodes for a page, and returns those that are given. */
+  <T> List<T> askEach(String path, Class<T> page) {
+    List<CompletableFuture<T>> asked =
+        map.getNodesList().stream().map(node -> fetch(request(node, path), page)).toList();
+    return asked.stream()
+        .flatMap(it -> it.handle((found, _) -> Stream.ofNullable(found)).join())
+        .toList();
+  }
+
   /** Returns the version of the map at each of those nodes that answers. It needs no good token. */
   Map<NodeAddress, Long> mapVersionsAt(List<NodeAddress> nodes) {
     Map<NodeAddress, CompletableFuture<Optional<Long>>> asked = new HashMap<>();

@@ -2,6 +2,7 @@ package io.viewq.cli.cluster;
 
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
+import io.viewq.cli.admin.ZoneLoad;
 import io.viewq.cli.text.Table;
 import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.server.topology.Change;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
 import picocli.CommandLine.Command;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The commands that look after the map without changing it. */
 final class MapCommands {
@@ -36,7 +38,30 @@ final class MapCommands {
                 ? directory.roleAt(member.address())
                 : "not asked, since %s is beyond this command's reach".formatted(member.address()));
       }
-      output.print(TopologyJson.MAPPER.valueToTree(page), out -> print(out, map, roles));
+      List<ZoneLoad.Crowded> crowded =
+          reached.tunnel().isEmpty() ? ZoneLoad.crowdedAmong(ZoneLoad.allIn(reached)) : List.of();
+      ObjectNode json = TopologyJson.MAPPER.valueToTree(page);
+      if (!crowded.isEmpty()) {
+        json.set("crowded_zones", TopologyJson.MAPPER.valueToTree(crowded));
+      }
+      output.print(
+          json,
+          out -> {
+            print(out, map, roles);
+            advise(out, crowded);
+          });
+    }
+
+    private static void advise(PrintWriter out, List<ZoneLoad.Crowded> crowded) {
+      if (!crowded.isEmpty()) {
+        out.printf(
+            "%nThese zones are busy, and hold up others. Give each a group of its own: viewq zone move ZONE%n");
+        Table table = new Table("ZONE", "GROUP", "WRITES/S", "OTHERS-WRITES/S");
+        crowded.forEach(
+            it ->
+                table.row(it.zone(), it.group(), it.writesPerSecond(), it.othersWritesPerSecond()));
+        table.print(out);
+      }
     }
 
     private static void print(PrintWriter out, Topology map, Table roles) {

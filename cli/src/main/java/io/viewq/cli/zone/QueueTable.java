@@ -40,11 +40,18 @@ final class QueueTable {
   private static final List<Column> BACKOFF = List.of(new Column("BACKOFF", QueueTable::backoff));
 
   private static final List<Column> BLOCKED = List.of(new Column("BLOCKED", QueueInfo::getBlocked));
+  // A node before 0.3.0 gives none of these.
+  private static final List<Column> PLACE =
+      List.of(
+          new Column("GROUP", queue -> queue.hasGroup() ? queue.getGroup() : ""),
+          new Column("SITE", QueueInfo::getSite),
+          new Column(
+              "ZONE-WRITES/S", queue -> queue.hasGroup() ? queue.getZoneWritesPerSecond() : ""));
 
   static final QueueTable IN_A_ZONE =
       new QueueTable(Stream.of(NAME, DEPTHS, TOTALS, PAUSED, RULES, BACKOFF, BLOCKED, OLDEST));
   static final QueueTable ACROSS_ZONES =
-      new QueueTable(Stream.of(ZONE, NAME, DEPTHS, PAUSED, BLOCKED, OLDEST));
+      new QueueTable(Stream.of(ZONE, NAME, DEPTHS, PAUSED, BLOCKED, OLDEST, PLACE));
   static final QueueTable SETTINGS = new QueueTable(Stream.of(NAME, PAUSED, RULES, BACKOFF));
 
   private final List<Column> columns;
@@ -64,6 +71,6 @@ final class QueueTable {
     for (QueueInfo queue : queues) {
       table.row(columns.stream().map(column -> column.cell().apply(queue)).toArray());
     }
-    table.print(out);
+    (equals(ACROSS_ZONES) ? table.withoutEmpty("SITE") : table).print(out);
   }
 }

@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
 
-/** Peak load with no fault, in which only a stall of the machine may move a role. */
+/**
+ * Peak load with no fault, in which only uneven load, or a stall of the machine, may move a role.
+ */
 enum Steady implements Script {
   IN_ONE_ROOM,
   FAR_APART;
@@ -26,7 +28,15 @@ enum Steady implements Script {
           Waits waits = stage.waitsDuring(() -> Thread.sleep(stage.setup().duration()));
           ViewHistory views = trial.views();
           stage.gauge("takeovers").atMost(1).count(views.takeoversExceptFrom(Set.of()));
-          stage.gauge("view changes").atMost(2).count(views.viewChanges());
+          stage
+              .gauge("view changes")
+              .atMost(2)
+              .count(views.viewChanges() - views.viewChangesByWish());
+          stage.gauge("further views, to spread the load").count(views.viewChangesByWish());
+          stage
+              .gauge("most changes of one group's sequencer")
+              .atMost(2)
+              .count(views.mostChangesOfSequencerInAGroup());
           stage.gauge("p99, ms").record(waits.p99Millis());
           stage.gauge("longest wait, ms").record(waits.longestMillis());
         });

@@ -255,7 +255,8 @@ public final class Stage {
     await(
         "the groups to go back to their preferred sequencers",
         SETTLE_LIMIT,
-        groups()::haveTheirPreferredSequencers);
+        // A long run under uneven load changes the preferences, so the map is read again.
+        () -> cluster().reshaper().isSettled() && groups().haveTheirPreferredSequencers());
   }
 
   private Outcome outcome(List<Meter.Cost> costs, Verdict verdict) {

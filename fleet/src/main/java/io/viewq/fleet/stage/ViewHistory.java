@@ -31,6 +31,23 @@ public record ViewHistory(Map<Integer, View> before, Map<Integer, List<ViewChang
     return steps().size();
   }
 
+  /** Counts the views that took up a new wish, and the handovers that directly followed them. */
+  public int viewChangesByWish() {
+    int count = 0;
+    for (List<ViewChange> views : changes.values()) {
+      boolean followsWish = false;
+      for (ViewChange view : views) {
+        count += isWish(view) || (followsWish && view.cause().equals("handover")) ? 1 : 0;
+        followsWish = isWish(view);
+      }
+    }
+    return count;
+  }
+
+  private static boolean isWish(ViewChange view) {
+    return view.cause().equals("wished");
+  }
+
   /** Counts, over all groups, how often a node but these lost its role without a handover. */
   public long takeoversExceptFrom(Set<String> nodes) {
     return steps().stream()

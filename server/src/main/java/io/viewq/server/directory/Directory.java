@@ -8,6 +8,7 @@ import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.Origin;
 import io.viewq.server.loop.IoLoop;
 import io.viewq.server.loop.Pauses;
+import io.viewq.server.loop.Scheduler;
 import io.viewq.server.peer.Connection;
 import io.viewq.server.peer.Identity;
 import io.viewq.server.peer.PeerPort;
@@ -131,6 +132,11 @@ public final class Directory implements MapSource, AutoCloseable {
   /** Runs a chore that may block for a moment, once the directory has started. */
   public void execute(Runnable chore) {
     loop.execute(chore);
+  }
+
+  /** Returns its thread, for chores that need timers of their own. */
+  public Scheduler scheduler() {
+    return loop;
   }
 
   /** Repeats a chore that may block for a moment. */

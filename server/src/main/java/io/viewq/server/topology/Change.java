@@ -113,6 +113,17 @@ public sealed interface Change {
   @JsonTypeName("copied")
   record Copied(int child, NodeId node) implements Report {}
 
+  /**
+   * A group's replicas should prefer to be its sequencer in another order. It is dropped unless the
+   * map is still as its sender saw it, so that two nodes never both unload onto a third.
+   *
+   * @param wish the version of the group's present wish
+   * @param firstSequences the groups that already prefer the first node of the new order
+   */
+  @JsonTypeName("reorder")
+  record Reorder(int group, long wish, List<NodeId> order, List<Integer> firstSequences)
+      implements Report {}
+
   /** A group has logged which of a site's zones it keeps. */
   @JsonTypeName("ceded")
   record Ceded(int group, String site, Cession cession) implements Report {}

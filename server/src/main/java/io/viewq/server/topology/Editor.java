@@ -50,6 +50,7 @@ public final class Editor {
           case Change.Halve halve -> new Splits(cluster).halve(map, halve, proposal.force());
           case Change.Copied report -> Splits.record(map, report);
           case Change.Ask() -> map;
+          case Change.Reorder report -> reorder(map, report);
           case Change.Started(var node) -> start(map, node);
           case Change.Moved(int group, Lineup lineup) -> record(map, group, lineup);
           case Change.Stalled(int group, long wish) -> callOff(map, group, wish);
@@ -276,6 +277,29 @@ public final class Editor {
             placement.assignment().wish().version() == wish && !placement.arriving().isEmpty()
                 ? placement.calledOff()
                 : placement);
+  }
+
+  private static Topology reorder(Topology map, Change.Reorder report) {
+    List<Integer> firstSequences =
+        map.dataGroups()
+            .filter(group -> report.order().indexOf(map.group(group).target().getFirst()) == 0)
+            .boxed()
+            .toList();
+    return edit(
+        map,
+        report.group(),
+        placement ->
+            placement.hasArrived()
+                    && placement.assignment().wish().version() == report.wish()
+                    && !map.isSplitting(report.group())
+                    && firstSequences.equals(report.firstSequences())
+                    && sorted(report.order()).equals(sorted(placement.target()))
+                ? placement.towards(report.order())
+                : placement);
+  }
+
+  private static List<NodeId> sorted(List<NodeId> nodes) {
+    return nodes.stream().sorted().toList();
   }
 
   private static Topology edit(Topology map, int group, UnaryOperator<Placement> edit) {

@@ -38,7 +38,10 @@ final class Planner {
     List<NodeId> names = ring.names();
     for (int group = 0; group < counted; group++) {
       int home = names.indexOf(groups.get(group).target().getFirst());
-      quotas.add(home >= 0 ? home : closestPlace(group), 1);
+      int closest = closestPlace(group);
+      // A group whose sequencer was chosen by load still lies in its former home's window.
+      boolean fillsWindow = windows.get(closest).containsAll(groups.get(group).target());
+      quotas.add(home < 0 || fillsWindow ? closest : home, 1);
     }
     quotas.level();
   }

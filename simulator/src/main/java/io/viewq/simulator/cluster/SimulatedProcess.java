@@ -6,6 +6,7 @@ import io.viewq.dispatch.holders.Intake;
 import io.viewq.dispatch.levels.Program;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.EntryMemory;
+import io.viewq.server.balance.Balancer;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.MemoryPlan;
 import io.viewq.server.config.NodeConfig;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedProcess {
   private static final int USUAL_CPU_MICROS = 40;
   private static final MemoryPlan MEMORY = new MemoryPlan(4L << 30);
+
+  /** Runs are short, and their loads small. */
+  private static final Balancer.Tuning EAGER = new Balancer.Tuning(1_000, 2);
 
   final Node node;
   final Program program;
@@ -65,22 +69,22 @@ final class SimulatedProcess {
     replicas = new ObservedReplicas(this);
     RegistryClient maps = new RegistryClient(this);
     NodeConfig config = new NodeConfig(node.id(), node.config, program);
-    host =
-        new Host(
-            new Surroundings(
-                config,
-                drawTuning(),
-                new HostThreads(
-                    ordering, detecting, appliers, new SimulatedDeadlines(this, newCpuLane())),
-                peers,
-                storage,
-                maps,
-                new SimulatedFoundings(this),
-                node.clock,
-                () -> node.dice.fork().generator(),
-                node.dice.generator().nextLong(),
-                replicas,
-                node::fail));
+    Surroundings surroundings =
+        new Surroundings(
+            config,
+            drawTuning(),
+            new HostThreads(
+                ordering, detecting, appliers, new SimulatedDeadlines(this, newCpuLane())),
+            peers,
+            storage,
+            maps,
+            new SimulatedFoundings(this),
+            node.clock,
+            () -> node.dice.fork().generator(),
+            node.dice.generator().nextLong(),
+            replicas,
+            node::fail);
+    host = new Host(surroundings);
     own = new ObservedAnswers(node, new HostedReplicas(host));
     relayLinks = new SimulatedRelayLinks(node, newCpuLane());
     router = node.cluster.setup().isRelayed() ? startRouter(config) : null;
@@ -88,6 +92,9 @@ final class SimulatedProcess {
         router == null || node.cluster.setup().sites().isEmpty()
             ? null
             : new Rerouter(router, node.clock, relayLinks.lane);
+    if (router != null && !node.cluster.setup().sites().isEmpty()) {
+      new Balancer(EAGER, surroundings, host, router::submit, relayLinks.lane).start();
+    }
     intake = host.holderWaits().newIntake();
     clients.every(Intake.PERIOD_MILLIS, this::noteAllRead);
     maps.start();

@@ -221,6 +221,9 @@ public final class HttpApi {
       case "v1/node/report" -> monitoring(grant, name, pages::report);
       case "v1/node" -> monitoring(grant, name, pages::node);
       case "v1/node/disk" -> monitoring(grant, name, pages::disk);
+      case "v1/node/zones" ->
+          monitoring(
+              grant, name + "?" + grant.zonePrefix(), () -> pages.zoneLoads(grant.zonePrefix()));
       case "v1/node/checkup" -> monitoring(grant, name, pages::checkup);
       case "v1/node/recover" -> {
         grant.require(Permission.ADMINISTER);

@@ -29,6 +29,8 @@ import java.io.UncheckedIOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -85,6 +87,28 @@ final class NodePages {
     }
     return new Response(HttpResponseStatus.OK, "", text.toByteArray())
         .with("Content-Type", metricsWriter.getContentType());
+  }
+
+  CompletableFuture<Response> zoneLoads(String zonePrefix) {
+    return inTime(backend.sequencedQueues(zonePrefix), this::zoneLoads);
+  }
+
+  private Response zoneLoads(Backend.Queues found) {
+    ZoneTable zones = ZoneTable.of(backend.clusterMap());
+    Map<String, Long> loads = new TreeMap<>();
+    found.queues().stream()
+        .filter(queue -> queue.getZoneWritesPerSecond() > 0)
+        .forEach(queue -> loads.put(queue.getZone(), queue.getZoneWritesPerSecond()));
+    return Response.ok(
+        json ->
+            ownName(json)
+                .objects(
+                    "zones",
+                    List.copyOf(loads.entrySet()),
+                    (out, it) ->
+                        out.put("zone", it.getKey())
+                            .put("group", zones.groupOf(it.getKey()))
+                            .put("writes_per_second", it.getValue())));
   }
 
   Response placement(String zone) throws InvalidRequestException {

@@ -297,6 +297,11 @@ public final class ReplyJson {
     if (queue.hasOldestReadyMs()) {
       json.put("oldest_ready_ms", queue.getOldestReadyMs());
     }
+    if (queue.hasGroup()) {
+      json.put("group", queue.getGroup())
+          .put("site", queue.getSite())
+          .put("zone_writes_per_second", queue.getZoneWritesPerSecond());
+    }
     settings(json, queue.getSettings());
   }
 
