@@ -11,15 +11,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It must do the same on every replica. So its cursor is a {@link Rank}, never a run or a page.
  */
-sealed interface Job
-    permits Cascade, Resumption, BulkChanges.Rest, IndexRemoval, IdleQueueSearch, Purge {
+sealed interface Job permits Cascade, Resumption, BulkChanges.Rest, IndexRemoval, IdleQueueSearch {
   // A job's stored form begins with one of these.
   int IDLE_QUEUE_SEARCH = 1;
   int BULK_OPERATION = 8;
   int INDEX_REMOVAL = 9;
   int RESUMPTION = 10;
   int CASCADE = 11;
-  int PURGE = 20;
 
   /**
    * Goes on for as long as {@link EntryBudget#takeStep} allows, which it does at least once. It may
@@ -34,7 +32,6 @@ sealed interface Job
   static Job read(RowReader in) {
     return switch (in.unsignedInt()) {
       case IDLE_QUEUE_SEARCH -> new IdleQueueSearch(Rank.read(in));
-      case PURGE -> new Purge(Rank.read(in), in.flag());
       case CASCADE -> Cascade.read(in);
       case RESUMPTION -> Resumption.read(in);
       case BULK_OPERATION -> new BulkChanges.Rest(in.unsigned());

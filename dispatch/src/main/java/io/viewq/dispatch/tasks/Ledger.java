@@ -67,6 +67,8 @@ final class Ledger {
   /** Not stored here: see {@link TaskBoard#noteSplits}. */
   SplitHistory splits = SplitHistory.NONE;
 
+  @Nullable Purge purge;
+
   RestoredTokens restoredTokens = RestoredTokens.NONE;
 
   final WallClock wallClock = new WallClock(this);
@@ -162,7 +164,8 @@ final class Ledger {
       conversion.write(out);
     }
     out.unsigned(downtimeMillis).flag(countsDowntime).unsigned(countedDowntimeMillis);
-    return wallClock.write(restoredTokens.write(out)).flag(forgetsQueues).finish();
+    wallClock.write(restoredTokens.write(out)).flag(forgetsQueues).flag(purge != null);
+    return (purge == null ? out : purge.write(out)).finish();
   }
 
   private void decode(RowReader in) {
@@ -202,6 +205,7 @@ final class Ledger {
       restoredTokens = RestoredTokens.read(in);
       wallClock.read(in);
       forgetsQueues = in.flag();
+      purge = in.flag() ? Purge.read(in) : null;
     }
   }
 

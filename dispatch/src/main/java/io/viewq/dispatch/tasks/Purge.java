@@ -14,10 +14,15 @@ import org.jspecify.annotations.Nullable;
  * @param from the rank of the next queue to look at
  * @param hasFound whether this pass has deleted any task. Timers and other jobs may have put one
  *     behind the cursor, so it ends only after a pass that finds none
+ * @param dueMillis the group time of its next turn, or 0 before the first
  */
-record Purge(Rank from, boolean hasFound) implements Job {
-  /** Nobody waits for this job, whereas the group's own zones wait for each of its turns. */
-  private static final int STEPS_PER_TURN = 64;
+record Purge(Rank from, boolean hasFound, long dueMillis) {
+  // A Job would take half of the thread, in both groups at once. But nobody waits for a purge,
+  // while
+  // the groups' own zones wait for each of its turns. See journal/moving-zones.md.
+  private static final int TASKS_PER_MILLI = 8;
+  private static final int TURN_MILLIS = 5;
+  private static final int MOST_MILLIS_MADE_UP = 50;
 
   /** Blocked tasks go first, so that few are left to be cancelled by the end of another. */
   private static final List<TaskState> STATES =
@@ -32,7 +37,7 @@ record Purge(Rank from, boolean hasFound) implements Job {
   static void begin(Tables tables) {
     tables.ledger().stranded =
         new Stranded(countOwn(tables, TaskState.OVERDUE), countOwn(tables, TaskState.DEAD));
-    tables.jobs().add(new Purge(Rank.LOWEST, /* hasFound= */ false));
+    tables.ledger().purge = new Purge(Rank.LOWEST, /* hasFound= */ false, 0);
   }
 
   private static long countOwn(Tables tables, TaskState state) {
@@ -46,13 +51,13 @@ record Purge(Rank from, boolean hasFound) implements Job {
     return count;
   }
 
-  @Override
-  public @Nullable Job advance(Tables tables, Lifecycle lifecycle, long nowMillis) {
+  /** Takes a turn that is due, and returns what is left to do, if anything is. */
+  @Nullable Purge advance(Tables tables, Lifecycle lifecycle, long nowMillis) {
+    long millis = Math.min(TURN_MILLIS + nowMillis - dueMillis, MOST_MILLIS_MADE_UP);
+    tables.budget().allowSteps(TASKS_PER_MILLI * (int) millis);
     boolean found = hasFound;
     IndexEntry queue = tables.indexes().ceiling(Keys.allQueues(), from);
-    for (int left = STEPS_PER_TURN;
-        queue != null && left > 0 && tables.budget().takeStep();
-        left--) {
+    while (queue != null && tables.budget().takeStep()) {
       tables.room().make();
       if (isSplitOff(tables, queue) && deleteFirst(tables, lifecycle, queue.target(), nowMillis)) {
         found = true;
@@ -60,25 +65,27 @@ record Purge(Rank from, boolean hasFound) implements Job {
         queue = tables.indexes().ceiling(Keys.allQueues(), queue.rank().next());
       }
     }
-    tables.budget().endSteps();
     if (queue != null) {
-      return new Purge(queue.rank(), found);
+      return new Purge(queue.rank(), found, nowMillis + TURN_MILLIS);
     }
     tables.runs().endWalk();
-    return found ? new Purge(Rank.LOWEST, /* hasFound= */ false) : null;
+    return found ? new Purge(Rank.LOWEST, /* hasFound= */ false, nowMillis + TURN_MILLIS) : null;
   }
 
   /** Returns whether the queue had a task. If not, it is idle now. */
   private static boolean deleteFirst(Tables tables, Lifecycle lifecycle, Key key, long nowMillis) {
-    tables.room().settleClaims();
-    TaskQueue queue = tables.queues().get(key);
     for (TaskState state : STATES) {
-      List<IndexEntry> first = tables.states().list(queue, state, Rank.LOWEST, 1);
+      if (state == TaskState.CLAIMED && tables.queues().get(key).count(state) > 0) {
+        tables.room().settleClaims();
+      }
+      List<IndexEntry> first =
+          tables.states().list(tables.queues().get(key), state, Rank.LOWEST, 1);
       if (!first.isEmpty()) {
         lifecycle.purge(tables.runs().rowOf(first.getFirst()), nowMillis);
         return true;
       }
     }
+    TaskQueue queue = tables.queues().get(key);
     if (!queue.isIdle()) {
       queue.settings = TaskQueue.DEFAULT_SETTINGS;
       tables.forgetting().noteIfIdle(queue, nowMillis);
@@ -90,8 +97,11 @@ record Purge(Rank from, boolean hasFound) implements Job {
     return tables.ledger().splits.isSplitOff(queue.target().fields().text());
   }
 
-  @Override
-  public void write(RowWriter out) {
-    from.write(out.unsigned(PURGE)).flag(hasFound);
+  RowWriter write(RowWriter out) {
+    return from.write(out).flag(hasFound).unsigned(dueMillis);
+  }
+
+  static Purge read(RowReader in) {
+    return new Purge(Rank.read(in), in.flag(), in.unsigned());
   }
 }

@@ -46,9 +46,13 @@ final class Timers {
       return 0;
     }
     long leaseMillis = Math.max(firstLeaseMillis(), tables.ledger().leasesHeldUntilMillis);
-    return Math.min(
-        Math.min(firstDueMillis(tables.delays()), leaseMillis),
-        Math.min(tables.finished().nextDropMillis(), tables.forgetting().nextMillis()));
+    return Math.min(Math.min(firstDueMillis(tables.delays()), leaseMillis), nextDropMillis());
+  }
+
+  private long nextDropMillis() {
+    Purge purge = tables.ledger().purge;
+    long millis = Math.min(tables.finished().nextDropMillis(), tables.forgetting().nextMillis());
+    return purge == null ? millis : Math.min(millis, purge.dueMillis());
   }
 
   long firstRunningMillis() {
@@ -93,6 +97,10 @@ final class Timers {
     overdueEvents.recordSome(lifecycle, nowMillis);
     tables.locks().reopenSome();
     tables.finished().dropExpired(nowMillis);
+    Purge purge = tables.ledger().purge;
+    if (purge != null && purge.dueMillis() <= nowMillis) {
+      tables.ledger().purge = purge.advance(tables, lifecycle, nowMillis);
+    }
     boolean hasUsedAllSteps = advanceJobs(mostRequeues, nowMillis);
     if (!overdueEvents.areWaiting()) { // Their index may still name an idle queue.
       tables.forgetting().forgetSome(nowMillis);

@@ -137,7 +137,7 @@ class WavesModelTest {
       board.board.beginPurge();
     }
     while (calm.board.taskCount() > 0) {
-      assertThat(calm.board.nextTimerMillis()).isZero();
+      assertThat(calm.board.nextTimerMillis()).isLessThan(calm.nowMillis + 10);
       runTimers(random.nextInt(500));
       harried.restart();
       harried.board.noteSplits(splits);
@@ -149,7 +149,7 @@ class WavesModelTest {
     assertThat(calm.read(ReadEvents.newBuilder().setAfter(present)).getEvents().getEventsList())
         .isEmpty();
     for (TestBoard board : List.of(calm, harried)) {
-      board.pass(0);
+      IntStream.range(0, 100).forEach(_ -> board.pass(10));
       board.pass(3 * KEEP_MILLIS);
       board.writeBack();
       // Tags from 0x20 are those of queues, holders, locks, pages, jobs, tags and steps.
