@@ -81,7 +81,7 @@ public final class SplitCommands {
       Topology before = MapCommands.newest(directory);
       Proposal proposal = new Proposal(change(before), /* dryRun= */ false, force);
       Topology map = directory.propose(proposal.asDryRun()).map();
-      new SplitRoom(directory, before, force).require(map);
+      new SplitRoom(directory::diskUseAt, before, force).require(map);
       boolean isNew = !sitesOfSplits(map).equals(sitesOfSplits(before));
       if (!dryRun) {
         MapPage made = commit(directory, proposal);

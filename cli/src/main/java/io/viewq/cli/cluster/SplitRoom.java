@@ -2,9 +2,9 @@ package io.viewq.cli.cluster;
 
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
-import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.group.NodeId;
 import io.viewq.server.api.DiskUse;
+import io.viewq.server.config.Address;
 import io.viewq.server.topology.GroupSplit;
 import io.viewq.server.topology.Member;
 import io.viewq.server.topology.Topology;
@@ -21,13 +21,18 @@ import java.util.TreeSet;
 final class SplitRoom {
   private static final long MEGABYTE = 1_000_000;
 
-  private final DirectoryClient directory;
+  /** Asks one node. */
+  interface Probe {
+    Optional<DiskUse> diskUseAt(Address node) throws IOException, InterruptedException;
+  }
+
+  private final Probe probe;
   private final Topology before;
   private final boolean passesOverSilent;
   private final Map<NodeId, Optional<DiskUse>> disks = new HashMap<>();
 
-  SplitRoom(DirectoryClient directory, Topology before, boolean passesOverSilent) {
-    this.directory = directory;
+  SplitRoom(Probe probe, Topology before, boolean passesOverSilent) {
+    this.probe = probe;
     this.before = before;
     this.passesOverSilent = passesOverSilent;
   }
@@ -67,7 +72,7 @@ final class SplitRoom {
   private Optional<DiskUse> diskOf(NodeId node) throws IOException, InterruptedException {
     Member member = before.find(node).orElse(null);
     if (member != null && !disks.containsKey(node)) {
-      disks.put(node, directory.diskUseAt(member.address()));
+      disks.put(node, probe.diskUseAt(member.address()));
     }
     Optional<DiskUse> disk = disks.getOrDefault(node, Optional.empty());
     if (disk.isEmpty() && !passesOverSilent) {

@@ -33,6 +33,11 @@ public final class Rerouter {
   /** So long it waits for the new group's replica here, which starts when the others do. */
   private static final int OWN_REPLICA_MILLIS = 150;
 
+  /**
+   * A copy that finds no replica has been offered to each node twice, and thousands may be waiting.
+   */
+  private static final int RETRY_MILLIS = 200;
+
   private static final long MOST_WAITING_BYTES = 32 << 20;
 
   private final Router router;
@@ -93,6 +98,7 @@ public final class Rerouter {
     private final long waitEndMillis;
     private final AtomicBoolean isAnswered = new AtomicBoolean();
     private int group;
+    private long sentMillis;
 
     /**
      * When a group last said that it does not own the zone. A waiting claim may hear that often.
@@ -158,12 +164,12 @@ public final class Rerouter {
     private void sendOn(Reply last, long nowMillis) {
       boolean isDisowned = Dispatcher.isForeignZone(last);
       int next = isDisowned ? nextOwner() : group;
-      if ((isDisowned && next == group)
-          || (nowMillis < refusedMillis + OWN_REPLICA_MILLIS && router.awaitsFoundingOf(next))) {
+      if (isDisowned ? next == group || awaitsOwnReplica(next, nowMillis) : isResting(nowMillis)) {
         return;
       }
       group = next;
       refusal = null;
+      sentMillis = nowMillis;
       long waitedMillis = waitedMillis() + Math.max(0, nowMillis - waitEndMillis);
       router.submitTo(
           group,
@@ -171,6 +177,14 @@ public final class Rerouter {
               ? first.request.waitingUntil(waitEndMillis, nowMillis)
               : first.request,
           DelayedCaller.of(this, waitedMillis));
+    }
+
+    private boolean awaitsOwnReplica(int child, long nowMillis) {
+      return nowMillis < refusedMillis + OWN_REPLICA_MILLIS && router.awaitsFoundingOf(child);
+    }
+
+    private boolean isResting(long nowMillis) {
+      return nowMillis < sentMillis + RETRY_MILLIS && !router.servesHere(group);
     }
 
     private int nextOwner() {

@@ -121,6 +121,10 @@ public final class Router {
         && !known.showsFounded(group);
   }
 
+  boolean servesHere(int group) {
+    return replicas.serves(group);
+  }
+
   void submitTo(int group, ValidRequest request, Caller caller) {
     Caller dated =
         caller instanceof Errand ? caller : DelayedCaller.of(caller, pauses.waitedMillis());

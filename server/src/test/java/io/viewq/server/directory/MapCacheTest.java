@@ -62,6 +62,27 @@ class MapCacheTest {
   }
 
   @Test
+  void aNodeTakesNoMapThatHasForgottenTheSplitOfOneOfItsGroups(@TempDir Path disk)
+      throws IOException {
+    Topology before = founding(0, Topology.of(cluster));
+    Topology map = after(before, new Change.Halve(0, 0, 0));
+    for (NodeId node : before.replicasOf(0)) {
+      map = after(map, new Change.Copied(2, node));
+    }
+    Topology split = map;
+
+    withCache(
+        new NodeConfig(new NodeId(1), cluster),
+        new MapSeed(disk, cluster.name()),
+        disk,
+        cache -> {
+          assertThat(cache.offer(packed(split))).isTrue();
+          assertThat(cache.offer(packed(before.withVersion(1_000)))).isFalse();
+          assertThat(cache.offer(packed(founding(2, split)))).isTrue();
+        });
+  }
+
+  @Test
   void aSeedDoesNotBecomeADataDirectorysMapByItself(@TempDir Path disk, @TempDir Path home)
       throws IOException {
     Topology copied = founding(0, Topology.of(cluster));

@@ -39,7 +39,10 @@ import io.viewq.server.loop.IoLoop;
 import io.viewq.server.peer.Identity;
 import io.viewq.server.peer.PeerPort;
 import io.viewq.server.peer.SocketRelayLinks;
+import io.viewq.server.topology.Change;
+import io.viewq.server.topology.Editor;
 import io.viewq.server.topology.Placement;
+import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Topology;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -71,7 +74,14 @@ class RouterTest {
   private static final Reply RESULT = Reply.newBuilder().setPosition(9).build();
   private static final Reply NO_QUORUM = Replies.failure(ErrorCode.NO_QUORUM, "none");
 
-  private record Arrival(int node, ValidRequest request, Caller caller) {}
+  private static final Reply SPLIT_OFF =
+      Replies.retryAfter(
+          200,
+          ErrorCode.NO_QUORUM,
+          "This node cannot reach the zone's group yet. Retry the same ID on any node.");
+  private static final int CHILD = 2;
+
+  private record Arrival(int node, int group, ValidRequest request, Caller caller) {}
 
   private final ClusterConfig cluster = TestClusters.cluster(4, 1, 3);
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
@@ -84,6 +94,7 @@ class RouterTest {
     final AtomicReference<Topology> map;
     final IoLoop loop = new IoLoop("relay", failures::add);
     final Router router;
+    final Rerouter rerouter;
     final PeerPort port;
     final Set<NodeId> suspected = ConcurrentHashMap.newKeySet();
     final Set<NodeId> late = ConcurrentHashMap.newKeySet();
@@ -104,6 +115,7 @@ class RouterTest {
       Clock clock = Clock.following(() -> new SystemClock().monotonicMillis() + pausedMillis.get());
       SocketRelayLinks links = new SocketRelayLinks(identity, loop);
       router = new Router(identity.config(), present::get, this, memory, clock, loop, links);
+      rerouter = new Rerouter(router, clock, loop);
       port = PeerPort.open(identity, _ -> links.acceptor(), failures::add);
       loop.start();
     }
@@ -112,6 +124,25 @@ class RouterTest {
       RecordingCaller caller = new RecordingCaller();
       router.submit(valid(request), caller);
       return caller;
+    }
+
+    /** Submits a claim, and has the parent answer that it has split the zone off. */
+    RecordingCaller askTooLate(int atNode) throws Exception {
+      RecordingCaller caller = new RecordingCaller();
+      rerouter.submit(valid(claim(0)), caller);
+      arrivalAt(atNode).caller.reply(SPLIT_OFF);
+      return caller;
+    }
+
+    void learnOfSplit() {
+      List<Change> steps = new ArrayList<>();
+      steps.add(new Change.Moved(0, map.get().group(0).assignment().lineup()));
+      steps.add(new Change.MoveZones(List.of(valid(claim(0)).request().getZone()), ""));
+      map.get().replicasOf(0).forEach(node -> steps.add(new Change.Copied(CHILD, node)));
+      steps.forEach(
+          step ->
+              map.updateAndGet(
+                  old -> Editor.publish(new Editor(cluster).apply(old, Proposal.of(step)))));
     }
 
     void learn(Assignment assignment) {
@@ -159,7 +190,7 @@ class RouterTest {
 
     @Override
     public void submit(int group, ValidRequest request, Caller caller) {
-      arrivals.add(new Arrival(number, request, caller));
+      arrivals.add(new Arrival(number, group, request, caller));
     }
   }
 
@@ -175,6 +206,25 @@ class RouterTest {
     nodes.forEach(FakeNode::close);
     assertThat(failures).isEmpty();
     assertThat(arrivals).isEmpty();
+  }
+
+  @Test
+  void aRequestFollowsASplitOfWhichOtherMapsKnowNothingUntilTheChildServes() throws Exception {
+    node(4).learnOfSplit();
+    RecordingCaller caller = node(4).askTooLate(1);
+
+    arrivalAt(1).caller.reply(NO_QUORUM);
+    Arrival second = arrivalAt(3);
+    second.caller.reply(RESULT);
+
+    assertThat(second.group).isEqualTo(CHILD);
+    assertThat(caller.await()).isEqualTo(RESULT);
+  }
+
+  @Test
+  void aWriteThatFindsNoChildAfterASplitIsNotCalledUnapplied() throws Exception {
+    assertThat(node(1).askTooLate(1).await().getFailure().getCode())
+        .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
   }
 
   @Test

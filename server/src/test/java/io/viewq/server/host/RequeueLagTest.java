@@ -1,0 +1,54 @@
+package io.viewq.server.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.dispatch.holders.HolderWaits;
+import io.viewq.group.Clock;
+import io.viewq.group.NodeId;
+import io.viewq.group.detector.Waits;
+import io.viewq.server.TestClusters;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.topology.Change;
+import io.viewq.server.topology.Editor;
+import io.viewq.server.topology.Proposal;
+import io.viewq.server.topology.Topology;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class RequeueLagTest {
+  private static final int CHILD = 2;
+  private static final int WAIT_MILLIS = 2_000;
+
+  private final ClusterConfig cluster = TestClusters.cluster(1, 1, 1);
+  private Topology map = Topology.of(cluster);
+  private long nowMillis;
+
+  @Test
+  void aHolderWhoseNodeCountsItUnderTheParentKeepsItsTaskInANewChild() {
+    Clock clock = Clock.following(() -> nowMillis);
+    NodeId node = new NodeId(1);
+    Waits atParent = new Waits(0, Map.of(0, WAIT_MILLIS));
+    HolderWaits holders = new HolderWaits(clock, () -> map.zones());
+    found(0);
+    make(new Change.Halve(0, 0, 0));
+    make(new Change.Copied(CHILD, node));
+    RequeueLag lag = new RequeueLag(CHILD, holders, () -> map, clock);
+    found(CHILD);
+
+    holders.heard(node, 0, atParent);
+    assertThat(lag.getAsLong()).isGreaterThan(WAIT_MILLIS);
+
+    for (; nowMillis < 2 * HolderWaits.SILENCE_MILLIS; nowMillis += 100) {
+      holders.heard(node, 0, atParent);
+    }
+    assertThat(lag.getAsLong()).isLessThan(WAIT_MILLIS);
+  }
+
+  private void found(int group) {
+    make(new Change.Moved(group, map.group(group).assignment().lineup()));
+  }
+
+  private void make(Change change) {
+    map = Editor.publish(new Editor(cluster).apply(map, Proposal.of(change)));
+  }
+}
