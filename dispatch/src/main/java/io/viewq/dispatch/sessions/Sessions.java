@@ -3,6 +3,7 @@ package io.viewq.dispatch.sessions;
 import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.store.Cursor;
 import io.viewq.dispatch.store.Key;
+import io.viewq.dispatch.store.KeyMaker;
 import io.viewq.dispatch.store.RowCache;
 import io.viewq.dispatch.store.RowCodec;
 import io.viewq.dispatch.store.RowReader;
@@ -36,6 +37,7 @@ final class Sessions {
 
   private final LongFunction<String> namePrefix;
   private final long lifetimeMillis;
+  private final KeyMaker keys = new KeyMaker(Tags.SESSION);
   private final Rows<Session> byName;
   private final Rows<String> newestOfWorker;
   private final RecentIndex openKeys;
@@ -115,7 +117,7 @@ final class Sessions {
 
   /** Returns the zone's session of that name, unless it has expired. */
   @Nullable Session find(String zone, String name, long nowMillis) {
-    Session session = byName.get(key(zone, name));
+    Session session = byName.get(keys.of(zone, name));
     return session != null && !hasExpired(session, nowMillis) ? session : null;
   }
 

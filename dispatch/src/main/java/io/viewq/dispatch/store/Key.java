@@ -29,7 +29,9 @@ public final class Key implements Comparable<Key> {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final byte[] bytes;
-  private final int hash;
+
+  /** Is 0 until it is asked for. Threads that race to set it agree. */
+  private int hash;
 
   /** Saves whoever only weighs the key a cache miss on its array. */
   private final int length;
@@ -39,7 +41,7 @@ public final class Key implements Comparable<Key> {
 
   private Key(byte[] bytes) {
     this.bytes = bytes;
-    this.hash = hash(0, bytes, 0, bytes.length);
+
     this.length = bytes.length;
   }
 
@@ -79,12 +81,16 @@ public final class Key implements Comparable<Key> {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Key key && hash == key.hash && Arrays.equals(bytes, key.bytes);
+    return other instanceof Key key && Arrays.equals(bytes, key.bytes);
   }
 
   @Override
   public int hashCode() {
-    return hash;
+    int known = hash;
+    if (known == 0) {
+      known = hash = hash(0, bytes, 0, bytes.length);
+    }
+    return known;
   }
 
   /** Returns a hash of two numbers. */

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,14 +17,14 @@ public final class Rows<V> {
     boolean carries(V row, boolean hasChanged);
   }
 
-  /** A slot, its map entry and its key, without the key's bytes. */
+  /** A slot, its cells in the table and its key, without the key's bytes. */
   private static final int SLOT_BYTES = 160;
 
   private final RowCache cache;
   private final Table table;
   private final RowCodec<V> codec;
   private final Census census;
-  private final Map<Key, Slot<V>> slots = new HashMap<>();
+  private final SlotTable<V> slots = new SlotTable<>();
   private PackedRows packed = new PackedRows();
 
   /** See {@link RowCache#draft}. No look-up needs them, since their slots stay until written. */
@@ -207,7 +206,7 @@ public final class Rows<V> {
 
   /** Returns the keys that the cache knows of, but for packed rows. The store has all others. */
   public List<Key> cachedKeys() {
-    return List.copyOf(slots.keySet());
+    return slots.keys();
   }
 
   public boolean isCached(Key key) {
@@ -221,7 +220,7 @@ public final class Rows<V> {
 
   /** Whether that many rows like this one would be more than the cache can hold. */
   public boolean wouldOverflow(long count, Key key, V row) {
-    return count * weightOf(key, row) > cache.capacityBytes();
+    return count * weightOf(key.length(), row) > cache.capacityBytes();
   }
 
   /** Drafted rows override packed ones, and the slots that are written next override both. */
@@ -263,7 +262,7 @@ public final class Rows<V> {
     }
     codec.write(kept, cache.out);
     carried.add(
-        slot.key.bytes(), slot.stored ? CarriedRows.Kind.CHANGED : CarriedRows.Kind.NEW, cache.out);
+        slot.keyBytes, slot.stored ? CarriedRows.Kind.CHANGED : CarriedRows.Kind.NEW, cache.out);
     slot.carriedRound = carried.round;
     slot.hasChanged = false;
     return true;
@@ -274,7 +273,7 @@ public final class Rows<V> {
     if (slot.carriedRound == 0 || carried == null || slot.carriedRound != carried.round) {
       return false;
     }
-    carried.add(slot.key.bytes(), CarriedRows.Kind.WITHDRAWN, cache.out);
+    carried.add(slot.keyBytes, CarriedRows.Kind.WITHDRAWN, cache.out);
     slot.carriedRound = 0;
     return true;
   }
@@ -301,10 +300,15 @@ public final class Rows<V> {
     setRow(slot, row);
     slot.isCold = false;
     slot.hasChanged = true;
-    slot.weigh(weightOf(slot.key, row), ring);
+    slot.weigh(weightOf(slot.keyLength, row), ring);
   }
 
+  // Storing a reference costs a barrier, even if it is the same.
+  @SuppressWarnings("ReferenceEquality")
   private void setRow(Slot<V> slot, @Nullable V row) {
+    if (row == slot.row) {
+      return;
+    }
     census.cached += (row == null ? 0 : 1) - (slot.row == null ? 0 : 1);
     slot.row = row;
     if (row == null) {
@@ -317,17 +321,17 @@ public final class Rows<V> {
     setRow(slot, null);
     slot.leaveRing();
     slot.key.slot = null;
-    slots.remove(slot.key);
+    slots.remove(slot);
   }
 
-  private int weightOf(Key key, @Nullable V row) {
-    return SLOT_BYTES + key.length() + (row == null ? 0 : codec.heapBytes(row));
+  private int weightOf(int keyLength, @Nullable V row) {
+    return SLOT_BYTES + keyLength + (row == null ? 0 : codec.heapBytes(row));
   }
 
   private @Nullable Slot<V> find(Key key) {
     Slot<V> slot = rememberedBy(key);
     if (slot == null) {
-      slot = slots.get(key);
+      slot = slots.get(key, slots.hashOf(key));
       key.slot = slot;
     }
     return slot;
@@ -336,8 +340,12 @@ public final class Rows<V> {
   private Slot<V> slot(Key key, boolean storedIfUncached) {
     Slot<V> slot = rememberedBy(key);
     if (slot == null) {
-      Slot<V> added = new Slot<>(this, key, storedIfUncached);
-      slot = Objects.requireNonNullElse(slots.putIfAbsent(key, added), added);
+      int hash = slots.hashOf(key);
+      slot = slots.get(key, hash);
+      if (slot == null) {
+        slot = new Slot<>(this, key, hash, storedIfUncached);
+        slots.add(slot);
+      }
       key.slot = slot;
     }
     return slot;

@@ -6,6 +6,12 @@ import org.jspecify.annotations.Nullable;
 final class Slot<V> extends Ring.Link {
   final Rows<V> rows;
   final Key key;
+
+  // These spare a visit to the key.
+  final byte[] keyBytes;
+  final int keyLength;
+  final int hash;
+
   @Nullable V row;
 
   /** Whether the store may have a row with this key, now or after the next write-back begins. */
@@ -25,9 +31,12 @@ final class Slot<V> extends Ring.Link {
   private @Nullable Ring ring;
   private int bytes;
 
-  Slot(Rows<V> rows, Key key, boolean stored) {
+  Slot(Rows<V> rows, Key key, int hash, boolean stored) {
     this.rows = rows;
     this.key = key;
+    this.keyBytes = key.bytes();
+    this.keyLength = key.length();
+    this.hash = hash;
     this.stored = stored;
   }
 

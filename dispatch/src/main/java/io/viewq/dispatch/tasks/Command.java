@@ -374,7 +374,7 @@ record Command(
   }
 
   private Task heldWith(String id, long token) throws Refusal {
-    Key key = Keys.task(zone, id);
+    Key key = tables.live().keyOf(zone, id);
     Task task = tables.live().findHeld(key, token);
     if (task != null) {
       if (lifecycle.catchUp(task, nowMillis) && task.isHeld()) {

@@ -40,6 +40,8 @@ final class Keys {
   /** The tag of the event log's rows. */
   static final int EVENTS = 0x18;
 
+  static final int TASK = 0x10;
+  static final int QUEUE = 0x20;
   private static final int TAG = 0x65;
 
   private Keys() {}
@@ -80,7 +82,7 @@ final class Keys {
   }
 
   static Key task(String zone, String id) {
-    return Key.of(0x10, zone, id);
+    return Key.of(TASK, zone, id);
   }
 
   /** A payload that is too large to be rewritten with its task. */
@@ -131,7 +133,7 @@ final class Keys {
   }
 
   static Key queue(String zone, String name) {
-    return Key.of(0x20, zone, name);
+    return Key.of(QUEUE, zone, name);
   }
 
   /** The index of a zone's queues, by number. */

@@ -2,6 +2,7 @@ package io.viewq.dispatch.tasks;
 
 import com.google.protobuf.ByteString;
 import io.viewq.dispatch.store.Key;
+import io.viewq.dispatch.store.KeyMaker;
 import io.viewq.dispatch.store.RowCache;
 import io.viewq.dispatch.store.RowCodec;
 import io.viewq.dispatch.store.RowReader;
@@ -20,6 +21,7 @@ final class LiveTasks {
   private final Rows<ByteString> payloads;
   private final Rows<ByteString> formerPayloads;
   private final Ledger ledger;
+  private final KeyMaker keys = new KeyMaker(Keys.TASK);
 
   LiveTasks(RowCache cache, Ledger ledger) {
     this.ledger = ledger;
@@ -29,6 +31,11 @@ final class LiveTasks {
             .carriedUnder(Keys.CARRIED_TASKS, (task, _) -> task.freshPlace != FreshClaims.NOWHERE);
     payloads = cache.rows(Table.PAYLOADS, new PayloadCodec());
     formerPayloads = cache.rows(Table.ROWS, new PayloadCodec());
+  }
+
+  /** Like {@link Keys#task}, for an id that one operation looks up several times. */
+  Key keyOf(String zone, String id) {
+    return keys.of(zone, id);
   }
 
   @Nullable Task find(Key task) {

@@ -47,6 +47,9 @@ final class Locks {
   private final Queues queues;
   private final Offers offers;
 
+  private String lastName = "";
+  private @Nullable Lock lastNamed;
+
   Locks(
       HeapRoom room,
       Indexes indexes,
@@ -71,8 +74,13 @@ final class Locks {
   }
 
   /** Returns a handle on the lock, which is valid for one operation. */
+  @SuppressWarnings("ReferenceEquality") // As in KeyMaker.
   Lock named(String zone, String name) {
-    return new Lock(zone, name);
+    if (lastNamed == null || lastName != name || !lastNamed.zone.equals(zone)) {
+      lastName = name;
+      lastNamed = new Lock(zone, name);
+    }
+    return lastNamed;
   }
 
   /** Whether none of the locks {@linkplain Lock#hasRows has rows}. Many are cheaper at once. */
@@ -142,14 +150,12 @@ final class Locks {
     private final String zone;
     private final String name;
     private final Key holder;
-    private final Key parkedLanes;
 
     private Lock(String zone, String name) {
       this.zone = zone;
       this.name = name;
       this.holder = Keys.lockHolder(zone, name);
       this.lanes = Keys.lanes(zone, name);
-      this.parkedLanes = Keys.parkedLanes(zone, name);
     }
 
     @Nullable String holder() {
@@ -207,7 +213,7 @@ final class Locks {
         indexes.forgetIfEmpty(lanes);
         return;
       }
-      if (budget.version().isAtLeast(LogVersion.V5) && indexes.isEmpty(parkedLanes)) {
+      if (budget.version().isAtLeast(LogVersion.V5) && indexes.isEmpty(parkedLanes())) {
         return; // It must earn no lanes, or the budget would depend on what this replica knew.
       }
       budget.earnLanesOfLock();
@@ -266,7 +272,7 @@ final class Locks {
       if (shown == null) {
         offers.unblock(queue, task);
         if (lane(queue).isEmpty()) {
-          indexes.remove(parkedLanes, Rank.ofTicket(queue.number));
+          indexes.remove(parkedLanes(), Rank.ofTicket(queue.number));
         }
       } else if (task.equals(shown.task())) {
         offers.withdraw(queue, task);
@@ -294,8 +300,8 @@ final class Locks {
 
     /** Returns whether the budget was enough for all. */
     private boolean reopenParked() {
-      IndexEntry lane = indexes.first(parkedLanes);
-      for (; lane != null && budget.hasLane(); lane = indexes.first(parkedLanes)) {
+      IndexEntry lane = indexes.first(parkedLanes());
+      for (; lane != null && budget.hasLane(); lane = indexes.first(parkedLanes())) {
         room.make();
         reopen(queues.get(lane.target()));
       }
@@ -311,7 +317,7 @@ final class Locks {
 
     private void reopen(TaskQueue queue) {
       budget.spendLane();
-      indexes.remove(parkedLanes, Rank.ofTicket(queue.number));
+      indexes.remove(parkedLanes(), Rank.ofTicket(queue.number));
       show(queue);
     }
 
@@ -355,6 +361,10 @@ final class Locks {
       }
     }
 
+    private Key parkedLanes() {
+      return Keys.parkedLanes(zone, name);
+    }
+
     private Lane lane(TaskQueue queue) {
       return new Lane(indexes, lanes, queue);
     }
@@ -366,12 +376,12 @@ final class Locks {
     private boolean isParked(TaskQueue queue) {
       Holder held = holders.get(holder);
       return (held != null ? held.mayHaveParked() : reopening.contains(zone, name))
-          && indexes.contains(parkedLanes, Rank.ofTicket(queue.number));
+          && indexes.contains(parkedLanes(), Rank.ofTicket(queue.number));
     }
 
     private boolean hasFewParkedLanes() {
       int few = budget.lanesPerLock();
-      return indexes.list(parkedLanes, Rank.LOWEST, few).size() < few;
+      return indexes.list(parkedLanes(), Rank.LOWEST, few).size() < few;
     }
 
     private void markParked(TaskQueue queue) {
@@ -379,7 +389,7 @@ final class Locks {
       if (!held.mayHaveParked()) {
         holders.put(holder, new Holder(held.worker(), held.task(), true));
       }
-      indexes.add(parkedLanes, Rank.ofTicket(queue.number), queue.key);
+      indexes.add(parkedLanes(), Rank.ofTicket(queue.number), queue.key);
     }
   }
 

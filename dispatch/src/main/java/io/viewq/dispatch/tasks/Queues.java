@@ -1,6 +1,7 @@
 package io.viewq.dispatch.tasks;
 
 import io.viewq.dispatch.store.Key;
+import io.viewq.dispatch.store.KeyMaker;
 import io.viewq.dispatch.store.RowCache;
 import io.viewq.dispatch.store.Rows;
 import io.viewq.dispatch.store.Table;
@@ -20,6 +21,7 @@ final class Queues {
   private final Rows<TaskQueue> rows;
   private final Indexes indexes;
   private final Ledger ledger;
+  private final KeyMaker keys = new KeyMaker(Keys.QUEUE);
 
   Queues(RowCache cache, Indexes indexes, Ledger ledger) {
     this.rows = cache.rows(Table.ROWS, TaskQueue.CODEC).carriedUnder(Keys.CARRIED_QUEUES);
@@ -28,12 +30,12 @@ final class Queues {
   }
 
   @Nullable TaskQueue find(String zone, String name) {
-    return rows.get(Keys.queue(zone, name));
+    return rows.get(keys.of(zone, name));
   }
 
   /** Like {@link #find}, for reading only. */
   @Nullable TaskQueue peek(String zone, String name) {
-    return rows.peek(Keys.queue(zone, name));
+    return rows.peek(keys.of(zone, name));
   }
 
   TaskQueue peek(Key key) {

@@ -186,7 +186,7 @@ public final class TaskBoard {
   /** Returns the worker that holds the task, or null unless it is held with this token. */
   public @Nullable String holderWith(String zone, String task, long token) {
     cache.trim();
-    Task found = tables.live().findHeld(Keys.task(zone, task), token);
+    Task found = tables.live().findHeld(tables.live().keyOf(zone, task), token);
     return found == null ? null : found.holder;
   }
 
