@@ -1,5 +1,7 @@
 package io.viewq.dispatch;
 
+import io.viewq.dispatch.tasks.Result;
+import io.viewq.dispatch.tasks.StoredResult;
 import io.viewq.protocol.wire.Reply;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +12,14 @@ import org.jspecify.annotations.Nullable;
 interface Outcome {
   /** That of a timer, of a lease notice, and of a probe that found no task. */
   Outcome NONE = () -> null;
+
+  /** That of a write that has just been applied. */
+  record Applied(Result result, long position) implements Outcome {
+    @Override
+    public Reply reply() {
+      return StoredResult.asReply(result, position);
+    }
+  }
 
   /** That of a timer that has requeued as many tasks as it was allowed to. */
   record RequeuesUsedUp() implements Outcome {

@@ -566,8 +566,8 @@ final class StateMachine {
 
   private Outcome execute(Session session, Ordered.Operation operation, long position) {
     List<Hold> holds = operation.instruction().holds();
-    for (Hold hold : holds) {
-      if (Ownership.usesForeignClaim(operation.actingAs(), operation.zone(), hold, board)) {
+    for (int i = 0; i < holds.size(); i++) {
+      if (Ownership.usesForeignClaim(operation.actingAs(), operation.zone(), holds.get(i), board)) {
         return () -> Refusals.FOREIGN_CLAIM;
       }
     }
@@ -611,7 +611,7 @@ final class StateMachine {
         checkpoint.elapsedMillis());
     listener.decided(operation.session(), operation.seq());
     spillResults();
-    return () -> StoredResult.asReply(result, position);
+    return new Outcome.Applied(result, position);
   }
 
   /** An operation that takes several entries has the position and the retry window of its last. */

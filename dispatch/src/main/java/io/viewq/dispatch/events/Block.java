@@ -5,9 +5,7 @@ import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.protocol.wire.Event;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +23,9 @@ final class Block {
   /** Reading one event reads its whole block, so the event that reaches this size is the last. */
   private static final int FULL_BYTES = 16 << 10;
 
+  /** Room for the lengths of two columns. */
+  private static final int LENGTHS_BYTES = 20;
+
   private static final int KIND = 0xF;
   private static final int HAS_WORKER = 1 << 4;
   private static final int IS_BY_WORKER = 1 << 5;
@@ -37,7 +38,7 @@ final class Block {
   private static final int ALL_BITS = (1 << 12) - 1;
 
   /** Stands for a shared name that the block has not had yet. */
-  private static final int NEW_NAME = 0;
+  private static final int NEW_NAME = NamePlaces.NEW;
 
   private Block() {}
 
@@ -46,7 +47,7 @@ final class Block {
     private final RowWriter numbers = new RowWriter();
     private final RowWriter names = new RowWriter();
     private final RowWriter texts = new RowWriter();
-    private final Map<String, Integer> places = new HashMap<>();
+    private final NamePlaces places = new NamePlaces();
     private long atMillis;
     private long position;
 
@@ -96,7 +97,7 @@ final class Block {
 
     /** Returns the block as it is so far. */
     byte[] encode() {
-      RowWriter out = new RowWriter();
+      RowWriter out = new RowWriter(numbers.size() + names.size() + texts.size() + LENGTHS_BYTES);
       out.unsigned(numbers.size()).raw(numbers.array(), 0, numbers.size());
       out.unsigned(names.size()).raw(names.array(), 0, names.size());
       return out.raw(texts.array(), 0, texts.size()).finish();
@@ -120,12 +121,9 @@ final class Block {
       if (name == null) {
         return;
       }
-      Integer place = places.get(name);
-      if (place != null) {
-        numbers.unsigned(place);
-      } else {
-        places.put(name, places.size() + 1);
-        numbers.unsigned(NEW_NAME);
+      int place = places.findOrAdd(name);
+      numbers.unsigned(place);
+      if (place == NEW_NAME) {
         names.text(name);
       }
     }

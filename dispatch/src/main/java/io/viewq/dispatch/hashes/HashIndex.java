@@ -76,7 +76,7 @@ public final class HashIndex {
   private final List<Segment> segments = new ArrayList<>();
 
   private long lastSegmentNumber;
-  private RecentEntries recent = new RecentEntries();
+  private RecentEntries recent = new RecentEntries(0);
   private long highestBlock;
   private int additionsSinceStep;
   private byte[] writtenHead;
@@ -113,7 +113,7 @@ public final class HashIndex {
     int repeats = recent.add(hashOf(key), block);
     highestBlock = Math.max(highestBlock, block);
     long most = cache.capacityBytes() / CACHE_BYTES_PER_RECENT_ENTRY;
-    if (recent.entries.size() >= Math.clamp(most, Segment.PAGE_ENTRIES, MOST_RECENT_ENTRIES)) {
+    if (recent.size() >= Math.clamp(most, Segment.PAGE_ENTRIES, MOST_RECENT_ENTRIES)) {
       flush();
       return;
     }
@@ -151,14 +151,15 @@ public final class HashIndex {
 
     // A segment is only ever rewritten by merging it with another, if need be an empty one.
     boolean needsPartner = segments.size() == 1 && segments.getFirst().isWhole() && isMostlyDead();
-    if (needsPartner || (recent.entries.size() > 0 && !blocks.areDeadUpTo(highestBlock))) {
+    if (needsPartner || (recent.size() > 0 && !blocks.areDeadUpTo(highestBlock))) {
       writeRecent();
       step();
+    } else {
+      forgetRecent();
     }
     for (int steps = 0; steps < STEPS_WHILE_MOSTLY_DEAD && isMostlyDead(); steps++) {
       step();
     }
-    forgetRecent();
   }
 
   /** Must follow each write-back of the cache. */
@@ -172,7 +173,7 @@ public final class HashIndex {
   }
 
   private void writeRecent() {
-    Entries entries = recent.entries;
+    Entries entries = recent.all();
     Segment segment =
         Segment.forEntries(++lastSegmentNumber, entries.size(), highestBlock, clock.getAsLong());
     rows.writeAll(segment, entries.sorted());
@@ -181,7 +182,7 @@ public final class HashIndex {
   }
 
   private void forgetRecent() {
-    recent = new RecentEntries();
+    recent = new RecentEntries(recent.size());
     highestBlock = 0;
   }
 

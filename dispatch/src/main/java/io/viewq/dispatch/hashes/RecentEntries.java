@@ -1,49 +1,71 @@
 package io.viewq.dispatch.hashes;
 
-/** The entries that are in no {@link Segment} yet, as a hash table. */
+/** The entries that are in no {@link Segment} yet, as a hash table in one array. */
 final class RecentEntries {
-  private static final int FIRST_CAPACITY = 16;
+  private static final int LEAST_CELLS = 16;
 
-  final Entries entries = new Entries(FIRST_CAPACITY);
+  /** Each cell is a hash plus one, or 0 if it is free, and a block. A quarter or more are free. */
+  private long[] cells;
 
-  // These hold an entry's place plus one, or 0 for none.
-  private int[] lastInBucket = new int[FIRST_CAPACITY];
-  private int[] previousInBucket = new int[FIRST_CAPACITY];
+  private int size;
+
+  /** Begins with room for about that many. */
+  RecentEntries(int expected) {
+    cells = new long[2 * Math.max(LEAST_CELLS, 2 * Integer.highestOneBit(expected))];
+  }
+
+  int size() {
+    return size;
+  }
 
   /** Returns how many it now has with that hash. */
   int add(long hash, long block) {
-    entries.add(hash, block);
-    if (entries.size() > lastInBucket.length) {
-      lastInBucket = new int[4 * lastInBucket.length];
-      previousInBucket = new int[lastInBucket.length];
-      for (int place = 0; place < entries.size() - 1; place++) {
-        link(place);
+    if (++size > cells.length / 8 * 3) {
+      Entries all = all();
+      cells = new long[2 * cells.length];
+      for (int place = 0; place < all.size(); place++) {
+        put(all.hash(place), all.block(place));
       }
     }
-    link(entries.size() - 1);
-    int count = 0;
-    for (int link = entries.size(); link > 0; link = previousInBucket[link - 1]) {
-      count += entries.hash(link - 1) == hash ? 1 : 0;
-    }
-    return count;
+    return put(hash, block);
   }
 
   /** Adds the entries with that hash to the list. */
   void find(long hash, Entries found) {
-    for (int link = lastInBucket[bucketOf(hash)]; link > 0; link = previousInBucket[link - 1]) {
-      if (entries.hash(link - 1) == hash) {
-        found.add(hash, entries.block(link - 1));
+    for (int at = firstCell(hash); cells[at] != 0; at = nextCell(at)) {
+      if (cells[at] == hash + 1) {
+        found.add(hash, cells[at + 1]);
       }
     }
   }
 
-  private void link(int place) {
-    int bucket = bucketOf(entries.hash(place));
-    previousInBucket[place] = lastInBucket[bucket];
-    lastInBucket[bucket] = place + 1;
+  Entries all() {
+    Entries all = new Entries(size);
+    for (int at = 0; at < cells.length; at += 2) {
+      if (cells[at] != 0) {
+        all.add(cells[at] - 1, cells[at + 1]);
+      }
+    }
+    return all;
   }
 
-  private int bucketOf(long hash) {
-    return (int) hash & (lastInBucket.length - 1);
+  private int put(long hash, long block) {
+    int count = 1;
+    int at = firstCell(hash);
+    for (; cells[at] != 0; at = nextCell(at)) {
+      count += cells[at] == hash + 1 ? 1 : 0;
+    }
+    cells[at] = hash + 1;
+    cells[at + 1] = block;
+    return count;
+  }
+
+  /** Goes by the upper bits, so that the cells are nearly sorted. */
+  private int firstCell(long hash) {
+    return (int) ((hash * cells.length) >>> Entries.HASH_BITS) & ~1;
+  }
+
+  private int nextCell(int at) {
+    return (at + 2) & (cells.length - 1);
   }
 }

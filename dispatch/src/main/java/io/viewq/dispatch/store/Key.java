@@ -47,12 +47,24 @@ public final class Key implements Comparable<Key> {
 
   /** Begins a key with a tag from 0 to 255. */
   public static Builder tagged(int tag) {
-    return new Builder(tag, USUAL_BYTES);
+    return new Builder(tag);
   }
 
   /** Returns the key with a tag and two texts. */
   public static Key of(int tag, String first, String second) {
-    return new Builder(tag, first.length() + second.length() + 3).text(first).text(second).build();
+    byte[] one = first.getBytes(UTF_8);
+    byte[] other = second.getBytes(UTF_8);
+    byte[] bytes = new byte[one.length + other.length + 3];
+    bytes[0] = (byte) tag;
+    putText(other, bytes, putText(one, bytes, 1));
+    return new Key(bytes);
+  }
+
+  /** Returns where the next field begins. */
+  private static int putText(byte[] utf8, byte[] target, int offset) {
+    System.arraycopy(utf8, 0, target, offset, utf8.length);
+    target[offset + utf8.length] = END;
+    return offset + utf8.length + 1;
   }
 
   /** Wraps what {@link #bytes} returned. The array must not be changed. */
@@ -129,8 +141,8 @@ public final class Key implements Comparable<Key> {
     private byte[] bytes;
     private int size;
 
-    private Builder(int tag, int capacity) {
-      bytes = new byte[capacity];
+    private Builder(int tag) {
+      bytes = new byte[USUAL_BYTES];
       bytes[size++] = (byte) tag;
     }
 
@@ -146,15 +158,9 @@ public final class Key implements Comparable<Key> {
     }
 
     public Builder text(String value) {
-      reserve(value.length() + 1);
-      if (Ascii.copy(value, bytes, size)) {
-        size += value.length();
-      } else {
-        byte[] utf8 = value.getBytes(UTF_8);
-        reserve(utf8.length + 1);
-        append(utf8, 0);
-      }
-      bytes[size++] = END;
+      byte[] utf8 = value.getBytes(UTF_8);
+      reserve(utf8.length + 1);
+      size = putText(utf8, bytes, size);
       return this;
     }
 

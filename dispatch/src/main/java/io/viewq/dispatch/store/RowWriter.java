@@ -15,18 +15,30 @@ public final class RowWriter {
   /** A writer that is kept for reuse lets go of a larger array than this. */
   private static final int KEPT_BYTES = 64 << 10;
 
-  private byte[] bytes = new byte[FIRST_BYTES];
+  private byte[] bytes;
   private int size;
+
+  public RowWriter() {
+    this(FIRST_BYTES);
+  }
+
+  /** Begins with room for that much. */
+  public RowWriter(int capacity) {
+    bytes = new byte[capacity];
+  }
 
   /** Appends any long; those from 0 to 127 take one byte, and negative ones ten. */
   public RowWriter unsigned(long value) {
     reserve(MAX_VARINT_BYTES);
+    byte[] target = bytes;
+    int at = size;
     long rest = value;
     while ((rest & ~0x7FL) != 0) {
-      bytes[size++] = (byte) (rest | 0x80);
+      target[at++] = (byte) (rest | 0x80);
       rest >>>= 7;
     }
-    bytes[size++] = (byte) rest;
+    target[at] = (byte) rest;
+    size = at + 1;
     return this;
   }
 
@@ -55,13 +67,7 @@ public final class RowWriter {
     if (value == null) {
       return unsigned(0);
     }
-    int start = size;
-    unsigned(value.length() + 1L).reserve(value.length());
-    if (Ascii.copy(value, bytes, size)) {
-      size += value.length();
-      return this;
-    }
-    size = start;
+
     byte[] utf8 = value.getBytes(UTF_8);
     return text(utf8, 0, utf8.length);
   }

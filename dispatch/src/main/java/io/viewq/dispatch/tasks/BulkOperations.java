@@ -58,8 +58,12 @@ final class BulkOperations {
         : running.stream().filter(it -> it.zone.equals(zone)).toList();
   }
 
+  boolean hasAny() {
+    return !running.isEmpty();
+  }
+
   boolean hasRecallIn(String zone) {
-    return has(it -> it.isRecall() && it.zone.equals(zone));
+    return hasAny() && has(it -> it.isRecall() && it.zone.equals(zone));
   }
 
   boolean has(Predicate<BulkOperation> condition) {

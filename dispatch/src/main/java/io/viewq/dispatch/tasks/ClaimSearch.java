@@ -53,10 +53,12 @@ final class ClaimSearch {
 
   private final String zone;
   private final List<IndexEntry> found = new ArrayList<>(1);
-  private final Set<String> locksFound = new HashSet<>();
+
+  /** Like the next, it is made only for a claim that goes on after a task with a lock. */
+  private Set<String> locksFound = Set.of();
 
   /** The tickets of the other offers of those locks, which can then be passed without a read. */
-  private final Set<Long> ticketsBehindLocks = new HashSet<>();
+  private Set<Long> ticketsBehindLocks = Set.of();
 
   // See afterCompletion.
   private boolean mustEnd;
@@ -162,7 +164,9 @@ final class ClaimSearch {
         return true;
       }
       IndexEntry notice = tables.offers().noticeBefore(queue, offer);
-      if (notice == null && ticketsBehindLocks.contains(offer.rank().ticket())) {
+      if (notice == null
+          && !locksFound.isEmpty()
+          && ticketsBehindLocks.contains(offer.rank().ticket())) {
         walk.from = offer.rank().next();
         continue;
       }
@@ -203,9 +207,14 @@ final class ClaimSearch {
     IndexEntry offer = Invariant.present(walk.offer);
     String lock = walk.lock;
     tables.budget().spendOnTask();
-    if (lock == null || (!mustYield(lock, walk) && locksFound.add(lock))) {
+    if (lock == null || (!mustYield(lock, walk) && !locksFound.contains(lock))) {
       found.add(offer);
       if (lock != null && found.size() < max) {
+        if (locksFound.isEmpty()) {
+          locksFound = new HashSet<>();
+          ticketsBehindLocks = new HashSet<>();
+        }
+        locksFound.add(lock);
         noteOffersOf(tables.locks().named(zone, lock), walk.otherQueues);
       }
     }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What is left of the {@link EntryLimits} in the entry that is being delivered. It counts only what
@@ -28,7 +29,12 @@ final class EntryBudget {
   }
 
   private final EntryLimits limits;
-  private Map<String, Work> workOfZones = Map.of();
+
+  /** Most entries have one zone, and need no map. */
+  private @Nullable String firstZone;
+
+  private final Work workOfFirstZone = new Work();
+  private @Nullable Map<String, Work> workOfOtherZones;
   private long workOfEntry;
   private long lanesOfEntry;
   private long lanesOfLocks;
@@ -55,11 +61,13 @@ final class EntryBudget {
   }
 
   void beginEntry() {
-    workOfZones = new HashMap<>();
+    firstZone = null;
+    workOfFirstZone.done = 0;
+    workOfOtherZones = null;
     workOfEntry = 0;
     lanesOfEntry = limits.lanesPerEntry();
     lanesOfLocks = limits.lanesPerEntry();
-    stuckQueues = new HashSet<>();
+    stuckQueues = Set.of();
   }
 
   /**
@@ -67,7 +75,7 @@ final class EntryBudget {
    * every entry, however many before it have a long way to go.
    */
   void beginOperation(String zone, LogVersion version) {
-    workOfZone = workOfZones.computeIfAbsent(zone, _ -> new Work());
+    workOfZone = workOf(zone);
     this.version = version;
     sharedLanes = Math.max(1, lanesOfEntry / 2);
     earnedLanes = 0;
@@ -155,6 +163,7 @@ final class EntryBudget {
    */
   boolean hasLaneIn(TaskQueue queue) {
     if (!hasLane()) {
+      stuckQueues = stuckQueues.isEmpty() ? new HashSet<>() : stuckQueues;
       stuckQueues.add(queue.number);
     }
     return !stuckQueues.contains(queue.number);
@@ -170,6 +179,17 @@ final class EntryBudget {
       sharedLanes--;
       lanesOfEntry--;
     }
+  }
+
+  private Work workOf(String zone) {
+    if (firstZone == null || firstZone.equals(zone)) {
+      firstZone = zone;
+      return workOfFirstZone;
+    }
+    if (workOfOtherZones == null) {
+      workOfOtherZones = new HashMap<>();
+    }
+    return workOfOtherZones.computeIfAbsent(zone, _ -> new Work());
   }
 
   private void spend(int work) {

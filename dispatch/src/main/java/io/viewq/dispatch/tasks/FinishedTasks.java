@@ -121,7 +121,12 @@ final class FinishedTasks {
         return false;
       }
     }
-    return tasks.stream().allMatch(task -> archive.find(task, 0) == null);
+    for (Key task : tasks) {
+      if (archive.find(task, 0) != null) {
+        return false;
+      }
+    }
+    return true;
   }
 
   TaskInfo require(String zone, String id, long groupMillis, boolean needsResult) throws Refusal {

@@ -10,6 +10,7 @@ import io.viewq.protocol.wire.Completion;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Write;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The form of an {@link Instruction} in the log: its kind, and its fields. */
@@ -113,11 +114,14 @@ public final class Instructions {
 
   private static Instruction.Add readAdd(LogVersion version, RowReader in) {
     long freeAtTicket = in.unsigned();
+    String queue = in.text();
+    int count = in.upTo(in.remaining());
+    List<Instruction.Add.Entry> tasks = new ArrayList<>(count);
+    while (tasks.size() < count) {
+      tasks.add(readEntry(version, in));
+    }
     return new Instruction.Add(
-        in.text(),
-        in.list(_ -> readEntry(version, in)),
-        version.isAtLeast(LogVersion.V4) && in.flag(),
-        freeAtTicket);
+        queue, tasks, version.isAtLeast(LogVersion.V4) && in.flag(), freeAtTicket);
   }
 
   private static Instruction.Add.Entry readEntry(LogVersion version, RowReader in) {

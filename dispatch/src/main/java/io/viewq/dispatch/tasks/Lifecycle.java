@@ -55,7 +55,7 @@ final class Lifecycle {
 
   /** See {@link BulkChanges#catchUp}. */
   boolean catchUp(Task task, long nowMillis) {
-    return new BulkChanges(tables, this, nowMillis).catchUp(task);
+    return !tables.bulk().hasAny() || new BulkChanges(tables, this, nowMillis).catchUp(task);
   }
 
   /** Creates a task that waits for others, or is cancelled at once because one of them was. */

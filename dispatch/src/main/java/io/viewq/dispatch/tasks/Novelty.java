@@ -23,7 +23,7 @@ public record Novelty(long ticket, BitSet unusedLocks) {
       }
     }
     if (!tables.live().lacksAll(keys)
-        || keys.stream().anyMatch(tables.runs()::has)
+        || tables.runs().hasAny(keys)
         || !tables.finished().lacksAll(keys, nowMillis)) {
       return UNKNOWN;
     }

@@ -123,6 +123,15 @@ final class Runs {
     return !rulesOut(task) && slotsOf(task, 0) != null;
   }
 
+  boolean hasAny(List<Key> tasks) {
+    for (Key task : tasks) {
+      if (has(task)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Whether the index alone shows that no run has the task or lock. It reads no run. */
   boolean rulesOut(Key key) {
     return taskCount() == 0 || rows.find(key, 0).length == 0;

@@ -32,7 +32,9 @@ public final class StoredResult {
     switch (result) {
       case Result.Added(List<Result.Added.Entry> tasks) -> {
         out.unsigned(ADDED).unsigned(tasks.size());
-        tasks.forEach(task -> write(task, out));
+        for (int i = 0; i < tasks.size(); i++) {
+          write(tasks.get(i), out);
+        }
       }
       case Result.Claimed claimed -> write(CLAIMED, claimed, out);
       case Result.Finished(Result.Claimed next) -> {
