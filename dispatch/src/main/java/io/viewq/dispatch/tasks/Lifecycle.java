@@ -45,10 +45,9 @@ final class Lifecycle {
     tables.live().attach(task, arrival.payload());
     if (!filing.tryRunForNew(task, arrival.lockUnusedAtTicket(), arrival.isInBulk())) {
       filing.place(task, nowMillis);
+      long rows = tables.live().count();
       long among =
-          arrival.isInBulk()
-              ? tables.live().count() + tables.runs().taskCount()
-              : tables.queues().of(task).count(task.state);
+          arrival.isInBulk() ? rows : Math.min(rows, tables.queues().of(task).count(task.state));
       tables.live().create(task, among);
     }
   }

@@ -37,6 +37,7 @@ final class Runs {
   private static final int QUEUE_SHARE = 128;
   private static final int CACHE_SHARE = 4;
 
+  private static final int FEW_AHEAD = 16;
   private static final int MOST_WALKED_RUNS = 16;
   private static final int REMEMBERED_PRIORITIES = 1 << 11;
 
@@ -80,7 +81,7 @@ final class Runs {
    */
   boolean suits(TaskQueue queue, Task task, boolean isInBulk) {
     return task.state == TaskState.READY
-        && (isInBulk || isDeep(queue, task))
+        && (isInBulk || (isDeep(queue, task) && !isClaimedSoon(queue, task)))
         && notePriority(queue, task.priority);
   }
 
@@ -262,6 +263,14 @@ final class Runs {
     long ready = queue.count(TaskState.READY);
     return (ready >= DEEP_QUEUE || live.wouldOverflow(QUEUE_SHARE * ready, like))
         && live.wouldOverflow(CACHE_SHARE * (live.count() + taskCount()), like);
+  }
+
+  /** Whether it passes the whole backlog. Its run would be made and deleted for it alone. */
+  private boolean isClaimedSoon(TaskQueue queue, Task task) {
+    IndexEntry first = rows.first(queue);
+    return first != null
+        && task.priority < first.rank().value()
+        && indexes.countBelow(queue.offeredIndex, task.claimRank()) < FEW_AHEAD;
   }
 
   /**
