@@ -146,6 +146,10 @@ public final class Node {
     return group < map.groups().size() && assignment(group).equals(cluster.registry().of(group));
   }
 
+  public boolean hasNewestMap() {
+    return map.version() >= cluster.registry().version();
+  }
+
   public SimulatedDisk disk() {
     return disk;
   }
@@ -194,6 +198,11 @@ public final class Node {
 
   public boolean hasSeenFounded(int group) {
     return founded.contains(group);
+  }
+
+  /** Loses the record of foundings, as when the host is installed anew. */
+  public void forgetFoundings() {
+    founded.clear();
   }
 
   void recordFounded(int group) {
