@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 /** Forks stores in memory. A copy that is made ahead only takes time, as it changes no outcome. */
 final class SimulatedForks implements Forks {
   private static final int LONGEST_COPY_MILLIS = 1_000;
+  private static final int LONGEST_FLUSH_MILLIS = 50;
 
   private final Node node;
   private final Lane storing;
@@ -55,8 +56,13 @@ final class SimulatedForks implements Forks {
             differences,
             rows -> {
               node.stores.fork(parent, child, rows);
-              storing.execute(node.stores.beginFlush(parent));
-              storing.execute(() -> durable.complete(null));
+              Runnable flush = node.stores.beginFlush(parent);
+              storing.after(
+                  node.dice.between(0, LONGEST_FLUSH_MILLIS),
+                  () -> {
+                    flush.run();
+                    durable.complete(null);
+                  });
             });
     return durable;
   }

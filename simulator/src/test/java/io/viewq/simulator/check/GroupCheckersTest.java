@@ -8,11 +8,13 @@ import static io.viewq.simulator.check.Forgery.D;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Incarnation;
 import io.viewq.group.Lineup;
+import io.viewq.group.Split;
 import io.viewq.group.Status;
 import io.viewq.group.View;
 import io.viewq.simulator.observe.MessageId;
 import io.viewq.simulator.observe.Observation.BarrierAsked;
 import io.viewq.simulator.observe.Observation.BarrierPassed;
+import io.viewq.simulator.observe.Observation.Forked;
 import io.viewq.simulator.observe.Observation.Installed;
 import io.viewq.simulator.observe.Observation.Installing;
 import io.viewq.simulator.observe.Observation.Logged;
@@ -194,5 +196,24 @@ final class GroupCheckersTest {
 
     run.see(new ReplicaAnswered(A, reached));
     run.assertBreaks("had not reached", () -> run.see(new ReplicaAnswered(A, reached + 1)));
+  }
+
+  @Test
+  void aChildGoesOnFromItsParentsTime() {
+    Forgery run = new Forgery(TotalOrderChecker::new);
+    Checkpoint later = new Checkpoint(1, 1, 5, 0, run.history.reachedBy(A).views());
+
+    run.assertBreaks("does not go on", () -> run.see(new Forked(A, 2, later)));
+  }
+
+  @Test
+  void allReplicasMakeTheSameChild() {
+    Forgery run = new Forgery(TotalOrderChecker::new);
+    run.deliver(A, run.multicast(A));
+    run.see(new Forked(A, 2, Split.checkpointOfChild(run.history.reachedBy(A))));
+
+    run.assertBreaks(
+        "different children",
+        () -> run.see(new Forked(B, 2, Split.checkpointOfChild(run.history.reachedBy(B)))));
   }
 }

@@ -151,6 +151,7 @@ final class SplitScenariosTest extends SplitStory {
     outgrowTheParentsLog();
 
     story.wipe(B);
+    story.runUntil("the child has no sequencer", () -> story.cluster().sequencer(CHILD).isEmpty());
     story.start(C);
 
     assertThat(story.stateOf("x", C)).isEqualTo(TaskState.READY);
