@@ -6,8 +6,6 @@ import io.viewq.simulator.cluster.EditedRegistry;
 import io.viewq.simulator.cluster.Setup;
 import io.viewq.simulator.core.Dice;
 import io.viewq.simulator.core.World;
-import java.util.HashSet;
-import java.util.Set;
 
 /** A seed's operator, who moves zones and halves groups, and may lose patience with a replica. */
 final class SplitOrders {
@@ -17,7 +15,6 @@ final class SplitOrders {
   private final Setup setup;
   private final EditedRegistry registry;
   private final Dice dice;
-  private final Set<Change> taken = new HashSet<>();
 
   SplitOrders(World world, Setup setup, EditedRegistry registry) {
     this.world = world;
@@ -40,7 +37,7 @@ final class SplitOrders {
             ? new Change.Halve(
                 dice.pick(registry.groups()), /* earlier= */ 0, dice.between(0, 1_000))
             : new Change.MoveZones(
-                dice.pick(dice.between(1, Math.clamp(splitsLeft(), 1, 2)), setup.allZones()),
+                dice.pick(dice.between(1, 2), setup.allZones()),
                 dice.chance(0.5) ? "" : dice.pick(setup.sites().all()));
     give(command, /* force= */ false);
     if (dice.chance(0.5)) {
@@ -52,20 +49,11 @@ final class SplitOrders {
     }
   }
 
-  private int splitsLeft() {
-    return setup.sites().splits() - registry.map().splits().size();
-  }
-
-  /** Zones of different groups take a split each. An order that is repeated takes none. */
   private void give(Change command, boolean force) {
-    int most = command instanceof Change.MoveZones move ? move.zones().size() : 1;
-    if (taken.contains(command) || most <= splitsLeft()) {
-      try {
-        registry.split(command, force);
-        taken.add(command);
-      } catch (ConfigException _) {
-        world.trace().reach("split refused");
-      }
+    try {
+      registry.split(command, force);
+    } catch (ConfigException _) {
+      world.trace().reach("split refused");
     }
   }
 }

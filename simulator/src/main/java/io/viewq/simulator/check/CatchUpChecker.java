@@ -6,6 +6,7 @@ import io.viewq.group.Checkpoint;
 import io.viewq.group.Incarnation;
 import io.viewq.group.NodeId;
 import io.viewq.simulator.observe.Observation;
+import io.viewq.simulator.observe.Observation.Forked;
 import io.viewq.simulator.observe.Observation.ProofLost;
 import io.viewq.simulator.observe.Observation.ReplicaAnswered;
 import io.viewq.simulator.observe.Observation.Started;
@@ -38,6 +39,18 @@ final class CatchUpChecker extends Checker {
       case StateSynced state when state.admitted().equals(history.incarnationOf(state.replica())) ->
           discredit(state.replica().node(), state.admitted());
       case Started started -> checkStart(new Voter(started.replica(), started.incarnation()));
+      // A child's first voters were born in the parent, and may lag like any others.
+      case Forked(_, int child, var first) ->
+          first
+              .view()
+              .orElseThrow()
+              .roster()
+              .admissions()
+              .forEach(
+                  seat ->
+                      headAtBirth.putIfAbsent(
+                          new Voter(new ReplicaId(seat.node(), child), seat.incarnation()),
+                          first.position()));
       case Tenured(var replica, long tenure) ->
           checkStart(new Voter(replica, history.incarnationOf(replica).during(tenure)));
       case StatusChanged(var replica, var status) when status.ready() -> checkVoter(replica);

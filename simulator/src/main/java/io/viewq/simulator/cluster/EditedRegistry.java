@@ -167,6 +167,9 @@ public final class EditedRegistry extends Registry {
 
   private void change(Proposal proposal) {
     Topology edited = editor.apply(map, proposal);
+    if (edited.splits().size() > setup.sites().splits()) {
+      throw new ConfigException("the setup allows no further split");
+    }
     if (!edited.equals(map)) {
       map = Editor.publish(edited);
       zones = map.zones();

@@ -20,6 +20,7 @@ import io.viewq.simulator.observe.Observation.Forked;
 import io.viewq.simulator.observe.Observation.Installing;
 import io.viewq.simulator.observe.Observation.Multicast;
 import io.viewq.simulator.observe.Observation.Started;
+import io.viewq.simulator.observe.Observation.StateSynced;
 import io.viewq.simulator.observe.Observation.ViewLogged;
 import io.viewq.simulator.observe.Observation.Wrote;
 import io.viewq.simulator.observe.ReplicaId;
@@ -38,6 +39,7 @@ abstract class SplitStory extends DeviceStory {
     ENTRY_SENT,
     FIRST_FORK,
     CHILD_STARTED,
+    CHILDS_VOTE_SYNCED,
     CHILDS_VIEW_LOGGED,
     CHILD_SERVES
   }
@@ -84,6 +86,7 @@ abstract class SplitStory extends DeviceStory {
       case ENTRY_SENT -> story.seen(Multicast.class).size() > multicastsBefore;
       case FIRST_FORK -> !forkers().isEmpty();
       case CHILD_STARTED -> story.seen(Started.class).getLast().replica().group() == CHILD;
+      case CHILDS_VOTE_SYNCED -> story.seen(StateSynced.class).getLast().replica().group() == CHILD;
       case CHILDS_VIEW_LOGGED -> story.seen(ViewLogged.class).getLast().replica().group() == CHILD;
       case CHILD_SERVES -> story.cluster().sequencer(CHILD).isPresent();
     };
