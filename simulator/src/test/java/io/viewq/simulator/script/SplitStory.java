@@ -85,9 +85,12 @@ abstract class SplitStory extends DeviceStory {
       case DECIDED -> split().isDecided();
       case ENTRY_SENT -> story.seen(Multicast.class).size() > multicastsBefore;
       case FIRST_FORK -> !forkers().isEmpty();
-      case CHILD_STARTED -> story.seen(Started.class).getLast().replica().group() == CHILD;
-      case CHILDS_VOTE_SYNCED -> story.seen(StateSynced.class).getLast().replica().group() == CHILD;
-      case CHILDS_VIEW_LOGGED -> story.seen(ViewLogged.class).getLast().replica().group() == CHILD;
+      case CHILD_STARTED ->
+          story.seen(Started.class).stream().anyMatch(it -> it.replica().group() == CHILD);
+      case CHILDS_VOTE_SYNCED ->
+          story.seen(StateSynced.class).stream().anyMatch(it -> it.replica().group() == CHILD);
+      case CHILDS_VIEW_LOGGED ->
+          story.seen(ViewLogged.class).stream().anyMatch(it -> it.replica().group() == CHILD);
       case CHILD_SERVES -> story.cluster().sequencer(CHILD).isPresent();
     };
   }
