@@ -215,9 +215,6 @@ class RunningOperationsTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each copy of the completion moves its leases ahead of the recall's cursor",
-      withExceptions = AssertionError.class)
   void aRecallEndsThoughACompletionOfManyOfItsTasksWaitsForIt() {
     Claim.Builder many = Claim.newBuilder().addQueues(Device.QUEUE).setMax(1_000).setLeaseMs(5_000);
     Complete.Builder all = Complete.newBuilder();

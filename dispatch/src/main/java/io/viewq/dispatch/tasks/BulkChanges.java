@@ -10,12 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Begins {@linkplain BulkOperation bulk operations}, and changes their tasks. */
 record BulkChanges(Tables tables, Lifecycle lifecycle, long nowMillis) {
-  /**
-   * How many held tasks that need no change one turn passes without using a step. A renewed lease
-   * moves its task ahead of the cursor again, so a turn of few steps might never reach the end.
-   */
-  private static final int FREE_PASSES = 128;
-
   /** The job that carries one on after that. */
   record Rest(long number) implements Job {
     @Override
@@ -123,9 +117,7 @@ record BulkChanges(Tables tables, Lifecycle lifecycle, long nowMillis) {
   /** Returns whether the operation is over. */
   private boolean advance(BulkOperation operation) {
     BulkWalk walk = new BulkWalk(tables, operation);
-    int freePasses = FREE_PASSES;
-    boolean wasFree = false;
-    while (wasFree || tables.budget().takeStep()) {
+    while (tables.budget().takeStep()) {
       tables.room().make();
       IndexEntry next = walk.next();
       if (next == null) {
@@ -137,9 +129,7 @@ record BulkChanges(Tables tables, Lifecycle lifecycle, long nowMillis) {
         return true;
       }
       Task task = tables.runs().rowOf(next);
-      boolean isPending = operation.isPending(task);
-      wasFree = !isPending && task.isHeld() && freePasses-- > 0;
-      if (isPending) {
+      if (operation.isPending(task)) {
         changeInOrder(task);
       }
     }

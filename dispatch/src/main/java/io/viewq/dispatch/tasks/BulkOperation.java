@@ -43,6 +43,9 @@ final class BulkOperation {
   /** See {@link BulkWalk}. */
   Rank cursor = Rank.LOWEST;
 
+  /** How far down the walk has got among the leases or delays at the cursor. */
+  Rank timersUpTo = Rank.LOWEST;
+
   long changedTasks;
 
   /** For a recall: how many of its tasks are held when their turn comes. */
@@ -132,7 +135,7 @@ final class BulkOperation {
   void write(RowWriter out) {
     out.unsigned(number).text(zone).text(worker).bytes(command.toByteString());
     out.unsigned(start.event()).unsigned(start.ticket()).unsigned(start.millis());
-    cursor.write(out).unsigned(changedTasks).unsigned(heldTasks);
+    timersUpTo.write(cursor.write(out)).unsigned(changedTasks).unsigned(heldTasks);
   }
 
   static BulkOperation read(RowReader in) {
@@ -144,6 +147,7 @@ final class BulkOperation {
             in.message(Write.parser()),
             new Start(in.unsigned(), in.unsigned(), in.unsigned()));
     operation.cursor = Rank.read(in);
+    operation.timersUpTo = Rank.read(in);
     operation.changedTasks = in.unsigned();
     operation.heldTasks = in.unsigned();
     return operation;

@@ -48,6 +48,11 @@ final class BulkOperations {
     running.remove(operation);
   }
 
+  /** Must follow a change of held tasks' tickets, which may put some behind a walk. */
+  void walkLeasesAgain() {
+    running.forEach(operation -> operation.timersUpTo = Rank.LOWEST);
+  }
+
   BulkOperation numbered(long number) {
     return running.stream().filter(it -> it.number == number).findFirst().orElseThrow();
   }

@@ -42,14 +42,60 @@ record BulkWalk(Tables tables, BulkOperation operation) {
     TaskState state =
         Invariant.present(
             TaskState.forNumber((int) (operation.tag == null ? rank.queue() : rank.value())));
-    boolean isAmongNew = rank.ticket() > operation.start.ticket() && !StateIndex.hasTimer(state);
-    // In claim order, that also passes older tasks whose delays ended later. They have delayed
-    // rows.
-    operation.cursor =
-        isAmongNew || !operation.concerns(state)
-            ? Rank.after(rank.value()).inQueue(rank.queue())
-            : rank.next();
+    if (!operation.concerns(state)) {
+      operation.cursor = startOfState(rank, 1);
+    } else if (!StateIndex.hasTimer(state)) {
+      // In claim order, that also passes older tasks whose delays ended later. They have delayed
+      // rows.
+      boolean isAmongNew = rank.ticket() > operation.start.ticket();
+      operation.cursor = isAmongNew ? Rank.after(rank.value()).inQueue(rank.queue()) : rank.next();
+    } else if (operation.command.hasRelease()) {
+      long dueMillis = operation.tag == null ? rank.value() : rank.readyMillis();
+      operation.cursor = dueMillis > operation.start.millis() ? startOfState(rank, 1) : rank.next();
+    } else {
+      return nextFromEnd(
+          operation.tag == null
+              ? Invariant.present(queue).indexOf(state)
+              : Invariant.present(tables.tags().peek(operation.zone, operation.tag)).index,
+          entry);
+    }
     return entry;
+  }
+
+  /**
+   * Walks leases and delays from the latest to the earliest. New and renewed ones end later than
+   * the others of their length, so they come in behind it. Takes the earliest, which it returns
+   * once more at the end.
+   */
+  private IndexEntry nextFromEnd(Key index, IndexEntry earliest) {
+    Rank first = earliest.rank();
+    Rank upTo =
+        operation.timersUpTo.queue() == first.queue()
+                && !operation.timersUpTo.isBefore(startOfState(first, 0))
+            ? operation.timersUpTo
+            : operation.tag == null
+                ? Rank.of(Long.MAX_VALUE, Long.MAX_VALUE)
+                : startOfState(first, 1);
+    IndexEntry last = tables.indexes().floor(index, operation.tag == null ? upTo.inQueue(0) : upTo);
+    Rank rank =
+        last == null
+            ? Rank.LOWEST
+            : operation.tag == null ? last.rank().inQueue(first.queue()) : last.rank();
+    if (last == null || rank.isBefore(first)) {
+      operation.cursor = startOfState(first, 1);
+      return earliest;
+    }
+    operation.cursor = startOfState(first, 0);
+    operation.timersUpTo =
+        new Rank(rank.queue(), rank.value(), rank.readyMillis(), rank.ticket() - 1);
+    return new IndexEntry(rank, last.target());
+  }
+
+  /** Returns the cursor before all tasks of the rank's queue and state, or of a later state. */
+  private Rank startOfState(Rank rank, int statesLater) {
+    return operation.tag == null
+        ? Rank.startOfQueue(rank.queue() + statesLater)
+        : StateIndex.startOf(rank.queue(), rank.value() + statesLater);
   }
 
   private @Nullable IndexEntry nextIn(TaskQueue queue) {

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param cancelledId its id if it was cancelled, or null if it was completed
  * @param by the worker that finished it, unless a timer did
  */
-record Cascade(long dependants, @Nullable String cancelledId, @Nullable String by) implements Job {
+record Cascade(String zone, long dependants, @Nullable String cancelledId, @Nullable String by)
+    implements Job {
   @Override
   public @Nullable Job advance(Tables tables, Lifecycle lifecycle, long nowMillis) {
     lifecycle.dependants().resume(this, nowMillis); // It adds what is left as new jobs.
@@ -21,10 +22,14 @@ record Cascade(long dependants, @Nullable String cancelledId, @Nullable String b
 
   @Override
   public void write(RowWriter out) {
-    out.unsigned(CASCADE).unsigned(dependants).optionalText(cancelledId).optionalText(by);
+    out.unsigned(CASCADE)
+        .text(zone)
+        .unsigned(dependants)
+        .optionalText(cancelledId)
+        .optionalText(by);
   }
 
   static Cascade read(RowReader in) {
-    return new Cascade(in.unsigned(), in.optionalText(), in.optionalText());
+    return new Cascade(in.text(), in.unsigned(), in.optionalText(), in.optionalText());
   }
 }

@@ -40,10 +40,10 @@ record Command(
   /** An enqueue of this many tasks is taken for a load, which devices will not keep up with. */
   private static final int BULK_TASKS = 500;
 
-  /** Returns null, having changed no task, if a claim has run out of budget. */
+  /** Returns null, having changed no task, if the command must be deferred. */
   @Nullable Result apply(Instruction instruction) throws Refusal {
     return switch (instruction) {
-      case Instruction.Add add -> enqueue(add);
+      case Instruction.Add add -> mayReopenBlocked(add) ? null : enqueue(add);
       case Instruction.Take take -> {
         Instruction.Take cleared = clearWayFor(take, List.of());
         yield cleared == null ? null : claim(cleared, search());
@@ -72,6 +72,22 @@ record Command(
       case ENQUEUE, CLAIM, COMPLETE, COMMAND_NOT_SET ->
           throw new Invariant.Violation("an instruction has the wrong command");
     };
+  }
+
+  /** It would be told that a task exists which is about to be cancelled, and so lose that work. */
+  private boolean mayReopenBlocked(Instruction.Add enqueue) {
+    if (!enqueue.reopensCancelled() || !lifecycle.dependants().haveOutcomesToCome(zone)) {
+      return false;
+    }
+    for (Instruction.Add.Entry given : enqueue.tasks()) {
+      tables.room().make();
+      tables.budget().spendOnTask();
+      Task task = given.id() == null ? null : tables.live().peek(Keys.task(zone, given.id()));
+      if (task != null && task.state == TaskState.BLOCKED && !tables.bulk().isRecalled(task)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private Result enqueue(Instruction.Add enqueue) throws Refusal {
@@ -183,6 +199,9 @@ record Command(
   private @Nullable Result claimTask(ClaimTask claim) throws Refusal {
 
     Task task = unfinished(claim.getTask());
+    if (task.state == TaskState.BLOCKED && lifecycle.dependants().haveOutcomesToCome(zone)) {
+      return null;
+    }
     QueueSettings settings = tables.queues().of(task).settings;
     boolean isReady = tables.states().of(task) == TaskState.READY;
     if (!isReady || holderOfLock(task.lock) != null || settings.getPaused()) {

@@ -35,6 +35,14 @@ final class Dependants {
     return "It waited for the task '" + cancelledId + "', which was cancelled.";
   }
 
+  /**
+   * Whether a blocked task of the zone may be waiting for one that is already seen as finished. A
+   * command whose result depends on that must be deferred.
+   */
+  boolean haveOutcomesToCome(String zone) {
+    return tables.jobs().hasCascadeIn(zone) || tables.bulk().hasRecallIn(zone);
+  }
+
   /** Takes a new task with its ticket, and unfinished ones. Any row may leave the cache. */
   List<Awaited> link(Task task, List<String> ids) {
     List<Awaited> links = new ArrayList<>(ids.size());
@@ -66,7 +74,7 @@ final class Dependants {
     }
     if (task.dependants != 0) {
       String cancelledId = last == TaskState.CANCELLED ? task.id() : null;
-      noted.add(new Cascade(task.dependants, cancelledId, tables.events().by()));
+      noted.add(new Cascade(task.zone, task.dependants, cancelledId, tables.events().by()));
     }
   }
 

@@ -35,6 +35,18 @@ final class Jobs {
     Key key = Keys.job(turn);
     rows.create(key, job);
     indexes.add(inTurn, Rank.ofTicket(turn), key);
+    if (job instanceof Cascade cascade) {
+      indexes.add(cascadesIn(cascade.zone()), Rank.ofTicket(turn), key);
+    }
+  }
+
+  boolean hasCascadeIn(String zone) {
+    return !isEmpty() && !indexes.isEmpty(cascadesIn(zone));
+  }
+
+  /** The part of the jobs that are a zone's cascades has an index of its own. */
+  private Key cascadesIn(String zone) {
+    return Key.tagged(inTurn.bytes()[0]).text(zone).build();
   }
 
   /** Gives the jobs their turns until the message's steps are used up. */
@@ -45,6 +57,9 @@ final class Jobs {
       Job job = Linked.row(rows.get(first.target()), first.target());
       rows.discard(first.target());
       indexes.remove(inTurn, first.rank());
+      if (job instanceof Cascade cascade) {
+        indexes.remove(cascadesIn(cascade.zone()), first.rank());
+      }
       Job rest = job.advance(tables, lifecycle, nowMillis);
       if (rest != null) {
         add(rest);

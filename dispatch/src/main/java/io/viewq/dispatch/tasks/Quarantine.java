@@ -33,6 +33,7 @@ final class Quarantine {
       betweenSteps.run();
       entry = tables.indexes().ceiling(Keys.allQueues(), entry.rank().next());
     }
+    tables.bulk().walkLeasesAgain();
     tables.ledger().restoredTokens =
         new RestoredTokens(firstNewToken, tables.ledger().lastTicket(), 0);
   }

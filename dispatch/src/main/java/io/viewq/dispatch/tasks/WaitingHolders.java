@@ -22,6 +22,7 @@ record WaitingHolders(Tables tables, Lifecycle lifecycle) {
     if ((version.isAtLeast(LogVersion.V6) || queue.settings.getOnOverdue() == OnOverdue.REQUEUE)
         && !queue.isOverdue(task)
         && Deadlines.remainingMillis(task.dueMillis, nowMillis) < KEPT_LEASE_MILLIS) {
+      lifecycle.catchUp(task, nowMillis); // No release takes it, as it is not overdue.
       lifecycle.extend(task, KEPT_LEASE_MILLIS, nowMillis);
     }
   }

@@ -10,7 +10,6 @@ import io.viewq.protocol.wire.Where;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RenewalsDuringRecallTest {
   @Test
@@ -19,9 +18,24 @@ class RenewalsDuringRecallTest {
   }
 
   @Test
-  @ExpectedToFail("The walk does not know where the leases ended when it began")
   void manyHoldersCannotEither() {
     recallWhileRenewing(300);
+  }
+
+  @Test
+  void norCanAProducerOfDelayedTasks() {
+    TestBoard board = new TestBoard(1_000, new EntryLimits(8, 8, 8), 1 << 20);
+    for (int i = 0; i < 20; i++) {
+      board.enqueue("q", task().setDelayMs(60_000));
+    }
+    board.apply(Cancel.newBuilder().setWhere(Where.newBuilder().setQueue("q")));
+    for (int turn = 0; turn < 20; turn++) {
+      for (int i = 0; i < 5; i++) {
+        board.enqueue("q", task().setDelayMs(60_000));
+      }
+      board.runTimers();
+    }
+    assertThat(board.ended).map(it -> it.getRecalled().getCancelled()).containsExactly(20L);
   }
 
   private static void recallWhileRenewing(int holders) {

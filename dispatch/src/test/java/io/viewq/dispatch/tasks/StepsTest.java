@@ -7,7 +7,9 @@ import static io.viewq.dispatch.tasks.TestBoard.requeueOf;
 import static io.viewq.dispatch.tasks.TestBoard.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.MessageLite;
 import io.viewq.protocol.wire.Cancel;
+import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
@@ -100,6 +102,40 @@ class StepsTest {
     assertThat(next(board, first, "pack")).isEmpty();
     board.pass(0);
     assertThat(board.queue("pack").getCancelled()).isEqualTo(MANY);
+  }
+
+  @Test
+  void aScannerIsNotRefusedATaskWhoseLastStepIsCompleted() {
+    board.apply(completion(enqueueMany(false)));
+    Reply reply = amidJobs(ClaimTask.newBuilder().setTask(String.valueOf(MANY)));
+    assertThat(reply.getClaims().getTasksCount()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void theEndOfACancelledChainCanBeReopenedAtOnce(boolean isRecalled) {
+    board.apply(requeueOf(enqueueMany(true)).setPriority(1));
+    for (int i = 0; i < 2 * EntryLimits.FIRST_STEPS; i++) {
+      board.enqueue("pick", task());
+    }
+    Where.Builder all = Where.newBuilder().setQueue("pick");
+    board.apply(isRecalled ? Cancel.newBuilder().setWhere(all) : Cancel.newBuilder().setTask("0"));
+    String last = String.valueOf(MANY);
+
+    amidJobs(Enqueue.newBuilder().setQueue("pack").addTasks(task(last)).setReopenCancelled(true));
+
+    board.pass(0);
+    assertThat(board.state(last)).isEqualTo(TaskState.READY);
+  }
+
+  private Reply amidJobs(MessageLite.Builder command) {
+    for (byte[] sent = board.send(command); ; board.runTimers()) {
+      board.board.beginEntry();
+      Reply reply = board.applyInThisEntry(sent);
+      if (reply != null) {
+        return reply;
+      }
+    }
   }
 
   @Test
