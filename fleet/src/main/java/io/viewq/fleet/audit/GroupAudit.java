@@ -13,6 +13,7 @@ import io.viewq.fleet.history.Entry.FeedsRead;
 import io.viewq.fleet.history.Entry.Settled;
 import io.viewq.fleet.history.History;
 import io.viewq.fleet.history.Text;
+import io.viewq.fleet.traffic.LargeWaves;
 import io.viewq.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -140,7 +141,8 @@ final class GroupAudit {
 
   private void replay(Step step, long knownByNanos) {
     String zone = step.request().getZone();
-    if (knownByNanos >= unknownFromNanos.getOrDefault(zone, Long.MAX_VALUE)) {
+    if (LargeWaves.isOwnZone(zone)
+        || knownByNanos >= unknownFromNanos.getOrDefault(zone, Long.MAX_VALUE)) {
       return;
     }
     try {

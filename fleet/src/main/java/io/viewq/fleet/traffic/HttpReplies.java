@@ -103,6 +103,7 @@ public final class HttpReplies {
             .setMessage(string(error, "message"));
     error.optional("state").ifPresent(_ -> failure.setState(state(error)));
     error.optional("holder").ifPresent(holder -> failure.setHolder(holder.stringValue()));
+    error.optional("task").ifPresent(task -> failure.setTask(task.stringValue()));
     error.optional("generation").ifPresent(it -> failure.setGeneration(it.longValue()));
     return failure.build();
   }
@@ -166,6 +167,10 @@ public final class HttpReplies {
       reply.setUpdated(number(body, "updated"));
     } else if (body.has("released")) {
       reply.setReleased(number(body, "released"));
+    } else if (body.has("completed")) {
+      Completed.Builder completed =
+          Completed.newBuilder().setCount(body.required("completed").intValue());
+      reply.setCompleted(body.has("tasks") ? completed.setNext(claims(body)) : completed);
     } else if (!body.has("state")) {
       reply.setClaims(claims(body));
     } else if (state(body) == COMPLETED) {

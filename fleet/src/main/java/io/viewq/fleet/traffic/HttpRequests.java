@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.Complete;
+import io.viewq.protocol.wire.Completion;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Extend;
@@ -104,10 +105,16 @@ public final class HttpRequests {
       }
       case COMPLETE -> {
         Complete complete = write.getComplete();
-        yield about(complete.getTask())
-            .put("token", complete.getToken())
-            .putIf(complete.hasResult(), "result", raw(complete.getResult()))
-            .putIf(complete.hasNext(), "next", body(complete.getNext()).fields);
+        Body tasks =
+            complete.getTasksCount() > 0
+                ? new Body()
+                    .put(
+                        "tasks",
+                        complete.getTasksList().stream().map(it -> completion(it).fields).toList())
+                : about(complete.getTask())
+                    .put("token", complete.getToken())
+                    .putIf(complete.hasResult(), "result", raw(complete.getResult()));
+        yield tasks.putIf(complete.hasNext(), "next", body(complete.getNext()).fields);
       }
       case REQUEUE -> {
         Requeue requeue = write.getRequeue();
@@ -179,6 +186,12 @@ public final class HttpRequests {
         .putIf(configure.hasBackoffMs(), "backoff_ms", configure.getBackoffMs())
         .putIf(configure.hasMaxBackoffMs(), "max_backoff_ms", configure.getMaxBackoffMs())
         .putIf(configure.hasOnOverdue(), "on_overdue", word(configure.getOnOverdue()));
+  }
+
+  private static Body completion(Completion one) {
+    return about(one.getTask())
+        .put("token", one.getToken())
+        .putIf(one.hasResult(), "result", raw(one.getResult()));
   }
 
   private static Body about(String task, Where where) {

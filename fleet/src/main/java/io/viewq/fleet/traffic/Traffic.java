@@ -49,6 +49,7 @@ public final class Traffic implements AutoCloseable {
   private final Crew crew;
   private final Retrier retrier;
   private final List<Site> sites = new ArrayList<>();
+  private final List<String> zones = new ArrayList<>();
   private final List<FeedReader> readers = new ArrayList<>();
 
   public Traffic(
@@ -76,6 +77,7 @@ public final class Traffic implements AutoCloseable {
     for (int rank = 1; rank <= load.zones(); rank++) {
       Site site = new Site(prefixes.get((rank - 1) % prefixes.size()) + rank);
       sites.add(site);
+      zones.add(site.zone);
       Request ofZone = site.request().setReadEvents(ReadEvents.getDefaultInstance()).build();
       readers.add(
           new FeedReader(wire, rank % 2 == 0 ? clients.getFirst() : null, ofZone, dice.split()));
@@ -97,10 +99,13 @@ public final class Traffic implements AutoCloseable {
       readers.add(new FeedReader(wire, null, ofAll, dice.split()));
     }
     readers.forEach(reader -> crew.start(() -> reader.follow(crew)));
+    LargeWaves waves = new LargeWaves(wire, prefix, dice.split());
+    zones.add(waves.zone);
+    crew.start(() -> waves.run(crew));
   }
 
   public List<String> zones() {
-    return sites.stream().map(site -> site.request().getZone()).toList();
+    return List.copyOf(zones);
   }
 
   /** Ends the load, and returns whether every operation was decided within the limit. */

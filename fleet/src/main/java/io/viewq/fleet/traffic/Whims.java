@@ -7,6 +7,7 @@ import io.viewq.protocol.wire.ClaimOrder;
 import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Complete;
+import io.viewq.protocol.wire.Completion;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.EnqueuedTask;
@@ -30,7 +31,9 @@ import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.Write;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 
 /** Draws a device's next command or read. Every device is producer, worker and supervisor. */
@@ -56,7 +59,7 @@ final class Whims {
   Write.Builder command() {
     int roll = dice.nextInt(100);
     if (!held.isEmpty() && (roll < 42 || held.size() >= MAX_HELD)) {
-      return workOn(held.remove(dice.nextInt(held.size())));
+      return oneIn(10) ? completeAll() : workOn(held.remove(dice.nextInt(held.size())));
     }
     if (roll >= 98) {
       return actOnWave();
@@ -151,6 +154,18 @@ final class Whims {
     if (oneIn(2)) {
       complete.setResult(json());
     }
+    return Write.newBuilder().setComplete(oneIn(2) ? complete.setNext(claim()) : complete);
+  }
+
+  private Write.Builder completeAll() {
+    Map<String, Long> tokens = new LinkedHashMap<>();
+    held.forEach(task -> tokens.put(task.getId(), task.getToken()));
+    held.clear();
+    Complete.Builder complete = Complete.newBuilder();
+    tokens.forEach(
+        (id, token) ->
+            complete.addTasks(
+                Completion.newBuilder().setTask(id).setToken(token).setResult(json())));
     return Write.newBuilder().setComplete(oneIn(2) ? complete.setNext(claim()) : complete);
   }
 

@@ -4,18 +4,15 @@ import static io.viewq.fleet.audit.Story.grant;
 import static io.viewq.fleet.audit.Story.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.viewq.fleet.audit.model.Rule;
 import io.viewq.fleet.history.Entry.FeedsRead;
 import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.Event.Kind;
 import io.viewq.protocol.wire.EventPage;
-import io.viewq.protocol.wire.GetTask;
+import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
-import io.viewq.protocol.wire.TaskInfo;
-import io.viewq.protocol.wire.TaskState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -63,17 +60,7 @@ class FeedsTest {
     feed.add(event(Kind.CLAIMED, story.position).build());
     story.pass(5_000);
     feed.add(event(Kind.OVERDUE, ++story.position).clearBy().build());
-    story.read(
-        Story.request().setGetTask(GetTask.newBuilder().setTask("t")),
-        Reply.newBuilder()
-            .setTask(
-                TaskInfo.newBuilder()
-                    .setId("t")
-                    .setQueue("q")
-                    .setState(TaskState.OVERDUE)
-                    .setAttempt(1)
-                    .setHolder("a")
-                    .setPayload(ByteString.EMPTY)));
+    story.count(QueueInfo.newBuilder().setOverdue(1));
     story.complete("a", "t", 1);
     feed.add(event(Kind.COMPLETED, story.position).build());
     story.settle();

@@ -13,8 +13,8 @@ import io.viewq.protocol.wire.TaskState;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Checks that a claim got the tasks that it had to, and none that it must not. */
 final class Claiming {
@@ -24,7 +24,7 @@ final class Claiming {
     this.board = board;
   }
 
-  void fromQueues(Claim claim, String worker, List<ClaimedTask> given, @Nullable String freedLock) {
+  void fromQueues(Claim claim, String worker, List<ClaimedTask> given, Set<String> freedLocks) {
     int max = claim.hasMax() ? claim.getMax() : 1;
     if (given.size() > max) {
       throw new Objection(Rule.RESULT, "the claim got more tasks than it asked for");
@@ -36,18 +36,18 @@ final class Claiming {
         throw new Objection(Rule.RESULT, "the claim did not name the queue of " + task);
       }
       for (String name : claim.getQueuesList()) {
-        firstAvailable(board.queue(name), freedLock)
+        firstAvailable(board.queue(name), freedLocks)
             .filter(first -> comesBefore(first, task, claim))
             .ifPresent(Claiming::passedOver);
       }
-      if (freedLock != null && freedLock.equals(task.lock)) {
+      if (task.lock != null && freedLocks.contains(task.lock)) {
         moreUrgentForLockOf(task, READY).findAny().ifPresent(Claiming::passedOver);
       }
       give(task, worker, claim.getLeaseMs(), shown);
     }
     if (given.size() < max) {
       for (String name : claim.getQueuesList()) {
-        firstAvailable(board.queue(name), freedLock).ifPresent(Claiming::passedOver);
+        firstAvailable(board.queue(name), freedLocks).ifPresent(Claiming::passedOver);
       }
     }
   }
@@ -117,18 +117,18 @@ final class Claiming {
         .filter(other -> Objects.equals(other.lock, task.lock) && other.priority < task.priority);
   }
 
-  private boolean mayHaveYielded(Task task, @Nullable String freedLock) {
-    return freedLock != null
-        && freedLock.equals(task.lock)
+  private boolean mayHaveYielded(Task task, Set<String> freedLocks) {
+    return task.lock != null
+        && freedLocks.contains(task.lock)
         && (moreUrgentForLockOf(task, READY).findAny().isPresent()
             || moreUrgentForLockOf(task, TaskState.DELAYED).anyMatch(Task::isDue));
   }
 
-  private Optional<Task> firstAvailable(Queue queue, @Nullable String freedLock) {
+  private Optional<Task> firstAvailable(Queue queue, Set<String> freedLocks) {
     return queue.settings.getPaused()
         ? Optional.empty()
         : queue.in(READY).stream()
-            .filter(task -> board.lockHolder(task) == null && !mayHaveYielded(task, freedLock))
+            .filter(task -> board.lockHolder(task) == null && !mayHaveYielded(task, freedLocks))
             .findFirst();
   }
 

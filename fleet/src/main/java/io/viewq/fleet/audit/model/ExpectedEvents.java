@@ -4,6 +4,7 @@ import io.viewq.fleet.history.Text;
 import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.Event.Kind;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,9 +26,15 @@ final class ExpectedEvents {
     }
   }
 
+  /** A task's lease with that number, from 1. */
+  private record Lease(String task, long number) {}
+
+  /** What one answer has shown: at least so many of these leases have ended. */
+  private record Ends(List<Lease> among, long count) {}
+
   private final List<Expected> ofWrites = new ArrayList<>();
   private final Map<String, List<Long>> leaseStartsByTask = new HashMap<>();
-  private final Map<String, Integer> endedLeasesByTask = new HashMap<>();
+  private final List<Ends> shownEnds = new ArrayList<>();
   private final Set<Long> unorderedPositions = new HashSet<>();
   private long position;
   private String writer = "";
@@ -65,22 +72,31 @@ final class ExpectedEvents {
   }
 
   void leaseEnded(Task task) {
-    endedLeasesByTask.merge(task.id, 1, Integer::sum);
+    someLeasesEnded(List.of(task), 1);
+  }
+
+  void someLeasesEnded(Collection<Task> held, long count) {
+    if (count > 0) {
+      shownEnds.add(
+          new Ends(held.stream().map(it -> leaseBefore(it.id, Long.MAX_VALUE)).toList(), count));
+    }
   }
 
   /** Checks a feed that was read to its end after the zone's last step. */
   void check(List<Event> feed) {
     checkWrites(ordered(feed.stream().filter(Event::hasBy)));
     Set<String> held = new HashSet<>();
-    Map<String, Set<Long>> endedLeases = new HashMap<>();
+    Set<Lease> ended = new HashSet<>();
     long lastPosition = 0;
     for (Event event : feed) {
       require(event.getPosition() >= lastPosition, "a later position came before", event);
       lastPosition = event.getPosition();
       if (!event.hasBy()) {
         require(held.contains(event.getTask()), "nobody held the task of", event);
-        Set<Long> ended = endedLeases.computeIfAbsent(event.getTask(), _ -> new HashSet<>());
-        require(ended.add(leaseBefore(event)), "the lease had ended before", event);
+        require(
+            ended.add(leaseBefore(event.getTask(), event.getPosition())),
+            "the lease had ended before",
+            event);
       }
       switch (event.getKind()) {
         case CLAIMED -> require(held.add(event.getTask()), "the task was held before", event);
@@ -89,12 +105,11 @@ final class ExpectedEvents {
       }
     }
 
-    endedLeasesByTask.forEach(
-        (task, count) -> {
-          if (endedLeases.getOrDefault(task, Set.of()).size() < count) {
-            throw new Objection(Rule.EVENTS, "the feed lacks the end of a lease of " + task);
-          }
-        });
+    for (Ends shown : shownEnds) {
+      if (shown.among().stream().filter(ended::contains).count() < shown.count()) {
+        throw new Objection(Rule.EVENTS, "the feed lacks the end of one of " + shown.among());
+      }
+    }
   }
 
   private void checkWrites(List<Event> read) {
@@ -120,11 +135,12 @@ final class ExpectedEvents {
         .toList();
   }
 
-  /** Returns the number of the lease, among its task's, that a timer's event ended. */
-  private long leaseBefore(Event event) {
-    return leaseStartsByTask.getOrDefault(event.getTask(), List.of()).stream()
-        .filter(start -> start < event.getPosition())
-        .count();
+  private Lease leaseBefore(String task, long position) {
+    return new Lease(
+        task,
+        leaseStartsByTask.getOrDefault(task, List.of()).stream()
+            .filter(start -> start < position)
+            .count());
   }
 
   private static Event gist(Event event) {

@@ -119,7 +119,7 @@ final class Reads {
   }
 
   /** Counts do not say which timers have ended, only how many. */
-  private static void counts(Queue queue, QueueInfo shown) {
+  private void counts(Queue queue, QueueInfo shown) {
     Objection.requireSame(queue.settings, shown.getSettings());
     long delaysEnded = queue.in(DELAYED).size() - shown.getDelayed();
     long leasesEnded = queue.in(CLAIMED).size() - shown.getClaimed();
@@ -141,6 +141,7 @@ final class Reads {
     if (delaysEnded > queue.countDue(DELAYED) || leasesEnded > queue.countDue(CLAIMED)) {
       throw miscounted(Rule.TIMER, queue);
     }
+    board.events.someLeasesEnded(queue.in(CLAIMED), leasesEnded);
   }
 
   private static Objection miscounted(Rule rule, Queue queue) {

@@ -14,6 +14,7 @@ import static io.viewq.protocol.wire.TaskState.READY;
 import io.viewq.protocol.wire.Changed;
 import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Completed;
+import io.viewq.protocol.wire.Completion;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Configured;
 import io.viewq.protocol.wire.Enqueue;
@@ -28,8 +29,13 @@ import io.viewq.protocol.wire.Requeue;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Write;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /** Checks each verb's result, and then does what the verb does. */
 final class Writes {
@@ -52,7 +58,7 @@ final class Writes {
           throw new Objection(Rule.RESULT, "expected a list of tasks");
         }
         claiming.fromQueues(
-            write.getClaim(), worker, reply.getClaims().getTasksList(), /* freedLock= */ null);
+            write.getClaim(), worker, reply.getClaims().getTasksList(), /* freedLocks= */ Set.of());
       }
       default -> onTaskOrWave(write, worker, reply);
     }
@@ -65,6 +71,8 @@ final class Writes {
       waves.reprioritize(write.getUpdate(), reply);
     } else if (write.getRelease().hasWhere()) {
       waves.releaseDead(write.getRelease().getWhere().getTag(), reply);
+    } else if (write.getComplete().getTasksCount() > 0) {
+      completeAll(write.getComplete(), worker, reply);
     } else {
       onTask(write, worker, reply);
     }
@@ -256,9 +264,46 @@ final class Writes {
   private void complete(Complete complete, Task task, String worker, Completed result) {
     task.result = complete.hasResult() ? complete.getResult() : null;
     board.move(task, COMPLETED, 0);
+    takeNext(complete, List.of(task), worker, result);
+  }
+
+  /** A refusal names the first task that is not held with its token, and changes none. */
+  private void completeAll(Complete complete, String worker, Reply reply) {
+    List<Task> tasks = new ArrayList<>();
+    for (Completion one : complete.getTasksList()) {
+      Task task =
+          Objects.requireNonNull(
+              board.find(one.getTask()), "the fleet names only tasks that it was given");
+      boolean isRefused = reply.getFailure().getTask().equals(task.id);
+      Predicate<TaskState> fits =
+          state -> isRefused != (Task.isHeld(state) && one.getToken() == task.token);
+      board.explain(task, fits);
+      if (!fits.test(task.state) || (isRefused && reply.getFailure().getCode() != STALE_TOKEN)) {
+        throw new Objection(Rule.RESULT, "the zone has " + task);
+      } else if (isRefused) {
+        return;
+      }
+      tasks.add(task);
+    }
+    Completed result = reply.getCompleted();
+    if (result.getCount() != tasks.size() || result.hasNext() != complete.hasNext()) {
+      throw new Objection(Rule.RESULT, "expected all the tasks to be completed");
+    }
+    for (int i = 0; i < tasks.size(); i++) {
+      board.events.add(Kind.COMPLETED, tasks.get(i));
+      tasks.get(i).result =
+          complete.getTasks(i).hasResult() ? complete.getTasks(i).getResult() : null;
+      board.move(tasks.get(i), COMPLETED, 0);
+    }
+    takeNext(complete, tasks, worker, result);
+  }
+
+  private void takeNext(Complete complete, List<Task> completed, String worker, Completed result) {
     board.passOutcomesOn();
     if (complete.hasNext()) {
-      claiming.fromQueues(complete.getNext(), worker, result.getNext().getTasksList(), task.lock);
+      Set<String> freed = new HashSet<>();
+      completed.forEach(task -> Optional.ofNullable(task.lock).ifPresent(freed::add));
+      claiming.fromQueues(complete.getNext(), worker, result.getNext().getTasksList(), freed);
     }
   }
 
