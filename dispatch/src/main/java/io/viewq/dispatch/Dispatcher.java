@@ -285,6 +285,7 @@ public final class Dispatcher implements Application {
       bulkPace.noteLag(lagMillis, store.isBehind(), clock.monotonicMillis());
     }
     service.beginEntry();
+    long unwrittenBefore = state.unwrittenTaskBytes();
     List<ByteBuffer> messages = delivery.messages();
     boolean hasDeferred = false;
     boolean hasTimer = false;
@@ -311,6 +312,9 @@ public final class Dispatcher implements Application {
       writeBack.finish();
     } else if (state.needsWriteBackSoon()) {
       writeBack.begin();
+      // Eight eighths must be encoded while the last one fills. A job's entries would outrun the
+      // slices, and the group would then stand still for all that is left.
+      state.draft(8 * Math.max(0, state.unwrittenTaskBytes() - unwrittenBefore));
     }
     service.endEntry(hasDeferred, hasTimer);
   }
