@@ -41,6 +41,7 @@ public final class ClusterFeed {
   private final Function<String, List<Integer>> groupsWithPrefix;
   private final Set<FeedPage> pages = new LinkedHashSet<>();
   private final Map<Integer, Long> failedAtMillis = new HashMap<>();
+  private final Map<Integer, Integer> lastCounts = new HashMap<>();
   private int knownGroups;
 
   /**
@@ -83,6 +84,15 @@ public final class ClusterFeed {
 
   void forget(FeedPage page) {
     pages.remove(page);
+  }
+
+  void noteCount(int group, int events) {
+    lastCounts.put(group, events);
+  }
+
+  /** Returns how many events the group had on the last page that asked it, of any reader. */
+  int lastCountOf(int group) {
+    return lastCounts.getOrDefault(group, 0);
   }
 
   void noteFailed(int group) {

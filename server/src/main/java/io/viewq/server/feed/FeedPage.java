@@ -63,6 +63,7 @@ final class FeedPage {
     final int group;
     State state = State.BEHIND;
     long sinceMillis;
+    int events;
 
     /** How many of its own splits the reader has passed, as of its last answer. */
     int childrenPassed;
@@ -252,6 +253,7 @@ final class FeedPage {
       rounds = MOST_ROUNDS;
       return;
     }
+    source.events += part.getEventsCount();
     gathered.add(source.mergedWith, part.getEventsList(), heldBytes);
     places.put(source.group, placeIn(part.getNext()));
     pastGone.putIfAbsent(source.group, placeIn(part.getNext()));
@@ -310,7 +312,13 @@ final class FeedPage {
       return false;
     }
     rounds++;
-    behind.forEach(source -> ask(source, Math.max(1, room / behind.size()), 0));
+    // Half of the room goes by what each group gave last time, so a busy one needs no second round.
+    long usual = behind.stream().mapToLong(source -> feed.lastCountOf(source.group)).sum();
+    for (Source source : behind) {
+      long even = room / behind.size();
+      long weighted = usual == 0 ? even : (long) room * feed.lastCountOf(source.group) / usual;
+      ask(source, Math.clamp((even + weighted) / 2, 1, limit), 0);
+    }
     return true;
   }
 
@@ -380,6 +388,7 @@ final class FeedPage {
     feed.forget(this);
     gathered.clear();
     for (Source source : sources) {
+      feed.noteCount(source.group, source.events);
       if (source.state == State.ASKED && places.containsKey(source.group)) {
         feed.lateParts.expect(requestFor(source));
       }

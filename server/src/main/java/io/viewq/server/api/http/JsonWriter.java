@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.function.BiConsumer;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.io.SerializedString;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.JsonRecyclerPools;
 
@@ -21,10 +22,16 @@ final class JsonWriter {
   private static final JsonFactory GENERATORS =
       JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build();
 
+  private static final SerializedString NO_TIME = new SerializedString("");
   private static final int USUAL_BYTES = 512;
 
   private final ByteArrayOutputStream bytes = new ByteArrayOutputStream(USUAL_BYTES);
   private final JsonGenerator out = GENERATORS.createGenerator(ObjectWriteContext.empty(), bytes);
+
+  /** A page's events come in the order of time, and many share a millisecond. */
+  private long lastMillis = Long.MIN_VALUE;
+
+  private SerializedString lastTime = NO_TIME;
 
   private JsonWriter() {}
 
@@ -62,7 +69,14 @@ final class JsonWriter {
 
   /** Takes milliseconds since 1970, and writes RFC 3339 in UTC. */
   JsonWriter timeIf(boolean present, String name, long millis) {
-    return present ? put(name, Times.format(millis)) : this;
+    if (present && millis != lastMillis) {
+      lastMillis = millis;
+      lastTime = new SerializedString(Times.format(millis));
+    }
+    if (present) {
+      out.writeName(name).writeString(lastTime);
+    }
+    return this;
   }
 
   JsonWriter putIfSet(String name, boolean flag) {
