@@ -17,8 +17,11 @@ A blocked task stores the ids and numbers that it still waits for. That gives `w
 Finishing a task only notes a cascade, so a chain takes no stack. A command works off 1,024 steps itself, which makes the usual job atomic and lets `next` take the following step. The rest are jobs. They need no cursor, since each link that is handled is deleted.
 
 The answer does not wait for the job, since a robot should not stand still for somebody's fan-out. Meanwhile the remaining dependants are `blocked` to everybody, which is the safe side. Letting reads see through the job was not built:
-down a chain it takes unbounded work, and a task that reads as ready but that no claim finds is a worse surprise. The price is that enqueueing a cancelled chain of over 1,024 again, at once, gets `created: false` for its tail, which is then cancelled.
-Answering a `cancel` only at the end would mend that. It needs a count of the open jobs that stem from one command.
+down a chain it takes unbounded work, and a task that reads as ready but that no claim finds is a worse surprise.
+
+That left two wrong results. A scanner was refused a task whose last step had been completed. And enqueueing a cancelled chain again got `created: false` for its tail, which was then cancelled: lost work, and during a recall with a chain of any length.
+Answering only at the end of the cascade would mend neither for a client that has merely *read* the head's state. So these two commands are deferred instead, if they name a blocked task while its zone has a cascade or a recall.
+Finding out whether this very task is affected would take a walk up its chain, which has no bound.
 
 A recall goes first: a cascade lets it catch up with each dependant, so its counts are those of its first entry.
 

@@ -56,7 +56,15 @@ A disk of 64 MiB, filled with tasks of one byte and UUIDs for ids, drains by a r
 ## A recall chased a renewed lease
 
 Seed 498 never decided a recall. Held tasks are walked in the order of their leases, and the job had one step a turn. One holder renewed between every two turns, which put its task ahead of the cursor again.
-A turn now passes up to 128 held tasks that need no change without using a step. More renewals than that in every turn can still outrun it (`RenewalsDuringRecallTest`). The whole cure is to store the last lease's rank on entering a queue's held tasks, and to stop there.
+A deferred completion did the same, since it keeps its leases, and so did a producer of delayed tasks.
+
+| option | verdict |
+|---|---|
+| Pass up to 128 held tasks a turn without using a step | The first cure. More renewals than that still outran it. |
+| Store the last lease's rank on entering a queue's held tasks, and stop there | Long taken for the whole cure. But one lease of a day puts that bound beyond every renewal of 30 s. Not built. |
+| **Walk leases and delays from the latest down** | Chosen. A new one ends later than all others of its length, so it comes in behind the walk. |
+
+A lease that is kept for a deferred command now catches up first, or it would slip behind the walk unmarked. A release still walks upwards, so that the longest overdue is ready first, and stops at its own start.
 
 ## Holes in the waiting line
 

@@ -326,6 +326,18 @@ class ClusterFeedTest {
   }
 
   @Test
+  void aBusyGroupNeedsNoSecondRoundOnLaterPages() {
+    a.add(50, 0);
+    String cursor = page(ReadEvents.newBuilder().setLimit(90)).getNext();
+    a.add(50, 0);
+    a.delayMillis = 100;
+    long askedMillis = nowMillis;
+
+    assertThat(page(after(cursor).setLimit(90)).getEventsCount()).isEqualTo(50);
+    assertThat(nowMillis - askedMillis).isLessThan(2 * a.delayMillis);
+  }
+
+  @Test
   void aCursorOfAnotherPrefixIsRefused() {
     String start = page(after("now")).getNext();
 
