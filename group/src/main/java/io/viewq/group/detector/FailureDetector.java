@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -84,6 +85,7 @@ public final class FailureDetector {
   private long stuckAt;
   private WaitReports waitReports = WaitReports.NONE;
   private LinkMeter meter = LinkMeter.NONE;
+  private BooleanSupplier isHeldUp = () -> false;
   private OwnLinks ownLinks = new OwnLinks(1);
   private Waits waits = Waits.NONE;
   private long waitsMillis;
@@ -118,8 +120,14 @@ public final class FailureDetector {
     this.waitReports = waitReports;
   }
 
-  /** Judges the speed of the data links from now on, for groups of that many replicas. */
-  public void setLinkMeter(LinkMeter meter, int replicas) {
+  /**
+   * Judges the speed of the data links from now on, for groups of that many replicas.
+   *
+   * @param isHeldUp whether the thread that serves them is late itself, so that they are not to
+   *     blame
+   */
+  public void setLinkMeter(LinkMeter meter, int replicas, BooleanSupplier isHeldUp) {
+    this.isHeldUp = isHeldUp;
     this.meter = meter;
     ownLinks = new OwnLinks(replicas);
   }
@@ -167,7 +175,8 @@ public final class FailureDetector {
     }
     paces.judge(trusted);
     peers.values().forEach(Peer::reportPace);
-    ownLinks.judge(trusted, health.stuck(), paces.now(), paces.stepMillis());
+    ownLinks.judge(
+        trusted, health.stuck() || isHeldUp.getAsBoolean(), paces.now(), paces.stepMillis());
     peers.values().forEach(Peer::sendPadding);
     Pace byPeers = 2 * critics > trusted.size() ? Pace.SLOW : Pace.GOOD;
     Pace pace = ownLinks.areSlow() ? Pace.SLOW_LINKS : byPeers;

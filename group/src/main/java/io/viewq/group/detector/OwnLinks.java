@@ -59,7 +59,10 @@ final class OwnLinks {
     this.replicas = replicas;
   }
 
-  /** Takes a tick, once the peers are sampled. A node that is stuck has late links anyway. */
+  /**
+   * Takes a tick, once the peers are sampled. A node that is stuck or held up has late links
+   * anyway.
+   */
   void judge(List<PeerHealth> trusted, boolean isStuck, long now, long stepMillis) {
     int majority = replicas / 2 + 1;
     // So many that each majority needs one of them. A single one may be the peer's fault.
@@ -112,6 +115,10 @@ final class OwnLinks {
         trusted.stream()
             .filter(peer -> peer.report().fullRate() == 0 && !peer.report().areSlow())
             .toList();
+    if (areSlow() && partners.isEmpty()) {
+      // Or nodes that have all been found slow would stay so for ever.
+      partners = trusted.stream().filter(peer -> peer.report().fullRate() == 0).toList();
+    }
     if (areSlow() && !partners.isEmpty()) {
       trial = new SpeedTrial(slowRate, LEAST_BYTES_IF_SLOW, partners, now);
       nextTrialAt = now + recovery.millis(now);

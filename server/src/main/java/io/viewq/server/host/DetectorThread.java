@@ -48,7 +48,7 @@ final class DetectorThread {
     this.detector =
         new FailureDetector(
             node.self(), atStart, node.log()::syncs, List.of(), node.clock(), new Output());
-    detector.setLinkMeter(node.peers().meter(), node.cluster().replicas());
+    detector.setLinkMeter(node.peers().meter(), node.cluster().replicas(), ordering::isHeldUp);
     detector.setWaitReports(applying.holders());
     loop.every(FailureDetector.TICK_MILLIS, this::tick);
   }

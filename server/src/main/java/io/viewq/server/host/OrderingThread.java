@@ -24,6 +24,9 @@ final class OrderingThread {
 
   private static final long LEAST_UNSYNCED_BYTES = 1 << 20;
 
+  /** With gaps this long between ticks, the thread itself soon makes the data links late. */
+  private static final long HELD_UP_MILLIS = 80;
+
   private final Scheduler loop;
   private final Clock clock;
   private final Peers.Data links;
@@ -33,12 +36,16 @@ final class OrderingThread {
   private final List<ReplicaHost> replicas = new ArrayList<>();
   private final GroupTable<ReplicaHost> byGroup = new GroupTable<>();
   private long ticks;
+  private volatile long tickMillis;
+  private volatile long heldUpMillis;
   private volatile boolean isRefusingEntries;
 
   OrderingThread(Surroundings node) {
 
     this.loop = node.threads().ordering();
     this.clock = node.clock();
+    this.tickMillis = clock.monotonicMillis();
+    this.heldUpMillis = tickMillis;
     this.directory = node.cluster().directory();
     this.transferSlots = new TransferSlots(node.tuning().transferSlots());
     this.suspicions = new Suspicions(node.self(), loop, this::tellGroups);
@@ -57,6 +64,11 @@ final class OrderingThread {
 
   /** Quiet replicas all tick in the same pass, so that their roll calls share one write a link. */
   private void tick() {
+    long nowMillis = clock.monotonicMillis();
+    if (nowMillis - tickMillis > HELD_UP_MILLIS) {
+      heldUpMillis = nowMillis;
+    }
+    tickMillis = nowMillis;
     boolean isForAll = ++ticks % Replica.QUIET_TICKS == 0;
     for (ReplicaHost host : replicas) {
       if (isForAll || !host.peek().skipTickIfQuiet()) {
@@ -68,6 +80,12 @@ final class OrderingThread {
   private static long mostUnsyncedBytes(Surroundings node) {
     long fittingBytes = node.storage().space().roomBytes() / UNSYNCED_SHARE_OF_ROOM;
     return Math.min(node.tuning().unsyncedBytes(), Math.max(LEAST_UNSYNCED_BYTES, fittingBytes));
+  }
+
+  /** Whether it is short of processor time, or has just been. For any thread. */
+  boolean isHeldUp() {
+    long nowMillis = clock.monotonicMillis();
+    return nowMillis - tickMillis > HELD_UP_MILLIS || nowMillis - heldUpMillis < HELD_UP_MILLIS;
   }
 
   /** For any thread. */
