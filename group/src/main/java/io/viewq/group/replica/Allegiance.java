@@ -29,7 +29,10 @@ final class Allegiance {
   /** A replica whose disk takes longer over a write declines a handover. */
   private static final long HEIRS_SYNC_MILLIS = 400;
 
-  /** A group without an entry for this long is idle, and gains nothing from a quicker sequencer. */
+  /**
+   * A group without an entry or a request for this long is idle, and gains nothing from a quicker
+   * sequencer.
+   */
   private static final long IDLE_MILLIS = 2_000;
 
   private final Local local;
@@ -42,6 +45,7 @@ final class Allegiance {
   private boolean hasSlowLinks;
   private boolean isTryingDisk;
   private boolean postponesCopy;
+  private long requestedAt = -IDLE_MILLIS - 1;
 
   Allegiance(Local local, Search search, SnapshotReceiver receiver) {
     this.local = local;
@@ -93,7 +97,15 @@ final class Allegiance {
     return false;
   }
 
+  /** Notes that somebody now waits for the sequencer. */
+  void noteRequest() {
+    requestedAt = local.awake().now();
+  }
+
   void onProbe(NodeId from, Probe probe) {
+    if (probe.asks()) {
+      noteRequest(); // It may be the only replica that knows of one.
+    }
     search.onProbe(from, probe);
     Leader leader = phase.leader();
     if (leader != null) {
@@ -228,7 +240,8 @@ final class Allegiance {
     if (pace == Pace.SLOW_LINKS) {
       return sequencer + " has slow links"; // The group may only seem idle from here.
     }
-    if (local.groupClock().now() - local.log().lastTimeMillis() > IDLE_MILLIS) {
+    if (local.groupClock().now() - local.log().lastTimeMillis() > IDLE_MILLIS
+        && local.awake().since(requestedAt) > IDLE_MILLIS) {
       return null;
     }
     return sequencer + (pace == Pace.LATE ? " went silent" : " is slower than the others");

@@ -109,11 +109,13 @@ public final class Replica implements Group {
 
   @Override
   public void multicast(byte[] message) {
+    allegiance.noteRequest();
     outbox.add(message);
   }
 
   @Override
   public void barrier(long barrier) {
+    allegiance.noteRequest();
     barriers.request(barrier);
   }
 

@@ -94,6 +94,13 @@ final class PaceScenariosTest extends DeviceStory {
   }
 
   @Test
+  void butOnlyUntilARequestWaitsForIt() {
+    story.runFor(ofSeconds(3));
+    story.node(A).setPaused(true);
+    assertThat(timeOfAWrite()).isLessThan(ofMillis(60));
+  }
+
+  @Test
   void nodesThatPauseTogetherAndWakeOneByOneDoubtNobody() {
     Stream.of(ALL).forEach(node -> story.node(node).setPaused(true));
     story.runFor(ofSeconds(1));
