@@ -21,6 +21,7 @@ import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.cluster.Interception;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.cluster.Sites;
+import io.viewq.simulator.observe.Observation.StateSynced;
 import io.viewq.simulator.observe.Observation.Tenured;
 import io.viewq.simulator.observe.ReplicaId;
 import java.time.Duration;
@@ -97,6 +98,28 @@ final class SplitScenariosTest extends SplitStory {
       }
       case LAG -> node.setApplyBlocked(true);
     }
+  }
+
+  @Test
+  void eachNodeCrashesJustAsTheChildHasAJournalThere() {
+    enqueue(A, "x");
+    move("", zone);
+    List<NodeId> spared = new ArrayList<>(REPLICAS);
+    while (!spared.isEmpty()) {
+      story.runUntil("a journal is synced", () -> spared.stream().anyMatch(this::hasChildsJournal));
+      NodeId victim = spared.stream().filter(this::hasChildsJournal).findFirst().orElseThrow();
+      story.crash(victim);
+      story.start(victim);
+      spared.remove(victim);
+    }
+
+    assertThat(story.stateOf("x", A)).isEqualTo(TaskState.READY);
+    story.finish();
+  }
+
+  private boolean hasChildsJournal(NodeId node) {
+    return story.seen(StateSynced.class).stream()
+        .anyMatch(it -> it.replica().equals(new ReplicaId(node, CHILD)));
   }
 
   @Test
