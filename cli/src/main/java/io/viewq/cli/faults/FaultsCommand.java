@@ -122,6 +122,9 @@ public final class FaultsCommand implements Callable<Integer> {
         description = "Add, drain, remove and replace nodes just before the faults.")
     boolean moves;
 
+    @Option(names = "--splits", description = "Move zones and split groups just before the faults.")
+    boolean splits;
+
     @Option(
         names = "--launcher",
         paramLabel = "FILE",
@@ -171,6 +174,7 @@ public final class FaultsCommand implements Callable<Integer> {
             options.retryWindow,
             protection,
             options.moves,
+            options.splits,
             options.launcher.map(Launcher::of).orElseGet(Launcher::current));
     return execute(plan, run -> run.locally(local, network));
   }

@@ -58,6 +58,7 @@ public final class FaultRun {
    * A cluster that the run starts.
    *
    * @param moves whether nodes also come and go, for which there are two more than replicas
+   * @param splits whether zones are also moved, and groups split
    * @param firstBuild on which the nodes begin
    */
   public record Local(
@@ -65,10 +66,12 @@ public final class FaultRun {
       Duration retryWindow,
       Protection protection,
       boolean moves,
+      boolean splits,
       Launcher firstBuild) {}
 
   private interface Weather {
-    void last(long untilNanos, Watcher watcher) throws IOException, InterruptedException;
+    void last(long untilNanos, Watcher watcher, List<String> zones)
+        throws IOException, InterruptedException;
   }
 
   private final Plan plan;
@@ -96,7 +99,7 @@ public final class FaultRun {
             cluster.getSitesList().stream().map(Site::getName).toList(),
             cluster.getSitesCount() == 0 ? 0 : cluster.getSites(0).getGroupsCount());
     try (Recorder recorder = new Recorder(directory.resolve(RECORD), setup)) {
-      record(nodes, credentials, setup, recorder, (_, _) -> Thread.sleep(plan.duration()));
+      record(nodes, credentials, setup, recorder, (_, _, _) -> Thread.sleep(plan.duration()));
     }
   }
 
@@ -131,7 +134,7 @@ public final class FaultRun {
             cluster.credentials(),
             setup,
             recorder,
-            storm(cluster, saboteur, recorder, local.moves()));
+            storm(cluster, saboteur, recorder, local));
         say(recorder, "the nodes installed " + countSnapshots(cluster) + " snapshots");
       } finally {
         for (LocalNode node : cluster.nodes()) {
@@ -145,20 +148,28 @@ public final class FaultRun {
     }
   }
 
-  private Weather storm(LocalCluster cluster, Saboteur saboteur, Recorder recorder, boolean moves) {
+  private Weather storm(LocalCluster cluster, Saboteur saboteur, Recorder recorder, Local local) {
     Consumer<String> announce = what -> announce(recorder, what);
     Schedule schedule = new Schedule(saboteur, dice.split(), announce);
-    Shuffler shuffler = moves ? new Shuffler(cluster, saboteur, dice.split(), announce) : null;
-    return (untilNanos, watcher) -> {
+    Shuffler shuffler =
+        local.moves() ? new Shuffler(cluster, saboteur, dice.split(), announce) : null;
+    ZoneMover mover =
+        local.splits() ? new ZoneMover(cluster.reshaper(), dice.split(), announce) : null;
+    return (untilNanos, watcher, zones) -> {
       Schedule.Recovery recovery =
           () -> {
             if (shuffler != null) {
               shuffler.finish(RECOVERY_LIMIT);
+            } else if (mover != null) {
+              Shuffler.awaitSettled(cluster, saboteur, RECOVERY_LIMIT);
             }
             watcher.awaitReady(cluster.addresses(), RECOVERY_LIMIT, saboteur::requireNoneFailed);
           };
       while (recorder.nowNanos() < untilNanos) {
-        schedule.playRound(coming -> shuffler != null && shuffler.begin(coming), recovery);
+        schedule.playRound(
+            coming -> shuffler != null && shuffler.begin(coming),
+            mover == null ? () -> {} : () -> mover.begin(zones),
+            recovery);
       }
       if (shuffler != null && shuffler.refill()) {
         recovery.await();
@@ -186,7 +197,7 @@ public final class FaultRun {
     try (Traffic traffic = new Traffic(nodes, credentials, window, recorder)) {
       say(recorder, "the load starts");
       traffic.start(plan.load(), setup.sites(), dice.split());
-      weather.last(recorder.nowNanos() + plan.duration().toNanos(), watcher);
+      weather.last(recorder.nowNanos() + plan.duration().toNanos(), watcher, traffic.zones());
       say(recorder, "deciding all operations, and reading the final state");
       require(traffic.finish(RECOVERY_LIMIT), "some requests were never answered");
       watcher.awaitReady(nodes, RECOVERY_LIMIT, () -> {});

@@ -3,6 +3,7 @@ package io.viewq.fleet.faults;
 import static java.util.stream.Collectors.joining;
 
 import io.viewq.fleet.cluster.LocalNode;
+import io.viewq.fleet.stage.Stage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -44,8 +45,13 @@ final class Schedule {
     kinds = Stream.of(Mishap.values()).filter(saboteur::canDo).toList();
   }
 
-  /** Plays a round on a cluster whose nodes are all ready. */
-  void playRound(Prelude prelude, Recovery recovery) throws IOException, InterruptedException {
+  /**
+   * Plays a round on a cluster whose nodes are all ready.
+   *
+   * @param lastMoment is for what would be over if it began with the prelude
+   */
+  void playRound(Prelude prelude, Stage.Action lastMoment, Recovery recovery)
+      throws IOException, InterruptedException {
     if (deck.isEmpty()) {
       deck.addAll(kinds);
       Collections.shuffle(deck, dice);
@@ -61,6 +67,7 @@ final class Schedule {
     }
     boolean hasOtherNodes = prelude.play(mishap) && mishap.rolledBack(victims.size()) == 0;
     Thread.sleep(dice.nextInt(500, MAX_GAP_MILLIS));
+    lastMoment.run();
     strike(mishap, hasOtherNodes ? victims(mishap) : victims);
     if (dice.nextInt(3) == 0) {
       Thread.sleep(dice.nextInt(600));

@@ -63,17 +63,22 @@ final class Shuffler {
 
   /** Waits for the moves to end, and stops the nodes that have been removed. */
   void finish(Duration limit) throws IOException, InterruptedException {
+    awaitSettled(cluster, saboteur, limit);
+    for (LocalNode node : leaving) {
+      cluster.reshaper().discard(node);
+    }
+    leaving = List.of();
+  }
+
+  static void awaitSettled(LocalCluster cluster, Saboteur saboteur, Duration limit)
+      throws IOException, InterruptedException {
     Stage.await(
-        "the replicas to move",
+        "the moves and splits to end",
         limit,
         () -> {
           saboteur.requireNoneFailed();
           return cluster.reshaper().isSettled();
         });
-    for (LocalNode node : leaving) {
-      cluster.reshaper().discard(node);
-    }
-    leaving = List.of();
   }
 
   /** Undoes the last drain or removal, and returns whether there was one. */
