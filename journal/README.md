@@ -88,6 +88,7 @@ When you add an entry, list it here.
 - [Old files counted as permission to begin](old-files-found-nothing.md)
 - [Sites](sites.md)
 - [Adding a site to a running cluster](adding-a-site.md)
+- [Backups and fault runs around a split](backups-around-a-split.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Placing sequencers by load](placing-by-load.md)
 - [Splits: a design, not yet built](splits.md)

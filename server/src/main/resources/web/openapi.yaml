@@ -1118,7 +1118,7 @@ paths:
               additionalProperties: false
               properties:
                 sites:
-                  description: Says that the caller will also copy the sites' groups. A cluster with sites requires it.
+                  description: Says that the caller will also copy the groups of sites and of splits. A cluster with any requires it.
                   type: [boolean, "null"]
             example: {}
       responses:
@@ -1136,7 +1136,8 @@ paths:
                   time_millis: { type: integer }
                   digest: { type: integer, format: int64 }
                   era: { type: integer }
-                  checksum: { type: integer, description: "CRC-32C of the six numbers above, each as 8 big-endian bytes." }
+                  splits: { type: integer, description: How many the group and its ancestors had been through. }
+                  checksum: { type: integer, description: "CRC-32C of the numbers above, each as 8 big-endian bytes, but without `splits` if that is 0." }
                   next: { type: string, description: The first chunk's cursor. }
         default: { $ref: "#/components/responses/Error" }
 

@@ -3,6 +3,7 @@ package io.viewq.cli;
 import static io.viewq.cli.CommandException.usage;
 import static io.viewq.server.config.ClusterConfig.DEFAULT_SITE_GROUPS;
 
+import io.viewq.cli.backup.RestoreCommand;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ClusterDirectory;
@@ -114,6 +115,13 @@ final class InitCommand implements Runnable {
   private boolean forRestore;
 
   @Option(
+      names = "--splits-of",
+      paramLabel = "BACKUP",
+      description =
+          "With --for-restore: also have the groups that zone moves and splits had made in that backup.")
+  private Optional<Path> splitsOf;
+
+  @Option(
       names = "--insecure",
       description = "Allow hosts other than loopback, with no TLS and no tokens.")
   private boolean insecure;
@@ -176,6 +184,9 @@ final class InitCommand implements Runnable {
     if (siteGroups.isPresent() && first.isEmpty()) {
       throw new ConfigException("--site-groups needs --sites, with the site of each node");
     }
+    if (splitsOf.isPresent() && !forRestore) {
+      throw new ConfigException("--splits-of needs --for-restore");
+    }
     ClusterConfig cluster =
         new ClusterConfig(
             new SecureRandom().nextLong(),
@@ -192,7 +203,8 @@ final class InitCommand implements Runnable {
                 first,
                 forRestore,
                 Instant.now().getEpochSecond(),
-                /* mayHaveServed= */ false));
+                /* mayHaveServed= */ false,
+                splitsOf.map(RestoreCommand::splitsFor).orElse(List.of())));
     if (replicas.isEmpty() && addresses.size() == 2) {
       throw new ConfigException(
           "two nodes would keep only one copy of each task, since a majority of two copies could"

@@ -13,8 +13,10 @@ import io.viewq.dispatch.zones.SplitHistory;
 import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.dispatch.zones.ZoneSource;
 import io.viewq.group.Checkpoint;
+import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.Reply;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
@@ -152,10 +154,14 @@ final class OwnedZones {
   }
 
   /**
-   * Fits a backup's share to the cluster that is made from it, in which all sites are first ones.
-   * The zones of a site that was still being added come back.
+   * Fits a backup's share to the cluster that is made from it, in which all sites and splits are
+   * first ones. The zones of a site that was still being added come back.
    */
   void revive(ZoneSet founded) {
+    List<Split> unversioned =
+        share.splits().stream().map(it -> new Split(0, it.zones(), it.isChild(), 0)).toList();
+    Invariant.check(
+        unversioned.equals(founded.splits()), "a group's splits are not those of its backup");
     Map<String, Cession> cessions = new HashMap<>(founded.cessions());
     cessions.replaceAll(
         (name, it) -> new Cession(0, it.state(), share.cessions().getOrDefault(name, it).kept()));
@@ -166,7 +172,7 @@ final class OwnedZones {
             founded.count(),
             share.keptByOthers(),
             cessions,
-            share.splits());
+            founded.splits());
     isWritten = !share.involvesSites();
   }
 

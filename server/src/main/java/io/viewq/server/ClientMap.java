@@ -126,7 +126,7 @@ final class ClientMap {
               .addAllZones(split.zones())
               .setSalt(split.salt())
               .setSite(split.site())
-              .setFounded(source.showsFounded(split.child()))
+              .setFounded(source.isOver(split))
               .setPlacement(placements(source, split.child(), 1).getFirst()));
     }
     return map.build();

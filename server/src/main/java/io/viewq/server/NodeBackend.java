@@ -213,6 +213,12 @@ final class NodeBackend implements Backend {
   }
 
   @Override
+  public int splitsOf(int group) {
+    HostedGroup hosted = router.zones().hasGroup(group) ? host.group(group) : null;
+    return hosted == null ? 0 : hosted.splits();
+  }
+
+  @Override
   public Administration administration() {
     return administration;
   }

@@ -5,16 +5,18 @@ import io.viewq.cli.text.Terminal;
 import io.viewq.server.backup.BackupSource;
 import io.viewq.server.backup.Frozen;
 import io.viewq.server.backup.Parallel;
+import io.viewq.server.config.PastSplit;
 import io.viewq.storage.store.SnapshotCheck;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 
 /** A backup on disk. Nothing of it is used before its checksum has been checked. */
-record Backup(Sums sums, Manifest manifest) implements BackupSource {
+record Backup(Path directory, Sums sums, Manifest manifest) implements BackupSource {
   /** What commands say of a backup. */
   record Summary(String clusterId, Instant takenAt, int groups, long bytes, String initOptions) {
     String inWords() {
@@ -35,7 +37,7 @@ record Backup(Sums sums, Manifest manifest) implements BackupSource {
     }
     Sums sums = new Sums(directory);
     sums.check(Manifest.FILE);
-    return new Backup(sums, Manifest.read(directory));
+    return new Backup(directory, sums, Manifest.read(directory));
   }
 
   /** Finds damage anywhere, before anything is written. */
@@ -54,6 +56,11 @@ record Backup(Sums sums, Manifest manifest) implements BackupSource {
   }
 
   @Override
+  public List<PastSplit> splits() {
+    return manifest.splits();
+  }
+
+  @Override
   public Frozen frozen(int group) {
     return manifest.group(group);
   }
@@ -69,7 +76,11 @@ record Backup(Sums sums, Manifest manifest) implements BackupSource {
         manifest.takenAt(),
         manifest.groups().size(),
         sums.bytes(),
-        manifest.initOptions());
+        initOptions());
+  }
+
+  String initOptions() {
+    return manifest.initOptions(directory);
   }
 
   /** An earlier release summed up whatever it had been sent, damaged or not. */

@@ -10,8 +10,6 @@ import io.viewq.protocol.Placements;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.NodeAddress;
-import io.viewq.server.backup.Frozen;
-import io.viewq.server.backup.Parallel;
 import io.viewq.server.config.Address;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,7 +17,6 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -90,10 +87,13 @@ public final class BackupCommand implements Callable<Integer> {
             new Parting(
                 spec.commandLine().getErr(),
                 "no backup was written; delete " + draft.directory())) {
-      List<Frozen> groups =
-          Parallel.map(
-              ZoneTable.of(map).groups(), group -> download.copy(group, draft.directory()));
-      draft.publish(Manifest.of(map, began, groups));
+      ClusterMap unsplit = map.toBuilder().clearSplitGroups().build();
+      Contents contents =
+          Contents.copy(
+              ZoneTable.of(unsplit).groups(),
+              group -> download.copy(group, draft.directory()),
+              download::firstSplits);
+      draft.publish(Manifest.of(unsplit, began, contents));
     }
     Backup.Summary written = Backup.open(target).summary();
     output.print(written, out -> out.printf("Wrote %s: %s.%n", target, written.inWords()));

@@ -12,6 +12,7 @@ import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.server.backup.Frozen;
 import io.viewq.server.config.Address;
+import io.viewq.server.config.PastSplit;
 import io.viewq.storage.store.SnapshotCheck;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -110,6 +111,33 @@ final class Download implements AutoCloseable {
     }
   }
 
+  /** Returns a group's first splits. A replica can have made one before some maps show it. */
+  List<PastSplit> firstSplits(int count, int parent) throws InterruptedException {
+    Instant deadline = Instant.now().plus(PATIENCE);
+    while (true) {
+      List<PastSplit> known =
+          newest.getSplitGroupsList().stream()
+              .filter(it -> it.getParent() == parent)
+              .limit(count)
+              .map(
+                  it ->
+                      new PastSplit(
+                          parent, it.getGroup(), it.getZonesList(), it.getSalt(), it.getSite()))
+              .toList();
+      if (known.size() == count) {
+        return known;
+      }
+      if (Instant.now().isAfter(deadline)) {
+        throw new CommandException(
+            ExitCode.UNAVAILABLE,
+            "the cluster's map does not yet show a split of group %d, so no backup was written; see 'viewq cluster show'"
+                .formatted(parent));
+      }
+      Thread.sleep(PAUSE);
+      renewMap();
+    }
+  }
+
   private synchronized void renewMap() throws InterruptedException {
     ClusterMap map = maps.after(newest);
     if (map.getVersion() > newest.getVersion()) {
@@ -135,7 +163,7 @@ final class Download implements AutoCloseable {
       throws IOException, InterruptedException, NodeFailure {
     try (GroupFile file = new GroupFile(directory, group)) {
       // The nodes of earlier releases, which have no sites, would refuse the field.
-      String ask = newest.getSitesCount() == 0 ? "{}" : "{\"sites\": true}";
+      String ask = newest.getRevision() == 0 ? "{}" : "{\"sites\": true}";
       JsonNode begun = Json.MAPPER.readTree(post(node, "/v1/node/backup/" + group, ask).body());
       Frozen frozen = Json.MAPPER.treeToValue(begun, Frozen.class);
       // A node of an earlier release sends no checksum.

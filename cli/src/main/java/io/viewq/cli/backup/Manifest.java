@@ -1,5 +1,6 @@
 package io.viewq.cli.backup;
 
+import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
@@ -13,14 +14,17 @@ import io.viewq.server.backup.Frozen;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.Durations;
 import io.viewq.server.config.FirstSites;
+import io.viewq.server.config.PastSplit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -31,6 +35,7 @@ import tools.jackson.databind.JsonNode;
  * @param groups all of them, in ascending order
  * @param sites in the order of their groups; empty if the cluster has none
  * @param nodesWithoutSite how many a cluster with sites had
+ * @param splits those that the groups had made when they were frozen
  */
 record Manifest(
     int version,
@@ -41,26 +46,31 @@ record Manifest(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<SiteSummary> sites,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        int nodesWithoutSite) {
+        int nodesWithoutSite,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<PastSplit> splits) {
   static final String FILE = "manifest.json";
 
   /** Earlier releases can read it. */
   static final int VERSION = 1;
 
-  /** They would pass over the sites, and take their groups for shared ones. */
+  /** They would pass over sites and splits, and take their groups for shared ones. */
   private static final int VERSION_WITH_SITES = 2;
 
-  static Manifest of(ClusterMap map, Instant takenAt, List<Frozen> groups) {
-    int version = map.getSitesCount() == 0 ? VERSION : VERSION_WITH_SITES;
+  /** Takes a map without the groups that splits have made. */
+  static Manifest of(ClusterMap map, Instant takenAt, Contents contents) {
+    int version =
+        map.getSitesCount() == 0 && contents.splits().isEmpty() ? VERSION : VERSION_WITH_SITES;
 
     return new Manifest(
         version,
         map.getClusterId(),
         takenAt,
         map.getKeepFinishedMs(),
-        groups,
+        contents.groups(),
         SiteSummary.allIn(map),
-        countNodesWithoutSite(map));
+        countNodesWithoutSite(map),
+        contents.splits());
   }
 
   /**
@@ -107,17 +117,42 @@ record Manifest(
   boolean hasGroupsOf(ClusterConfig cluster) {
     return cluster.groups() == sharedGroups()
         && cluster.siteGroups() == siteGroups()
-        && List.copyOf(cluster.firstSites().sizes().keySet()).equals(siteNames());
+        && List.copyOf(cluster.firstSites().sizes().keySet()).equals(siteNames())
+        && cluster.firstSplits().equals(splitsOfNewCluster());
+  }
+
+  /**
+   * Returns the splits as a new cluster numbers them: after its sites' groups, which go by name.
+   */
+  List<PastSplit> splitsOfNewCluster() {
+    List<Integer> order =
+        new ArrayList<>(IntStream.rangeClosed(0, sharedGroups()).boxed().toList());
+    sites.stream().sorted(comparing(SiteSummary::site)).forEach(it -> order.addAll(it.groups()));
+    splits.forEach(split -> order.add(split.child()));
+    return splits.stream()
+        .map(
+            it ->
+                new PastSplit(
+                    order.indexOf(it.parent()),
+                    order.indexOf(it.child()),
+                    it.zones(),
+                    it.salt(),
+                    // The site may have been added while the backup was being taken.
+                    siteNames().contains(it.site()) ? it.site() : ""))
+        .toList();
   }
 
   /**
    * Returns the options of {@code viewq init} that a cluster needs to take this backup. Its sites
    * may have other numbers of nodes than these.
    */
-  String initOptions() {
+  String initOptions(Path backup) {
     String options =
-        "--for-restore --groups %s --keep-finished %s"
-            .formatted(sharedGroups(), Durations.format(Duration.ofMillis(keepFinishedMs)));
+        "--for-restore%s --groups %s --keep-finished %s"
+            .formatted(
+                splits.isEmpty() ? "" : " --splits-of " + asShellWord(backup.toString()),
+                sharedGroups(),
+                Durations.format(Duration.ofMillis(keepFinishedMs)));
     String ofNodes =
         Stream.concat(
                 Collections.nCopies(nodesWithoutSite, FirstSites.NO_SITE).stream(),
@@ -128,8 +163,12 @@ record Manifest(
         : "%s --site-groups %s --sites %s".formatted(options, siteGroups(), ofNodes);
   }
 
+  private static String asShellWord(String text) {
+    return text.matches("[\\w./:-]+") ? text : "'" + text.replace("'", "'\\''") + "'";
+  }
+
   private int sharedGroups() {
-    return groups.size() - sites.size() * siteGroups();
+    return groups.size() - splits.size() - sites.size() * siteGroups();
   }
 
   private int siteGroups() {

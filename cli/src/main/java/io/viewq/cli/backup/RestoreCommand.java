@@ -15,6 +15,7 @@ import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.NodeFile;
 import io.viewq.server.config.Origin;
+import io.viewq.server.config.PastSplit;
 import io.viewq.storage.Staging;
 import io.viewq.storage.identity.RefusedException;
 import java.io.IOException;
@@ -92,6 +93,15 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
+  /** Returns the splits with which a cluster for that backup must begin. */
+  public static List<PastSplit> splitsFor(Path backup) {
+    try {
+      return Backup.open(backup).manifest().splitsOfNewCluster();
+    } catch (IOException e) {
+      throw new CommandException(ExitCode.FAILED, FileErrors.describe(e));
+    }
+  }
+
   private void restore(Backup backup) throws IOException, InterruptedException {
     List<Target> targets = targets(backup.manifest());
     RestoreProgress progress = new RestoreProgress(directory, backup.manifest());
@@ -133,7 +143,7 @@ public final class RestoreCommand implements Callable<Integer> {
     if (Files.notExists(directory)) {
       throw usage(
           "%s does not exist. First make the new cluster: viewq init DIR --nodes HOST:PORT,... %s"
-              .formatted(directory, manifest.initOptions()));
+              .formatted(directory, manifest.initOptions(source)));
     }
     if (Files.notExists(directory.resolve(ClusterDirectory.CLIENT_FILE))) {
       return List.of(
@@ -150,7 +160,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
   private void requireFit(Manifest manifest, ClusterConfig cluster) {
     String remedy =
-        "Make a new one: viewq init DIR --nodes HOST:PORT,... " + manifest.initOptions();
+        "Make a new one: viewq init DIR --nodes HOST:PORT,... " + manifest.initOptions(source);
     if (cluster.name().equals(manifest.clusterId())) {
       throw usage(
           "%s belongs to the cluster that was backed up, whose sessions and tokens must not work again. %s"
@@ -164,7 +174,7 @@ public final class RestoreCommand implements Callable<Integer> {
     if (!manifest.hasGroupsOf(cluster)
         || cluster.keepFinished().toMillis() != manifest.keepFinishedMs()) {
       throw usage(
-          "the cluster of %s does not fit the backup: it has %s%s. %s"
+          "the cluster of %s does not fit the backup: it has %s%s%s. %s"
               .formatted(
                   directory,
                   cluster.replicatedSettings(),
@@ -172,6 +182,9 @@ public final class RestoreCommand implements Callable<Integer> {
                       ? ""
                       : ", and the sites "
                           + String.join(", ", cluster.firstSites().sizes().keySet()),
+                  cluster.firstSplits().equals(manifest.splitsOfNewCluster())
+                      ? ""
+                      : ", but not the backup's moved zones",
                   remedy));
     }
     if (!cluster.isRestored()) {

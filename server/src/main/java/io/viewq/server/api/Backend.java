@@ -136,5 +136,10 @@ public interface Backend {
    */
   CompletableFuture<Snapshot> backUp(int group, Optional<Bearer> bearer);
 
+  /** Counts the splits that this node's replica of the group, and its ancestors, have applied. */
+  default int splitsOf(int group) {
+    return 0;
+  }
+
   Administration administration();
 }

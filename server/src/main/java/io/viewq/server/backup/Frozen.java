@@ -1,5 +1,8 @@
 package io.viewq.server.backup;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Seed;
 import io.viewq.storage.store.SnapshotCheck;
@@ -12,22 +15,35 @@ import java.util.zip.CRC32C;
 /**
  * The point at which a group was backed up. A backup outlives the format of a {@link Checkpoint},
  * so it keeps only these of its fields.
+ *
+ * @param splits how many the group and its ancestors had been through
  */
-public record Frozen(int group, long index, long position, long timeMillis, long digest, long era) {
-  public static Frozen at(int group, Checkpoint checkpoint) {
+public record Frozen(
+    int group,
+    long index,
+    long position,
+    long timeMillis,
+    long digest,
+    long era,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) int splits) {
+  public static Frozen at(int group, Checkpoint checkpoint, int splits) {
     return new Frozen(
         group,
         checkpoint.index(),
         checkpoint.position(),
         checkpoint.timeMillis(),
         checkpoint.digest(),
-        checkpoint.view().map(view -> view.epoch().era()).orElse(0L));
+        checkpoint.view().map(view -> view.epoch().era()).orElse(0L),
+        splits);
   }
 
   /** Sums the fields up, so that damage on their way to a backup shows. */
   public long checksum() {
-    ByteBuffer fields = ByteBuffer.allocate(6 * Long.BYTES);
+    ByteBuffer fields = ByteBuffer.allocate(7 * Long.BYTES);
     LongStream.of(group, index, position, timeMillis, digest, era).forEach(fields::putLong);
+    if (splits != 0) {
+      fields.putLong(splits);
+    }
     CRC32C sum = new CRC32C();
     sum.update(fields.flip());
     return sum.getValue();

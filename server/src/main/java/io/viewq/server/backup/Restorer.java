@@ -69,7 +69,11 @@ public final class Restorer {
     Topology map = Topology.of(cluster);
     ZoneSet zones = ZoneSets.first(map, group);
     // Sites that were added are numbered as they came, and a new cluster's by their names.
-    Frozen frozen = backup.frozen(backup.numberOf(zones.site(), zones.index()));
+    Frozen frozen =
+        backup.frozen(
+            map.splitOf(group)
+                .map(split -> backup.splits().get(map.splits().indexOf(split)).child())
+                .orElseGet(() -> backup.numberOf(zones.site(), zones.index())));
     Restore rows = store.restore(frozen.checkpoint());
     backup.read(frozen.group(), chunk -> rows.write(chunk).join());
     rows.commit().join();

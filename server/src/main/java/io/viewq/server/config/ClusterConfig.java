@@ -101,6 +101,8 @@ public record ClusterConfig(
     }
     if (origin instanceof Origin.Founding founding) {
       founding.sites().check(nodes.size(), groups, siteGroups, replicas);
+      Set<String> sites = founding.sites().sizes().keySet();
+      PastSplit.check(founding.splits(), groups, groups + 1 + sites.size() * siteGroups, sites);
     }
     if (!retryWindow.isPositive()) {
       throw new ConfigException("retry_window must be longer than 0");
@@ -192,7 +194,7 @@ public record ClusterConfig(
 
   /** Returns the node's rack, or nothing if it has none or that is not known here. */
   public String rackOf(NodeId node) {
-    return origin instanceof Origin.Founding(List<String> racks, _, _, _, _) && !racks.isEmpty()
+    return origin instanceof Origin.Founding(List<String> racks, _, _, _, _, _) && !racks.isEmpty()
         ? racks.get(node.number() - 1)
         : "";
   }
@@ -200,6 +202,11 @@ public record ClusterConfig(
   /** Returns the sites of the first nodes, or none if this node was added. */
   public FirstSites firstSites() {
     return origin instanceof Origin.Founding founding ? founding.sites() : FirstSites.NONE;
+  }
+
+  /** Returns the splits with which a restored cluster began, or none if this node was added. */
+  public List<PastSplit> firstSplits() {
+    return origin instanceof Origin.Founding founding ? founding.splits() : List.of();
   }
 
   /** Returns how many groups a site gets, also if the cluster was created without any. */
@@ -227,7 +234,7 @@ public record ClusterConfig(
 
   private static void checkOrigin(Origin origin, int nodes) {
     switch (origin) {
-      case Origin.Founding(List<String> racks, _, _, _, _) -> {
+      case Origin.Founding(List<String> racks, _, _, _, _, _) -> {
         if (!racks.isEmpty() && racks.size() != nodes) {
           throw new ConfigException(
               "racks has %d entries, but needs one for each of the %d nodes"

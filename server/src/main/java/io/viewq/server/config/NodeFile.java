@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -51,6 +52,7 @@ public final class NodeFile {
       List<String> nodes,
       List<String> racks,
       List<String> sites,
+      List<PastSplit> splits,
       List<Integer> numbers,
       int founder,
       String founderAddress) {
@@ -61,7 +63,8 @@ public final class NodeFile {
                 .formatted(racks.isEmpty() ? "sites" : "racks"));
       }
       return numbers.isEmpty()
-          ? new Origin.Founding(racks, new FirstSites(sites), restored, created, mayHaveServed)
+          ? new Origin.Founding(
+              racks, new FirstSites(sites), restored, created, mayHaveServed, splits)
           : new Origin.Added(
               numbers.stream().map(NodeId::new).toList(),
               founder < 1
@@ -159,11 +162,13 @@ public final class NodeFile {
               FirstSites sites,
               boolean restored,
               long created,
-              _) ->
+              _,
+              List<PastSplit> splits) ->
           namesSetting("racks", racks)
               + namesSetting("sites", sites.ofNodes())
               + createdSetting(created)
-              + (restored ? RESTORED_SETTING : "");
+              + (restored ? RESTORED_SETTING : "")
+              + (splits.isEmpty() ? "" : TOML.writeValueAsString(Map.of("splits", splits)));
       case Origin.Added(List<NodeId> names, Optional<Origin.Founder> founder) ->
           "# Their numbers. This node was added later, and asks them for the cluster's map.\nnumbers = %s\n"
                   .formatted(names.stream().map(NodeId::number).toList())
@@ -210,6 +215,7 @@ public final class NodeFile {
     defaults.put("site_groups", 0).putArray("sites");
     defaults.put("keep_events", "");
     defaults.putArray("racks");
+    defaults.putArray("splits");
     defaults.putArray("numbers");
     Fields fields =
         TOML.treeToValue(defaults.setAll(TOML.readValue(text, ObjectNode.class)), Fields.class);

@@ -19,14 +19,25 @@ public sealed interface Origin {
    * @param createdSecond when the files were written, since 1970; 0 if they do not say
    * @param mayHaveServed whether an earlier release made the cluster, whose nodes may then have
    *     founded its groups and kept no record of that
+   * @param splits those of the backup
    */
   record Founding(
       List<String> racks,
       FirstSites sites,
       boolean restored,
       long createdSecond,
-      boolean mayHaveServed)
+      boolean mayHaveServed,
+      List<PastSplit> splits)
       implements Origin {
+    /** Describes one that begins without splits. */
+    public Founding(
+        List<String> racks,
+        FirstSites sites,
+        boolean restored,
+        long createdSecond,
+        boolean mayHaveServed) {
+      this(racks, sites, restored, createdSecond, mayHaveServed, List.of());
+    }
 
     /** Describes a cluster that is made now. */
     public Founding(List<String> racks) {
@@ -40,6 +51,10 @@ public sealed interface Origin {
 
     public Founding {
       racks = List.copyOf(racks);
+      splits = List.copyOf(splits);
+      if (!restored && !splits.isEmpty()) {
+        throw new ConfigException("splits is only for a cluster that begins from a backup");
+      }
       racks.forEach(Origin::requireRack);
     }
   }

@@ -100,6 +100,11 @@ public final class HostedGroup {
     return level.current();
   }
 
+  /** See {@link io.viewq.server.api.Backend#splitsOf}. */
+  public int splits() {
+    return zones.owned().splits().size();
+  }
+
   /** Whether the replica's state is from after that split of its group. */
   boolean hasPassed(GroupSplit split) {
     return zones.owned().has(split.version());

@@ -1,6 +1,7 @@
 package io.viewq.server.peer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import io.netty.channel.Channel;
 import io.viewq.dispatch.levels.Program;
@@ -8,6 +9,7 @@ import io.viewq.group.NodeId;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.Origin;
+import io.viewq.server.config.PastSplit;
 import io.viewq.server.security.Tls;
 import io.viewq.server.topology.Member;
 import io.viewq.server.topology.Topology;
@@ -185,8 +187,16 @@ public record Identity(
   private long founders() {
     return config.cluster().origin() instanceof Origin.Founding founding
         ? hash(
-            config.cluster().nodes().size() + " " + founding.racks() + founding.sites().ofNodes())
+            config.cluster().nodes().size()
+                + " "
+                + founding.racks()
+                + founding.sites().ofNodes()
+                + founding.splits().stream().map(Identity::describe).collect(joining()))
         : 0;
+  }
+
+  private static String describe(PastSplit split) {
+    return " %s %s %s %s".formatted(split.parent(), split.zones(), split.salt(), split.site());
   }
 
   private static long hash(String text) {

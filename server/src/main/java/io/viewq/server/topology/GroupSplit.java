@@ -2,12 +2,13 @@ package io.viewq.server.topology;
 
 import io.viewq.group.NodeId;
 import io.viewq.protocol.ZoneChoice;
+import io.viewq.server.config.PastSplit;
 import java.util.List;
 
 /**
  * A split of a group, which the map keeps for ever. See {@link Splits}.
  *
- * @param version that of the map which began it
+ * @param version that of the map which began it; 0 if the cluster was restored with it
  * @param zones those that the child takes, in ascending order. If there are none, it takes the half
  *     that {@code salt} picks
  * @param site on whose nodes the child is to live, or empty for those of the shared groups
@@ -41,6 +42,23 @@ public record GroupSplit(
 
   public boolean isDecided() {
     return stage == Stage.DECIDED;
+  }
+
+  /** Whether both sides begin from a backup, so that neither is made from the other. */
+  boolean isRestored() {
+    return version == 0;
+  }
+
+  static GroupSplit restored(PastSplit past) {
+    return new GroupSplit(
+        0,
+        past.parent(),
+        past.child(),
+        past.zones(),
+        past.salt(),
+        past.site(),
+        Stage.DECIDED,
+        List.of());
   }
 
   GroupSplit withCopied(List<NodeId> nodes) {

@@ -12,6 +12,7 @@ import io.viewq.protocol.Zones;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.Origin;
+import io.viewq.server.config.PastSplit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -132,17 +133,24 @@ public record Topology(
       sites.add(new Site(name, groups.size(), cluster.siteGroups(), ring.names(), 0, Map.of()));
       groups.addAll(Planner.found(ring, cluster.siteGroups(), /* endsWithDirectory= */ false));
     }
-    return new Topology(
-        1,
-        nodes,
-        lastNumber,
-        shared.names(),
-        groups,
-        sites,
-        List.of(),
-        List.of(),
-        List.of(),
-        Program.FIRST_LEVEL);
+    Topology map =
+        new Topology(
+            1,
+            nodes,
+            lastNumber,
+            shared.names(),
+            groups,
+            sites,
+            List.of(),
+            List.of(),
+            List.of(),
+            Program.FIRST_LEVEL);
+    for (PastSplit split : cluster.firstSplits()) {
+      List<List<NodeId>> windows = new Pool(split.site()).ring(map, cluster.replicas()).windows();
+      groups.add(Placement.at(windows.get(split.child() % windows.size())));
+      map = map.withGroups(groups).with(GroupSplit.restored(split));
+    }
+    return map;
   }
 
   /** Returns the directory's number, or -1 if the map has not been heard yet. */
@@ -172,7 +180,7 @@ public record Topology(
             .map(
                 it ->
                     new ZoneTable.Child(
-                        it.child(), it.parent(), it.choice(), it.site(), showsFounded(it.child())))
+                        it.child(), it.parent(), it.choice(), it.site(), isOver(it)))
             .toList();
     return new ZoneTable(directory(), ranges, keptZones(), children);
   }
@@ -186,9 +194,13 @@ public record Topology(
     return splits.stream().filter(GroupSplit::isDecided).toList();
   }
 
-  /** Returns those whose children have not been founded. */
+  /** Whether the child is known to have its zones. */
+  public boolean isOver(GroupSplit split) {
+    return split.isRestored() || group(split.child()).founded();
+  }
+
   public List<GroupSplit> splitsUnderWay() {
-    return splits.stream().filter(split -> !group(split.child()).founded()).toList();
+    return splits.stream().filter(split -> !isOver(split)).toList();
   }
 
   /** Whether the group is the parent or the child of one of the {@link #splitsUnderWay}. */

@@ -21,10 +21,17 @@ public final class ZoneSets {
    * that a split has made has no such replica, and this serves one that waits for its snapshot.
    */
   public static ZoneSet first(Topology map, int group) {
-    if (map.splitOf(group).isPresent()) {
-      Descent descent = Descent.of(map, group);
-      return asked(descent, descent.inherited());
-    }
+    Descent descent = Descent.of(map, group);
+    List<GroupSplit> inherited = descent.inherited();
+    return withSplits(
+        inherited.isEmpty() ? founded(map, group) : beforeSplits(map, descent.line()),
+        descent,
+        descent.decided().stream()
+            .filter(it -> it.isRestored() || inherited.contains(it))
+            .toList());
+  }
+
+  private static ZoneSet founded(Topology map, int group) {
     Site home = homeOf(map, group);
     Map<String, Cession> cessions = new HashMap<>();
     for (Site site : map.sites()) {
@@ -38,15 +45,13 @@ public final class ZoneSets {
   /** Returns those that the map asks for now. */
   public static ZoneSet wanted(Topology map, int group) {
     Descent descent = Descent.of(map, group);
-    return asked(descent, descent.decided());
+    return withSplits(beforeSplits(map, descent.line()), descent, descent.decided());
   }
 
-  private static ZoneSet asked(Descent descent, List<GroupSplit> splits) {
-    ZoneSet zones = beforeSplits(descent.map(), descent.line());
+  private static ZoneSet withSplits(ZoneSet whole, Descent descent, List<GroupSplit> splits) {
+    ZoneSet zones = whole;
     for (GroupSplit split : splits) {
-      boolean forks =
-          split.parent() == descent.line().getLast()
-              && !descent.map().group(split.child()).founded();
+      boolean forks = split.parent() == descent.line().getLast() && !descent.map().isOver(split);
       zones =
           zones.with(
               new Split(

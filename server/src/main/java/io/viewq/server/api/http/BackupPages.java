@@ -11,6 +11,7 @@ import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.group.Clock;
 import io.viewq.group.Snapshot;
 import io.viewq.protocol.wire.Bearer;
+import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.server.api.Backend;
 import io.viewq.server.backup.Frozen;
@@ -67,9 +68,10 @@ final class BackupPages {
   /** A release that knows no sites would copy the shared groups, and call that a whole backup. */
   void requireFitReader(byte[] body) throws InvalidRequestException {
     boolean knowsSites = JsonBody.read(body, READER, new AtomicBoolean()).get();
-    if (!knowsSites && backend.clusterMap().getSitesCount() > 0) {
+    ClusterMap map = backend.clusterMap();
+    if (!knowsSites && map.getSitesCount() + map.getSplitGroupsCount() > 0) {
       throw InvalidRequestException.invalid(
-          "This cluster has sites, whose groups a viewq before 0.3.0 would leave out. Back it up with a later one.");
+          "This cluster has sites or moved zones, whose groups a viewq before 0.3.0 would leave out. Back it up with a later one.");
     }
   }
 
@@ -85,8 +87,11 @@ final class BackupPages {
           Errors.of(ErrorCode.OVERLOADED, "This node has too many backups under way."));
     }
     int number = Integer.parseInt(group);
+    int splits = backend.splitsOf(number);
     return inTime(backend.backUp(number, bearer), Snapshot::close)
-        .handle((snapshot, failure) -> failure == null ? begun(number, snapshot) : failed(failure));
+        .handle(
+            (snapshot, failure) ->
+                failure == null ? begun(number, snapshot, splits) : failed(failure));
   }
 
   /** Each cursor works once, so a chunk that is lost or asked for twice cannot go unnoticed. */
@@ -124,8 +129,13 @@ final class BackupPages {
         });
   }
 
-  private Response begun(int group, Snapshot snapshot) {
-    Frozen frozen = Frozen.at(group, snapshot.checkpoint());
+  /** The splits were counted before the freezing, so the snapshot has as many if none was added. */
+  private Response begun(int group, Snapshot snapshot, int splits) {
+    if (backend.splitsOf(group) != splits) {
+      close(snapshot);
+      return Errors.notReady("The group was split just then. Ask again.");
+    }
+    Frozen frozen = Frozen.at(group, snapshot.checkpoint(), splits);
     String next = park(snapshot);
     return Response.ok(
         json ->
@@ -135,6 +145,7 @@ final class BackupPages {
                 .put("time_millis", frozen.timeMillis())
                 .put("digest", frozen.digest())
                 .put("era", frozen.era())
+                .put("splits", splits)
                 .put("checksum", frozen.checksum())
                 .put("next", next));
   }

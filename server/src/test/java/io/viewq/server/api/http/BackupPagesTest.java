@@ -11,6 +11,7 @@ import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
@@ -32,12 +33,14 @@ class BackupPagesTest {
   }
 
   private final AtomicLong nowMillis = new AtomicLong();
+  private final AtomicInteger splits = new AtomicInteger();
+  private Runnable whileFreezing = () -> {};
   private final Backend backend =
       (Backend)
           Proxy.newProxyInstance(
               getClass().getClassLoader(),
               new Class<?>[] {Backend.class},
-              (_, _, _) -> completedFuture(new Endless()));
+              (_, method, _) -> method.getName().equals("splitsOf") ? splits.get() : freeze());
   private final BackupPages pages =
       new BackupPages(backend, Duration.ofMinutes(1), Clock.following(nowMillis::get));
 
@@ -56,6 +59,21 @@ class BackupPagesTest {
 
     assertThat(pages.read(oldest).join().status().code()).isEqualTo(404);
     assertThat(pages.read(slow).join().status().code()).isEqualTo(200);
+  }
+
+  @Test
+  void aGroupThatSplitsAsItIsFrozenMustBeAskedAgain() {
+    whileFreezing = () -> splits.set(1);
+
+    assertThat(pages.begin("0", Optional.empty()).join().status().code()).isEqualTo(503);
+
+    Response again = pages.begin("0", Optional.empty()).join();
+    assertThat(JsonMapper.shared().readTree(again.body()).required("splits").asInt()).isOne();
+  }
+
+  private CompletableFuture<Snapshot> freeze() {
+    whileFreezing.run();
+    return completedFuture(new Endless());
   }
 
   private String begin() {

@@ -1,0 +1,37 @@
+package io.viewq.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.server.backup.Frozen;
+import io.viewq.server.config.PastSplit;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Group 0 is split into 2, and later into 4. In between, 2 is split into 3. */
+class ContentsTest {
+  private static final List<PastSplit> SPLITS = List.of(split(0, 2), split(2, 3), split(0, 4));
+
+  @ParameterizedTest
+  @CsvSource({"0, 2, 0", "1, 1, 0 2", "1, 2, 0 2 3", "2, 1, 0 2 4", "2, 2, 0 2 3 4"})
+  void aChildIsCopiedOnlyIfItsParentWasFrozenAfterTheSplit(int ofRoot, int ofChild, String expected)
+      throws Exception {
+    List<Integer> splitsWhenFrozen = List.of(ofRoot, 0, ofChild, 2, 2);
+
+    Contents contents =
+        Contents.copy(
+            List.of(0),
+            group -> new Frozen(group, 1, 1, 1, 1, 0, splitsWhenFrozen.get(group)),
+            (count, parent) ->
+                SPLITS.stream().filter(it -> it.parent() == parent).toList().subList(0, count));
+
+    assertThat(contents.groups())
+        .map(it -> String.valueOf(it.group()))
+        .containsExactly(expected.split(" ", -1));
+    assertThat(contents.splits()).hasSize(contents.groups().size() - 1);
+  }
+
+  private static PastSplit split(int parent, int child) {
+    return new PastSplit(parent, child, List.of(), child, "");
+  }
+}

@@ -1,0 +1,32 @@
+# Backups and fault runs around a split
+
+## Problem
+
+A backup freezes its groups at different moments. With a parent from before a split and a child from after it, a zone has two owners. With a parent from after it and a map from before, the zone is missing.
+And a restored cluster's first map comes from `node.toml`, which knew only shared groups and sites.
+
+## Backups
+
+| option | verdict |
+|---|---|
+| Compare the map before and after | A node's map can be behind its own replica, and asking the directory would make backups depend on it. |
+| Record each group's zones, and begin again unless they fit | Right, but a long backup could repeat for as long as an operator keeps moving zones. |
+| Each frozen group says how many splits it has been through. Copy just those children, afterwards | Chosen. Nothing is copied twice, and any outcome fits. |
+
+The map only supplies the children's numbers and zones. A group splits once at a time, so a count says which splits they are.
+The node counts before and after it freezes the group, and refuses if the two differ.
+
+## Restores
+
+| question | options | choice |
+|---|---|---|
+| Where does the first map get the children? | `restore` writes a file; `init` puts them in `node.toml` | `init`. A node that is left out of the restore must have the same first map, and the hello compares it. |
+| Could children be merged back instead? | | No. Their runs, tokens and events have gone on from the same numbers. |
+| Which version has a restored split? | The old map's; 0 | 0. A group takes any split below its newest for one that it has made, and the new map counts from 1. Such splits belong to what a group was founded with, so one that is started empty has them too. |
+
+The restore stops if a group's own row lists other splits than the manifest gave it.
+
+## Fault runs
+
+The audit puts a group's answers in the order of their positions, and parent and child use the same positions after a split. It now sorts exchanges by the group in which their zone *ends*:
+zones that end together have always been together. That gives up only the comparison of two zones from before they were parted.
