@@ -62,7 +62,11 @@ final class SampleClient implements AutoCloseable {
             List.of("enqueued_at", "claimed_at", "finished_at", "due_at", "oldest_ready_ms")) {
           rest.findParents(time).forEach(parent -> ((ObjectNode) parent).remove(time));
         }
+        // Nor did a search say where a zone is.
+        rest.path("queues").forEach(queue -> ((ObjectNode) queue).remove(List.of("group", "site")));
       }
+      // A load is measured by the running process, and never stored.
+      rest.path("queues").forEach(queue -> ((ObjectNode) queue).remove("zone_writes_per_second"));
       // Only a replayed write keeps its first position.
       if (!rest.has("replayed") || rest.has("session")) {
         rest.remove("position");
