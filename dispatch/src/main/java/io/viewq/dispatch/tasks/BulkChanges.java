@@ -128,7 +128,8 @@ record BulkChanges(Tables tables, Lifecycle lifecycle, long nowMillis) {
         }
         return true;
       }
-      Task task = tables.runs().rowOf(next);
+      Task task =
+          tables.runs().rowOf(next, it -> operation.isPending(it) && operation.concerns(it.state));
       if (operation.isPending(task)) {
         changeInOrder(task);
       }

@@ -103,6 +103,14 @@ final class Filing {
     }
   }
 
+  /** Only a ready task's place in claim order depends on its priority. This saves it. */
+  void reprioritizeReady(TaskQueue queue, Task task, long priority) {
+    removeWaiting(queue, task);
+    task.priority = priority;
+    tables.live().changed(task);
+    addWaiting(queue, task);
+  }
+
   /** Gives an unfiled task, and its lock, to the worker, with a new token. */
   void hold(Task task, String worker) {
     task.holder = worker;
@@ -177,7 +185,10 @@ final class Filing {
   }
 
   private void removeWaiting(TaskQueue queue, Task task) {
-    if (task.lock == null) {
+    if (task.isUnlisted) {
+      task.isUnlisted = false;
+      tables.offers().uncount(queue);
+    } else if (task.lock == null) {
       tables.offers().withdraw(queue, task.offer());
     } else {
       tables.locks().named(task.zone, task.lock).removeWaiting(queue, task.offer());

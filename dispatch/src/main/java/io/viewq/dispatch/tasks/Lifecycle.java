@@ -109,6 +109,11 @@ final class Lifecycle {
   /** A ready task stays as old as it was, and a delayed one keeps its time. */
   void update(Task task, String queue, long priority, long nowMillis) {
     TaskQueue former = tables.queues().of(task);
+    if (task.state == TaskState.READY && queue.equals(task.queue)) {
+      events.record(task, Kind.UPDATED, nowMillis);
+      filing.reprioritizeReady(former, task, priority);
+      return;
+    }
     filing.unfile(task);
     task.join(tables.queues().findOrCreate(task.zone, queue));
     task.priority = priority;

@@ -60,6 +60,11 @@ final class Offers {
 
   void withdraw(TaskQueue queue, IndexEntry task) {
     indexes.remove(queue.offeredIndex, task.rank());
+    uncount(queue);
+  }
+
+  /** Withdraws an offer that is {@linkplain Task#isUnlisted in no index}. */
+  void uncount(TaskQueue queue) {
     queue.offered--;
     queues.changed(queue);
   }

@@ -82,7 +82,7 @@ record Purge(Rank from, boolean hasFound, long dueMillis) {
       List<IndexEntry> first =
           tables.states().list(tables.queues().get(key), state, Rank.LOWEST, 1);
       if (!first.isEmpty()) {
-        lifecycle.purge(tables.runs().rowOf(first.getFirst()), nowMillis);
+        lifecycle.purge(tables.runs().rowOf(first.getFirst(), _ -> false), nowMillis);
         return true;
       }
     }

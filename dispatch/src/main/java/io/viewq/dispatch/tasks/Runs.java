@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -163,18 +164,20 @@ final class Runs {
   /** Gives the task a row again, if it is in a run. */
   @Nullable Task takeOut(Key task) {
     Slots slots = slotsOf(task, 0);
-    return slots == null ? null : takeOutAndShrink(slots);
+    return slots == null ? null : takeOutAndShrink(slots, _ -> false);
   }
 
   /**
    * Returns the row of a task that a walk over many has reached, wherever the task was. Finding and
    * reading its run anew for each task would take longer than all the rest of its change.
+   *
+   * @param isLeaving whether the caller will {@linkplain Filing#unfile unfile} a ready task at once
    */
-  Task rowOf(IndexEntry entry) {
+  Task rowOf(IndexEntry entry, Predicate<Task> isLeaving) {
     for (Run run : walked) {
       long slot = run.withTicket(run.all(), entry.rank().ticket());
       if (slot != 0 && rows.isLive(run.number) && (rows.present(run) & slot) != 0) {
-        return takeOutAndShrink(new Slots(run, slot));
+        return takeOutAndShrink(new Slots(run, slot), isLeaving);
       }
     }
     Task task = live.find(entry.target());
@@ -186,7 +189,7 @@ final class Runs {
       walked.removeLast();
     }
     walked.addFirst(slots.run());
-    return takeOutAndShrink(slots);
+    return takeOutAndShrink(slots, isLeaving);
   }
 
   void endWalk() {
@@ -200,7 +203,7 @@ final class Runs {
   boolean takeOutLock(String zone, String lock, long sinceTicket) {
     Slots slots = slotsOfLock(zone, lock, sinceTicket);
     if (slots != null) {
-      takeOutAndShrink(slots);
+      takeOutAndShrink(slots, _ -> false);
     }
     return slots != null;
   }
@@ -219,7 +222,7 @@ final class Runs {
       return null;
     }
     rows.readAhead(queue, run);
-    return takeOut(queue, new Slots(run, Long.lowestOneBit(present))).offer();
+    return takeOut(queue, new Slots(run, Long.lowestOneBit(present)), _ -> false).offer();
   }
 
   /** Returns up to {@code limit} of the queue's tasks at or above the rank, in claim order. */
@@ -322,10 +325,10 @@ final class Runs {
     return tasks == 0 ? null : new Slots(run, tasks);
   }
 
-  private Task takeOutAndShrink(Slots slots) {
+  private Task takeOutAndShrink(Slots slots, Predicate<Task> isLeaving) {
     Run run = slots.run();
     TaskQueue queue = queues.get(Keys.queue(run.zone, run.queue));
-    Task task = takeOut(queue, slots);
+    Task task = takeOut(queue, slots, isLeaving);
     if (rows.isLive(run.number) && rows.shrinkIfSparse(queue, run)) {
       lastFound = null; // Its slots may now be others.
       if (walked.removeIf(it -> it.number == run.number)) {
@@ -336,7 +339,7 @@ final class Runs {
   }
 
   /** Returns the first of the slots' tasks. The others of its lock leave with it. */
-  private Task takeOut(TaskQueue queue, Slots slots) {
+  private Task takeOut(TaskQueue queue, Slots slots, Predicate<Task> isLeaving) {
     Run run = slots.run();
     Task wanted = slots.first();
     long tasks = wanted.lock == null ? slots.bits() : run.withLock(rows.present(run), wanted.lock);
@@ -346,6 +349,10 @@ final class Runs {
       Task task = slot == Long.numberOfTrailingZeros(slots.bits()) ? wanted : run.task(slot);
       task.join(queue);
       live.addRow(task);
+      if (Long.bitCount(tasks) == 1 && isLeaving.test(task)) {
+        task.isUnlisted = true;
+        break;
+      }
       Key index = left == tasks ? queue.offeredIndex : Keys.blocked(queue.number);
       indexes.add(index, task.claimRank(), task.key);
       if (lane != null) {

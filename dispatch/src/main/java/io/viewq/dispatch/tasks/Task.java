@@ -78,6 +78,11 @@ final class Task {
   /** Not stored: where it is among the {@link FreshClaims}. */
   int freshPlace = FreshClaims.NOWHERE;
 
+  /**
+   * Not stored: it has left a run only to be unfiled, so it is counted as offered, but in no index.
+   */
+  boolean isUnlisted;
+
   /** The key of the queue that it is filed under, unless that has not been needed yet. */
   private @Nullable Key queueKey;
 
