@@ -16,6 +16,7 @@ import io.viewq.group.detector.LinkMeter;
 import io.viewq.group.message.Flow;
 import io.viewq.server.loop.Agenda;
 import io.viewq.server.loop.IoLoop;
+import io.viewq.server.loop.SocketWriter;
 import io.viewq.server.security.Tls;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -88,6 +89,7 @@ public final class Link {
 
   private final IoLoop loop;
   private final Channel channel;
+  private final SocketWriter writer;
   private final Hello theirs;
   private final Incumbents incumbents;
   private final Inflow inflow;
@@ -109,6 +111,7 @@ public final class Link {
   Link(Connection connection, Listener listener) {
     this.loop = connection.loop;
     this.channel = connection.channel;
+    this.writer = new SocketWriter(channel);
     this.theirs = connection.theirs;
     this.incumbents = connection.identity.incumbents();
     this.inflow = connection.identity.inflowFrom(theirs.from());
@@ -243,7 +246,22 @@ public final class Link {
     }
   }
 
+  private void releaseChunk() {
+    if (chunk != null) {
+      chunk.release();
+      chunk = null;
+    }
+  }
+
   private void flush() {
+    if (chunk != null && writer.trySend(chunk) != null) {
+      chunk.clear();
+      // A node has few links to neighbours, but may have a thousand others.
+      if (!isData() && theirs.purpose() != Purpose.HEARTBEAT) {
+        releaseChunk();
+      }
+      return;
+    }
     writeChunk();
     channel.flush();
     if (channel.isActive() && channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
@@ -308,6 +326,7 @@ public final class Link {
     isResting = false; // Or a late frame would start the checks again.
     checks.cancel(false);
     forgetStamp();
+    releaseChunk();
     listener.closed(this);
   }
 

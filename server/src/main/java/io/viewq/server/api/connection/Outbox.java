@@ -1,11 +1,14 @@
 package io.viewq.server.api.connection;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.UnpooledHeapByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
+import io.viewq.server.loop.SocketWriter;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +22,11 @@ final class Outbox {
 
   private static final int FIRST_RECORD_BYTES = 512;
 
+  /** Up to this size, a new array costs less than one from a pool. */
+  private static final int SMALL_BYTES = 1 << 10;
+
   private final Channel channel;
+  private final SocketWriter writer;
   private final Runnable onProgress;
   private @Nullable ByteBuf batch;
   private long blockedBytes;
@@ -27,13 +34,17 @@ final class Outbox {
   /** Runs {@code onProgress} whenever a batch that had to wait for the client has gone out. */
   Outbox(Channel channel, Runnable onProgress) {
     this.channel = channel;
+    this.writer = new SocketWriter(channel);
     this.onProgress = onProgress;
   }
 
   /** Returns the batch, with room for so many bytes. It has an array, which encodes fastest. */
   ByteBuf reserve(int bytes) {
     if (batch == null) {
-      batch = channel.alloc().heapBuffer(bytes);
+      batch =
+          bytes <= SMALL_BYTES
+              ? new UnpooledHeapByteBuf(ByteBufAllocator.DEFAULT, bytes, Integer.MAX_VALUE)
+              : channel.alloc().heapBuffer(bytes);
     }
     return batch.ensureWritable(bytes);
   }
@@ -72,7 +83,7 @@ final class Outbox {
       // A full record can take seconds on a slow link, and hides the reply's length until then.
       var _ = channel.writeAndFlush(bytes.readRetainedSlice(FIRST_RECORD_BYTES));
     }
-    ChannelFuture sent = channel.writeAndFlush(bytes);
+    ChannelFuture sent = write(bytes);
     if (!sent.isDone()) {
       blockedBytes += size;
       var _ =
@@ -82,6 +93,15 @@ final class Outbox {
                 onProgress.run();
               });
     }
+  }
+
+  private ChannelFuture write(ByteBuf bytes) {
+    ChannelFuture sent = writer.trySend(bytes);
+    if (sent == null) {
+      return channel.writeAndFlush(bytes);
+    }
+    bytes.release();
+    return sent;
   }
 
   void discard() {
