@@ -82,7 +82,7 @@ public final class HostedGroup {
         new RequeueLag(group, applying.holders(), node.directory()::map, node.clock()));
     node.directory().revocations().ifPresent(dispatcher::setRevocationSource);
     this.toDispatcher =
-        new ToDispatcher(dispatcher, strand, thread.loop().output(), views, flushes, standing);
+        new ToDispatcher(dispatcher, strand, thread, views, flushes, standing);
     this.replica = new ReplicaHost(group, replicaConfig, node, thread, toDispatcher);
   }
 

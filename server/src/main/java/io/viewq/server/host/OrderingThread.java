@@ -6,6 +6,7 @@ import io.viewq.group.TransferSlots;
 import io.viewq.group.message.Message;
 import io.viewq.group.message.Transport;
 import io.viewq.group.replica.Replica;
+import io.viewq.server.loop.Agenda;
 import io.viewq.server.loop.Scheduler;
 import io.viewq.server.peer.Peers;
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ final class OrderingThread {
   private final TransferSlots transferSlots;
   private final List<ReplicaHost> replicas = new ArrayList<>();
   private final GroupTable<ReplicaHost> byGroup = new GroupTable<>();
+  private final Agenda nextTick = new Agenda();
   private long ticks;
   private volatile long tickMillis;
   private volatile long heldUpMillis;
@@ -75,6 +77,12 @@ final class OrderingThread {
         host.touch().tick();
       }
     }
+    nextTick.run();
+  }
+
+  /** Returns the work that waits for the replicas' next tick. */
+  Agenda nextTick() {
+    return nextTick;
   }
 
   private static long mostUnsyncedBytes(Surroundings node) {

@@ -8,6 +8,7 @@ import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
 import io.viewq.group.Status;
 import io.viewq.group.View;
+import io.viewq.group.replica.Replica;
 import io.viewq.server.loop.Agenda;
 import io.viewq.server.loop.Strand;
 import io.viewq.server.loop.Workers.Haste;
@@ -25,7 +26,13 @@ final class ToDispatcher implements Application {
    * Deliveries that nobody here waits for gather up to this size, or until the next tick. That
    * spares a follower most wake-ups, and a request that comes meanwhile has little ahead of it.
    */
-  private static final int GATHERED_BYTES = 4 << 10;
+  private static final int GATHERED_BYTES = 16 << 10;
+
+  /**
+   * A delivery that may end a wait here is applied at once if the group has had no turn for this
+   * long. In a busier group, such deliveries share one turn at each tick of the replica.
+   */
+  private static final int CALM_MILLIS = 2 * Replica.TICK_MILLIS;
 
   private final Dispatcher dispatcher;
   private final Strand strand;
@@ -34,8 +41,14 @@ final class ToDispatcher implements Application {
   private final Standing standing;
   private final Agenda.Item urgentTurn;
   private final Agenda.Item leisurelyTurn;
+  private final Agenda.Item turnAtNextTick;
 
   private boolean isServing;
+
+  // The group times of the last delivery, and of the last for which a turn has been asked.
+  private long deliveredMillis;
+  private long askedMillis;
+
   private long gatheredBytes;
   private long mostGatheredBytes = GATHERED_BYTES;
   private volatile boolean hasWaitingClaims;
@@ -43,7 +56,7 @@ final class ToDispatcher implements Application {
   ToDispatcher(
       Dispatcher dispatcher,
       Strand strand,
-      Agenda endOfPass,
+      OrderingThread thread,
       ViewLog views,
       FlushTimer flushes,
       Standing standing) {
@@ -52,8 +65,10 @@ final class ToDispatcher implements Application {
     this.views = views;
     this.flushes = flushes;
     this.standing = standing;
+    Agenda endOfPass = thread.loop().output();
     urgentTurn = endOfPass.item(() -> askForTurn(Haste.URGENT));
     leisurelyTurn = endOfPass.item(() -> askForTurn(Haste.LEISURELY));
+    turnAtNextTick = thread.nextTick().item(this::applyGathered);
   }
 
   /** Runs the dispatcher's timers, and all that has gathered. */
@@ -69,9 +84,10 @@ final class ToDispatcher implements Application {
 
   /** Learns whether any delivery may now end a wait. For the end of the dispatcher's turns. */
   void turnEnded() {
+    boolean hadWaitingClaims = hasWaitingClaims;
     // Set before the check: a delivery that is added after the check sees it.
     hasWaitingClaims = dispatcher.hasWaitingClaims();
-    if (hasWaitingClaims && strand.hasEvents()) {
+    if (hasWaitingClaims && !hadWaitingClaims && strand.hasEvents()) {
       strand.askForTurn(Haste.URGENT);
     }
   }
@@ -79,12 +95,18 @@ final class ToDispatcher implements Application {
   @Override
   public void deliver(Delivery delivery) {
     gatheredBytes += delivery.sizeBytes();
+    deliveredMillis = delivery.after().timeMillis();
     strand.addEvent(() -> dispatcher.deliver(delivery));
-    if (delivery.local() || hasWaitingClaims || Dispatcher.isLarge(delivery)) {
+    boolean mayEndWait = hasWaitingClaims;
+    if (delivery.local()
+        || (mayEndWait && deliveredMillis - askedMillis >= CALM_MILLIS)
+        || Dispatcher.isLarge(delivery)) {
       urgentTurn.markDue();
     } else if (gatheredBytes >= mostGatheredBytes || !isServing) {
       // One that is catching up may need the memory of this delivery in order to read the next.
       leisurelyTurn.markDue();
+    } else if (mayEndWait) {
+      turnAtNextTick.markDue();
     }
   }
 
@@ -136,7 +158,14 @@ final class ToDispatcher implements Application {
     urgentTurn.markDue();
   }
 
+  private void applyGathered() {
+    if (gatheredBytes > 0) {
+      leisurelyTurn.markDue();
+    }
+  }
+
   private void askForTurn(Haste haste) {
+    askedMillis = deliveredMillis;
     gatheredBytes = 0;
     strand.askForTurn(haste);
   }
