@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 
@@ -14,14 +15,27 @@ import java.util.function.Function;
 public final class Decoder {
   private static final View.Cause[] CAUSES = View.Cause.values();
 
-  private final ByteBuffer in;
+  private final byte[] in;
+  private final int end;
+  private int at;
 
-  public Decoder(ByteBuffer in) {
-    this.in = in.slice();
+  /**
+   * Leaves the buffer as it is. One without an array is copied, since an array reads much faster.
+   */
+  public Decoder(ByteBuffer buffer) {
+    if (buffer.hasArray()) {
+      in = buffer.array();
+      at = buffer.arrayOffset() + buffer.position();
+    } else {
+      in = new byte[buffer.remaining()];
+      buffer.get(buffer.position(), in);
+    }
+    end = at + buffer.remaining();
   }
 
   public Decoder(byte[] in) {
-    this.in = ByteBuffer.wrap(in);
+    this.in = in;
+    end = in.length;
   }
 
   public static void require(boolean holds, String problem) {
@@ -45,14 +59,14 @@ public final class Decoder {
   }
 
   public boolean hasMore() {
-    return in.hasRemaining();
+    return at < end;
   }
 
   public long number() {
     long value = 0;
     for (int shift = 0; ; shift += 7) {
-      require(shift < Long.SIZE && in.hasRemaining(), "a number does not end");
-      byte next = in.get();
+      require(shift < Long.SIZE && at < end, "a number does not end");
+      byte next = in[at++];
       value |= (next & 0x7FL) << shift;
       if (next >= 0) {
         return value;
@@ -85,15 +99,14 @@ public final class Decoder {
   /** Returns a window on the input, not a copy. */
   public ByteBuffer slice() {
     int length = length();
-    ByteBuffer slice = in.slice(in.position(), length);
-    in.position(in.position() + length);
-    return slice;
+    at += length;
+    return ByteBuffer.wrap(in).slice(at - length, length);
   }
 
   public byte[] bytes() {
-    byte[] bytes = new byte[length()];
-    in.get(bytes);
-    return bytes;
+    int length = length();
+    at += length;
+    return Arrays.copyOfRange(in, at - length, at);
   }
 
   public String text() {
@@ -146,13 +159,13 @@ public final class Decoder {
 
   /** Returns the value once it is sure that no input is left over. */
   public <T> T end(T value) {
-    require(!in.hasRemaining(), "bytes are left over");
+    require(at == end, "bytes are left over");
     return value;
   }
 
   private int length() {
     int length = upTo(Integer.MAX_VALUE);
-    require(length <= in.remaining(), "a length runs past the end");
+    require(length <= end - at, "a length runs past the end");
     return length;
   }
 }

@@ -26,7 +26,12 @@ public record Bundle(NodeId node, long sender, long number, ByteBuffer packed) {
   }
 
   public boolean allMatch(Predicate<ByteBuffer> test) {
-    return messages().stream().allMatch(test);
+    for (ByteBuffer message : messages()) {
+      if (!test.test(message)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public int size() {

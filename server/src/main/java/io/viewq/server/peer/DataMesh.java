@@ -71,6 +71,16 @@ final class DataMesh implements Peers.Data {
   }
 
   private final class Input implements Mesh.Listener {
+    /** Grows like the encoder. A decoded message shares nothing with it. */
+    private ByteBuffer copy = ByteBuffer.allocate(0);
+
+    private ByteBuffer inArray(ByteBuffer frame) {
+      if (copy.capacity() < frame.remaining()) {
+        copy = ByteBuffer.allocate(frame.remaining());
+      }
+      return copy.clear().put(frame).flip();
+    }
+
     @Override
     public void received(NodeId from, ByteBuffer frame) {
       int group = frame.remaining() < Short.BYTES ? -1 : frame.getShort();
@@ -79,7 +89,7 @@ final class DataMesh implements Peers.Data {
       }
       Message message;
       try {
-        message = Message.decode(frame);
+        message = Message.decode(inArray(frame));
       } catch (IllegalArgumentException e) {
         throw new BadFrameException("it sent a malformed message: " + e.getMessage(), e);
       }
