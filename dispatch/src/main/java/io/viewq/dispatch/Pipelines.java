@@ -49,6 +49,10 @@ final class Pipelines {
   }
 
   private final Map<String, Pipeline> bySession = new HashMap<>();
+
+  /** The only call of each session that needs no pipeline, as a device's hardly ever does. */
+  private final Map<String, Call> aloneInFlight = new HashMap<>();
+
   private final Set<Pipeline> stalled = new LinkedHashSet<>();
 
   /** Holds the call, and returns true, if an earlier one of its session must be sent first. */
@@ -67,7 +71,11 @@ final class Pipelines {
     if (!takesPart(call)) {
       return 0;
     }
-    Pipeline pipeline = bySession.computeIfAbsent(call.write().getSession(), Pipeline::new);
+    String session = call.write().getSession();
+    if (!bySession.containsKey(session) && aloneInFlight.putIfAbsent(session, call) == null) {
+      return 0;
+    }
+    Pipeline pipeline = open(session);
     long seq = seqOf(call);
     pipeline.behind.remove(seq);
     pipeline.inFlight.put(seq, call);
@@ -80,13 +88,15 @@ final class Pipelines {
     if (pipeline != null) {
       pipeline.inFlight.remove(seqOf(call), call);
       forgetIfEmpty(pipeline);
+    } else {
+      aloneInFlight.remove(call.write().getSession(), call);
     }
   }
 
   /** Notes that a call that has landed will be sent again. */
   void defer(Call call) {
     if (takesPart(call)) {
-      Pipeline pipeline = bySession.computeIfAbsent(call.write().getSession(), Pipeline::new);
+      Pipeline pipeline = open(call.write().getSession());
       pipeline.behind.put(seqOf(call), call);
       stalled.add(pipeline);
     }
@@ -125,6 +135,15 @@ final class Pipelines {
       stalled.remove(pipeline);
       forgetIfEmpty(pipeline);
     }
+  }
+
+  private Pipeline open(String session) {
+    Pipeline pipeline = bySession.computeIfAbsent(session, Pipeline::new);
+    Call first = aloneInFlight.remove(session);
+    if (first != null) {
+      pipeline.inFlight.put(seqOf(first), first);
+    }
+    return pipeline;
   }
 
   private void forgetIfEmpty(Pipeline pipeline) {
