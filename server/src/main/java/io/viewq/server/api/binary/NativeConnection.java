@@ -300,7 +300,7 @@ public final class NativeConnection extends Connection {
         if (request.getDescribeCluster().getWatchedNode() > 0) {
           watchers.add(this, request.getDescribeCluster().getWatchedNode());
         }
-        track(exchange).reply(descriptions.answer(request.getDescribeCluster()));
+        answerAtOnce(track(exchange), descriptions.answer(request.getDescribeCluster()));
       } else {
         backend.submit(gate().permit(valid), loop().intake().watch(request, track(exchange)));
       }

@@ -179,6 +179,11 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     return outbox.reserve(bytes);
   }
 
+  /** Writes the reply to the request that is being taken, to leave at the end of this read. */
+  protected final void answerAtOnce(Exchange exchange, Reply reply) {
+    write(exchange, affordable(exchange.request(), reply));
+  }
+
   /** Takes no more requests, and ends the connection once its replies are sent. */
   protected final void finish() {
     if (phase == Phase.SERVING) {
