@@ -111,12 +111,12 @@ class SweepTest {
       throws InvalidRequestException {
     Request.Builder request = Request.newBuilder().setZone(zone);
     request.setReadEvents(ReadEvents.newBuilder().setZonePrefix(prefix));
-    return grant.permit(ValidRequest.of(request.build())).request().getReadEvents();
+    return grant.permit(ValidRequest.of(request.build()), null).request().getReadEvents();
   }
 
   private static String prefixFor(Grant grant, String asked) throws InvalidRequestException {
     Request request = Request.newBuilder().setSearch(search().setZonePrefix(asked)).build();
-    return grant.permit(ValidRequest.of(request)).request().getSearch().getZonePrefix();
+    return grant.permit(ValidRequest.of(request), null).request().getSearch().getZonePrefix();
   }
 
   private static Search.Builder search() {

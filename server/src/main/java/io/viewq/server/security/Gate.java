@@ -6,7 +6,6 @@ import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ErrorCode;
-import io.viewq.protocol.wire.Request;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -113,11 +112,7 @@ public final class Gate {
       throw InvalidRequestException.invalid(
           "Only nodes set `bearer` and `revoked_tokens`. Leave them out.");
     }
-    ValidRequest permitted = grant.permit(request);
-    if (presented != null) {
-      Request borne = permitted.request().toBuilder().setBearer(presented.bearer()).build();
-      permitted = new ValidRequest(borne, permitted.fingerprint());
-    }
+    ValidRequest permitted = grant.permit(request, presented == null ? null : presented.bearer());
     requireRevocations();
     return verifier == null || Requests.waitMillis(request.request()) == 0
         ? permitted

@@ -7,6 +7,7 @@ import io.viewq.dispatch.validation.Fields;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.protocol.Limits;
+import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.ReadEvents;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a token says, and so what its bearer may do. It holds no secret.
@@ -97,18 +99,28 @@ public record Grant(
    * Returns the request as it may be submitted. Whose a session or a claim is, only the zone's
    * group knows, so the request takes the bearer's name there.
    */
-  public ValidRequest permit(ValidRequest valid) throws InvalidRequestException {
+  public ValidRequest permit(ValidRequest valid, @Nullable Bearer bearer)
+      throws InvalidRequestException {
     Request request = valid.request();
     require(Permission.neededBy(request));
+    Request.Builder permitted = confine(request);
+    if (bearer != null) {
+      permitted.setBearer(bearer);
+    }
+    return new ValidRequest(permitted.build(), valid.fingerprint());
+  }
+
+  /** The builder copies the request only at its first change. */
+  private Request.Builder confine(Request request) throws InvalidRequestException {
     if (request.hasSearch()) {
       Search.Builder search = request.getSearch().toBuilder();
       search.setZonePrefix(confinePrefix(search.getZonePrefix()));
-      return new ValidRequest(request.toBuilder().setSearch(search).build(), 0);
+      return request.toBuilder().setSearch(search);
     }
     if (request.hasReadEvents() && request.getZone().isEmpty()) {
       ReadEvents.Builder read = request.getReadEvents().toBuilder();
       read.setZonePrefix(confinePrefix(read.getZonePrefix()));
-      return new ValidRequest(request.toBuilder().setReadEvents(read).build(), 0);
+      return request.toBuilder().setReadEvents(read);
     }
     requireZone(request.getZone());
     if (request.hasGetWorker() && !Ownership.owns(name, request.getGetWorker().getWorker())) {
@@ -116,7 +128,7 @@ public record Grant(
     }
     if (hasRoleWith(
         request.hasGetOperation() ? Permission.READ_ANY_WORKER : Permission.ACT_AS_ANY_WORKER)) {
-      return valid;
+      return request.toBuilder();
     }
     Request.Builder confined = request.toBuilder().setActingAs(name);
     if (!hasRoleWith(Permission.READ_ANY_WORKER)) {
@@ -128,7 +140,7 @@ public record Grant(
     if (request.hasWrite() && queues.isLimited()) {
       confined.setWrite(queues.confine(request.getWrite(), name));
     }
-    return new ValidRequest(confined.build(), valid.fingerprint());
+    return confined;
   }
 
   /** Whether {@link #require} would pass. */

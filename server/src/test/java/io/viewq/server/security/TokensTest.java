@@ -105,7 +105,7 @@ class TokensTest {
             .setActingAs("robot-2")
             .setResolve(Resolve.newBuilder().setSession("s").setSeq(1));
 
-    assertThat(ROBOT.permit(ValidRequest.of(request.build())).request().getActingAs())
+    assertThat(ROBOT.permit(ValidRequest.of(request.build()), null).request().getActingAs())
         .isEqualTo("robot-1");
   }
 
@@ -118,8 +118,9 @@ class TokensTest {
             .setGetTask(GetTask.newBuilder().setTask("t"));
     ValidRequest valid = ValidRequest.of(read.build());
 
-    assertThat(ROBOT.permit(valid).request().getWithEpisodes()).isFalse();
-    assertThat(Grant.of(Role.SUPERVISOR, "ann").permit(valid).request().getWithEpisodes()).isTrue();
+    assertThat(ROBOT.permit(valid, null).request().getWithEpisodes()).isFalse();
+    assertThat(Grant.of(Role.SUPERVISOR, "ann").permit(valid, null).request().getWithEpisodes())
+        .isTrue();
   }
 
   @Test
@@ -130,6 +131,6 @@ class TokensTest {
 
   private static String workerFor(OpenSession.Builder opening) throws InvalidRequestException {
     Request request = Request.newBuilder().setZone("wh07-a").setOpenSession(opening).build();
-    return ROBOT.permit(ValidRequest.of(request)).request().getOpenSession().getWorker();
+    return ROBOT.permit(ValidRequest.of(request), null).request().getOpenSession().getWorker();
   }
 }
