@@ -80,6 +80,9 @@ public final class Replica implements Group {
   private @Nullable Route route;
   private @Nullable Phase routedPhase;
 
+  /** The route on which the last review found all in order, unless there has been news since. */
+  private @Nullable Route steadyRoute;
+
   /**
    * Recovers from the journal. The application hears nothing before the first {@link #drain}. Every
    * peer starts out suspected.
@@ -141,6 +144,11 @@ public final class Replica implements Group {
     if (from.equals(local.self()) || hasStopped()) {
       return;
     }
+    if (!(message instanceof Append
+        || message instanceof Message.Ack
+        || message instanceof Message.Submit)) {
+      steadyRoute = null;
+    }
     Phase phase = allegiance.phase();
     switch (message) {
       case Append append -> allegiance.onAppend(from, append);
@@ -201,6 +209,7 @@ public final class Replica implements Group {
       return;
     }
     local.awake().tick();
+    steadyRoute = null;
     crossCheck.tick();
     donor.tick();
     receiver.tick();
@@ -234,8 +243,29 @@ public final class Replica implements Group {
       local.memory().close();
       return;
     }
+    if (isSteady()) {
+      moveEntries(allegiance.phase());
+      freeMemory();
+      return;
+    }
     allegiance.step();
     Phase phase = allegiance.phase();
+    moveEntries(phase);
+    receiver.step();
+    local.outranked().step(application, deliverer.delivered());
+    freeMemory();
+    review(phase);
+  }
+
+  /**
+   * Whether only entries and their acknowledgements have come since the last review. Those change
+   * neither the status nor the wish for a sequencer, and the next tick brings a review in any case.
+   */
+  private boolean isSteady() {
+    return steadyRoute != null && isRouteCurrent(steadyRoute);
+  }
+
+  private void moveEntries(Phase phase) {
     do {
       sendToSequencer();
       switch (phase) {
@@ -251,17 +281,28 @@ public final class Replica implements Group {
         deliverer.deliver();
       }
     } while (barriers.pass(deliverer.delivered().index()) || outbox.canSendMore());
-    receiver.step();
-    local.outranked().step(application, deliverer.delivered());
+  }
+
+  private void freeMemory() {
     local.memory().endTurns();
     local.log().evict(Math.min(wantedIndex(), deliverer.delivered().index()));
+  }
+
+  private void review(Phase phase) {
     reporter.update(phase);
     if (reporter.status().serving()) {
       catchUp.noteServing(
           phase instanceof Following(Follower follower) ? follower.sequencerStable() : 0,
           deliverer.appliedIndex());
     }
-    quiet.update(reporter.status().ready() && allegiance.isAtRest(), deliverer.delivered().index());
+    boolean isAtRest = reporter.status().ready() && allegiance.isAtRest();
+    long deliveredIndex = deliverer.delivered().index();
+    quiet.update(isAtRest, deliveredIndex);
+    // A quiet replica's ticks are skipped, and only a review ends that.
+    steadyRoute =
+        isAtRest && !quiet.isQuiet() && route != null && route.view().index() <= deliveredIndex
+            ? route
+            : null;
   }
 
   private boolean hasStopped() {
@@ -406,9 +447,11 @@ public final class Replica implements Group {
   /** Passes on how a node answers, compared with the others. It may be this one. */
   public void setPace(NodeId node, Pace pace) {
     local.suspicions().setPace(node, pace);
+    steadyRoute = null;
   }
 
   private void checkLeader() {
+    steadyRoute = null;
     quiet.disturb();
     Leader leader = allegiance.phase().leader();
     if (leader != null) {
@@ -483,6 +526,7 @@ public final class Replica implements Group {
   /** Prepares for shutdown: hands over if this is the sequencer, and never becomes it again. */
   public void retire() {
     allegiance.retire();
+    steadyRoute = null;
   }
 
   /**
