@@ -190,17 +190,25 @@ public final class Replica implements Group {
   }
 
   /**
-   * Takes the place of a tick and its drain, if the replica has nothing under way. It only notes
-   * the time, so that the next event does not find the clock behind.
+   * Takes the place of a tick and its drain, if the replica has nothing under way, or only follows.
+   * It only notes the time, so that the next event does not find the clock behind.
    *
    * @return false, with nothing done, if the replica needs the tick
    */
   public boolean skipTickIfQuiet() {
-    if (!quiet.isQuiet()) {
+    if (!quiet.isQuiet() && !onlyFollows()) {
       return false;
     }
     local.awake().tick();
     return true;
+  }
+
+  /** Entries drive a follower that keeps up, and its timers are as long as a quiet one's. */
+  private boolean onlyFollows() {
+    return isSteady()
+        && allegiance.phase() instanceof Following
+        && deliverer.delivered().index() == local.log().stable()
+        && catchUp.currentUntilMillis() != Long.MIN_VALUE;
   }
 
   /** Runs the timers. */
