@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * behind the other: a replica that slept through moves finds the group through its assignment.
  */
 public final class Whereabouts {
+  private record KnownPeers(
+      Assignment assignment, @Nullable View stable, @Nullable View last, List<NodeId> nodes) {}
+
   private final NodeId self;
   private final GroupLog log;
 
@@ -23,6 +26,7 @@ public final class Whereabouts {
   private Optional<String> foundingAwaits = Optional.empty();
   private boolean isKnownFounded;
   private boolean isDismissed;
+  private @Nullable KnownPeers known;
 
   Whereabouts(NodeId self, GroupLog log, Assignment assignment) {
     this.self = self;
@@ -74,7 +78,18 @@ public final class Whereabouts {
   }
 
   /** Returns all other nodes that may hold the group, in ascending order. */
+  @SuppressWarnings("ReferenceEquality") // Equal ones only have the peers found again.
   public List<NodeId> peers() {
+    if (known == null
+        || known.assignment != assignment
+        || known.stable != log.stableView()
+        || known.last != log.lastView()) {
+      known = new KnownPeers(assignment, log.stableView(), log.lastView(), findPeers());
+    }
+    return known.nodes;
+  }
+
+  private List<NodeId> findPeers() {
     Set<NodeId> nodes = new TreeSet<>(assignment.nodes());
     for (View view : log.outline().viewsFrom(log.stable())) {
       if (view.lineup().generation() >= assignment.lineup().generation()) {

@@ -25,6 +25,9 @@ final class OverflowGuard {
 
   static final int PERIOD_MILLIS = 10;
 
+  /** How often it goes through the groups while the disk has so much room that it limits none. */
+  private static final int AMPLE_PERIOD_MILLIS = 200;
+
   /** The node pauses when it has about a third of the others' share of the reserve left. */
   private static final int PAUSING_LEAD = 3;
 
@@ -55,6 +58,8 @@ final class OverflowGuard {
   private final List<HostedGroup> groups;
   private int lastGivenUp;
   private long patienceEndMillis;
+  private long steeredMillis;
+  private boolean isAmple;
 
   OverflowGuard(Surroundings node, OrderingThread ordering, List<HostedGroup> groups) {
     this.node = node;
@@ -81,6 +86,12 @@ final class OverflowGuard {
       patienceEndMillis = nowMillis + PATIENCE_MILLIS + awaitedBytes / FREED_BYTES_PER_MILLI;
     }
     long deliveryBytes = paused ? 0 : deliveryBytes();
+    boolean wasAmple = isAmple;
+    isAmple = !storage.isDiskLow() && deliveryBytes >= node.tuning().replicas().windowBytes();
+    if (isAmple && wasAmple && nowMillis < steeredMillis + AMPLE_PERIOD_MILLIS) {
+      return;
+    }
+    steeredMillis = nowMillis;
     boolean isFilledByStore = storage.isDiskLow() && storage.space().isStoreLarge();
     for (HostedGroup group : groups) {
       group.limitDeliveries(deliveryBytes);
