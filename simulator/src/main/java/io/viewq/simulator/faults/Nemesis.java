@@ -25,6 +25,7 @@ public final class Nemesis {
 
   private final World world;
   private final Campaign campaign;
+  private final List<Runnable> falseDoubtEnds = new ArrayList<>();
   private final Cluster cluster;
   private final Dice dice;
   private final DiskBudget budget;
@@ -100,6 +101,7 @@ public final class Nemesis {
     campaign.end();
     churn.stop();
     wrongPaths.end();
+    falseDoubtEnds.forEach(Runnable::run);
   }
 
   private void injectNext() {
@@ -178,7 +180,13 @@ public final class Nemesis {
     for (Node node : cluster.nodes()) {
       if (dice.chance(0.8)) {
         node.misjudge(doubted, dice.chance(0.7) ? Pace.LATE : Pace.SLOW);
-        afterAWhile(() -> node.misjudge(doubted, Pace.GOOD));
+        Runnable end = () -> node.misjudge(doubted, Pace.GOOD);
+        falseDoubtEnds.add(end);
+        afterAWhile(
+            () -> {
+              falseDoubtEnds.remove(end);
+              end.run();
+            });
       }
     }
   }
