@@ -29,6 +29,7 @@ import io.viewq.server.host.ReplicaTap;
 import io.viewq.server.host.Surroundings;
 import io.viewq.server.loop.IoLoop;
 import io.viewq.server.loop.ReadInterval;
+import io.viewq.server.loop.SyncPace;
 import io.viewq.server.loop.Threads;
 import io.viewq.server.peer.Identity;
 import io.viewq.server.peer.PeerPort;
@@ -200,6 +201,8 @@ public final class Node implements AutoCloseable {
 
     closers.push(PeerPort.open(identity, this::acceptorFor, failed)::close);
     ReadInterval interval = new ReadInterval(host::requests, InstantSource.system());
+    SyncPace syncs = new SyncPace(interval::nanos, System::nanoTime, ordering::wakeWithin);
+    storage.directory().log().setPace(syncs::tryBegin);
     EventLoopGroup loops =
         Threads.startPacedLoops("client", sizing.clientThreads(), interval::nanosToNextRead);
     closers.push(() -> loops.shutdownGracefully(0, 0, MILLISECONDS).awaitUninterruptibly());

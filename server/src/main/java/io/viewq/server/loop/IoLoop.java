@@ -33,6 +33,7 @@ public final class IoLoop implements Scheduler, AutoCloseable {
   private final Agenda output = new Agenda();
   private final Queue<Runnable> forNextPass = new ConcurrentLinkedQueue<>();
   private final Progress passes = new Progress();
+  private long sleepNanos = UNTIL_WOKEN;
   private Runnable afterWork = () -> {};
 
   public IoLoop(String name, Consumer<Throwable> failed) {
@@ -108,6 +109,11 @@ public final class IoLoop implements Scheduler, AutoCloseable {
     var _ = repeat(periodMillis, task);
   }
 
+  /** Has the next pass begin by then, which is cheaper than a timer. For {@link #afterWork}. */
+  public void wakeWithin(long nanos) {
+    sleepNanos = nanos;
+  }
+
   /** Like {@link #every}, until the future is cancelled. */
   public Future<?> repeat(long periodMillis, Runnable task) {
     return netty.scheduleWithFixedDelay(guarded(task), periodMillis, periodMillis, MILLISECONDS);
@@ -140,7 +146,8 @@ public final class IoLoop implements Scheduler, AutoCloseable {
       wakeups.flush();
       passes.step();
 
-      netty.run(UNTIL_WOKEN, TASK_NANOS);
+      netty.run(sleepNanos, TASK_NANOS);
+      sleepNanos = UNTIL_WOKEN;
     }
     while (!netty.isTerminated()) {
       netty.runNow();

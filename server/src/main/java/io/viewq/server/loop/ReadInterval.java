@@ -1,6 +1,6 @@
 package io.viewq.server.loop;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import java.time.Instant;
 import java.time.InstantSource;
@@ -8,8 +8,8 @@ import java.util.function.LongSupplier;
 
 /**
  * How often a node reads its clients' sockets: at once while requests are few, and every
- * millisecond when they are many. What is read together stays together through every thread, link
- * and sync, so a request waits once and all of its steps are batched.
+ * millisecond or two when they are many. What is read together stays together through every thread,
+ * link and sync, so a request waits once and all of its steps are batched.
  *
  * <p>Reads fall on multiples of the interval by the wall clock, so that a node's loops read
  * together. So do nodes whose clocks agree, which then share their syncs. Nothing else depends on
@@ -21,8 +21,12 @@ public final class ReadInterval {
   /** With fewer requests a second, a round would seldom have more than one. */
   static final int BUSY_REQUESTS = 1_500;
 
-  /** Two took a claim's median over 5 ms at full load. See journal/read-rounds.md. */
-  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(1);
+  static final int VERY_BUSY_REQUESTS = 3_000;
+
+  private static final long BUSY_NANOS = MICROSECONDS.toNanos(1_000);
+
+  /** Two milliseconds took a claim's median over 5 ms at full load. See journal/read-rounds.md. */
+  private static final long VERY_BUSY_NANOS = MICROSECONDS.toNanos(1_600);
 
   private record Sample(long atMillis, long requests, long intervalNanos) {}
 
@@ -34,6 +38,11 @@ public final class ReadInterval {
   public ReadInterval(LongSupplier requests, InstantSource clock) {
     this.requests = requests;
     this.clock = clock;
+  }
+
+  /** Returns the interval as of the last read, or 0 if there is none. */
+  public long nanos() {
+    return last.intervalNanos;
   }
 
   @SuppressWarnings("JavaInstantGetSecondsGetNano") // The interval divides a second.
@@ -50,8 +59,9 @@ public final class ReadInterval {
       return before;
     }
     long count = requests.getAsLong();
-    boolean isBusy = (count - before.requests) * 1_000 / millis >= BUSY_REQUESTS;
-    Sample next = new Sample(nowMillis, count, isBusy ? INTERVAL_NANOS : 0);
+    long perSecond = (count - before.requests) * 1_000 / millis;
+    long busyNanos = perSecond >= VERY_BUSY_REQUESTS ? VERY_BUSY_NANOS : BUSY_NANOS;
+    Sample next = new Sample(nowMillis, count, perSecond >= BUSY_REQUESTS ? busyNanos : 0);
     last = next;
     return next;
   }
