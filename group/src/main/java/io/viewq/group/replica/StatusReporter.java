@@ -73,6 +73,7 @@ final class StatusReporter {
     boolean serving = obstacle == null;
     Role role = role(phase);
     boolean ready = serving && role != Role.JOINING && local.state().standing() == Standing.VOTER;
+    ready &= isInLatestRoster();
     String waitingFor = obstacle != null ? obstacle : ready ? "" : "admission as a voter";
     NodeId sequencer = sequencer(phase);
     long offsetMillis = local.groupClock().offsetMillis();
@@ -83,6 +84,13 @@ final class StatusReporter {
       status = new Status(role, sequencer, serving, ready, offsetMillis, waitingFor);
       application.statusChanged(status);
     }
+  }
+
+  /** A flush goes by the latest view, which may admit another of this node's data directories. */
+  private boolean isInLatestRoster() {
+    View latest = local.log().lastView();
+    return latest != null
+        && latest.roster().incarnationOf(local.self()).equals(local.state().incarnation());
   }
 
   /** Says what keeps the replica from serving; null if nothing does. */

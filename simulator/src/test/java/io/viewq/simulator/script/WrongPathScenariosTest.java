@@ -145,6 +145,26 @@ final class WrongPathScenariosTest {
     assertThat(List.of(A, B, C)).noneMatch(story::isReady);
   }
 
+  /** An operator who waits until it is ready then takes no other disk away too soon. */
+  @Test
+  void aDiskThatAnUnstableViewDisplacesIsNotReady() {
+    Scenario story = withTask(3);
+    Interception toC = story.intercept(packets().to(C));
+    story.crash(B);
+    Node.Machine real = story.node(B).machine();
+    switchPaths(story, false, B);
+    story.awaitLogged(A, view -> view.cause() == View.Cause.JOINED);
+    story.crash(B);
+    story.node(B).restore(real);
+    story.start(B);
+    story.runFor(ofMillis(150));
+
+    assertThat(story.node(B).status(0).waitingFor()).isEqualTo("admission as a voter");
+
+    toC.lift();
+    story.finish();
+  }
+
   /** The real disk is known to be old, so with C's the group has lost two. */
   @Test
   void aDiskThatAStableViewHasDisplacedDoesNotCount() {
