@@ -70,6 +70,9 @@ final class Allegiance {
 
   private Follower follow(NodeId sequencer, Epoch epoch) {
     search.noteEpoch(epoch);
+    if (local.suspicions().paceOf(sequencer) == Pace.LATE) {
+      local.suspicions().setPace(sequencer, Pace.GOOD); // It has led a flush since that silence.
+    }
     Follower follower = new Follower(local, sequencer, epoch);
     phase = new Following(follower);
     return follower;

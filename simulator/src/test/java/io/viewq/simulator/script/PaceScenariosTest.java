@@ -134,6 +134,18 @@ final class PaceScenariosTest extends DeviceStory {
   }
 
   @Test
+  void aNodeThatHasLedAFlushIsNoLongerTakenForSilent() {
+    for (NodeId judge : ALL) {
+      Stream.of(A, B)
+          .filter(node -> !node.equals(judge))
+          .forEach(node -> story.node(judge).misjudge(node, Pace.LATE));
+    }
+    work(ofSeconds(5));
+
+    assertThat(causes()).hasSizeBetween(1, 2);
+  }
+
+  @Test
   void aSequencerThatBecomesDistantIsLeftOnceAndGetsItsGroupBackWhenItIsNear() {
     // In steps that make no silence.
     for (int millis = 20; millis <= 100; millis += 20) {
