@@ -94,7 +94,7 @@ class FailoverTest extends ScriptedTest {
     var _ = session.cancel("u").start();
     cluster.next(copy -> !copy.node().silent && copy.write().getSeq() > hedge.write().getSeq());
     assertThat(Duration.ofNanos(System.nanoTime() - startedAt))
-        .isGreaterThan(HEDGE.multipliedBy(9));
+        .isGreaterThan(HEDGE.multipliedBy(5));
   }
 
   @Test

@@ -14,6 +14,9 @@ final class Prober {
   /** With one node of the route down, a client is still answered within half a second. */
   static final long INTERVAL_MILLIS = 150;
 
+  /** In hedge delays. A probe may close a connection, so it waits longer than a dial does. */
+  private static final int SILENT_PATIENCE = 9;
+
   private final EventLoop loop;
   private final HedgeDelay hedgeDelay;
   private final BooleanSupplier hasCalls;
@@ -40,7 +43,7 @@ final class Prober {
 
   private void round() {
     routes.removeIf(route -> !hasCalls.getAsBoolean() || route.isHeard());
-    routes.forEach(route -> route.probe(Sender.SILENT_PATIENCE * hedgeDelay.millis()));
+    routes.forEach(route -> route.probe(SILENT_PATIENCE * hedgeDelay.millis()));
     if (!routes.isEmpty()) {
       scheduleRound();
     }

@@ -18,10 +18,8 @@ final class Sender {
 
   // In hedge delays, before a handshake with a further node: how long every connection must have
   // ignored a ping, and how long an answer may take from nodes that still talk.
-  static final int SILENT_PATIENCE = 9;
+  private static final int SILENT_PATIENCE = 5;
   private static final int TALKING_PATIENCE = 40;
-  // One connection's silence is a node's, whereas that of two is more often a stall of the group.
-  private static final int LONE_SILENT_PATIENCE = 5;
 
   // An overload is mostly the group's, but one that lasts may be that of one node's memory or disk.
   private static final int REFUSALS_BY_ONE_NODE = 3;
@@ -237,8 +235,7 @@ final class Sender {
     long dueAt = exchange.startedAt() + Requests.waitMillis(exchange.request());
     // While one handshake waits for this process, another would only join the same line.
     long waitedMillis = loop.polledAt() - Math.max(dueAt, route.heldUpUntil());
-    int silentPatience = open == 1 ? LONE_SILENT_PATIENCE : SILENT_PATIENCE;
-    return route.isUnheardFor(delay * silentPatience) || waitedMillis >= delay * TALKING_PATIENCE;
+    return route.isUnheardFor(delay * SILENT_PATIENCE) || waitedMillis >= delay * TALKING_PATIENCE;
   }
 
   private void rest(Exchange exchange, long millis) {
