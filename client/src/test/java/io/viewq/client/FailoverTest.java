@@ -19,6 +19,9 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -201,6 +204,29 @@ class FailoverTest extends ScriptedTest {
 
     Received next = cluster.next(copy -> copy.node().number == 1);
     assertThat(next.request().getAbandon().getId()).isEqualTo(stale.request().getId());
+  }
+
+  @Test
+  void afterASlowSpellTheStandbyIsAskedForWordOfALateNode() throws Exception {
+    cluster.upgrade();
+    Session session = open(cluster.client().minHedgeDelay(HEDGE));
+    CompletableFuture<Integer> watched = new CompletableFuture<>();
+    Executor slowly =
+        CompletableFuture.delayedExecutor(2 * HEDGE.toMillis(), TimeUnit.MILLISECONDS);
+    cluster.script =
+        copy -> {
+          if (copy.request().hasWrite()) {
+            slowly.execute(() -> copy.answer(cancelled()));
+          } else if (copy.request().getDescribeCluster().getWatchedNode() == 1) {
+            watched.complete(copy.node().number);
+          }
+        };
+
+    for (int i = 0; i < 20 && !watched.isDone(); i++) {
+      session.cancel("t").run();
+    }
+
+    assertThat(watched.getNow(0)).isIn(2, 3);
   }
 
   @Test

@@ -28,6 +28,15 @@ final class HedgeDelay {
     return Math.max(minMillis, Math.min(MAX_MILLIS, (long) (meanMillis + 4 * deviationMillis)));
   }
 
+  /**
+   * Returns after how long the standby is asked for word of a node that owes an answer. One slow
+   * spell then does not make this client sit out a failure that the cluster has long noticed.
+   */
+  long millisUntilWatch() {
+    long millis = millis();
+    return 2 * millis > 3 * minMillis ? minMillis : millis;
+  }
+
   void onAnswer(long startedAt, long now) {
     // One answer that sat out a failover must not slow the next failover. A network that really is
     // slow still raises the estimate within a few answers.

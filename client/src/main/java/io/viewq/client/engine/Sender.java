@@ -153,7 +153,7 @@ final class Sender {
     exchange.setCopy(copy);
     exchange.isTurnedAway = false;
     exchange.state = State.SENT;
-    alarm.ringBy(copy.sentAt + hedgeDelay.millis());
+    alarm.ringBy(copy.sentAt + hedgeDelay.millisUntilWatch());
     return true;
   }
 
@@ -174,7 +174,13 @@ final class Sender {
             + copy.bytes / UPLOAD_BYTES_PER_MILLI;
     long suspectAt = copy.sentAt + patience;
     if (loop.polledAt() < suspectAt && !(copy.link.isSilent() && copy.route.hasReadyNode())) {
-      alarm.ringBy(suspectAt);
+      long watchAt = copy.sentAt + hedgeDelay.millisUntilWatch();
+      if (loop.polledAt() < watchAt) {
+        alarm.ringBy(watchAt);
+      } else {
+        watchFromElsewhere(copy);
+        alarm.ringBy(suspectAt);
+      }
       return;
     }
     long overdueAt =
@@ -184,8 +190,8 @@ final class Sender {
     boolean waiting = loop.polledAt() < copy.sentAt + copy.waitMillis();
     long quietMillis = waiting ? pingIntervalMillis : 2 * hedgeDelay.millis();
     if (!copy.link.isSilent() && loop.polledAt() < overdueAt) {
-      if (waiting && router.abilities().hasFirstRevision) {
-        copy.route.watchFromElsewhere(copy.link);
+      if (waiting) {
+        watchFromElsewhere(copy);
       }
       alarm.ringBy(Math.min(overdueAt, copy.link.watch(quietMillis)));
     } else if (exchange.links().anyMatch(Link::isTransferring)) {
@@ -194,6 +200,13 @@ final class Sender {
       alarm.ringBy(loop.polledAt() + blockedPauseMillis(copy));
     } else {
       hedge(exchange, copy);
+    }
+  }
+
+  private void watchFromElsewhere(Copy copy) {
+    // A transfer outlasts any word, which would be asked for again and again.
+    if (router.abilities().hasFirstRevision && !copy.link.isTransferring()) {
+      copy.route.watchFromElsewhere(copy.link);
     }
   }
 
