@@ -16,6 +16,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -217,6 +218,15 @@ public final class ZoneTable {
    * within one site thus needs no other.
    */
   public List<Integer> groupsWithPrefix(String prefix) {
+    return groupsWithPrefix(prefix, this::groupBeforeSplits);
+  }
+
+  /** The same, without the groups outside a site from which all its kept zones have moved on. */
+  public List<Integer> presentGroupsWithPrefix(String prefix) {
+    return groupsWithPrefix(prefix, this::groupOf);
+  }
+
+  private List<Integer> groupsWithPrefix(String prefix, ToIntFunction<String> groupOfNamed) {
     SortedSet<Integer> found = new TreeSet<>();
     Range enclosing = enclosingSite(prefix);
     (enclosing == null ? shared : enclosing).addTo(found);
@@ -229,7 +239,7 @@ public final class ZoneTable {
     namedZones.forEach(
         (zone, group) -> {
           if (zone.startsWith(prefix)) {
-            found.add(group);
+            found.add(groupOfNamed.applyAsInt(zone));
           }
         });
     for (Child child : children.values()) {

@@ -152,6 +152,13 @@ final class Sweep implements Caller {
   }
 
   private void ask() {
+    ZoneTable table = zones.get();
+    int children = table.childrenOf(cursor.group()).size();
+    if (children > 0
+        && !table.presentGroupsWithPrefix(page.getZonePrefix()).contains(cursor.group())) {
+      moveOn(children, null); // It has nothing left, and a site that is cut off could not reach it.
+      return;
+    }
     Search.Builder part =
         request.getSearch().toBuilder().setGroup(cursor.group()).setLimit(room()).clearAfter();
     Optional.ofNullable(cursor.within()).ifPresent(part::setAfter);

@@ -26,6 +26,7 @@ class SplitSweepTest {
   private static final List<String> ZONES =
       IntStream.range(100, 160).mapToObj(number -> "z" + number).toList();
 
+  private final List<Integer> asked = new ArrayList<>();
   private final Random random = new Random(1);
   private final List<ZoneTable.Child> children = new ArrayList<>();
 
@@ -55,6 +56,17 @@ class SplitSweepTest {
         .contains(1);
   }
 
+  @Test
+  void aSitesSearchSparesTheGroupFromWhichItsKeptZoneHasMoved() throws Exception {
+    children.add(new ZoneTable.Child(4, 0, new ZoneChoice(List.of("a-kept"), 0), "a", true));
+    ZoneTable table =
+        new ZoneTable(2, Map.of("a", new ZoneTable.Range(3, 1)), Map.of("a-kept", 0), children);
+
+    sweep(() -> table, Search.newBuilder().setZonePrefix("a-"));
+
+    assertThat(asked).containsExactly(4, 3);
+  }
+
   private Found sweep(Supplier<ZoneTable> known, Search.Builder search)
       throws InterruptedException {
     RecordingCaller caller = new RecordingCaller();
@@ -80,6 +92,7 @@ class SplitSweepTest {
 
   private void answer(ValidRequest request, Caller caller) {
     Search part = request.request().getSearch();
+    asked.add(part.getGroup());
     ZoneTable table = table();
     List<String> left =
         ZONES.stream()
