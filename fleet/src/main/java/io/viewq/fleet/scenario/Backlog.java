@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /** Enqueues that are sent all at once through several nodes, an ordered session on each. */
@@ -22,7 +23,10 @@ final class Backlog implements AutoCloseable {
   private final Stage stage;
   private final Pipelines pipelines;
   private final List<Sender> senders = new ArrayList<>();
-  private final List<CompletableFuture<Instant>> sent = new ArrayList<>();
+  private final List<CompletableFuture<?>> sent = new ArrayList<>();
+  private final AtomicLong unanswered = new AtomicLong();
+  private final CompletableFuture<Boolean> isFewEnough = new CompletableFuture<>();
+  private volatile long mostUnanswered;
   private final int perSender;
 
   Backlog(Stage stage, String zone, List<LocalNode> nodes, int messages)
@@ -37,6 +41,10 @@ final class Backlog implements AutoCloseable {
       for (int i = 0; i < perSender; i++) {
         volley.add(afterTheLast(producer.enqueue()));
       }
+      unanswered.addAndGet(perSender);
+      for (CompletableFuture<Reply> reply : volley.replies()) {
+        var _ = reply.whenComplete((_, _) -> countAnswer());
+      }
       senders.add(new Sender(producer, volley));
     }
   }
@@ -45,9 +53,25 @@ final class Backlog implements AutoCloseable {
     senders.forEach(sender -> sent.add(sender.volley().send()));
   }
 
-  /** Counts what had been written to the nodes' connections by then. Call it after the answers. */
-  long sentBefore(Instant time) {
-    return perSender * sent.stream().map(CompletableFuture::join).filter(time::isAfter).count();
+  /** Returns once all are written to the nodes' connections, and so many at most lack an answer. */
+  void awaitUnanswered(long most) throws IOException, InterruptedException {
+    for (CompletableFuture<?> each : sent) {
+      Stage.await("the backlog to be sent", each);
+    }
+    mostUnanswered = most;
+    if (unanswered() > most) {
+      Stage.await("the backlog's first answers", isFewEnough);
+    }
+  }
+
+  long unanswered() {
+    return unanswered.get();
+  }
+
+  private void countAnswer() {
+    if (unanswered.decrementAndGet() <= mostUnanswered) {
+      isFewEnough.complete(true);
+    }
   }
 
   /** Returns when the last answer came. */

@@ -16,14 +16,19 @@ import java.util.List;
 
 /**
  * A sequencer dies with 50,000 messages in flight in one group, sent through its other members.
+ * They are sent in one burst with some more, and it is killed when that many still lack an answer.
  * Each trial first kills it with none in flight, for comparison.
  */
 final class FlushBacklog implements Script {
   private static final int MESSAGES = 50_000;
-  // Code that has not been compiled yet cannot take a backlog in before the sequencer is missed.
+  // Code that has not been compiled yet cannot send a burst faster than it is answered.
   private static final int REHEARSALS = 5;
-  // As long as the survivors can be given to read the backlog without suspecting the sequencer.
-  private static final Duration FROZEN = Duration.ofMillis(150);
+
+  /** Some are answered before the last is sent. */
+  private static final double SENT_PER_MESSAGE = 1.4;
+
+  /** And some more before the signal has taken effect. */
+  private static final double UNANSWERED_PER_MESSAGE = 1.06;
 
   @Override
   public void play(Stage stage) throws IOException, InterruptedException {
@@ -63,20 +68,18 @@ final class FlushBacklog implements Script {
     int group = stage.groups().busiest();
     LocalNode sequencer = stage.groups().sequencerOf(group);
     View before = requireNonNull(stage.inspector().views().get(group));
-    try (Backlog backlog = prepare(stage, messages)) {
-      // Frozen first, or it would order the messages as fast as they come.
-      trial.silence(sequencer);
-      Instant fault = Instant.now();
-      Instant death = fault.plus(FROZEN);
+    try (Backlog backlog = prepare(stage, (int) (SENT_PER_MESSAGE * messages))) {
       backlog.send();
-      Thread.sleep(Duration.between(Instant.now(), death));
-      sequencer.killWithoutWaiting();
+      backlog.awaitUnanswered((long) (UNANSWERED_PER_MESSAGE * messages));
+      Instant fault = Instant.now();
+      trial.harm(sequencer).killWithoutWaiting();
+      long inFlight = backlog.unanswered();
       Instant drained = backlog.awaitAnswers();
       trial.kill(sequencer);
       Thread.sleep(stage.setup().duration());
       backlog.audit();
       if (messages > 0) {
-        stage.gauge("in flight at its death").atLeast(messages).count(backlog.sentBefore(death));
+        stage.gauge("in flight at its death").atLeast(messages).count(inFlight);
         stage
             .gauge("fault to last answer, ms")
             .atMost(500)
