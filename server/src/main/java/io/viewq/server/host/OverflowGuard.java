@@ -73,7 +73,8 @@ final class OverflowGuard {
     long nowMillis = node.clock().monotonicMillis();
     boolean paused = isOverflowing();
     if (paused != ordering.isRefusingEntries()) {
-      lastGivenUp = 0;
+      // A pause that follows another so soon shows that too little was given up in that one.
+      lastGivenUp = paused && nowMillis >= patienceEndMillis ? 0 : lastGivenUp;
       patienceEndMillis = nowMillis + PATIENCE_MILLIS;
       ordering.setRefusingEntries(paused);
       LOG.warn(
