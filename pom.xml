@@ -209,6 +209,13 @@
         <plugin>
           <artifactId>maven-compiler-plugin</artifactId>
           <version>3.16.0</version>
+          <configuration>
+            <compilerArgs>
+              <!-- Otherwise the first message of each kind is linked just when a failure calls for
+                   it, and costs the method around it its compiled code. -->
+              <arg>-XDstringConcat=inline</arg>
+            </compilerArgs>
+          </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-resources-plugin</artifactId>
@@ -291,12 +298,9 @@
                   <version>0.14.4</version>
                 </path>
               </annotationProcessorPaths>
-              <compilerArgs>
+              <compilerArgs combine.children="append">
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
-                <!-- Otherwise the first message of each kind is linked just when a failure calls for
-                     it, and costs the method around it its compiled code. -->
-                <arg>-XDstringConcat=inline</arg>
                 <!-- Each compiler lives for seconds, too short for the optimising JIT to pay. -->
                 <arg>-J-XX:TieredStopAtLevel=1</arg>
                 <arg>-J-XX:+UseParallelGC</arg>

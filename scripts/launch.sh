@@ -92,7 +92,8 @@ set_lasting_options() {
   lasting=(-XX:+UseCompactObjectHeaders -Dio.netty.leakDetection.level=disabled)
   # By default the optimising compiler leaves out whatever has not happened yet, such as a failover.
   # A hundred of the hottest methods then fell back to the interpreter just when one came.
-  steady=(-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -XX:-UseTypeSpeculation)
+  steady=(-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0 -XX:-UseTypeSpeculation
+    -XX:-ProfileExceptionHandlers)
   # Given up to twelve threads, it would take that many cores from the work at each surprise.
   if (($(nproc) > 4)); then steady+=(-XX:CICompilerCount=3); fi
   # A pause of 200 ms makes a node's peers suspect it, hence ZGC. The heap is modest because the

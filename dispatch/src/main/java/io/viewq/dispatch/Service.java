@@ -75,6 +75,7 @@ final class Service {
   private final DeferredCalls deferred = new DeferredCalls();
   private final Pipelines pipelines = new Pipelines();
   private final Consumer<Call> sendAgain = this::sendAgain;
+  private final Consumer<Call> lose = this::lose;
 
   private final ZoneLoads loads = new ZoneLoads();
   private @Nullable RevocationCopier copier;
@@ -338,7 +339,7 @@ final class Service {
         call ->
             call.isOverdue(nowMillis) || !call.hasLiveCopy(nowMillis) || standing.hasDeparted());
     Predicate<Call> isTooLate = call -> out || call.isOverdue(nowMillis + FLIGHT_ALLOWANCE_MILLIS);
-    Consumer<Call> refuse = standing.isServing() ? this::shed : this::lose;
+    Consumer<Call> refuse = standing.isServing() ? this::shed : lose;
     queue.removeIf(isTooLate, refuse);
     fetching.removeIf(isTooLate, refuse);
     largeCalls.removeIf(isTooLate, refuse);

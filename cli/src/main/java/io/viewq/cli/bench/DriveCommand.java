@@ -6,6 +6,12 @@ import io.viewq.fleet.driver.Driver;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 
@@ -18,8 +24,25 @@ public final class DriveCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Heap.aimFor(HEAP_SHARE);
+    loseAConnection();
     // Unlike System.out, this reports that the parent has gone.
     Driver.run(System.in, new FileOutputStream(FileDescriptor.out));
     return ExitCode.OK.number();
+  }
+
+  /**
+   * A process's first broken connection discards the compiled code that reads sockets. Here
+   * thousands of devices share that code, and the delay would count against a killed node.
+   */
+  private static void loseAConnection() throws IOException {
+    try (ServerSocket port = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        SocketChannel device = SocketChannel.open(port.getLocalSocketAddress())) {
+      try (Socket node = port.accept()) {
+        node.setSoLinger(true, 0);
+      }
+      device.read(ByteBuffer.allocate(1));
+    } catch (SocketException _) {
+      // This is the reset.
+    }
   }
 }

@@ -95,6 +95,11 @@ public final class Link {
   private final Inflow inflow;
   private final Listener listener;
   private final Agenda.Item flush;
+
+  // Made ahead: the first run of a lambda would cost every sender its compiled code.
+  private final Runnable check = this::check;
+  private final Runnable checkRest = this::checkRest;
+
   private Future<?> checks;
   private boolean isResting;
   private boolean isAmidFrame;
@@ -117,7 +122,7 @@ public final class Link {
     this.inflow = connection.identity.inflowFrom(theirs.from());
     this.listener = listener;
     flush = loop.output().item(this::flush);
-    checks = loop.repeat(CHECK_MILLIS, this::check);
+    checks = loop.repeat(CHECK_MILLIS, check);
     channel.config().setWriteBufferWaterMark(ROOM);
     channel.pipeline().addLast(new Reader());
     var _ = channel.closeFuture().addListener(_ -> loop.execute(this::ended));
@@ -278,7 +283,7 @@ public final class Link {
       isResting = true;
       checks.cancel(false);
       silentMillis = MAX_REST_MILLIS;
-      checks = loop.repeat(MAX_REST_MILLIS, this::checkRest);
+      checks = loop.repeat(MAX_REST_MILLIS, checkRest);
       return;
     }
     if (isData()) {
@@ -313,7 +318,7 @@ public final class Link {
       isResting = false;
       silentMillis = 0;
       checks.cancel(false);
-      checks = loop.repeat(CHECK_MILLIS, this::check);
+      checks = loop.repeat(CHECK_MILLIS, check);
     }
   }
 
