@@ -138,6 +138,11 @@ public final class RowReader {
     return new RowReader(bytes, start, offset);
   }
 
+  /** Passes over what {@link #part} would return. */
+  public void skipPart() {
+    advance(unsignedInt());
+  }
+
   /** Whether all that has not been read is these bytes. */
   public boolean isRest(byte[] expected) {
     return Arrays.equals(bytes, offset, end, expected, 0, expected.length);

@@ -25,6 +25,9 @@ final class ClaimSearch {
   /** An offer, and the task that a claim must look at first: its own, or that of a notice. */
   private record Head(TaskQueue queue, Task task, Locks.@Nullable Lock lock, boolean isStale) {}
 
+  /** A task that is still in its run. It is valid until the next change. */
+  record InRun(TaskQueue queue, Runs.Slots slot) {}
+
   /** How far the search has got in one queue. */
   private static final class Walk {
     final Key queueKey;
@@ -71,11 +74,37 @@ final class ClaimSearch {
   }
 
   /**
+   * Spares the usual claim of a deep backlog the offer and the lane that {@link #find} would make,
+   * only for the claim to remove them. If it finds anything, that is what {@link #find} would have,
+   * for the same part of the budget.
+   */
+  @Nullable InRun findInRun(Instruction.Take claim) {
+    if (claim.max() != 1
+        || claim.queues().isEmpty()
+        || claim.isByPriority()
+        || tables.locks().hasLanesToReopen()) {
+      return null;
+    }
+    TaskQueue queue = tables.queues().find(zone, claim.queues().getFirst());
+    Runs.Slots lone = queue == null ? null : tables.offers().loneFirstInRun(queue, freedLocks);
+    if (queue == null || lone == null) {
+      return null;
+    }
+    tables.budget().spendOnTask();
+    return new InRun(queue, lone);
+  }
+
+  /**
    * Returns the offers of the claim's tasks in order, or null if the entry's budget has run out.
    */
   @Nullable List<IndexEntry> find(Instruction.Take claim) {
     boolean hasEnded = claim.isByPriority() ? findMostUrgent(claim) : findQueueByQueue(claim);
     return hasEnded ? found : null;
+  }
+
+  /** Whether the entry's budget is enough for the claim's search. */
+  boolean canEnd(Instruction.Take claim) {
+    return findInRun(claim) != null || find(claim) != null;
   }
 
   /**

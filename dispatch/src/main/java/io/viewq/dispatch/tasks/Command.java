@@ -173,6 +173,11 @@ record Command(
       }
       return new Result.Claimed(granted);
     }
+    ClaimSearch.InRun lone = search.findInRun(claim);
+    if (lone != null) {
+      granted.add(take(tables.runs().takeOutUnlisted(lone.queue(), lone.slot()), claim, room));
+      return new Result.Claimed(granted);
+    }
     List<IndexEntry> offers = search.find(claim);
     if (offers == null) {
       return null;
@@ -274,7 +279,7 @@ record Command(
   private Instruction.@Nullable Take rehearse(
       Instruction.Take next, List<String> completing, Set<String> freeing) {
     Instruction.Take cleared = clearWayFor(next, completing);
-    if (cleared == null || search().find(cleared) == null) {
+    if (cleared == null || !search().canEnd(cleared)) {
       return null;
     }
     for (String lock : freeing) {

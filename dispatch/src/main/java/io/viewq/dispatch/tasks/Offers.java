@@ -3,6 +3,7 @@ package io.viewq.dispatch.tasks;
 import io.viewq.protocol.wire.TaskState;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +101,18 @@ final class Offers {
             : indexes.ceiling(queue.offeredIndex, from, millis);
     IndexEntry earlier = runs.takeOutFirstBefore(queue, offer);
     return earlier != null ? earlier : offer;
+  }
+
+  /**
+   * Returns the queue's first task if a claim can take it straight from its run. See {@link
+   * Runs#loneFirstBefore}.
+   */
+  Runs.@Nullable Slots loneFirstInRun(TaskQueue queue, Set<String> locks) {
+    // A delayed task may have a notice that a claim must tidy first.
+    return runs.taskCount() > 0 && isOpen(queue) && queue.count(TaskState.DELAYED) == 0
+        ? runs.loneFirstBefore(
+            queue, indexes.first(queue.offeredIndex, ledger.delaysEndedMillis), locks)
+        : null;
   }
 
   /** Returns the first offers at or above the rank that are ready, in claim order. */

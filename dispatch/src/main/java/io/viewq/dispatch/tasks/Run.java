@@ -6,7 +6,9 @@ import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowCodec;
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
+import io.viewq.group.Invariant;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ready tasks of one queue and priority, in claim order, as one row. It grows until it is stored
@@ -40,6 +42,8 @@ final class Run {
   private static final int ID_AT = 2;
   private static final int FIELDS = 3;
 
+  private static final long[] NO_SLOTS = {};
+
   final Key key;
   final Key gapsKey;
   final long number;
@@ -61,8 +65,17 @@ final class Run {
   private byte[] bytes;
 
   private int length;
-  private long[] slots = new long[2 * FIELDS];
   private int size;
+
+  // Those of the last task, or else of the start.
+  private long lastReadyMillis;
+  private long lastTicket;
+
+  // The rest is about the tasks up to this offset. Adding a task leaves it alone, since most runs
+  // are written before anyone looks into them.
+  private int indexedLength;
+  private int indexedSize;
+  private long[] slots = NO_SLOTS;
 
   /** The slots whose tasks have a lock. */
   private long locked;
@@ -76,7 +89,12 @@ final class Run {
     zone = in.text();
     queue = in.text();
     start = new Rank(0, in.signed(), in.unsigned(), in.unsigned());
-    readSlots(in, bytes.length);
+    length = bytes.length;
+    indexedLength = length - in.remaining();
+    index();
+    size = indexedSize;
+    lastReadyMillis = ofPrevious(size, READY, start.readyMillis());
+    lastTicket = ofPrevious(size, TICKET, start.ticket());
   }
 
   /** Makes an empty run for the queue of that task. */
@@ -89,8 +107,10 @@ final class Run {
   void append(Task task, RowWriter out, RowWriter details) {
     hasGrown = true;
     TaskCodec.writeDetails(task, details);
-    out.unsigned(task.dueMillis - ofPrevious(size, READY, start.readyMillis()));
-    out.unsigned(task.ticket - ofPrevious(size, TICKET, start.ticket()));
+    Invariant.check(++size <= MOST_TASKS, "a run has too many tasks");
+    out.unsigned(task.dueMillis - lastReadyMillis).unsigned(task.ticket - lastTicket);
+    lastReadyMillis = task.dueMillis;
+    lastTicket = task.ticket;
     task.key
         .fields()
         .skipText()
@@ -104,7 +124,7 @@ final class Run {
     }
     System.arraycopy(out.array(), 0, bytes, length, out.size());
     out.clear();
-    readSlots(new RowReader(bytes, length, end), end);
+    length = end;
   }
 
   /** Gives back the room for further tasks. */
@@ -134,11 +154,22 @@ final class Run {
   }
 
   Rank rank(int slot) {
+    index();
     return new Rank(0, start.value(), slots[slot * FIELDS + READY], slots[slot * FIELDS + TICKET]);
   }
 
   String id(int slot) {
     return reader(slot).text();
+  }
+
+  @Nullable String lock(int slot) {
+    index();
+    if ((locked >>> slot & 1) == 0) {
+      return null;
+    }
+    RowReader in = reader(slot);
+    in.skipText();
+    return in.text();
   }
 
   /** Returns a new object at each call. */
@@ -155,6 +186,7 @@ final class Run {
 
   /** Returns those of the slots whose tasks have the ticket. */
   long withTicket(long among, long ticket) {
+    index();
     for (long left = among; left != 0; left &= left - 1) {
       long own = slots[Long.numberOfTrailingZeros(left) * FIELDS + TICKET];
       if (own >= ticket) {
@@ -171,6 +203,7 @@ final class Run {
 
   /** Returns those of the slots whose tasks have the lock. */
   long withLock(long among, String lock) {
+    index();
     return matching(among & locked, lock, true);
   }
 
@@ -188,6 +221,7 @@ final class Run {
   }
 
   private RowReader reader(int slot) {
+    index();
     return new RowReader(bytes, (int) slots[slot * FIELDS + ID_AT], length);
   }
 
@@ -195,22 +229,29 @@ final class Run {
     return slot == 0 ? atStart : slots[(slot - 1) * FIELDS + field];
   }
 
-  /** Notes where the tasks are, from the reader's place to its end. */
-  private void readSlots(RowReader in, int end) {
-    for (; in.hasMore(); size++) {
-      if (size == MOST_TASKS) {
-        throw RowReader.malformed("a run has too many tasks");
-      } else if (size * FIELDS == slots.length) {
-        slots = Arrays.copyOf(slots, Math.min(4 * size, MOST_TASKS) * FIELDS);
-      }
-      slots[size * FIELDS + READY] = ofPrevious(size, READY, start.readyMillis()) + in.unsigned();
-      slots[size * FIELDS + TICKET] = ofPrevious(size, TICKET, start.ticket()) + in.unsigned();
-      slots[size * FIELDS + ID_AT] = (long) end - in.remaining();
-      in.skipText();
-      locked |= in.skipText() ? 1L << size : 0;
-      in.part();
+  private void index() {
+    if (indexedLength < length) {
+      indexRest(new RowReader(bytes, indexedLength, length));
     }
-    length = end;
+  }
+
+  /** Notes where the tasks are. */
+  private void indexRest(RowReader in) {
+    for (; in.hasMore(); indexedSize++) {
+      int slot = indexedSize;
+      if (slot == MOST_TASKS) {
+        throw RowReader.malformed("a run has too many tasks");
+      } else if (slot * FIELDS == slots.length) {
+        slots = Arrays.copyOf(slots, Math.clamp(4L * slot, 4, MOST_TASKS) * FIELDS);
+      }
+      slots[slot * FIELDS + READY] = ofPrevious(slot, READY, start.readyMillis()) + in.unsigned();
+      slots[slot * FIELDS + TICKET] = ofPrevious(slot, TICKET, start.ticket()) + in.unsigned();
+      slots[slot * FIELDS + ID_AT] = (long) length - in.remaining();
+      in.skipText();
+      locked |= in.skipText() ? 1L << slot : 0;
+      in.skipPart();
+    }
+    indexedLength = length;
   }
 
   private static final class Codec implements RowCodec<Run> {
@@ -232,7 +273,11 @@ final class Run {
 
     @Override
     public int heapBytes(Run run) {
-      return 320 + run.zone.length() + run.queue.length() + run.bytes.length + 8 * run.slots.length;
+      return 320
+          + run.zone.length()
+          + run.queue.length()
+          + run.bytes.length
+          + Long.BYTES * FIELDS * Math.min(4 * run.size, MOST_TASKS);
     }
   }
 }

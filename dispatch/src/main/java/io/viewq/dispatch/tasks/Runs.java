@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -43,8 +44,8 @@ final class Runs {
   private static final int REMEMBERED_PRIORITIES = 1 << 11;
 
   /** Some slots of a run, whose tasks are still there. */
-  private record Slots(Run run, long bits) {
-    Task first() {
+  record Slots(Run run, long bits) {
+    private Task first() {
       return run.task(Long.numberOfTrailingZeros(bits));
     }
   }
@@ -212,6 +213,33 @@ final class Runs {
    * Takes out the first task in the queue's runs, if it ranks before that offer or there is none.
    */
   @Nullable IndexEntry takeOutFirstBefore(TaskQueue queue, @Nullable IndexEntry offer) {
+    Slots first = firstBefore(queue, offer);
+    return first == null ? null : takeOut(queue, first, _ -> false).offer();
+  }
+
+  /**
+   * Finds the same task and leaves it there. Returns null if it shares its lock with another, or
+   * has one of those locks.
+   */
+  @Nullable Slots loneFirstBefore(TaskQueue queue, @Nullable IndexEntry offer, Set<String> locks) {
+    Slots first = firstBefore(queue, offer);
+    if (first == null) {
+      return null;
+    }
+    Run run = first.run();
+    String lock = run.lock(Long.numberOfTrailingZeros(first.bits()));
+    return lock == null
+            || (run.withLock(rows.present(run), lock) == first.bits() && !locks.contains(lock))
+        ? first
+        : null;
+  }
+
+  /** Takes out what {@link #loneFirstBefore} has just found. The caller must unfile it at once. */
+  Task takeOutUnlisted(TaskQueue queue, Slots lone) {
+    return takeOut(queue, lone, _ -> true);
+  }
+
+  private @Nullable Slots firstBefore(TaskQueue queue, @Nullable IndexEntry offer) {
     IndexEntry first = rows.first(queue);
     if (first == null || (offer != null && offer.rank().isBefore(first.rank()))) {
       return null;
@@ -222,7 +250,7 @@ final class Runs {
       return null;
     }
     rows.readAhead(queue, run);
-    return takeOut(queue, new Slots(run, Long.lowestOneBit(present)), _ -> false).offer();
+    return new Slots(run, Long.lowestOneBit(present));
   }
 
   /** Returns up to {@code limit} of the queue's tasks at or above the rank, in claim order. */
