@@ -153,3 +153,25 @@ So applying has become dearer, not cheaper. Events explain about half of that, g
 5. Rehearse only while reads are slow, so that a warm node does not pay for [reading ahead](reading-ahead.md).
 
 Those would not quite halve it. The rest needs tasks in flat arrays.
+
+## Working through that list
+
+[Reading ahead only while reads are slow](reading-ahead.md#only-while-reads-are-slow) and [carrying busy rows](carried-rows.md) came first, and gave the most. Neither the second nor its cause was on the list.
+A profile of real nodes showed it at once.
+
+Each row below is a pair of runs made at the same time, on a busy Xeon: `scripts/bench-apply -Dshape=warehouse -Dbacklog=1000000 -Doperations=1800000 -Dlog=FILE`.
+One build took 12.4 and 15.4 µs two minutes apart, so rows cannot be compared with each other. Every run reached the digests of the build that made the log.
+
+| change | a follower's apply thread, µs | bytes allocated |
+|---|---|---|
+| Cached rows in a flat table (`SlotTable`), and each key made once an operation (`KeyMaker`) | 17.1 to 16.6 | 3,970 to 3,720 |
+| Flat tables for events' names and recent hashes, no map or lambda for each operation, and the JDK's encoding of names | 17.2 to 16.1 | 3,730 to 3,700 |
+| A task that passes the whole backlog gets a row, not a run of its own | 16.1 to 15.4 | 3,700 to 3,560 |
+| Claiming straight from a run, which is indexed only when it is read | 14.9 to 14.0 | 3,570 to 3,390 |
+
+| not kept | finding |
+|---|---|
+| Touching 16 operations' sessions, queues and tasks in stages, so that the misses overlap | 15.5 to 14.9 µs. Look-ups fell from 11.6% of the thread to 3.9%, and touching took 9.6%. Real deliveries are smaller than the benchmark's, and would first have to be gathered. |
+| Whole filters and indexes in the tables with blobs, and LZ4 in their level 0 | Applying went from 15.5 to 15.4 µs, and flushes from 1.8 to 1.45, for 13% more bytes written. |
+| No trap limits | 15.8 to 14.7 µs. They are there for failovers. |
+| Generational Shenandoah, which can have huge pages and short references here | 15.8 to 15.4 µs, and the collector took 2.3 instead of 1.0. I had expected a quarter less. Perhaps the host backs the guest with small pages. |
