@@ -271,9 +271,13 @@ final class Writes {
   private void completeAll(Complete complete, String worker, Reply reply) {
     List<Task> tasks = new ArrayList<>();
     for (Completion one : complete.getTasksList()) {
-      Task task =
-          Objects.requireNonNull(
-              board.find(one.getTask()), "the fleet names only tasks that it was given");
+      Task task = board.find(one.getTask());
+      if (task == null) {
+        Objection.requireSame(
+            Failure.newBuilder().setCode(TASK_NOT_FOUND).setTask(one.getTask()).build(),
+            reply.getFailure().toBuilder().clearMessage().build());
+        return;
+      }
       boolean isRefused = reply.getFailure().getTask().equals(task.id);
       Predicate<TaskState> fits =
           state -> isRefused != (Task.isHeld(state) && one.getToken() == task.token);
