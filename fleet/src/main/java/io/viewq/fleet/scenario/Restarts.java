@@ -10,6 +10,7 @@ import io.viewq.server.config.Address;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 
 /** Nodes get SIGTERM and are started again, each as soon as the one before is ready. */
 enum Restarts implements Script {
@@ -52,13 +53,35 @@ enum Restarts implements Script {
     Thread.sleep(stage.setup().duration());
     outage.beginReturn();
     stage.cluster().start();
-    long errors = stage.inspector().total(Restarts::countsErrors) - errorsBefore;
-    stage.gauge("error replies").atMost(0).count(errors);
+    Set<String> kinds = new ConcurrentSkipListSet<>();
+    long errors =
+        stage
+                .inspector()
+                .total(
+                    series -> {
+                      if (countsErrors(series)) {
+                        kinds.add(series.substring(series.indexOf('{'), series.indexOf('}') + 1));
+                      }
+                      return countsErrors(series);
+                    })
+            - errorsBefore;
+    stage
+        .gauge("error replies")
+        .atMost(0)
+        .record((double) errors, errors == 0 ? "" : " among " + kinds);
   }
 
-  /** The Java client retries most errors unseen, so the nodes are asked how many they gave. */
+  /**
+   * The Java client retries most errors unseen, so the nodes are asked how many they gave. The load
+   * also cancels and updates tasks that have since been claimed or finished, and the fleet checks
+   * those refusals.
+   */
   private static boolean countsErrors(String series) {
-    return series.startsWith("viewq_request_duration_seconds_count")
+    boolean isPartOfTheLoad =
+        series.contains("outcome=\"task_unavailable\"")
+            && (series.contains("verb=\"cancel\"") || series.contains("verb=\"update\""));
+    return !isPartOfTheLoad
+        && series.startsWith("viewq_request_duration_seconds_count")
         && !series.contains("outcome=\"ok\"");
   }
 }

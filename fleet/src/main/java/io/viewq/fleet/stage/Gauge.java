@@ -40,7 +40,7 @@ public final class Gauge {
   }
 
   /** Takes a remark for the line of progress. */
-  void record(double value, String remark) {
+  public void record(double value, String remark) {
     values.add(value);
     progress.accept("  %s: %,.1f%s".formatted(name, value, remark));
   }
