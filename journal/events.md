@@ -80,6 +80,14 @@ Three nodes with 64 groups and heaps of 512 MiB, on a machine whose load was 60 
 
 Each page of all zones costs a barrier in every group, which is that last half core and the limit on small pages. Asking only the groups that have changed is the next step.
 
+### At full load
+
+At 30,000 operations a second, one reader got 85,000 to 94,000 events a second, and a waiting one had a p99 of 145 to 252 ms. At 4,000, on five nodes, `9a9b27ff` gave 137,000 to 174,000 and 11 to 20 ms.
+Nothing overlaps within a page, so its costs add up. In a profile the largest were the reader's own parsing, at about 2 µs an event, and the node's JSON, at about 1.3. A reader that follows the present also waits for the slowest of 64 barriers in each round.
+
+Two things changed. A time is formatted once for each millisecond, which was a fifth of the JSON. And half of a page's room goes by what each group gave last time, so the busiest needs no second round.
+**Their gain is not known.** The one later run at 4,000 gave 106,000 to 109,000 and 53 to 59 ms, while the machine's load was over 100.
+
 ## Tests
 
 `ModelTest` compares every time, history and event with the reference. `EventsTest` has expiry, lost histories and floods, `FeedsTest` waiting, and `ClusterFeedTest` slow and failing groups.

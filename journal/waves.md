@@ -49,7 +49,7 @@ Of what is left, 28% gives a task a row and index entries only for the change to
 ## Checks
 
 A model test compares a slow recall, with commands and reads between its steps, to a reference that cancels each task at once. Clients cannot see an operation's first entry, so the simulator's checker searches for one moment that explains its counts and its events.
-Neither has found a fault in the board so far. At commit 3de36c9e, seed 176 ends in a timeout, waiting for every replica to be ready in one full view; the cause is not known. The four planted bugs of waves have not yet been seen caught. Two checkers were at first wrong about a completion of many tasks: one took a refused one for done, and one did not know that a deferred one keeps its leases.
+Neither has found a fault in the board so far. At commit 3de36c9e, seed 176 ends in a timeout, waiting for every replica to be ready in one full view; the cause is not known. Two checkers were at first wrong about a completion of many tasks: one took a refused one for done, and one did not know that a deferred one keeps its leases.
 
 A disk of 64 MiB, filled with tasks of one byte and UUIDs for ids, drains by a recall and by claims while all its events are kept.
 
@@ -94,6 +94,9 @@ A release usually spares a task that its holder touches. That would make the fat
 
 The checker used to search for any moment that explained one operation, and the checks of writes and counts gave way whenever one might be running. Now the simulator hears where each began. One model follows every task through all of them, and
 tells the other checks exactly which events and counts are theirs. `LateCopyChecker` uses the same position, and exempts nothing.
+Of seeds 1 to 120, three catch a task that meets only its first operation, two a count that lags, and ten a claim of a recalled task.
+
+In fault runs, `LargeWaves` updates and recalls waves of 1,000 at once. Clients cannot see a first entry, so it has a zone of its own, where only two outcomes are possible. With a tag's counts made to lag, its first wave failed.
 
 ## At full load
 
@@ -105,4 +108,22 @@ Commit `2659c9d5` ran `--scenario recall` three times on a quiet machine: 50,000
 | Recall | 1,697; 1,805; 2,419 | 82; 86; 116 |
 
 The targets of 2 s and 50 ms are missed. With `--scenario steps` at `8b6b0acd` and a million tasks, the group's longest claim took 197 to 471 ms against a target of 100.
-Neither has been traced. Both run as jobs, so the share of the busiest group's thread that a job takes is the first suspect.
+
+## Where that time goes
+
+One node with one replica and no other load, on a busy machine; waves of 50,000 as above, three of each. An empty claim every 4 ms showed the longest wait. The first of each three includes compiling.
+
+| | update: CPU of applying, ms | its longest claim | recall: CPU | its longest claim |
+|---|---|---|---|---|
+| `9a9b27ff` | 691; 702; 664 | 72; 68; 75 | 423; 518; 434 | 32; 41; 41 |
+| `844ef5bb`: write-backs keep pace with entries. Rows are also carried across them, an unrelated change | 917; 695; 681 | 61; 29; 38 | 507; 421; 509 | 18; 25; 25 |
+| `f650cefa`: no index entries that are removed at once | 773; 415; 400 | 150; 19; 25 | 438; 375; 407 | 16; 13; 16 |
+
+The suspect had been the job's share of the thread, but a step takes only 6 to 10 µs, and its profile is flat. The long waits were write-backs. Slices begin at seven eighths of the cache, a job filled the last eighth first, and the rest was encoded at once.
+Now each entry past that mark encodes eight times what it has added. The profile had 74 samples in such forced write-backs, and then none.
+
+A task that left its run was entered in the offers and its lane only to be removed again, and a change of priority rewrote its entry in the tag's index. These two were removed together, and not timed apart.
+Cascades of 100,000 take 0.5 to 1.0 s of CPU in all three rows, with a longest claim of 19 to 70 ms.
+
+**Not shown:** that the targets now hold at 30,000 operations a second. The one run there, with the second row's change, lost four cores to the host: updates took 9.1 to 11.3 s, recalls 4.0 to 7.0 s, and claims' p99 was 300 to 1,644 ms.
+A wave needs 100 entries, each sent only after the last is applied, so whatever slows an entry counts a hundredfold. Smaller entries would make that worse, and so were not tried. The next step is to keep an updated task in its run.
