@@ -81,8 +81,7 @@ public final class HostedGroup {
     dispatcher.setRequeueLag(
         new RequeueLag(group, applying.holders(), node.directory()::map, node.clock()));
     node.directory().revocations().ifPresent(dispatcher::setRevocationSource);
-    this.toDispatcher =
-        new ToDispatcher(dispatcher, strand, thread, views, flushes, standing);
+    this.toDispatcher = new ToDispatcher(dispatcher, strand, thread, views, flushes, standing);
     this.replica = new ReplicaHost(group, replicaConfig, node, thread, toDispatcher);
   }
 
