@@ -67,6 +67,7 @@ final class NodeBackend implements Backend {
     this.feed =
         new ClusterFeed(
             prefix -> router.zones().groupsWithPrefix(prefix),
+            prefix -> router.zones().presentGroupsWithPrefix(prefix),
             group -> router.zones().childrenOf(group),
             router::submit,
             searches,

@@ -37,6 +37,7 @@ public final class ClusterFeed {
   final Executor loop;
   final LateParts lateParts;
   final IntFunction<List<Integer>> childrenOf;
+  final Function<String, List<Integer>> presentGroups;
 
   private final Function<String, List<Integer>> groupsWithPrefix;
   private final Set<FeedPage> pages = new LinkedHashSet<>();
@@ -48,17 +49,20 @@ public final class ClusterFeed {
    * Takes what it shares with the rest of the node.
    *
    * @param groupsWithPrefix returns the groups that may have zones with a prefix
+   * @param presentGroups returns those of them that such zones have not all left
    * @param childrenOf returns the groups that have been split off one, oldest first
    * @param memory for the events of all pages that wait for another group
    */
   public ClusterFeed(
       Function<String, List<Integer>> groupsWithPrefix,
+      Function<String, List<Integer>> presentGroups,
       IntFunction<List<Integer>> childrenOf,
       BiConsumer<ValidRequest, Caller> router,
       Budget memory,
       Clock clock,
       Executor loop) {
     this.groupsWithPrefix = groupsWithPrefix;
+    this.presentGroups = presentGroups;
     this.childrenOf = childrenOf;
     this.router = router;
     this.memory = memory;

@@ -17,6 +17,7 @@ import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -84,6 +85,7 @@ final class FeedPage {
   private final int limit;
   private final long waitEndMillis;
   private final List<Source> sources = new ArrayList<>();
+  private final Set<Integer> known = new HashSet<>();
   private final Gathered gathered;
 
   /** For the cursor. With {@code after=now}, a group has none until it has answered. */
@@ -123,7 +125,11 @@ final class FeedPage {
       places.putAll(given);
     }
     pastGone.putAll(places);
-    groups.forEach(group -> sources.add(new Source(group)));
+    Set<Integer> present = Set.copyOf(feed.presentGroups.apply(scope.name()));
+    groups.stream()
+        .filter(group -> present.contains(group) || leadsToUnbegun(group, present))
+        .forEach(group -> sources.add(new Source(group)));
+    known.addAll(groups);
     holdBackChildrenAmong(sources);
     sources.stream().filter(source -> source.state == State.BEHIND).forEach(this::takeLatePart);
     advance();
@@ -131,25 +137,36 @@ final class FeedPage {
 
   /** A page that is waiting must not miss the first events of a site that has just been added. */
   void addNewGroups(Function<String, List<Integer>> groupsWithPrefix) {
-    Set<Integer> asked = sources.stream().map(source -> source.group).collect(toSet());
+    int before = sources.size();
     for (int group : groupsWithPrefix.apply(scope.name())) {
-      if (!asked.contains(group)) {
+      if (known.add(group)) {
         places.putIfAbsent(group, Place.ORIGIN);
         pastGone.putIfAbsent(group, Place.ORIGIN);
         sources.add(new Source(group));
       }
     }
-    holdBackChildrenAmong(sources.subList(asked.size(), sources.size()));
+    holdBackChildrenAmong(sources.subList(before, sources.size()));
     sources.stream().filter(source -> source.childrenPassed > 0).forEach(this::beginChildrenOf);
+  }
+
+  /** A group that all the zones have left has no more events for a reader of all its children. */
+  private boolean leadsToUnbegun(int group, Set<Integer> present) {
+    return feed.childrenOf.apply(group).stream()
+        .anyMatch(
+            child ->
+                !isBegun(child) && (present.contains(child) || leadsToUnbegun(child, present)));
+  }
+
+  private boolean isBegun(int group) {
+    Place place = places.getOrDefault(group, Place.ORIGIN);
+    return !place.equals(Place.ORIGIN) && !place.equals(Place.OLDEST);
   }
 
   private void holdBackChildrenAmong(List<Source> added) {
     Set<Integer> children =
         sources.stream().flatMap(it -> feed.childrenOf.apply(it.group).stream()).collect(toSet());
     for (Source source : added) {
-      Place place = places.getOrDefault(source.group, Place.ORIGIN);
-      if (children.contains(source.group)
-          && (place.equals(Place.ORIGIN) || place.equals(Place.OLDEST))) {
+      if (children.contains(source.group) && !isBegun(source.group)) {
         source.state = State.BEHIND_PARENT;
       }
     }

@@ -44,6 +44,7 @@ class ClusterFeedTest {
     /** How many events it had at each of its splits. */
     final List<Integer> splitAt = new ArrayList<>();
 
+    boolean hasZones = true;
     int dropped;
     long delayMillis = 1;
     boolean refuses;
@@ -119,6 +120,7 @@ class ClusterFeedTest {
   private final ClusterFeed feed =
       new ClusterFeed(
           _ -> List.copyOf(groups.keySet()),
+          _ -> groups.keySet().stream().filter(group -> groups.get(group).hasZones).toList(),
           group -> groups.get(group).children,
           (request, caller) ->
               asked.add(new Asked(request.request().getReadEvents(), caller, nowMillis)),
@@ -315,6 +317,22 @@ class ClusterFeedTest {
     a.splitAt.add(0);
 
     assertThat(page(ReadEvents.newBuilder()).getUnavailableGroupsList()).containsExactly(0);
+  }
+
+  @Test
+  void aGroupThatAllTheZonesHaveLeftIsReadToItsSplitAndThenNotMissed() {
+    a.add(1, 0);
+    Group child = split(a);
+    a.hasZones = false;
+    EventPage first = page(ReadEvents.newBuilder());
+    a.refuses = true;
+    child.add(1, 7);
+
+    EventPage second = page(after(first.getNext()));
+
+    assertThat(first.getEventsList()).isEqualTo(a.events);
+    assertThat(second.getEventsList()).isEqualTo(child.events);
+    assertThat(second.getUnavailableGroupsList()).isEmpty();
   }
 
   private Group split(Group parent) {
