@@ -92,6 +92,7 @@ When you add an entry, list it here.
 - [Rolling upgrades](rolling-upgrades.md)
 - [Placing sequencers by load](placing-by-load.md)
 - [Splits: a design, not yet built](splits.md)
+- [Moving zones: ownership and operation](moving-zones.md)
 
 ### Tools
 
