@@ -16,6 +16,7 @@ When you add an entry, list it here.
 - [Leaving a sequencer that is late or slow](early-takeover.md)
 - [Scenarios for untidy failures](failover-scenarios.md)
 - [One judge of slow links, which compares them](comparing-links.md)
+- [Slow nodes, idle groups and backlogs under load](slow-nodes-under-load.md)
 - [A node's return, and its first flush](quiet-return.md)
 - [Why a cluster's first failover took three seconds](first-failover.md)
 - [The Java client: order, hedging and giving up](client-failover.md)

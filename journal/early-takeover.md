@@ -28,7 +28,7 @@ only the newest is echoed. The age of the newest answered heartbeat, sampled at 
 **A slow node is told.** It sees all its peers alike, or is asleep when it would matter. So heartbeats carry the verdict back. Without that it
 would take the first turn in the next search, which the others leave out.
 
-**Idle groups stay.** A group without an entry for 2 s keeps the 200 ms. Nobody waits, and a quiet cluster on a busy host changes no view.
+**Idle groups stay.** A group without an entry for 2 s keeps the 200 ms. Nobody waits, and a quiet cluster on a busy host changes no view. Later, [a request came to end that](slow-nodes-under-load.md#idle-groups).
 
 **Heartbeats go every 10 ms,** the detector's tick. The prototype's 5 ms and limit of 25 would save 5 to 10 ms, for twice the wake-ups of every idle node.
 

@@ -62,7 +62,7 @@ These are small fleets on a machine that other work kept busy, often at a load o
 | `steady-apart`, for 10 s | 2,000 | No view change; p99 50 ms |
 | `acceptance/gaps.py`, 1 and 8 s | 10 | At most 176 ms for Java, and 142 for Python |
 
-`flush-backlog` kills 150 ms after the freeze and only then looks for answers, so it cannot show less than that. Since early takeover, part of its backlog may be sent after the flush.
+`flush-backlog` kills 150 ms after the freeze and only then looks for answers, so it cannot show less than that. Since early takeover, part of its backlog may be sent after the flush. It was [redesigned](slow-nodes-under-load.md#a-backlog-that-is-really-in-flight).
 
 ## The feed under load
 
