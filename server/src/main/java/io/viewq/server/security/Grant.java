@@ -103,15 +103,21 @@ public record Grant(
       throws InvalidRequestException {
     Request request = valid.request();
     require(Permission.neededBy(request));
-    Request.Builder permitted = confine(request);
+    Request.Builder confined = confine(request);
+    if (confined == null && bearer == null) {
+      return valid;
+    }
+    Request.Builder permitted = confined == null ? request.toBuilder() : confined;
     if (bearer != null) {
       permitted.setBearer(bearer);
     }
     return new ValidRequest(permitted.build(), valid.fingerprint());
   }
 
-  /** The builder copies the request only at its first change. */
-  private Request.Builder confine(Request request) throws InvalidRequestException {
+  /**
+   * Returns null if the request may stay as it is. Each builder is a copy, which is slow to make.
+   */
+  private Request.@Nullable Builder confine(Request request) throws InvalidRequestException {
     if (request.hasSearch()) {
       Search.Builder search = request.getSearch().toBuilder();
       search.setZonePrefix(confinePrefix(search.getZonePrefix()));
@@ -128,7 +134,7 @@ public record Grant(
     }
     if (hasRoleWith(
         request.hasGetOperation() ? Permission.READ_ANY_WORKER : Permission.ACT_AS_ANY_WORKER)) {
-      return request.toBuilder();
+      return null;
     }
     Request.Builder confined = request.toBuilder().setActingAs(name);
     if (!hasRoleWith(Permission.READ_ANY_WORKER)) {
