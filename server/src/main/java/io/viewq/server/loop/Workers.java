@@ -1,5 +1,6 @@
 package io.viewq.server.loop;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.List;
@@ -13,7 +14,7 @@ public interface Workers {
   enum Haste {
     /** Nobody is waiting for it. */
     LEISURELY(MILLISECONDS.toNanos(20)),
-    URGENT(MILLISECONDS.toNanos(1));
+    URGENT(MICROSECONDS.toNanos(250));
 
     final long patienceNanos;
 
