@@ -28,14 +28,19 @@ public record Waits(int anyMillis, SortedMap<Integer, Integer> groupMillis) {
     if (groupMillis.size() > MOST_GROUPS) {
       anyMillis = Math.max(anyMillis, Collections.max(groupMillis.values()));
     }
-    int floorMillis = anyMillis;
-    SortedMap<Integer, Integer> longer = new TreeMap<>(groupMillis);
-    longer.values().removeIf(millis -> millis <= floorMillis);
-    groupMillis = Collections.unmodifiableSortedMap(longer);
+    groupMillis =
+        groupMillis.isEmpty() ? Collections.emptySortedMap() : longerThan(anyMillis, groupMillis);
   }
 
   public Waits(int anyMillis, Map<Integer, Integer> groupMillis) {
     this(anyMillis, new TreeMap<>(groupMillis));
+  }
+
+  private static SortedMap<Integer, Integer> longerThan(
+      int floorMillis, SortedMap<Integer, Integer> groupMillis) {
+    SortedMap<Integer, Integer> longer = new TreeMap<>(groupMillis);
+    longer.values().removeIf(millis -> millis <= floorMillis);
+    return Collections.unmodifiableSortedMap(longer);
   }
 
   public int millisOf(int group) {

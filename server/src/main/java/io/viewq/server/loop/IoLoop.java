@@ -1,6 +1,7 @@
 package io.viewq.server.loop;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
@@ -33,6 +34,7 @@ public final class IoLoop implements Scheduler, AutoCloseable {
   private final Agenda output = new Agenda();
   private final Queue<Runnable> forNextPass = new ConcurrentLinkedQueue<>();
   private final Progress passes = new Progress();
+  private final long madeNanos = System.nanoTime();
   private long sleepNanos = UNTIL_WOKEN;
   private Runnable afterWork = () -> {};
 
@@ -106,7 +108,7 @@ public final class IoLoop implements Scheduler, AutoCloseable {
 
   @Override
   public void every(long periodMillis, Runnable task) {
-    var _ = repeat(periodMillis, task);
+    new Periodic(MILLISECONDS.toNanos(periodMillis), guarded(task)).schedule();
   }
 
   /** Has the next pass begin by then, which is cheaper than a timer. For {@link #afterWork}. */
@@ -132,6 +134,31 @@ public final class IoLoop implements Scheduler, AutoCloseable {
       thread.start(); // Only the loop's own thread can free what it holds.
     }
     Threads.join(thread);
+  }
+
+  /** Runs on multiples of its period, so that an idle loop wakes once for all its timers. */
+  private final class Periodic implements Runnable {
+    private final long periodNanos;
+    private final Runnable task;
+
+    Periodic(long periodNanos, Runnable task) {
+      this.periodNanos = periodNanos;
+      this.task = task;
+    }
+
+    void schedule() {
+      var _ =
+          netty.schedule(
+              this, periodNanos - (System.nanoTime() - madeNanos) % periodNanos, NANOSECONDS);
+    }
+
+    @Override
+    public void run() {
+      task.run();
+      if (!netty.isShuttingDown()) {
+        schedule();
+      }
+    }
   }
 
   private void run() {
