@@ -63,11 +63,18 @@ record OperationId(String session, long seq) {
   /** Adds the request's key, by which a client can tell that the response is to its own request. */
   static Response echo(HttpRequest request, Response response) {
     String key = request.headers().get(HEADER);
-    boolean isFit =
-        key != null
-            && key.length() <= LONGEST_ECHO
-            && key.chars().allMatch(c -> c >= ' ' && c <= '~');
+    boolean isFit = key != null && key.length() <= LONGEST_ECHO && isPrintable(key);
     return isFit ? response.with("Idempotency-Key", key) : response;
+  }
+
+  private static boolean isPrintable(String key) {
+    for (int i = 0; i < key.length(); i++) {
+      char c = key.charAt(i);
+      if (c < ' ' || c > '~') {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static InvalidRequestException malformed() {
