@@ -62,6 +62,7 @@ When you add an entry, list it here.
 
 - [Thread layout](threads.md)
 - [Reading clients in rounds](read-rounds.md)
+- [The CPU of a request outside the state machine](request-path.md)
 - [The apply path](apply-path.md)
 - [Carrying busy rows across checkpoints](carried-rows.md)
 - [Writing back in slices](write-back-in-slices.md)

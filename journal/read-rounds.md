@@ -100,6 +100,8 @@ The median was over 5 ms, so the round is now 1 ms at any load. That has not bee
 
 ## What is left
 
+[A later entry](request-path.md) measures most of these steps, and changes the interval.
+
 The cost is per entry and per request, not per pass. From 550, reaching 341 takes 210 µs. These are estimates, and they overlap, so it needs nearly all of them:
 
 | step | µs |

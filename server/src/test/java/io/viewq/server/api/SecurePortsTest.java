@@ -41,6 +41,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
@@ -53,6 +54,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SecurePortsTest {
   private static final int MANY = 1_000;
+  private static final int MORE_THAN_A_SOCKET_HOLDS = 30_000;
   private static final Duration LONG = Duration.ofMinutes(1);
 
   private static Path home;
@@ -103,6 +105,30 @@ class SecurePortsTest {
     }
     assertThat(client.get("/v1/cluster", "Authorization: Bearer a.b.c").status()).isEqualTo(401);
     assertThat(node.backend.calls).isEmpty();
+  }
+
+  @Test
+  void answersStayWholeAndInOrderThoughTheSocketFillsAmidARecord() throws Exception {
+    open(MANY, LONG);
+    HttpSocket client = https();
+    Thread.ofVirtual()
+        .start(
+            new FutureTask<>(
+                () -> {
+                  for (int i = 0; i < MORE_THAN_A_SOCKET_HOLDS; i++) {
+                    client.send(HttpSocket.head("GET /live", "Idempotency-Key: " + longKey(i)));
+                  }
+                  return client;
+                }));
+    eventually(() -> node.gauge("viewq_client_buffered_bytes") > 60_000);
+
+    for (int i = 0; i < MORE_THAN_A_SOCKET_HOLDS; i++) {
+      assertThat(client.receive().headers()).containsEntry("Idempotency-Key", longKey(i));
+    }
+  }
+
+  private static String longKey(int number) {
+    return "k".repeat(240) + number;
   }
 
   @Test
