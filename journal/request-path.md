@@ -1,0 +1,80 @@
+# The CPU of a request outside the state machine
+
+## Problem
+
+On the warehouse load at 30,000 a second an operation took 600 µs of CPU over five nodes, and the aim was 335. Ordering, clients, the log and the small threads had 1.9 cores a node, and were to get 1.2.
+[Rounds of reads and small trims](read-rounds.md) had gained 7%. This time the counts came first.
+
+## Counts, and the floor
+
+One node of five, at 20,000 operations a second with rounds of 1 ms:
+
+| a second | counted | the least for such rounds |
+|---|---|---|
+| Passes of the ordering thread | 7,600 | 4,000: send, take appends, acknowledge, deliver |
+| Writes to peers, each a TLS record and a system call | 10,500 | 8,000 |
+| Syncs, each with about four sleeps | 2,000 | 1,000 |
+| Drains of a replica | 45,000 | About 30,000 |
+| Sleeps of the ordering, apply and client threads | 3,600; 2,200; 3,000 | 3,000; 2,000; 2,000 |
+
+Only the syncs were far from their floor. Rounds of 4 ms in place of 1 took just 16% off those four kinds of thread, so the rest is paid for each request and entry.
+A device has a connection of its own, and so a read, a write and two TLS records for each request. The kernel and BoringSSL alone take a third of the client threads for that, and a quarter of the ordering thread.
+Most of what remains is first touches of cold memory: a method that looks costly is often only the first to read an object, and its cost moves on when it is trimmed.
+
+## How it was measured
+
+Variants took turns every 230 ms, in a shuffled order, within one running cluster of five, for a minute. Each node added up its threads' `schedstat` and its writes' waits for each variant.
+That resolves about 1% of the ordering and client threads even at a load average of 90. The apply threads' figure wanders by 3% with the write-backs.
+Each row below is from one such run, at 18,000 or 20,000 a second. CPU is that of the ordering, apply, client and log threads. A wait is the node's own, plus half a round.
+
+## Pacing
+
+| variant | against | CPU | median wait | taken |
+|---|---|---|---|---|
+| No rounds | Rounds of 1 ms | +1% | −0.45 ms | |
+| Rounds of 1.6 ms | The same | −6% | +0.5 | **Yes**, from 3,000 requests a second |
+| Rounds of 2 ms | The same | −11%; −7%; −7% | +0.65; +0.45; +0.6 | |
+| 0.6 ms between the starts of syncs | The same | −4% | +0.15 | |
+| 1 ms between them | The same | −6%; −5% | +0.45; +0.5 | |
+| 0.8 ms between them (`SyncPace`) | Rounds of 1.6 ms | −3%; the log's −27% | +0.35 | **Yes** |
+| 0.4 ms between ordering passes | Rounds of 1 ms | −6% | +1.05 | |
+| No ordering pass during a sync | The same | −5% | +1.0 | |
+| Acknowledgements to two peers, or to all, wait for the next write to them | The same | −2%; −4% | +0.2; +0.3 | |
+| Replies wait for the next read | The same | −3% | +0.2 | |
+| Two followers hear only at ticks | Rounds of 1 ms; of 2 ms | −4%; −2% | +0.25; +0.5 | |
+| A second apply thread after 0.25 ms, not 1 | Rounds of 1.6 ms | 0% | −0.25 | **Yes** |
+
+The gains overlap: beside rounds and paced syncs, late acknowledgements saved 1%. Lazy followers would also leave a flush more to fetch.
+The guess had been that an ordering thread which is clocked by its syncs would win, as it does in a minimal queue. It made a quarter of the passes, and saved only 17% of that thread.
+
+## Less work
+
+| change | gain by itself |
+|---|---|
+| Small writes skip Netty's pipeline, with its three pooled buffers and two queues (`SocketWriter`) | Client threads −8%, ordering −5% |
+| A drain that follows only entries and acknowledgements reviews no status | Ordering −3% |
+| A follower that keeps up ticks every 50 ms | Ordering −2% |
+| A busy follower with parked claims applies once a tick. A task reaches such a claim up to 10 ms later | Apply −7% in one run, with larger batches, and −1% in another |
+| No pipeline for a session with one write in flight | Nothing measurable. It had 2% of the bytes allocated |
+| A ping is answered within its read | Nothing |
+| Peers' messages are decoded from an array, and a token copies its request once | Not switched. They had 0.9% and 0.3% of a node's profile |
+
+## HTTP
+
+At 12,000 a second from 10,000 devices, before these changes, the client threads had 20% of a node. Parsing the head took 1.6%, reading JSON 1.1% and writing it 0.7%.
+So the codecs are not the cost. Plain devices ask any node, so four requests in five take two more hops and make an entry of their own: ordering took 0.53 cores, against 0.43 for 15,000 a second from Java devices.
+
+## An idle node
+
+With 64 groups and without the compiler's threads it takes about 0.10 cores, on a busy machine, and the aim is 0.05. Ordering has a third of that, and the heartbeats a quarter.
+
+## What is left
+
+| step | share of a node | why not yet |
+|---|---|---|
+| Waiting Java clients ping half as often | About 1.5%, by counts | A device whose address changes would notice it half a second later |
+| Generated codecs | About 2%. Protobuf had 5% of the busiest node | Android needs the lite classes, and the node shares them |
+| One frame for all groups' acknowledgements | Under 1% | They already share a write, and decoding them has 0.3% |
+| A plain write skips its first visit to the apply thread | Under 2% | Most of the visit's 3.3% is encoding, and reading rows that applying then finds warm |
+| No timer for each request | 0.3% | |
+| Reads skip Netty's TLS handler | Under 1% | It also answers alerts and key updates |
