@@ -30,3 +30,11 @@ The restore stops if a group's own row lists other splits than the manifest gave
 
 The audit puts a group's answers in the order of their positions, and parent and child use the same positions after a split. It now sorts exchanges by the group in which their zone *ends*:
 zones that end together have always been together. That gives up only the comparison of two zones from before they were parted.
+
+| run | faults | exchanges | violations |
+|---|---|---|---|
+| `--splits`, 3 minutes | 41 | 92,138 | None |
+| `--splits --moves --secure`, 6 minutes, 21 splits | 78 | 204,748 | 31 results were replayed just after their window should have closed |
+
+Those 31 were all in one group and its descendants, so the splits were suspected. But the stored anchors showed children that had seen no restart within 20 ms of their parents.
+The time was lost in [restarts of all nodes](downtime.md#what-is-left), and a scenario without splits does the same.

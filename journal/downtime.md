@@ -38,3 +38,7 @@ With a temporary check, 218 of 3,000 seeds lost over 900 ms somewhere. In the tw
 most replicas met wrong clocks, lost disks or a reading that lagged by seconds, so that fewer than a
 majority were right. Taking a higher reading would recover most of that, at the price that two wrong clocks could
 end a window early. A late replay harms nobody and an early refusal does, so the majority stays.
+
+Small losses also add up. In a fault run on an overloaded machine, with six restarts of all nodes in 390 s, the groups' anchors moved by 0.6 to 1.3 s, and 31 retries were replayed just past the 2 s.
+A follower's anchor lacks the time that the sequencer's word was on its way, and its report lacks its own way back. The former sequencer's reading has neither loss when it leads the flush, but it is outvoted.
+Taking the highest reading that comes from a machine's uptime would mend that for restarts without a reboot. It was not built: reports would need a flag, and one wrong uptime could then end windows early.

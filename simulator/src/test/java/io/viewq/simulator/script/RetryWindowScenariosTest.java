@@ -142,6 +142,24 @@ final class RetryWindowScenariosTest extends DeviceStory {
     assertThat(story.stateOf("y", A)).isEqualTo(TaskState.READY);
   }
 
+  @ExpectedToFail(
+      value = "each restart loses the time that the clocks' readings were on their way",
+      withExceptions = AssertionError.class)
+  @Test
+  void afterManyRestartsOfEveryProcessOverSlowLinks() {
+    story.dismissCheckers();
+    story.lengthen(Duration.ofMillis(200));
+    for (int restart = 0; restart < 6; restart++) {
+      story.crash(ALL);
+      story.start(ALL);
+      story.awaitView(ALL);
+    }
+    runTo(claimedAt.plus(Duration.parse("PT10M2.1S")));
+
+    assertThat(story.resend(claim, A).getFailure().getCode())
+        .isEqualTo(ErrorCode.OPERATION_EXPIRED);
+  }
+
   /** The new epoch has lasted too short a time for any replica's timers to have run. */
   @Test
   void afterAColdStartThatCameRightAfterAFailover() {
