@@ -1,6 +1,7 @@
 package io.viewq.dispatch.events;
 
 import com.google.protobuf.ByteString;
+import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.protocol.wire.Event;
@@ -22,9 +23,6 @@ final class Block {
 
   /** Reading one event reads its whole block, so the event that reaches this size is the last. */
   private static final int FULL_BYTES = 16 << 10;
-
-  /** Room for the lengths of two columns. */
-  private static final int LENGTHS_BYTES = 20;
 
   private static final int KIND = 0xF;
   private static final int HAS_WORKER = 1 << 4;
@@ -79,7 +77,7 @@ final class Block {
       addName(change.worker());
       addName(other);
       addName(change.tag());
-      texts.text(change.task());
+      change.task().copySecondText(texts);
       if (change.lock() != null) {
         texts.text(change.lock());
       }
@@ -97,10 +95,17 @@ final class Block {
 
     /** Returns the block as it is so far. */
     byte[] encode() {
-      RowWriter out = new RowWriter(numbers.size() + names.size() + texts.size() + LENGTHS_BYTES);
+      RowWriter out =
+          new RowWriter(
+              RowWriter.sizeOf(numbers.size())
+                  + numbers.size()
+                  + RowWriter.sizeOf(names.size())
+                  + names.size()
+                  + texts.size());
       out.unsigned(numbers.size()).raw(numbers.array(), 0, numbers.size());
       out.unsigned(names.size()).raw(names.array(), 0, names.size());
-      return out.raw(texts.array(), 0, texts.size()).finish();
+      out.raw(texts.array(), 0, texts.size());
+      return out.size() == out.array().length ? out.array() : out.finish();
     }
 
     /** Returns a reader that is valid until the next change. */
@@ -203,7 +208,7 @@ final class Block {
     /** Returns the present event. It can be called once for each. */
     Change change() {
       hasUnreadTexts = false;
-      String task = texts.text();
+      Key task = Key.of(/* tag= */ 0, zone, texts);
       String lock = has(HAS_LOCK) ? texts.text() : null;
       String reason = has(HAS_REASON) ? texts.text() : null;
       ByteString result = has(HAS_RESULT) ? texts.bytes() : null;

@@ -1,6 +1,7 @@
 package io.viewq.dispatch.events;
 
 import com.google.protobuf.ByteString;
+import io.viewq.dispatch.store.Key;
 import io.viewq.protocol.wire.Event;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param atMillis by the group's wall clock
  * @param previous the number of the task's event before this one, or 0
+ * @param task has the zone and the id
  * @param result one that is small enough to be kept in the event
  * @param resultPlace where {@link LargeResults} has a larger one, or 0
  */
@@ -20,7 +22,7 @@ public record Change(
     long previous,
     String zone,
     String queue,
-    String task,
+    Key task,
     int attempt,
     @Nullable String worker,
     @Nullable String by,
@@ -45,7 +47,7 @@ public record Change(
             .setPosition(position)
             .setZone(zone)
             .setQueue(queue)
-            .setTask(task)
+            .setTask(task.secondText())
             .setAttempt(attempt);
     if (worker != null) {
       event.setWorker(worker);
@@ -65,7 +67,7 @@ public record Change(
     if (result != null) {
       event.setResult(result);
     } else if (resultPlace != 0) {
-      event.setResult(largeResults.read(zone, task, resultPlace));
+      event.setResult(largeResults.read(zone, task.secondText(), resultPlace));
     }
     return event.build();
   }

@@ -2,7 +2,6 @@ package io.viewq.dispatch.sessions;
 
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
-import java.util.List;
 
 /**
  * The newest end of the list of a session's results that each raised its highest SEQ. Along that
@@ -35,14 +34,16 @@ final class Chain {
     return newestSeq;
   }
 
-  /** Returns what the next result must point at, newest first. */
-  List<Link> nextLinks() {
-    return isMilestoneNext()
-        ? List.of(newest(), milestones.newest(), milestones.nextJump())
-        : List.of(newest());
+  /** Writes the list of what the next result must point at, newest first. */
+  void writeNextLinks(long seq, long millis, RowWriter out) {
+    newest().writeBefore(seq, millis, out.unsigned(isMilestoneNext() ? 3 : 1));
+    if (isMilestoneNext()) {
+      milestones.newest().writeBefore(seq, millis, out);
+      milestones.nextJump().writeBefore(seq, millis, out);
+    }
   }
 
-  /** Adds a result that has the {@link #nextLinks}. */
+  /** Adds a result that has the links of {@link #writeNextLinks}. */
   void add(long seq, long millis, long address) {
     if (isMilestoneNext()) {
       milestones.add(seq, millis, address);

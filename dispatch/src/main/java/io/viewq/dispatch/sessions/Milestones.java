@@ -53,8 +53,8 @@ final class Milestones {
 
   void write(RowWriter out) {
     out.unsigned(links);
-    for (int back = links - 1; back >= 0; back--) {
-      fromEnd(back).write(out);
+    for (int at = 0; at < links * FIELDS; at++) {
+      out.unsigned(path[at]);
     }
   }
 

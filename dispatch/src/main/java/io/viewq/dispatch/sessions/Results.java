@@ -54,10 +54,10 @@ final class Results {
   void add(Session session, long seq, @Nullable Applied applied, long nowMillis) {
     Chain chain = session.chain;
     if (seq > session.highestSeq()) {
-      writeLinks(chain.nextLinks(), seq, nowMillis);
+      chain.writeNextLinks(seq, nowMillis, out);
       chain.add(seq, nowMillis, append(applied, nowMillis));
     } else {
-      writeLinks(List.of(), seq, nowMillis);
+      out.unsigned(0); // It has no links.
       long address = append(applied, nowMillis);
       stragglers.put(name(session, seq), new RecentIndex.Entry(nowMillis, address));
       session.highestStraggler = Math.max(session.highestStraggler, seq);
@@ -82,13 +82,6 @@ final class Results {
       link = decision.furthestTowards(seq);
     }
     return null;
-  }
-
-  private void writeLinks(List<Link> links, long seq, long nowMillis) {
-    out.unsigned(links.size());
-    for (int i = 0; i < links.size(); i++) {
-      links.get(i).writeBefore(seq, nowMillis, out);
-    }
   }
 
   /**
@@ -133,7 +126,7 @@ final class Results {
     return key -> key.text(sessionName).number(seq);
   }
 
-  /** One record of the log. Its links are in the order of {@link Chain#nextLinks}. */
+  /** One record of the log. Its links are in the order of {@link Chain#writeNextLinks}. */
   private record Decision(List<Link> links, Verdict verdict) {
     /** Returns the oldest link that does not pass the SEQ, or else the one to the result before. */
     Link furthestTowards(long seq) {

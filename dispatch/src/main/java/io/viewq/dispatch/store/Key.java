@@ -23,6 +23,7 @@ public final class Key implements Comparable<Key> {
   /** Ends a text. UTF-8 never has it. */
   private static final byte END = (byte) 0xFF;
 
+  private static final long HIGH_BITS = 0x8080808080808080L;
   private static final int USUAL_BYTES = 16;
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
   static final VarHandle WORDS =
@@ -52,12 +53,41 @@ public final class Key implements Comparable<Key> {
 
   /** Returns the key with a tag and two texts. */
   public static Key of(int tag, String first, String second) {
-    byte[] one = first.getBytes(UTF_8);
-    byte[] other = second.getBytes(UTF_8);
-    byte[] bytes = new byte[one.length + other.length + 3];
+    byte[] utf8 = second.getBytes(UTF_8);
+    Key key = withRoomFor(tag, first, utf8.length);
+    System.arraycopy(utf8, 0, key.bytes, key.length - 1 - utf8.length, utf8.length);
+    return key;
+  }
+
+  /** The same, with the second text read from a row, and not decoded. */
+  public static Key of(int tag, String first, RowReader second) {
+    int length = second.upTo(second.remaining()) - 1;
+    if (length < 0) {
+      throw RowReader.malformed("a field is missing");
+    }
+    Key key = withRoomFor(tag, first, length);
+    second.raw(key.bytes, key.length - 1 - length, length);
+    return key;
+  }
+
+  private static Key withRoomFor(int tag, String first, int secondLength) {
+    byte[] utf8 = first.getBytes(UTF_8);
+    byte[] bytes = new byte[utf8.length + secondLength + 3];
     bytes[0] = (byte) tag;
-    putText(other, bytes, putText(one, bytes, 1));
+    putText(utf8, bytes, 1);
+    bytes[bytes.length - 1] = END;
     return new Key(bytes);
+  }
+
+  /** Returns the second text of a key that was made {@link #of} two. */
+  public String secondText() {
+    return fields().skipText().text();
+  }
+
+  /** Appends that text to a row, and returns the row's writer. */
+  public RowWriter copySecondText(RowWriter out) {
+    int start = fields().skipText().offset;
+    return out.text(bytes, start, length - 1 - start);
   }
 
   /** Returns where the next field begins. */
@@ -211,17 +241,16 @@ public final class Key implements Comparable<Key> {
       return new String(bytes, start, skipText().offset - 1 - start, UTF_8);
     }
 
-    /** Appends the text to a row without decoding it, and returns the row's writer. */
-    public RowWriter copyText(RowWriter out) {
-      int start = offset;
-      return out.text(bytes, start, skipText().offset - 1 - start);
-    }
-
     public Reader skipText() {
-      while (bytes[offset] != END) {
-        offset++;
+      int at = offset;
+      // Passes eight bytes at a time while they are ASCII.
+      while (at + Long.BYTES <= bytes.length && ((long) WORDS.get(bytes, at) & HIGH_BITS) == 0) {
+        at += Long.BYTES;
       }
-      offset++;
+      while (bytes[at] != END) {
+        at++;
+      }
+      offset = at + 1;
       return this;
     }
   }

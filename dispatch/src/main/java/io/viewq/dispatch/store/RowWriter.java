@@ -3,6 +3,7 @@ package io.viewq.dispatch.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,11 @@ public final class RowWriter {
     target[at] = (byte) rest;
     size = at + 1;
     return this;
+  }
+
+  /** Returns how many bytes {@link #unsigned} appends. */
+  public static int sizeOf(long value) {
+    return CodedOutputStream.computeUInt64SizeNoTag(value);
   }
 
   /** Appends any long; those from -64 to 63 take one byte. */

@@ -102,7 +102,7 @@ record Command(
       boolean isSurelyFree =
           given.id() == null || tables.recentKeys().isNoneSince(enqueue.freeAtTicket(), key);
       Result.Added.Entry entry =
-          isSurelyFree ? Result.Added.Entry.created(id) : lookUp(id, key, given, enqueue);
+          isSurelyFree ? Result.Added.Entry.created(key) : lookUp(key, given, enqueue);
       if (entry.isCreated()) {
         queue = queue != null ? queue : tables.queues().findOrCreate(zone, enqueue.queue());
         create(
@@ -117,10 +117,9 @@ record Command(
   }
 
   /** Returns the answer for a task whose id may be taken. */
-  private Result.Added.Entry lookUp(
-      String id, Key key, Instruction.Add.Entry given, Instruction.Add enqueue) {
+  private Result.Added.Entry lookUp(Key key, Instruction.Add.Entry given, Instruction.Add enqueue) {
     if (!version.isAtLeast(LogVersion.V4)) {
-      return new Result.Added.Entry(id, !tables.isTaken(key, nowMillis), null, false);
+      return new Result.Added.Entry(key, !tables.isTaken(key, nowMillis), null, false);
     }
     long sinceTicket = tables.recentKeys().trusted(enqueue.freeAtTicket());
     Task live = tables.peek(key, sinceTicket);
@@ -131,12 +130,12 @@ record Command(
       boolean isAlike =
           Objects.equals(live.lock, given.lock())
               && new Likeness(tables, version).isLike(live, given.payload());
-      return new Result.Added.Entry(id, false, tables.states().of(live), !isAlike);
+      return new Result.Added.Entry(key, false, tables.states().of(live), !isAlike);
     }
     TaskState end = tables.finished().stateOf(key, sinceTicket, nowMillis);
     return end == null || (end == TaskState.CANCELLED && enqueue.reopensCancelled())
-        ? Result.Added.Entry.created(id)
-        : new Result.Added.Entry(id, false, end, false);
+        ? Result.Added.Entry.created(key)
+        : new Result.Added.Entry(key, false, end, false);
   }
 
   private void create(

@@ -33,7 +33,7 @@ record Forgetting(Tables tables) {
 
   /** Returns the group time at which {@link #forgetSome} will have work. */
   long nextMillis() {
-    IndexEntry alarm = tables.indexes().first(tables.queues().idleAlarms);
+    IndexEntry alarm = tables.queues().idleAlarms.first();
     return alarm == null
         ? Long.MAX_VALUE
         : alarm.rank().value() - tables.ledger().countedDowntimeMillis;
@@ -44,9 +44,8 @@ record Forgetting(Tables tables) {
     for (int left = Timers.ALARMS_PER_RUN; left > 0 && nextMillis() <= nowMillis; left--) {
       tables.room().make();
       IndexEntry alarm =
-          Linked.row(
-              tables.indexes().first(tables.queues().idleAlarms), tables.queues().idleAlarms);
-      tables.indexes().remove(tables.queues().idleAlarms, alarm.rank());
+          Linked.row(tables.queues().idleAlarms.first(), tables.queues().idleAlarms.key);
+      tables.queues().idleAlarms.remove(alarm.rank());
       if (Keys.isOfTag(alarm.target())) {
         answerForTag(alarm, nowMillis);
       } else {
@@ -87,7 +86,7 @@ record Forgetting(Tables tables) {
   private void setAlarm(Key row, long number, Idleness idleness) {
     if (!idleness.hasAlarm) {
       idleness.hasAlarm = true;
-      tables.indexes().add(tables.queues().idleAlarms, Rank.of(dueMillis(idleness), number), row);
+      tables.queues().idleAlarms.add(Rank.of(dueMillis(idleness), number), row);
     }
   }
 

@@ -1,7 +1,6 @@
 package io.viewq.dispatch.tasks;
 
 import io.viewq.dispatch.events.EventLog;
-import io.viewq.dispatch.store.Key;
 
 /**
  * The zones of forgotten queues, for as long as events of those queues may be kept. Events have no
@@ -11,14 +10,14 @@ import io.viewq.dispatch.store.Key;
  * dropped only by a timer message, which says where its sender's events begin.
  */
 final class FormerZones {
-  /** Built once, since it is looked at after every entry. */
-  private final Key byEvent = Keys.formerZonesByEvent();
+  private final WatchedIndex byEvent;
 
   private final Indexes indexes;
   private final EventLog log;
   private final HeapRoom room;
 
   FormerZones(Indexes indexes, EventLog log, HeapRoom room) {
+    this.byEvent = new WatchedIndex(Keys.formerZonesByEvent(), indexes);
     this.indexes = indexes;
     this.log = log;
     this.room = room;
@@ -31,7 +30,7 @@ final class FormerZones {
       indexes.remove(Keys.formerZones(), former.rank());
     }
     indexes.add(Keys.formerZones(), rank(forgotten.zone, forgotten.number), forgotten.key);
-    indexes.add(byEvent, Rank.of(log.end(), forgotten.number), forgotten.key);
+    byEvent.add(Rank.of(log.end(), forgotten.number), forgotten.key);
   }
 
   /** Whether this replica has dropped all the events of some forgotten queue. */
@@ -42,8 +41,8 @@ final class FormerZones {
   /** Drops a bounded number of the queues whose events all came before that one. */
   void dropSome(long firstKeptEvent) {
     for (int left = Timers.ALARMS_PER_RUN; left > 0 && hasAnyBefore(firstKeptEvent); left--) {
-      IndexEntry oldest = Linked.row(indexes.first(byEvent), byEvent);
-      indexes.remove(byEvent, oldest.rank());
+      IndexEntry oldest = Linked.row(byEvent.first(), byEvent.key);
+      byEvent.remove(oldest.rank());
       Rank rank = rank(zoneOf(oldest), oldest.rank().ticket());
       if (indexes.contains(Keys.formerZones(), rank)) {
         indexes.remove(Keys.formerZones(), rank);
@@ -53,7 +52,7 @@ final class FormerZones {
   }
 
   private boolean hasAnyBefore(long event) {
-    IndexEntry oldest = indexes.first(byEvent);
+    IndexEntry oldest = byEvent.first();
     return oldest != null && oldest.rank().value() <= event;
   }
 

@@ -1,6 +1,7 @@
 package io.viewq.dispatch.tasks;
 
 import com.google.protobuf.ByteString;
+import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.protocol.wire.ClaimedTask;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param enqueuedAtMillis 0 for a task from before release 0.3.0
  */
 record Grant(
-    String id,
+    Key key,
     String queue,
     ByteString payload,
     long priority,
@@ -35,7 +36,7 @@ record Grant(
   ClaimedTask message() {
     ClaimedTask.Builder claim =
         ClaimedTask.newBuilder()
-            .setId(id)
+            .setId(key.secondText())
             .setQueue(queue)
             .setPayload(payload)
             .setPriority(priority)
@@ -52,7 +53,7 @@ record Grant(
   }
 
   void write(RowWriter out, boolean isExtended) {
-    out.text(id)
+    key.copySecondText(out)
         .text(queue)
         .bytes(payload)
         .signed(priority)
@@ -72,7 +73,7 @@ record Grant(
   }
 
   static Grant read(RowReader in, boolean isExtended) {
-    String id = in.text();
+    Key key = StoredResult.readId(in);
     String queue = in.text();
     ByteString payload = in.bytes();
     long priority = in.signed();
@@ -82,7 +83,7 @@ record Grant(
     String lock = in.optionalText();
     int bits = isExtended ? in.upTo(ALL_BITS) : 0;
     return new Grant(
-        id,
+        key,
         queue,
         payload,
         priority,

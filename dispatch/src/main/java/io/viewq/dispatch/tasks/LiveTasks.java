@@ -153,7 +153,7 @@ final class LiveTasks {
   /** Returns a held task as its holder sees it. */
   Grant asGrant(Task task, long nowMillis) {
     return new Grant(
-        task.id(),
+        task.key,
         task.queue,
         payload(task),
         task.priority,

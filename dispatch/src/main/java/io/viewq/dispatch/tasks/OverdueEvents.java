@@ -1,6 +1,5 @@
 package io.viewq.dispatch.tasks;
 
-import io.viewq.dispatch.store.Key;
 import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.TaskState;
 import java.util.List;
@@ -16,10 +15,8 @@ import java.util.List;
 record OverdueEvents(Tables tables) {
   static final int EVENTS_PER_RUN = 1_000;
 
-  private static final Key UNRECORDED = Keys.unrecordedOverdue();
-
   boolean areWaiting() {
-    return tables.indexes().first(UNRECORDED) != null;
+    return unrecorded().first() != null;
   }
 
   /** Must come before the queue passes the lease of its alarm. */
@@ -27,10 +24,11 @@ record OverdueEvents(Tables tables) {
     if (!tables.events().isRecording()) {
       return;
     }
-    IndexEntry waiting = tables.indexes().ceiling(UNRECORDED, Rank.startOfQueue(queue.number));
+    IndexEntry waiting =
+        tables.indexes().ceiling(unrecorded().key, Rank.startOfQueue(queue.number));
     if (waiting == null || waiting.rank().queue() != queue.number) {
       Rank first = Linked.row(tables.leases().next(queue), queue.key).rank();
-      tables.indexes().add(UNRECORDED, first.inQueue(queue.number), queue.key);
+      unrecorded().add(first.inQueue(queue.number), queue.key);
     }
   }
 
@@ -38,9 +36,9 @@ record OverdueEvents(Tables tables) {
   void recordSome(Lifecycle lifecycle, long nowMillis) {
     for (int left = EVENTS_PER_RUN; left > 0 && areWaiting(); left--) {
       tables.room().make();
-      IndexEntry waiting = Linked.row(tables.indexes().first(UNRECORDED), UNRECORDED);
+      IndexEntry waiting = Linked.row(unrecorded().first(), unrecorded().key);
       TaskQueue queue = tables.queues().get(waiting.target());
-      tables.indexes().remove(UNRECORDED, waiting.rank());
+      unrecorded().remove(waiting.rank());
       List<IndexEntry> leases =
           tables.states().list(queue, TaskState.OVERDUE, waiting.rank().inQueue(0), 2);
       if (!leases.isEmpty()) {
@@ -49,9 +47,13 @@ record OverdueEvents(Tables tables) {
         recordIfOwed(task, nowMillis);
       }
       if (leases.size() > 1) {
-        tables.indexes().add(UNRECORDED, leases.getLast().rank().inQueue(queue.number), queue.key);
+        unrecorded().add(leases.getLast().rank().inQueue(queue.number), queue.key);
       }
     }
+  }
+
+  private WatchedIndex unrecorded() {
+    return tables.queues().unrecordedOverdue;
   }
 
   /** Must come before any change of a task that may be held. */

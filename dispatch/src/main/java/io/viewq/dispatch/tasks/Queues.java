@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * {@linkplain Forgetting forgotten}.
  */
 final class Queues {
-  /** Built once, since it is looked at after every entry. */
-  final Key idleAlarms = Keys.idleAlarms();
+  final WatchedIndex idleAlarms;
+  final WatchedIndex unrecordedOverdue;
 
   private final Rows<TaskQueue> rows;
   private final Indexes indexes;
@@ -25,6 +25,8 @@ final class Queues {
 
   Queues(RowCache cache, Indexes indexes, Ledger ledger) {
     this.rows = cache.rows(Table.ROWS, TaskQueue.CODEC).carriedUnder(Keys.CARRIED_QUEUES);
+    this.idleAlarms = new WatchedIndex(Keys.idleAlarms(), indexes);
+    this.unrecordedOverdue = new WatchedIndex(Keys.unrecordedOverdue(), indexes);
     this.indexes = indexes;
     this.ledger = ledger;
   }

@@ -1,5 +1,6 @@
 package io.viewq.dispatch.tasks;
 
+import io.viewq.dispatch.store.Key;
 import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.Claims;
 import io.viewq.protocol.wire.Completed;
@@ -30,13 +31,14 @@ public sealed interface Result {
      *
      * @param state that of the task which has the id already; {@link LogVersion#V3} gives none
      */
-    record Entry(String id, boolean isCreated, @Nullable TaskState state, boolean isConflict) {
-      static Entry created(String id) {
-        return new Entry(id, true, null, false);
+    record Entry(Key key, boolean isCreated, @Nullable TaskState state, boolean isConflict) {
+      static Entry created(Key key) {
+        return new Entry(key, true, null, false);
       }
 
       private EnqueuedTask.Builder message() {
-        EnqueuedTask.Builder task = EnqueuedTask.newBuilder().setId(id).setCreated(isCreated);
+        EnqueuedTask.Builder task =
+            EnqueuedTask.newBuilder().setId(key.secondText()).setCreated(isCreated);
         return state == null ? task : task.setState(state).setConflict(isConflict);
       }
     }

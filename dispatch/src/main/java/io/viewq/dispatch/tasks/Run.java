@@ -59,6 +59,9 @@ final class Run {
   /** Not stored: whether it has got a task since the last write-back. */
   boolean hasGrown;
 
+  /** Not stored: the {@link TaskQueue#openRuns} that it was put in, until it is closed. */
+  @Nullable Run @Nullable [] openAmong;
+
   /**
    * The header, and each task: its rank as a step from the last, its id, its lock and its details.
    */
@@ -111,13 +114,7 @@ final class Run {
     out.unsigned(task.dueMillis - lastReadyMillis).unsigned(task.ticket - lastTicket);
     lastReadyMillis = task.dueMillis;
     lastTicket = task.ticket;
-    task.key
-        .fields()
-        .skipText()
-        .copyText(out)
-        .optionalText(task.lock)
-        .unsigned(details.size())
-        .take(details);
+    task.key.copySecondText(out).optionalText(task.lock).unsigned(details.size()).take(details);
     int end = length + out.size();
     if (end > bytes.length) {
       bytes = Arrays.copyOf(bytes, 2 * end);
@@ -125,6 +122,11 @@ final class Run {
     System.arraycopy(out.array(), 0, bytes, length, out.size());
     out.clear();
     length = end;
+  }
+
+  /** Makes room for about as much as another run has. */
+  void expectAsMuchAs(Run other) {
+    bytes = Arrays.copyOf(bytes, Math.max(length, other.length + other.length / 8));
   }
 
   /** Gives back the room for further tasks. */
@@ -175,7 +177,7 @@ final class Run {
   /** Returns a new object at each call. */
   Task task(int slot) {
     RowReader in = reader(slot);
-    Task task = new Task(Keys.task(zone, in.text()), zone, queue);
+    Task task = new Task(Key.of(Keys.TASK, zone, in), zone, queue);
     task.lock = in.optionalText();
     TaskCodec.readDetails(task, in.part());
     task.priority = start.value();

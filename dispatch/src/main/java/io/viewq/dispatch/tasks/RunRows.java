@@ -57,7 +57,10 @@ final class RunRows implements HashIndex.Blocks {
 
   /** Returns the run that a task of that queue and priority could join. */
   @Nullable Run open(TaskQueue queue, long priority) {
-    return open.get(new QueuePriority(queue.number, priority));
+    Run run = queue.openRuns[cellOf(priority, queue.openRuns)];
+    return run != null && run.start.value() == priority
+        ? run
+        : open.get(new QueuePriority(queue.number, priority));
   }
 
   /** Begins an open run for the task, in place of the last. */
@@ -69,9 +72,13 @@ final class RunRows implements HashIndex.Blocks {
     queue.firstRun = null;
     Run full = open.put(new QueuePriority(queue.number, task.priority), run);
     if (full != null) {
+      close(full);
+      run.expectAsMuchAs(full);
       full.seal();
       runs.putAway(full.key, full);
     }
+    run.openAmong = queue.openRuns;
+    queue.openRuns[cellOf(task.priority, queue.openRuns)] = run;
     return run;
   }
 
@@ -142,6 +149,7 @@ final class RunRows implements HashIndex.Blocks {
       return;
     }
     open.remove(new QueuePriority(queue.number, run.start.value()), run);
+    close(run);
     indexes.remove(queue.runsIndex, run.start);
     queue.firstRun = null;
     numbers.remove(run.number);
@@ -163,6 +171,7 @@ final class RunRows implements HashIndex.Blocks {
       shrunk.append(run.task(Long.numberOfTrailingZeros(left)), out, details);
     }
     open.remove(new QueuePriority(queue.number, run.start.value()), run);
+    close(run);
     shrunk.hasGrown = false;
     runs.putAway(run.key, shrunk);
     gaps.delete(run.gapsKey);
@@ -198,15 +207,30 @@ final class RunRows implements HashIndex.Blocks {
     return keys;
   }
 
+  /** Must hear of each run that leaves {@link #open}. */
+  private static void close(Run run) {
+    @Nullable Run[] among = run.openAmong;
+    if (among != null && run.equals(among[cellOf(run.start.value(), among)])) {
+      among[cellOf(run.start.value(), among)] = null;
+    }
+    run.openAmong = null;
+  }
+
+  private static int cellOf(long priority, @Nullable Run[] among) {
+    return (int) priority & (among.length - 1);
+  }
+
   /** Lets no run grow any more. Must come before any is written. */
   void closeAll() {
+    open.values().forEach(RunRows::close);
     open = new HashMap<>();
   }
 
   /** Must come before each write-back of the cache. */
   void flush(boolean isCarrying) {
     if (isCarrying) {
-      open.values().removeIf(run -> !run.isWorthCarrying());
+      open.values().stream().filter(run -> !run.isWorthCarrying()).forEach(RunRows::close);
+      open.values().removeIf(run -> run.openAmong == null);
     } else {
       closeAll();
     }

@@ -1,6 +1,7 @@
 package io.viewq.dispatch.tasks;
 
 import com.google.protobuf.ByteString;
+import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.group.Invariant;
@@ -75,19 +76,25 @@ public final class StoredResult {
 
   private static void write(Result.Added.Entry task, RowWriter out) {
     int state = task.state() == null ? 0 : task.state().getNumber();
-    out.text(task.id())
+    task.key()
+        .copySecondText(out)
         .unsigned(
             (state << STATE_SHIFT)
                 | (task.isConflict() ? CONFLICT : 0)
                 | (task.isCreated() ? CREATED : 0));
   }
 
+  /** A result keeps a task's key, so that a replica that does not answer never decodes its id. */
+  static Key readId(RowReader in) {
+    return Key.of(Keys.TASK, /* first= */ "", in);
+  }
+
   private static Result.Added.Entry readAdded(RowReader in) {
-    String id = in.text();
+    Key key = readId(in);
     int bits = in.unsignedInt();
     int state = bits >> STATE_SHIFT;
     return new Result.Added.Entry(
-        id,
+        key,
         (bits & CREATED) != 0,
         state == 0 ? null : RowReader.present(TaskState.forNumber(state)),
         (bits & CONFLICT) != 0);

@@ -83,7 +83,7 @@ final class TaskEvents {
             task.lastEvent,
             task.zone,
             task.queue,
-            task.id(),
+            task.key,
             task.attempt,
             task.holder,
             kind == Event.Kind.OVERDUE ? null : by,

@@ -52,6 +52,9 @@ final class TaskQueue {
   /** Not stored: the first of its runs, if {@link RunRows} knows it. */
   @Nullable IndexEntry firstRun;
 
+  /** Not stored: some of its open runs, which {@link RunRows} finds sooner here than in its map. */
+  final @Nullable Run[] openRuns = new Run[8];
+
   final ReadAhead readAhead = new ReadAhead();
   final Idleness idleness = new Idleness();
 
@@ -211,7 +214,7 @@ final class TaskQueue {
 
     @Override
     public int heapBytes(TaskQueue queue) {
-      return 560 + 2 * queue.zone.length() + queue.name.length();
+      return 640 + 2 * queue.zone.length() + queue.name.length();
     }
   }
 }

@@ -2,7 +2,6 @@ package io.viewq.dispatch.tasks;
 
 import static java.util.Objects.requireNonNull;
 
-import io.viewq.dispatch.store.Key;
 import io.viewq.protocol.wire.TaskState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,15 +17,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class Timetable {
   private final TaskState state;
-  private final Key alarms;
-  private final Key postponed;
+  private final WatchedIndex alarms;
+  private final WatchedIndex postponed;
   private final Indexes indexes;
 
   /** Takes the state in which tasks have such a timer. */
   Timetable(TaskState state, Indexes indexes) {
     this.state = state;
-    this.alarms = Keys.alarms(state);
-    this.postponed = Keys.postponedAlarms(state);
+    this.alarms = new WatchedIndex(Keys.alarms(state), indexes);
+    this.postponed = new WatchedIndex(Keys.postponedAlarms(state), indexes);
     this.indexes = indexes;
   }
 
@@ -50,24 +49,24 @@ final class Timetable {
 
   /** Returns the earliest alarm, whose rank has its time and whose target is its queue. */
   @Nullable IndexEntry firstAlarm() {
-    return indexes.first(alarms);
+    return alarms.first();
   }
 
   @Nullable IndexEntry firstPostponed() {
-    return indexes.first(postponed);
+    return postponed.first();
   }
 
   /** Sets the queue's alarm aside until it is resumed, or is for another task. */
   void postpone(TaskQueue queue) {
     Rank rank = requireNonNull(next(queue)).rank();
-    indexes.remove(alarms, rank);
-    indexes.add(postponed, rank, queue.key);
+    alarms.remove(rank);
+    postponed.add(rank, queue.key);
   }
 
   /** Puts the queue's alarm back, if it has been postponed. */
   void resume(TaskQueue queue) {
     IndexEntry next = firstPostponed() == null ? null : next(queue);
-    if (next != null && indexes.contains(postponed, next.rank())) {
+    if (next != null && indexes.contains(postponed.key, next.rank())) {
       moveAlarm(queue, next);
     }
   }
@@ -105,12 +104,11 @@ final class Timetable {
 
   private void moveAlarm(TaskQueue queue, @Nullable IndexEntry before) {
     if (before != null) {
-      indexes.remove(
-          indexes.contains(postponed, before.rank()) ? postponed : alarms, before.rank());
+      (indexes.contains(postponed.key, before.rank()) ? postponed : alarms).remove(before.rank());
     }
     IndexEntry next = next(queue);
     if (next != null) {
-      indexes.add(alarms, next.rank(), queue.key);
+      alarms.add(next.rank(), queue.key);
     }
   }
 
