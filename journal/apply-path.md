@@ -168,6 +168,7 @@ One build took 12.4 and 15.4 µs two minutes apart, so rows cannot be compared w
 | Flat tables for events' names and recent hashes, no map or lambda for each operation, and the JDK's encoding of names | 17.2 to 16.1 | 3,730 to 3,700 |
 | A task that passes the whole backlog gets a row, not a run of its own | 16.1 to 15.4 | 3,700 to 3,560 |
 | Claiming straight from a run, which is indexed only when it is read | 14.9 to 14.0 | 3,570 to 3,390 |
+| Ids stay bytes in events and results, and a queue keeps its open runs at hand | 16.0 to 15.6 | 3,400 to 3,050 |
 
 | not kept | finding |
 |---|---|

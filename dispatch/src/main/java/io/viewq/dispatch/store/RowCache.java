@@ -91,11 +91,10 @@ public final class RowCache {
    * Lets the next write-back <em>carry</em> the rows that are likely to change again or to go soon,
    * such as sessions and held tasks. They reach the store together, in a few {@linkplain
    * CarriedRows blocks}, and still count as unwritten. That spares the store an insertion and its
-   * compactions for each. It must come before the first {@link #draft}. See
-   * journal/carried-rows.md.
+   * compactions for each. After a {@link #draft} it is too late. See journal/carried-rows.md.
    */
   public void beginCarrying() {
-    isCarrying = true;
+    isCarrying |= drafted.bytes == 0;
   }
 
   /** Makes the next write-back store each row under its own key after all. */

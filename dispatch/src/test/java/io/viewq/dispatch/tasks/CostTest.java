@@ -11,6 +11,8 @@ import io.viewq.dispatch.store.CountingStore;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.QueueInfo;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.ObjIntConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -188,6 +190,27 @@ class CostTest {
         .isEqualTo(9);
     assertThat(store.bytesPut - board.eventBytesPut()).isLessThan(100 * 64);
     assertThat(board.eventBytesPut()).as("before compression").isLessThan(300 * 25);
+  }
+
+  @Test
+  void claimsThatOutlastACheckpointAndARestartGetNoRowsOfTheirOwn() {
+    List<ClaimedTask> held = new ArrayList<>();
+    for (int i = 0; i < 500; i++) {
+      board.worker = "robot-" + i;
+      board.enqueue("pick", task().setLock("pallet-" + i));
+      held.add(board.take("pick"));
+    }
+    board.pass(1_000);
+    board.runTimers();
+    board.draft(0);
+    board.endWriteBack();
+    board.open();
+    assertThat(board.board.worker(board.zone, "robot-7", board.nowMillis).getHeldCount())
+        .isEqualTo(1);
+    held.forEach(claim -> assertThat(board.apply(completion(claim)).hasCompleted()).isTrue());
+    board.writeBack();
+
+    assertThat(store.puts + store.deletes).isLessThan(100);
   }
 
   @Test

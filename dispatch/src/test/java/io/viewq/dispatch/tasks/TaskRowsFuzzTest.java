@@ -63,13 +63,23 @@ class TaskRowsFuzzTest {
   @Test
   void rememberedResults() {
     Grant grant =
-        new Grant("a", "q", TestBoard.json("{}"), -1, 1, 7, 1_000, "pallet", 1L << 40, "wave");
+        new Grant(
+            Keys.task("z", "a"),
+            "q",
+            TestBoard.json("{}"),
+            -1,
+            1,
+            7,
+            1_000,
+            "pallet",
+            1L << 40,
+            "wave");
     List<Result> results =
         List.of(
             new Result.Added(
                 List.of(
-                    Result.Added.Entry.created("a"),
-                    new Result.Added.Entry("b", false, TaskState.DEAD, true))),
+                    Result.Added.Entry.created(Keys.task("z", "a")),
+                    new Result.Added.Entry(Keys.task("z", "b"), false, TaskState.DEAD, true))),
             new Result.Finished(new Result.Claimed(List.of(grant, grant))),
             new Result.Other(Reply.newBuilder().setPosition(300).setReplayed(true).build()));
     for (Result result : results) {
