@@ -91,6 +91,10 @@ final class Splitter {
    * that replays an old log may find that the child is here already, or has left.
    */
   void fork(int parent, int child, Checkpoint at, Consumer<Changes> differences) {
+    if (hasServed(node.directory().map(), child)
+        && !node.storage().forks().prepare(parent, child)) {
+      return; // A transfer holds up no write of the parent, and gives up if the disk is too small.
+    }
     if (hasLeft(node.directory().map(), child) || !tenants.reserve(child)) {
       return;
     }
@@ -126,8 +130,11 @@ final class Splitter {
   }
 
   private boolean hasLeft(Topology map, int child) {
-    return map.splitOf(child).isPresent()
-        && map.showsFounded(child)
-        && !map.group(child).assignment().names(node.self());
+    return hasServed(map, child) && !map.group(child).assignment().names(node.self());
+  }
+
+  /** Whether a majority of the child's replicas are known to have had its state. */
+  private static boolean hasServed(Topology map, int child) {
+    return map.splitOf(child).isPresent() && map.showsFounded(child);
   }
 }
