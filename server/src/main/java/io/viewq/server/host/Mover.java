@@ -4,6 +4,7 @@ import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
 import io.viewq.group.RosterStatus;
 import io.viewq.group.Status;
+import io.viewq.group.View;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Placement;
 import io.viewq.server.topology.Topology;
@@ -202,9 +203,12 @@ final class Mover {
   private void report(ReplicaHost host, Lineup lineup) {
     Placement recorded = node.directory().map().group(host.group());
     Status status = host.peek().status();
+    // Replicas stop forking a child that the map shows founded, so a majority must have its state.
+    boolean hasOwnView =
+        host.peek().delivered().view().filter(it -> it.cause() != View.Cause.SPLIT).isPresent();
     boolean isNews =
         lineup.generation() > recorded.assignment().lineup().generation()
-            || (status.ready() && !recorded.founded());
+            || (status.ready() && hasOwnView && !recorded.founded());
     if (isNews && status.role() == Status.Role.SEQUENCER) {
       node.directory().report(new Change.Moved(host.group(), lineup));
     }

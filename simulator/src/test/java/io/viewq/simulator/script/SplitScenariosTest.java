@@ -190,7 +190,9 @@ final class SplitScenariosTest extends SplitStory {
     long index = story.node(A).delivered(0).index();
     Interception stability =
         story.intercept(packets().to(B).of(Message.Append.class, it -> it.stableIndex() > index));
-    Interception child = story.intercept(packet -> packet.group() == CHILD);
+    Interception child =
+        story.intercept(
+            packet -> packet.group() == CHILD && packet.message() instanceof Message.Chunk);
     decideWithoutC();
     story.runUntil("A forks", () -> forkers().contains(A));
     story.crash(B);
