@@ -18,6 +18,8 @@ import io.viewq.protocol.wire.Reply;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
@@ -42,6 +44,9 @@ final class OwnedZones {
 
   /** The split that the present entry has asked for. It is made at the entry's end. */
   private @Nullable Split dueFork;
+
+  /** The rows of the children whose splits the present entry has repeated, by their numbers. */
+  private final Map<Integer, byte[]> dueBackups = new TreeMap<>();
 
   /** Whether the tasks have yet to hear that a split has taken zones away. */
   private boolean isPurgeDue;
@@ -112,6 +117,7 @@ final class OwnedZones {
       Lineage.Point now,
       Function<String, Stream<String>> zonesWithState) {
     ZoneSet before = share;
+    noteRepeatedSplits(message.wanted(), now);
     changeTo(share.following(message.wanted(), zonesWithState), now);
     dueFork = share.forkAskedBy(message.wanted()).orElse(dueFork);
     confirmedEra = Math.max(confirmedEra, message.confirmsEra());
@@ -121,28 +127,54 @@ final class OwnedZones {
     }
   }
 
+  /** A recovery that has lost a split may hold the last copy of the tasks that it took. */
+  private void noteRepeatedSplits(ZoneSet wanted, Lineage.Point now) {
+    ZoneSet left = share;
+    for (Split split : wanted.splits()) {
+      if (split.hasChildServed() && !left.has(split.version())) {
+        dueBackups.put(split.forkInto(), rowOfChild(left, split, now, /* era= */ 0));
+        left = left.with(split.made(/* isForChild= */ false));
+      }
+    }
+  }
+
+  private byte[] rowOfChild(ZoneSet parent, Split split, Lineage.Point now, long era) {
+    return encode(
+        parent.with(split.made(/* isForChild= */ true)),
+        era,
+        lineage.ofChild(now),
+        /* isPurgeDue= */ true);
+  }
+
   /**
-   * Makes the split that the entry has asked for, if any, and returns whether it did. The state
+   * Makes the forks that the entry has asked for, if any, and returns whether it did. The state
    * must then be written back at once.
    */
   boolean forkIfDue(ZoneSource source, Checkpoint at, Lineage.Point now) {
+    boolean hasBackups = !dueBackups.isEmpty();
+    dueBackups.forEach((child, row) -> source.forkBackup(child, at, putting(row)));
+    dueBackups.clear();
     Split split = dueFork;
     dueFork = null;
     if (split == null || share.has(split.version())) {
-      return false;
+      return hasBackups;
     }
-    ZoneSet childShare = share.with(split.made(/* isForChild= */ true));
+    byte[] childRow = rowOfChild(share, split, now, confirmedEra);
     changeTo(share.with(split.made(/* isForChild= */ false)), now);
-    byte[] childRow = encode(childShare, lineage.ofChild(now));
+
     isWritten = false;
-    source.fork(split.forkInto(), at, changes -> changes.put(Table.ROWS, ROW.bytes(), childRow));
+    source.fork(split.forkInto(), at, putting(childRow));
     // A host that hears of the split without a fork starts the child empty.
     listener.accept(share, at.position());
     return true;
   }
 
   boolean isForkDue() {
-    return dueFork != null;
+    return dueFork != null || !dueBackups.isEmpty();
+  }
+
+  private static Consumer<Changes> putting(byte[] row) {
+    return changes -> changes.put(Table.ROWS, ROW.bytes(), row);
   }
 
   private void changeTo(ZoneSet next, Lineage.Point now) {
@@ -178,12 +210,13 @@ final class OwnedZones {
 
   void writeBack(Changes changes) {
     if (!isWritten) {
-      changes.put(Table.ROWS, ROW.bytes(), encode(share, lineage));
+      changes.put(Table.ROWS, ROW.bytes(), encode(share, confirmedEra, lineage, isPurgeDue));
       isWritten = true;
     }
   }
 
-  private byte[] encode(ZoneSet zones, Lineage splits) {
+  private static byte[] encode(
+      ZoneSet zones, long confirmedEra, Lineage splits, boolean isPurgeDue) {
     RowWriter out = zones.write(new RowWriter()).unsigned(confirmedEra);
     return splits.write(out).flag(isPurgeDue).finish();
   }

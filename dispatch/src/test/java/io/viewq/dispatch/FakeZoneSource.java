@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 final class FakeZoneSource implements ZoneSource {
   final Map<String, Cession> reports = new HashMap<>();
   final List<Consumer<Changes>> forks = new ArrayList<>();
+  final List<Integer> backups = new ArrayList<>();
   ZoneSet first = ZoneSet.ALL;
   ZoneSet wanted = ZoneSet.ALL;
   boolean isUp = true;
@@ -47,6 +48,11 @@ final class FakeZoneSource implements ZoneSource {
   @Override
   public void fork(int child, Checkpoint at, Consumer<Changes> childRows) {
     forks.add(childRows);
+  }
+
+  @Override
+  public void forkBackup(int child, Checkpoint at, Consumer<Changes> childRows) {
+    backups.add(child);
   }
 
   @Override

@@ -148,26 +148,28 @@ class SplitTest extends GroupScenario {
     a.send(manager.enqueue("x"));
     directory.isUp = false;
     group.recover();
-    want(CHILD);
+    want(/* hasChildServed= */ false);
 
     directory.isUp = true;
-    want(0);
+    want(/* hasChildServed= */ true);
 
     assertThat(directory.forks).isEmpty();
+    assertThat(directory.backups).containsOnly(CHILD);
     assertThat(b.send(robot.claim()).answer()).matches(Dispatcher::isSplitOffZone);
     assertThat(zonesFoundIn(group)).isEmpty();
   }
 
   private FakeGroup split() {
-    want(CHILD);
+    want(/* hasChildServed= */ false);
     assertThat(directory.forks).hasSameSizeAs(group.nodes);
     return group.fork(directory.forks.getFirst());
   }
 
-  private void want(int forkInto) {
+  private void want(boolean hasChildServed) {
     directory.wanted =
         ZoneSet.ALL.with(
-            new Split(5, new ZoneChoice(List.of(ZONE), 0), /* isChild= */ false, forkInto));
+            new Split(
+                5, new ZoneChoice(List.of(ZONE), 0), /* isChild= */ false, CHILD, hasChildServed));
     group.pass(2 * Dispatcher.TICK_MILLIS);
   }
 

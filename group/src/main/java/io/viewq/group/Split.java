@@ -14,16 +14,40 @@ public final class Split {
   /** Returns where the child's replicas start. It has no log before that point. */
   public static Checkpoint checkpointOfChild(Checkpoint parent) {
     View last = parent.view().orElseThrow();
+    return after(
+        parent,
+        last.epoch(),
+        last.roster().with(Lineup.founding(last.lineup().replicas())),
+        View.Cause.SPLIT,
+        "the group was split off another");
+  }
+
+  /**
+   * Returns where a replica starts whose parent has been recovered to before the split. The child
+   * may live on, so this counts as a backup that is older than all its history and seats nobody.
+   */
+  public static Checkpoint checkpointOfBackup(Checkpoint parent) {
+    return after(
+        parent,
+        Epoch.firstOf(0, (parent.digest() >>> 1) | 1),
+        Roster.vacant(parent.view().orElseThrow().lineup().replicas()),
+        View.Cause.RESTORED,
+        "the group was recovered from its parent's state before their split");
+  }
+
+  private static Checkpoint after(
+      Checkpoint parent, Epoch epoch, Roster roster, View.Cause cause, String reason) {
+    View last = parent.view().orElseThrow();
     View first =
         new View(
             1,
             1,
-            last.epoch(),
+            epoch,
             last.sequencer(),
             last.members(),
-            last.roster().with(Lineup.founding(last.lineup().replicas())),
-            View.Cause.SPLIT,
-            "the group was split off another",
+            roster,
+            cause,
+            reason,
             /* founded= */ true,
             0,
             last.downtimeMillis());

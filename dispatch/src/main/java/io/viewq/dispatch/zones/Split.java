@@ -12,15 +12,21 @@ import io.viewq.protocol.ZoneChoice;
  * @param isChild whether this is the side that has the chosen zones
  * @param forkInto the number of the child if the map asks the group to make it, and else 0. No
  *     group stores another than 0
+ * @param hasChildServed if so, a group that lacks the split has lost it in a recovery
  */
-public record Split(long version, ZoneChoice zones, boolean isChild, int forkInto) {
+public record Split(
+    long version, ZoneChoice zones, boolean isChild, int forkInto, boolean hasChildServed) {
+  public Split(long version, ZoneChoice zones, boolean isChild, int forkInto) {
+    this(version, zones, isChild, forkInto, /* hasChildServed= */ false);
+  }
+
   /** Whether this side may own the zone. */
   public boolean keeps(String zone) {
     return zones.has(zone) == isChild;
   }
 
   public boolean asksForFork() {
-    return forkInto != 0;
+    return forkInto != 0 && !hasChildServed;
   }
 
   /** Returns it as that side stores it. */
@@ -31,7 +37,7 @@ public record Split(long version, ZoneChoice zones, boolean isChild, int forkInt
   void write(RowWriter out) {
     out.unsigned(version).unsigned(zones.names().size());
     zones.names().forEach(out::text);
-    out.unsigned(zones.salt()).flag(isChild).unsigned(forkInto);
+    out.unsigned(zones.salt()).flag(isChild).unsigned(forkInto).flag(hasChildServed);
   }
 
   static Split read(RowReader in) {
@@ -39,6 +45,7 @@ public record Split(long version, ZoneChoice zones, boolean isChild, int forkInt
         in.unsigned(),
         new ZoneChoice(in.list(RowReader::text), in.unsignedInt()),
         in.flag(),
-        in.unsignedInt());
+        in.unsignedInt(),
+        in.flag());
   }
 }

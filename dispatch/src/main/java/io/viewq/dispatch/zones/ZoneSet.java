@@ -125,7 +125,9 @@ public record ZoneSet(
           }
         });
     Stream<Split> missed =
-        wanted.splits.stream().filter(it -> !it.asksForFork() && !has(it.version()));
+        wanted.splits.stream()
+            .filter(it -> !it.asksForFork() && !has(it.version()))
+            .map(it -> it.made(it.isChild()));
     return new ZoneSet(
         site,
         index,

@@ -28,6 +28,9 @@ public interface ZoneSource {
    */
   void fork(int child, Checkpoint at, Consumer<Changes> childRows);
 
+  /** Like {@link #fork}, for a child that has served. Only a recovery goes on from this clone. */
+  void forkBackup(int child, Checkpoint at, Consumer<Changes> childRows);
+
   /** Hears what this replica owns at a position, when it starts and whenever that changes. */
   void owned(long position, ZoneSet share);
 }

@@ -64,6 +64,11 @@ final class MapZones implements ZoneSource {
   }
 
   @Override
+  public void forkBackup(int child, Checkpoint at, Consumer<Changes> childRows) {
+    splitter.forkBackup(group, child, at, childRows);
+  }
+
+  @Override
   public void owned(long position, ZoneSet zones) {
     owned = zones;
     tap.owns(group, position, zones);

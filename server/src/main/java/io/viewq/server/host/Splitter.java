@@ -91,10 +91,20 @@ final class Splitter {
    * that replays an old log may find that the child is here already, or has left.
    */
   void fork(int parent, int child, Checkpoint at, Consumer<Changes> differences) {
-    if (hasServed(node.directory().map(), child)
-        && !node.storage().forks().prepare(parent, child)) {
-      return; // A transfer holds up no write of the parent, and gives up if the disk is too small.
+    // A fork without a copy holds up the parent's writes and waits out a full disk, unlike a
+    // transfer.
+    if (!hasServed(node.directory().map(), child)
+        || node.storage().forks().prepare(parent, child)) {
+      create(parent, child, Split.checkpointOfChild(at), differences);
     }
+  }
+
+  /** See {@link io.viewq.dispatch.zones.ZoneSource#forkBackup}. For the parent's dispatcher. */
+  void forkBackup(int parent, int child, Checkpoint at, Consumer<Changes> differences) {
+    create(parent, child, Split.checkpointOfBackup(at), differences);
+  }
+
+  private void create(int parent, int child, Checkpoint first, Consumer<Changes> differences) {
     if (hasLeft(node.directory().map(), child) || !tenants.reserve(child)) {
       return;
     }
@@ -106,7 +116,7 @@ final class Splitter {
     var _ =
         node.storage()
             .forks()
-            .fork(parent, child, Split.checkpointOfChild(at), differences)
+            .fork(parent, child, first, differences)
             .whenComplete(
                 (_, failure) ->
                     node.threads()

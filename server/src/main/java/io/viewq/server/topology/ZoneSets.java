@@ -51,14 +51,15 @@ public final class ZoneSets {
   private static ZoneSet withSplits(ZoneSet whole, Descent descent, List<GroupSplit> splits) {
     ZoneSet zones = whole;
     for (GroupSplit split : splits) {
-      boolean forks = split.parent() == descent.line().getLast() && !descent.map().isOver(split);
+      boolean isOwn = split.parent() == descent.line().getLast() && !split.isRestored();
       zones =
           zones.with(
               new Split(
                   split.version(),
                   split.choice(),
                   descent.isChildIn(split),
-                  forks ? split.child() : 0));
+                  isOwn ? split.child() : 0,
+                  isOwn && descent.map().isOver(split)));
     }
     return zones;
   }

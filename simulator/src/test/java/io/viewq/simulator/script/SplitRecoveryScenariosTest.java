@@ -81,6 +81,43 @@ final class SplitRecoveryScenariosTest extends SplitStory {
   }
 
   @Test
+  void aChildOfWhichNothingIsLeftIsRecoveredFromItsParent() {
+    move("", zone);
+    awaitWhole();
+
+    recoverParentFromBeforeTheSplit();
+    story.start(C);
+    story.runFor(ofSeconds(15));
+    assertThat(story.cluster().sequencer(CHILD)).isEmpty();
+    assertThat(story.node(A).recover(CHILD, Consent.TO_NEWEST_LOG)).isTrue();
+
+    assertThat(story.stateOf("before", B)).isEqualTo(TaskState.READY);
+    succeed(robot, C, Verbs.claim("before", ofHours(1)));
+    assertThat(lastWriter()).isEqualTo(CHILD);
+    story.finish();
+  }
+
+  @Test
+  void aChildThatLivesOutranksWhatItsRecoveredParentLeavesOfIt() {
+    story.crash(C);
+    decideWithoutC();
+    story.runUntil("the child serves", () -> story.sites().map().showsFounded(CHILD));
+    enqueue(A, "after");
+    story.dismissCheckers();
+    story.crash(A);
+    story.wipe(B);
+    story.start(B, C);
+    story.runFor(ofSeconds(3));
+    assertThat(story.node(C).recover(0, Consent.TO_NEWEST_LOG)).isTrue();
+    story.runUntil("C has a backup of the child", () -> story.node(C).logEnd(CHILD).isPresent());
+
+    story.finish();
+
+    assertThat(story.stateOf("after", C)).isEqualTo(TaskState.READY);
+    assertThat(story.node(C).view(CHILD).orElseThrow().epoch().era()).isZero();
+  }
+
+  @Test
   void aChildIsRecoveredFromItsLastDisk() {
     move("", zone);
     awaitWhole();

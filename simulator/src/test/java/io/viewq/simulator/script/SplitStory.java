@@ -7,6 +7,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.NodeId;
+import io.viewq.group.View;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -120,8 +121,12 @@ abstract class SplitStory extends DeviceStory {
     return story.await(story.clients().call(request.setZone("office").build(), A));
   }
 
+  /** Leaves out those that made only a backup. */
   final List<NodeId> forkers() {
-    return story.seen(Forked.class).stream().map(fork -> fork.parent().node()).toList();
+    return story.seen(Forked.class).stream()
+        .filter(fork -> fork.first().view().orElseThrow().cause() == View.Cause.SPLIT)
+        .map(fork -> fork.parent().node())
+        .toList();
   }
 
   final boolean hasInstalled(NodeId node, int group) {
