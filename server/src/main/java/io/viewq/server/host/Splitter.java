@@ -1,5 +1,7 @@
 package io.viewq.server.host;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.viewq.dispatch.store.Changes;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Split;
@@ -7,10 +9,12 @@ import io.viewq.group.local.Inheritance;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.GroupSplit;
 import io.viewq.server.topology.Topology;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +28,7 @@ final class Splitter {
 
   private final Surroundings node;
   private final Tenants tenants;
+  private final Set<Integer> writingBack = new HashSet<>();
   private IntConsumer onForked = _ -> {};
 
   Splitter(Surroundings node, Tenants tenants) {
@@ -48,11 +53,37 @@ final class Splitter {
       } else if (parent.replica().peek().logEnd().isPresent()
           && node.storage().forks().prepare(split.parent(), split.child())
           && parent.status().ready()
-          && !split.isDecided()
-          && !split.copied().contains(node.self())) {
-        node.directory().report(new Change.Copied(split.child(), node.self()));
+          && writingBack.add(split.child())) {
+        writeBack(parent, split);
       }
     }
+  }
+
+  /**
+   * The zones that move wait for the write-back and the flush at the fork, so those must find
+   * little to do. Once the split is decided, a flush from here would only be in the way.
+   */
+  private void writeBack(HostedGroup parent, GroupSplit split) {
+    CompletableFuture<Checkpoint> written = new CompletableFuture<>();
+    parent.execute(dispatcher -> dispatcher.writeBackInSlices(written::complete));
+    then(
+        written.thenCompose(
+            _ -> split.isDecided() ? completedFuture(null) : node.storage().flushStores()),
+        () -> {
+          writingBack.remove(split.child());
+          if (!split.isDecided() && !split.copied().contains(node.self())) {
+            node.directory().report(new Change.Copied(split.child(), node.self()));
+          }
+        });
+  }
+
+  private void then(CompletableFuture<Void> stored, Runnable next) {
+    var _ =
+        stored.whenComplete(
+            (_, failure) ->
+                node.threads()
+                    .ordering()
+                    .execute(failure == null ? next : () -> node.failed().accept(failure)));
   }
 
   /**
@@ -113,23 +144,13 @@ final class Splitter {
       return;
     }
     long beganMillis = node.clock().monotonicMillis();
-    var _ =
-        node.storage()
-            .forks()
-            .fork(parent, child, first, differences)
-            .whenComplete(
-                (_, failure) ->
-                    node.threads()
-                        .ordering()
-                        .execute(() -> forked(parent, child, beganMillis, failure)));
+    then(
+        node.storage().forks().fork(parent, child, first, differences),
+        () -> forked(parent, child, beganMillis));
   }
 
   /** Only now may the child have a journal: one that begins after its store looks like damage. */
-  private void forked(int parent, int child, long beganMillis, @Nullable Throwable failure) {
-    if (failure != null) {
-      node.failed().accept(failure);
-      return;
-    }
+  private void forked(int parent, int child, long beganMillis) {
     LOG.info(
         "group {} was split off group {} here, in {} ms",
         child,

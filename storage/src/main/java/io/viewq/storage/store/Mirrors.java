@@ -165,7 +165,7 @@ final class Mirrors {
       turn.unlock();
     }
     if (bytes > 0) {
-      threads.throttle().pass(bytes);
+      threads.mirrorThrottle().pass(bytes);
       threads.sender().execute(() -> step(child, token));
     }
   }

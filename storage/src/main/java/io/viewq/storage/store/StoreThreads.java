@@ -7,11 +7,15 @@ import java.util.concurrent.Executor;
 record StoreThreads(
     Executor sender,
     Throttle throttle,
+    Throttle mirrorThrottle,
     Executor receiver,
     Writers writers,
     Flusher flusher,
     Prefetcher prefetcher) {
   private static final int MOST_RECEIVERS = 4;
+
+  /** Unlike a transfer, a copy for a split loads all replicas at once, and no group is at risk. */
+  private static final int MIRROR_SLOWDOWN = 8;
 
   /** A rebuilt node receives from several others at once, so it has more threads than they. */
   static StoreThreads start(IoThreads pools, Database database, long transferBytesPerSecond) {
@@ -19,6 +23,7 @@ record StoreThreads(
     return new StoreThreads(
         pools.start("snapshot-sender", Math.ceilDiv(receivers, 2)),
         new Throttle(transferBytesPerSecond),
+        new Throttle(transferBytesPerSecond / MIRROR_SLOWDOWN),
         pools.start("snapshot-receiver", receivers),
         new Writers(pools.start("store-writer", Writers.THREADS)),
         new Flusher(database, pools.start("store-flusher", 1)),
