@@ -93,7 +93,7 @@ When you add an entry, list it here.
 - [Backups and fault runs around a split](backups-around-a-split.md)
 - [Rolling upgrades](rolling-upgrades.md)
 - [Placing sequencers by load](placing-by-load.md)
-- [Splits: a design, not yet built](splits.md)
+- [Splits: cloning a group](splits.md)
 - [Moving zones: ownership and operation](moving-zones.md)
 
 ### Tools

@@ -1,51 +1,63 @@
-# Splits: a design, not yet built
+# Splits: cloning a group
 
 ## Problem
 
-A zone with state can never leave its group. So a busy zone cannot get a group of its own, and the zones that were [kept when a site was added](adding-a-site.md) stay outside it.
-Runs, results, tokens and deadlines are numbered by the group, so moving a zone into an existing group would rewrite them all. A clone keeps every number valid.
+A zone with state could never leave its group. Runs, results, tokens and deadlines are numbered by the group, so moving a zone into an existing one would rewrite them all. A clone keeps every number valid.
+A zone with 5 million tasks and 5,000 operations a second must move with a longest wait of 500 ms, and with other zones' p99 within twice normal.
+This entry is about the clone. [Ownership and the commands](moving-zones.md) and [backups](backups-around-a-split.md) have their own.
 
-## What adding a site has already built
+## The rows
 
-| a split needs | it has |
+| option | verdict |
 |---|---|
-| Groups that appear in a running cluster | `Topology.groups` grows, and hosts, routers, clients, `status` and feeds follow |
-| Ownership that changes at one position | `Ordered.Zones` and `ZoneSet.following`. It is checked before the session: at submission, at delivery and behind each barrier |
-| Steps that outlast any crash | `ZoneFollower` logs what the map wants and reports until the map shows it. `NewSites` is the model for the directory's side |
-| No client hears "moved" | Waits end at the entry, and `Rerouter` takes the request on |
-| A recovered parent that does not own the zones again | `OwnedZones.isConfirmedIn` |
-| Evidence | `OwnerChecker`, `EditedRegistry`, `SiteFaults`, and the crash matrix of `SiteScenariosTest` |
+| Restore a snapshot under the child's number, and have a second `StateMachine` replay the log onto it | The first design. It doubles the cost of applying, holds the log back, and needs a second reader of it that survives crashes. Not built. |
+| A RocksDB checkpoint of hard links at the entry | All groups share one RocksDB, and each key begins with its group. The child would need a database of its own, with all other groups' rows and a second memory budget. Not built. |
+| A frozen base that both share, each with an overlay | It needs no copy ahead. But every look-up, cursor, range deletion and snapshot would need a second layer. Not built. |
+| **Mirror the parent's writes in the store** | Chosen. `Mirrors` adds each write to both key spaces in one batch, and copies the older rows between writes. Nothing above the store knows. |
 
-## The seam
+**The copy is only a speed-up.** A fork that finds none makes it on the spot. Had the copy been required, it would have had to outlast restarts and snapshots,
+and three disks that were wiped and rebuilt in turn between the decision and the entry would have left no copy at all.
 
-Land this first. The two parts then share no other file.
+One batch takes the parent past the entry and creates the child, so no crash parts them. The child's replica starts only after a flush, since a journal that begins after its store looks like a damaged disk.
 
-- `ZoneSet` gains an ordered list of `Split(version, zones or hash range, side)`, which `owns` applies last. `site` stays the parent's wherever the child lives, since cursors depend on it.
-- The map gains `PlannedSplit(version, parent, child, zones, stage)`. Its stages are `COPYING`, `DECIDED` and `CALLED_OFF`.
-- Three reports: `Copied(child, node)`, `SplitAt(child, position)`, and the existing `Moved` for the founding.
+## The votes
 
-Only the directory decides between `DECIDED` and `CALLED_OFF`, and the parent logs its entry only on `DECIDED`. So a cancellation never races with the entry.
+| option | verdict |
+|---|---|
+| Found the child from a `Seed`, as after a restore | A founding needs every replica, so one crash at the entry stops the zones. |
+| Seat the parent's voters, and let a replica that passed the entry by snapshot start blank | The first design. An absence then counts as a lost disk. With three replicas, one absence and one real loss need an operator, which the parent would not. |
+| **Let each replica inherit its tenure** | Chosen. The child at the entry is the parent at the entry, with the same voters and the same laggards. The flush rules did not change. |
 
-## Part A: the clone (`storage`, `group`, `server/host`, the simulator)
+A vote says that a replica has forgotten nothing. One that has never run has forgotten nothing, even with an empty log, so it takes up its seat from any peer's stable view.
+That holds only once, so the parent's state record lists the children that have had its tenure.
 
-1. On `COPYING`, each parent replica restores its own snapshot under the child's number, and a second `StateMachine` replays the parent's log onto it. The log is kept until that store is durable.
-   `Mover` starts whatever `recoveredGroups` lists, so it must learn to tell a copy from a replica.
-2. At the entry's position P the copy applies the other side of the `Split`, and stops. Both stores are made durable past P.
-3. The copy becomes a `Seed` with its own `View.Cause`. It keeps the era, the positions and both clocks. Its voters come from the parent's view at P, so that a majority can found it.
-4. A replica that passed P by snapshot starts blank. The child is marked as founded from the start, so that empty disks never found it.
-5. `OwnerChecker` must let a written zone pass at exactly P. `Operation.group` is fixed when an operation begins, so `History` must treat a child as continuing its parent.
+Votes do not put the state on a majority of disks. A majority holds the entry, but B may crash before it learns that the entry is stable, while C passes it by snapshot. B then returns to a snapshot too, and only A has the child.
+So a replica now delivers what its own log shares with a snapshot before it installs that. Refusing the snapshot until the child serves was the other way, and it deadlocks after one wiped disk.
 
-## Part B: ownership and operation (`dispatch`, `topology`, `relay`, `cli`)
+The child also inherits the running clock. Without that it began as after a restart of all replicas, and every lease got 30 s of grace. That still happens if the parent changes its sequencer just at the entry.
 
-1. **Refusals.** `FOREIGN_ZONE` is a `no_quorum`, which is true only because a ceded zone has no state. For a split zone an earlier copy may have been applied, so `Rerouter` must give `outcome_unknown` when it gives up.
-   It must also follow a `Decline` from a node whose map is newer, and learn the child from `DECIDED`, or the pause includes a round through the directory.
-2. **Recovery.** Built: a recovered group answers no request until the entry that confirms its era, which carries the directory's present share (`Service.doubtAbout`). `ZoneSet.following` must apply the splits in it.
-3. **Sessions.** Store the name prefix by range of numbers, for `Sessions.open` and `generationOf`.
-4. **Foreign state.** Timers, jobs, searches, counts and feeds of a prefix skip foreign zones. A bounded purge then deletes their tasks, with no event and no `reply_to`.
-5. **Cursors.** A zone's carries over as it is. `FeedPage` starts a group that a cursor lacks at its origin, which would repeat the parent's events. Start a child at the parent's place.
-6. **The map.** `Site` is a range of numbers, and `Topology.siteOf`, `Topology.directory` and `Pool` count on that. Give children a list of their own, and derive the directory's number from the lowest of both.
-   Hold the parent's moves while it splits, and refuse a site whose former owner is splitting.
-7. **Backups.** Groups are frozen at different moments. Put each one's `ZoneSet` in the manifest, and take the backup again unless they fit. A restored cluster needs the children in its first map, so `init` needs them too.
-8. `zone move`, `cluster split` and `viewq zones`, last.
+## Recoveries
 
-Steps B3 and B4 can be tested on two `FakeGroup`s with a copied `MemoryStore`, before any of part A exists.
+| what is left | outcome |
+|---|---|
+| A parent from before the split, and a child that the map does not show as founded | The parent forks again, in its new era, which outranks any first child. |
+| Such a parent, and a child that has served | The parent gives the zones up. A second true fork would outrank the living child without anybody's consent. |
+| The same, but the child's disks are lost too | At first the parent then purged the last copy of the tasks. It now leaves a clone that counts as a backup: its epoch is the lowest, it seats nobody, and only `viewq recover` goes on from it. |
+
+## The pause
+
+@@
+
+## What testing found
+
+- A child went by its first ancestor's answer to a new site, and gave up zones that had tasks. `OwnerChecker` caught it within 60 seeds.
+- A child's sequencer can be ready before its first view is stable, since it inherits a founded view and a running clock. A trace showed that. It now reports the founding only after that view, because replicas stop forking then.
+- `CatchUpChecker` took a voter that started its child late for a new incarnation, which must not lag once it is ready. Inherited incarnations now date from the split.
+- The scenarios strike each of three nodes, at each of nine steps, with a crash, a power cut, a wipe, an old disk, a blocked apply thread and an absence beyond the log. None failed.
+- Twelve planted bugs are caught. Two survived at first. In one scenario the old sequencer was still in office and admitted the empty replica anyway. In the others the simulated store flushed too soon, or by luck as its process died.
+
+## Limits
+
+- The simulator forks a `MemoryStore`. `Mirrors` itself is covered by `RocksStoreTest` and by runs on real processes.
+- A fork without a copy holds up that node's checkpoints, and in the end its other groups' writes. On a full disk it waits for room. That needs a restart or a forced split, and a child that has yet to serve.
+- The backup of a lost child is made only on nodes that the map names for it. If the child had moved off all its parent's nodes, there is none.
