@@ -305,6 +305,7 @@ class BackgroundWriteTest {
     return new StoreThreads(
         direct,
         new Throttle(1),
+        new Throttle(1),
         direct,
         new Writers(heldBack::add),
         new Flusher(database, direct),
