@@ -60,6 +60,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -191,7 +192,13 @@ class NodeTest {
     nodes.clear();
     restartAllOn("third");
     await("word of the copy", () -> waitsFor(1, "a copy that may lack some"));
-    await("the operator's word", () -> recover(3, false).contains(0));
+    Set<Integer> recovering = new HashSet<>();
+    await(
+        "the operator's word, for the directory too",
+        () -> {
+          recovering.addAll(recover(3, false));
+          return recovering.containsAll(List.of(0, cluster.directory()));
+        });
     assertThat(decide(1, countTasks()).getQueue().getReady()).isEqualTo(20);
   }
 
