@@ -41,4 +41,4 @@ end a window early. A late replay harms nobody and an early refusal does, so the
 
 Small losses also add up. In a fault run on an overloaded machine, with six restarts of all nodes in 390 s, the groups' anchors moved by 0.6 to 1.3 s, and 31 retries were replayed just past the 2 s.
 A follower's anchor lacks the time that the sequencer's word was on its way, and its report lacks its own way back. The former sequencer's reading has neither loss when it leads the flush, but it is outvoted.
-Taking the highest reading that comes from a machine's uptime would mend that for restarts without a reboot. It was not built: reports would need a flag, and one wrong uptime could then end windows early.
+So the candidate's own uptime now counts, if it followed the adopted epoch and has not rebooted. It adds at most 500 ms to the majority's reading, since it too could be wrong. After reboots there are only wall clocks, and the losses still add up.

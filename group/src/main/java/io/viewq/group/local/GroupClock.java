@@ -12,6 +12,7 @@ import io.viewq.group.message.Times;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Group time as one replica knows it. It never runs backwards in the log, nor faster than real
@@ -37,6 +38,9 @@ public final class GroupClock {
    * and a retry window has only a second to spare before its results are refused too late.
    */
   private static final long WALL_DRIFT_MILLIS = 20;
+
+  /** One machine's uptime adds no more than this to what a majority says, in case it is wrong. */
+  private static final long LONGEST_WAY_MILLIS = 500;
 
   /** A replica's report, and when it arrived by the monotonic clock. */
   public record Answer(Report report, long receivedMillis) {}
@@ -154,6 +158,11 @@ public final class GroupClock {
         Math.max(
             last == null ? 0 : last.downtimeMillis(),
             Downtime.missedBy(new Reading(previous, timeMillis), elapsed, unbroken, majority));
+    if (unbroken.isEmpty() && last != null && state.wallAnchor().epoch().equals(previous)) {
+      // The others' readings lack their time on the way.
+      long ownMillis = elapsedByUptime().orElse(0L) - timeMillis;
+      missedMillis = Math.clamp(ownMillis, missedMillis, missedMillis + LONGEST_WAY_MILLIS);
+    }
     expectedMillis = timeMillis;
     begin(next, new Times(timeMillis, missedMillis, servedMillis));
     return missedMillis;
@@ -221,12 +230,18 @@ public final class GroupClock {
     if (anchor.epoch().equals(Epoch.NONE)) {
       return Reading.NONE;
     }
-    long elapsedMillis =
-        clock
-            .uptime()
-            .filter(up -> up.boot() == anchor.boot())
-            .map(up -> up.millis() - anchor.uptimeOffsetMillis() - Clock.Uptime.STEP_MILLIS)
-            .orElseGet(() -> clock.wallMillis() - anchor.offsetMillis());
-    return new Reading(anchor.epoch(), elapsedMillis - WALL_DRIFT_MILLIS);
+    return new Reading(
+        anchor.epoch(),
+        elapsedByUptime()
+            .orElseGet(() -> clock.wallMillis() - anchor.offsetMillis() - WALL_DRIFT_MILLIS));
+  }
+
+  private Optional<Long> elapsedByUptime() {
+    WallAnchor anchor = state.wallAnchor();
+    long errorMillis = Clock.Uptime.STEP_MILLIS + WALL_DRIFT_MILLIS;
+    return clock
+        .uptime()
+        .filter(up -> up.boot() == anchor.boot())
+        .map(up -> up.millis() - anchor.uptimeOffsetMillis() - errorMillis);
   }
 }

@@ -142,15 +142,24 @@ final class RetryWindowScenariosTest extends DeviceStory {
     assertThat(story.stateOf("y", A)).isEqualTo(TaskState.READY);
   }
 
-  @ExpectedToFail(
-      value = "each restart loses the time that the clocks' readings were on their way",
-      withExceptions = AssertionError.class)
   @Test
   void afterManyRestartsOfEveryProcessOverSlowLinks() {
+    theWindowEndsOnTimeAfterMany(() -> story.crash(ALL));
+  }
+
+  @ExpectedToFail(
+      value = "each power cut loses the time that the clocks' readings were on their way",
+      withExceptions = AssertionError.class)
+  @Test
+  void afterManyPowerCutsOverSlowLinks() {
+    theWindowEndsOnTimeAfterMany(() -> story.reboot(ALL));
+  }
+
+  private void theWindowEndsOnTimeAfterMany(Runnable stop) {
     story.dismissCheckers();
     story.lengthen(Duration.ofMillis(200));
     for (int restart = 0; restart < 6; restart++) {
-      story.crash(ALL);
+      stop.run();
       story.start(ALL);
       story.awaitView(ALL);
     }
