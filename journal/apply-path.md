@@ -174,5 +174,34 @@ One build took 12.4 and 15.4 µs two minutes apart, so rows cannot be compared w
 |---|---|
 | Touching 16 operations' sessions, queues and tasks in stages, so that the misses overlap | 15.5 to 14.9 µs. Look-ups fell from 11.6% of the thread to 3.9%, and touching took 9.6%. Real deliveries are smaller than the benchmark's, and would first have to be gathered. |
 | Whole filters and indexes in the tables with blobs, and LZ4 in their level 0 | Applying went from 15.5 to 15.4 µs, and flushes from 1.8 to 1.45, for 13% more bytes written. |
+| Putting pages of hashes in the cache as they are written | 17.0 to 16.9 µs. Reading them fell from 2.5% of the thread to 0.6%, and the writers took a little more. |
 | No trap limits | 15.8 to 14.7 µs. They are there for failovers. |
 | Generational Shenandoah, which can have huge pages and short references here | 15.8 to 15.4 µs, and the collector took 2.3 instead of 1.0. I had expected a quarter less. Perhaps the host backs the guest with small pages. |
+
+### All together
+
+The build before all of this and the one after, at the same time, at a load average of about 100. The aim was 8 µs and under 1 KB, with half the background work. **Only the last was met.**
+
+| a follower, for one operation | before | after |
+|---|---|---|
+| Its apply thread, µs | 23.9 | 17.0 |
+| The collector, the store's threads, flushes and compactions, µs | 14.2 | 5.6 |
+| Bytes allocated, of which the benchmark's own reading is about 200 | 4,290 | 3,040 |
+| Bytes written | 203 | 204 |
+| For one task of a bulk load: the apply thread, µs; bytes allocated | 5.7; 1,840 | 5.2; 1,630 |
+
+### What is left now
+
+On three real nodes at 15,000 operations a second, a throwaway patch timed each message by its place in its group's turn. The first took 25 to 30 µs, the second 18 to 22, and those after the sixteenth 12 or 13.
+So about 15 µs of a turn is fetching the group's own objects and the code. Followers share that among a tick's deliveries, but on the replica that answers, over half of the operations come first in their turn.
+
+| part of a follower's thread | share | what would remove it |
+|---|---|---|
+| Reading RocksDB, mostly for the 2% of operations that name a task | 15% | Runs in files of our own, uncompressed or in smaller pieces. Finding the key is as dear as reading the blob |
+| `SlotTable.get` | 11% | A session that is one stretch of an array. It is still nine objects or cells, and each miss costs about 200 ns here |
+| Write-backs | 10% | Rarer checkpoints, at the price of longer restarts |
+| Events | 6% | Names as numbers |
+
+Sessions and tasks are still objects, and names still strings. Numbering names would reach into every rule of the board. A table of sessions by number that only points at the same objects was estimated at 3 to 5%, and not built.
+
+A bulk load of five million tasks on three nodes ran at 339,000 a second in one run, with a third of a core applying on each. So applying's CPU does not bound it; the four batches in flight probably do. Near its end 0.5 to 18% of batches were paused for lag.

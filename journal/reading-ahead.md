@@ -41,3 +41,5 @@ which is mostly longer ago than the 250 ms for which it is kept, so the apply th
 
 `ReadTimes` now keeps an average over about 64 reads of blobs. Below 150 µs nothing is rehearsed or prefetched. Reads go on being timed on whichever thread makes them, so a cache that turns cold is noticed within some dozens of reads.
 In one pair of runs of the benchmark of applying, on a busy machine, the store's threads went from 7.4 to 2.3 µs an operation, and the apply thread, which now makes those reads, from 19.0 to 20.3.
+
+On three real nodes the fetching threads then took 0.02 cores with a warm page cache, at 15,000 operations a second. With `--evict-every 1s` they took 0.06 at 8,000, and rehearsals were 6% of the apply threads, so a cold cache is noticed.
