@@ -38,10 +38,10 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.FutureTask;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
@@ -54,7 +54,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SecurePortsTest {
   private static final int MANY = 1_000;
-  private static final int MORE_THAN_A_SOCKET_HOLDS = 30_000;
   private static final Duration LONG = Duration.ofMinutes(1);
 
   private static Path home;
@@ -111,24 +110,19 @@ class SecurePortsTest {
   void answersStayWholeAndInOrderThoughTheSocketFillsAmidARecord() throws Exception {
     open(MANY, LONG);
     HttpSocket client = https();
-    Thread.ofVirtual()
-        .start(
-            new FutureTask<>(
-                () -> {
-                  for (int i = 0; i < MORE_THAN_A_SOCKET_HOLDS; i++) {
-                    client.send(HttpSocket.head("GET /live", "Idempotency-Key: " + longKey(i)));
-                  }
-                  return client;
-                }));
-    eventually(() -> node.gauge("viewq_client_buffered_bytes") > 60_000);
-
-    for (int i = 0; i < MORE_THAN_A_SOCKET_HOLDS; i++) {
-      assertThat(client.receive().headers()).containsEntry("Idempotency-Key", longKey(i));
+    String request = HttpSocket.head("GET /v1/zones/z/tasks/a", bearer(Role.DEVICE));
+    List<String> payloads = new ArrayList<>();
+    while (node.gauge("viewq_client_buffered_bytes") < 20_000) {
+      payloads.add("1".repeat(10_000) + payloads.size());
+      client.send(request);
+      TaskInfo.Builder task =
+          TaskInfo.newBuilder().setPayload(ByteString.copyFromUtf8(payloads.getLast()));
+      node.backend.nextCall().reply(Reply.newBuilder().setTask(task));
     }
-  }
 
-  private static String longKey(int number) {
-    return "k".repeat(240) + number;
+    for (String payload : payloads) {
+      assertThat(client.receive().body()).contains(payload);
+    }
   }
 
   @Test

@@ -1,0 +1,39 @@
+package io.viewq.simulator.script;
+
+import static io.viewq.simulator.script.Scenario.A;
+import static io.viewq.simulator.script.Scenario.B;
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.Write;
+import io.viewq.simulator.clients.Queues;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** A follower of a busy group lets deliveries gather, even while a claim waits there. */
+final class BusyFollowerScenariosTest {
+  /** On these disks it takes up to 34 ms if each delivery is applied at once. */
+  private static final Duration PROMPTLY = ofMillis(40);
+
+  @Test
+  void theClaimDoesNotWaitForTheDispatchersTick() {
+    Scenario story = Scenario.ofFive();
+    Session manager = story.openSession("manager");
+    Session robot = story.openSession("robot");
+    Claim pick = Claim.newBuilder().addQueues(Queues.PICK).build();
+    for (int trial = 0; trial < 20; trial++) {
+      var claim = robot.write(B, Write.newBuilder().setClaim(pick).setWaitMs(5_000));
+      for (int i = 0; i < 10 + trial; i++) {
+        story.await(manager.write(A, Verbs.enqueue("other", Verbs.task(trial + "-" + i))));
+      }
+
+      story.await(manager.enqueue(A, "wanted-" + trial));
+      Duration enqueued = story.now();
+
+      assertThat(story.await(claim).getClaims().getTasksCount()).isEqualTo(1);
+      assertThat(story.now().minus(enqueued)).isLessThan(PROMPTLY);
+    }
+    story.finish();
+  }
+}
