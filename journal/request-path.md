@@ -66,7 +66,31 @@ So the codecs are not the cost. Plain devices ask any node, so four requests in 
 
 ## An idle node
 
-With 64 groups and without the compiler's threads it takes about 0.10 cores, on a busy machine, and the aim is 0.05. Ordering has a third of that, and the heartbeats a quarter.
+Two clusters with 64 groups ran side by side on a busy machine, once. Without the compiler's threads a node took 0.101 cores before and 0.095 after, and **the aim of 0.05 is missed**.
+Its timers now run together, and it works out less for each group, which took ordering from 0.039 to 0.033. The heartbeats take 0.027, and a dozen other threads share the rest, at about 60 µs for each of their wake-ups.
+Reaching the aim needs slower heartbeats while no group is in use, and groups that sleep through ticks. `Paces` learns its limit from silences, so the first would slow a failover that follows a rest.
+
+## At full load
+
+The warehouse load at 30,000 a second with a million tasks, on a calm host. The second build also has [cheaper applying](apply-path.md) and other changes, so only the rows of these three threads are mostly this entry's.
+
+| | b55abd75 | 4ba4679d |
+|---|---|---|
+| CPU, µs an operation | 591 | 411 |
+| Claim p50 and p99, ms | 5.8; 19 | 4.6; 9.5 |
+| A node's cores: ordering | 0.67 | 0.63 |
+| Clients | 0.65 | 0.57 |
+| The log's writer | 0.18 | 0.18 |
+
+**These threads gave back 0.12 cores, where 0.7 were wanted.** A build between the two, f650cefa, had 0.77, 0.72 and 0.20 without this entry's changes, which would make it 0.31.
+The likely reason is that quicker applying makes smaller batches, and the other threads then spend part of what it saves.
+
+## What the seeds found
+
+New timings tell new stories, and two of `SeedsTest` failed for older reasons.
+
+- The simulator never ended a false doubt that was still in force when a run healed, so every handover to that node was undone. Healing now ends it, as it does all other faults.
+- A node that was back from a wrong data path called itself ready, though an unstable view in its log admitted the other directory. Another disk was then taken, and the group waited. It is now unready until a flush would count it (`WrongPathScenariosTest`).
 
 ## What is left
 
