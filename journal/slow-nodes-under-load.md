@@ -30,6 +30,7 @@ Each replica finds a sequencer slow after about 2 s, and their verdicts were up 
 Python's [parked claims](long-polls-owe-an-answer.md) took 245 ms in the median and 411 at worst when an idle group's sequencer fell silent. The client was not the cause: the enqueue itself took 221.
 An idle group kept its sequencer for 200 ms because "nobody waits", which is false from the first request on. Now a request ends the idleness at its replica, and that replica's probe ends it at the others.
 A group that nobody asks still changes no view. In the simulator such a write takes under 60 ms.
+In ten trials of `acceptance/parked.py --idle`, at a load of about 110, the enqueue now took 75 ms in the median and 178 at worst, the claims 152 and 378, and the readers 97 and 216. That build has other changes to failover too.
 
 ## A backlog that is really in flight
 
@@ -50,6 +51,21 @@ One trial each, with 50,000 tasks, at high priority on a host that other work ke
 So the p99 of 13 times normal that `slow-disk` once gave did not come again, and is still not traced. The scenario compares two periods, and a busy host can differ that much between them.
 
 `flush-backlog`, beside 4,000 operations a second, had 52,876 in flight. The last was answered 456 ms after the kill, in order and with one flush. The flush took 19 ms, so the rest is the rate of one group, about 120,000 a second.
+
+`acceptance/gaps.py`, with gaps of 1, 8 and 60 s, gave at most 362 ms for Java in all nine cases, and 156 for Python in five. The run was cut off before Python's minute with its interface down, and its changes of address.
+
+### At full size
+
+These had 40,000 devices, 30,000 operations a second and a million tasks, on a quiet machine whose 32 cores the nodes shared with the bench. Each is one run.
+
+| scenario | result |
+|---|---|
+| `slow-cpu` | Met: 29 ms after the first 5 s, p99 1.4 times normal, and 52 ms at the return |
+| `stampede-one-node` | All were answered in 1,606 ms, with no takeover. **The others' p99 was 115 ms**, against 100 |
+| `overload` | No view change. **71.5% of the capacity was served**, against 80, and refusals took 1.9 s at p99 |
+
+Neither miss is traced. In the stampede, eight handshake threads and the herd's own may take the cores that the takeover needs, which `-Dviewq.handshakeThreads=4` would show.
+In the overload, the generator does three times the work that it did while the capacity was measured, on the nodes' cores. Pinning it to others would tell that from the cost of refusing.
 
 ## Tests that failed on a busy host
 
