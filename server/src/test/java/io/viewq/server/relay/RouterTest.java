@@ -640,10 +640,12 @@ class RouterTest {
     node(4).close();
     nodes.set(3, new FakeNode(4, cluster, new MemoryPlan(8 << 20)));
 
-    node(4).ask(enqueue(1_000, 1));
-    arrivalAt(1);
+    RecordingCaller first = node(4).ask(enqueue(1_000, 1));
+    Arrival arrival = arrivalAt(1);
 
     assertThat(codeOf(node(4).ask(enqueue(1_000, 1)))).isEqualTo(ErrorCode.OVERLOADED);
+    arrival.caller.reply(RESULT);
+    assertThat(first.await()).isEqualTo(RESULT);
   }
 
   @Test
