@@ -26,6 +26,9 @@ On maps alone (`RoleChoiceTest`), with group *g* at 10,000 / (*g* + 10) writes a
 | 5, 64 | 8,618 → 4,560 | 9,631 → 5,625 | 12 | 0 |
 | 20, 256 | 8,618 → 3,170 | 8,754 → 3,629 | 190 | 2 |
 
+On four real processes with three replicas, six zones and 3,500 operations a second, one node sequenced about 2,700 of them. One group went to an idle node within the run's six minutes, which left 1,960 on the busiest.
+Nothing else moved, and all 1,348,200 answers were right. The gain in CPU or in waits has not been measured.
+
 ## What failed
 
 - With 64 equal groups on 40 nodes, successors were changed, since some nodes have two groups and others one. That gained little, so groups of about equal load are now left alone.

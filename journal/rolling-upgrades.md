@@ -30,6 +30,7 @@ Five planted bugs are all caught by `LevelChecker`. The simulator has no hellos 
 
 A throwaway "0.4.0" was made by the guide, with a new byte in each logged operation, a new format version for the map, and a longer hello.
 Three real nodes went to it from 0.3.0 under load, one went back, and the level rose; all 11,992 answers were right. 0.3.0 then exited with 2 on those disks, and with the `map` file deleted it did so at a group's row.
+With the new byte written from level 1 on, as by a contributor who forgot the level, the same scenario failed: the node that went back halted on its own log.
 
 That run showed that the bench's count of error replies, which `sigterm` and `rolling-restart` share, was wrong. It counted `task_unavailable` for the load's own updates and cancels of tasks that had been claimed meanwhile.
 Those are right answers, and made up all 40 "errors" of 13 further restarts. They no longer count, and the bench names the kinds of any others.

@@ -33,7 +33,7 @@ final class UpgradeCommand extends DirectoryCommand {
   void run(DirectoryClient directory) throws IOException, InterruptedException {
     Proposal proposal = Proposal.of(new Change.Upgrade(List.of()));
     int former = MapCommands.newest(directory).level();
-    int planned = directory.propose(proposal.asDryRun()).map().level();
+    int planned = plannedLevel(directory, proposal);
     if (planned < Program.CURRENT.highestLevel()) {
       throw new CommandException(
           ExitCode.REFUSED,
@@ -61,6 +61,20 @@ final class UpgradeCommand extends DirectoryCommand {
     }
     output.print(
         new Result(former, level, unconfirmed), out -> out.println(describe(former, level)));
+  }
+
+  private static int plannedLevel(DirectoryClient directory, Proposal proposal)
+      throws IOException, InterruptedException {
+    try {
+      return directory.propose(proposal.asDryRun()).map().level();
+    } catch (DirectoryClient.Refusal e) {
+      if (e.isNotUnderstood()) {
+        throw new CommandException(
+            ExitCode.REFUSED,
+            "the nodes run a release before 0.3.0, which has no levels. Stop all of them, and start them on the new one");
+      }
+      throw e;
+    }
   }
 
   private String describe(int former, int level) {

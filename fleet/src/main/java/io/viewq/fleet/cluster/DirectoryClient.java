@@ -43,6 +43,11 @@ public final class DirectoryClient implements AutoCloseable {
       this.status = status;
     }
 
+    /** Whether the node did not understand the request, as one of an earlier release may not. */
+    public boolean isNotUnderstood() {
+      return status == 400;
+    }
+
     /** Whether it was the token that was refused. */
     public boolean isDenial() {
       return status == 401 || status == 403;
