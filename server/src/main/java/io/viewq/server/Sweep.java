@@ -13,6 +13,7 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Search;
 import io.viewq.server.loop.Budget;
+import io.viewq.server.relay.Refusals;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -74,11 +75,14 @@ final class Sweep implements Caller {
 
   void begin() {
     Search search = request.getSearch();
+    ZoneTable known = zones.get();
     SweepCursor given =
         search.hasAfter()
-            ? SweepCursor.parse(zones.get(), search.getZonePrefix(), search.getAfter())
+            ? SweepCursor.parse(known, search.getZonePrefix(), search.getAfter())
             : cursor;
-    if (given == null) {
+    if (given == null && SweepCursor.isAhead(known, search.getAfter())) {
+      caller.reply(Refusals.NO_QUORUM);
+    } else if (given == null) {
       caller.reply(
           InvalidRequestException.invalid(
                   "`after` is not a cursor of this search. Pass the `next` of the previous page.")
@@ -133,7 +137,7 @@ final class Sweep implements Caller {
         || room() == 0
         || clock.monotonicMillis() >= endMillis
         || !holdFound()) {
-      finish(page.setNext(cursor.format()));
+      finish(page.setNext(cursor.format(zones.get())));
     } else {
       ask();
     }

@@ -63,9 +63,18 @@ final class SweepCursor {
     return zones.groupsWithPrefix(zonePrefix).contains(cursor.group) ? cursor : null;
   }
 
-  String format() {
+  /** Whether the text is a cursor in a group that is newer than the table. */
+  static boolean isAhead(ZoneTable zones, String text) {
+    Matcher place = PLACE.matcher(text.split(SEPARATOR, -1)[0]);
+    int named = place.matches() && place.group(2) != null ? Integer.parseInt(place.group(1)) : 0;
+    return named > zones.sharedGroups() && !zones.hasGroup(named);
+  }
+
+  /** A group that some node may not know always has its count, which a made-up number lacks. */
+  String format(ZoneTable zones) {
     StringBuilder text = new StringBuilder().append(group);
-    text.append(children == 0 ? "" : "_" + children).append(within == null ? "" : "." + within);
+    text.append(children == 0 && group < zones.sharedGroups() ? "" : "_" + children)
+        .append(within == null ? "" : "." + within);
     begun.forEach((child, place) -> text.append(SEPARATOR).append(child).append('.').append(place));
     return text.toString();
   }

@@ -7,6 +7,7 @@ import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Clock;
 import io.viewq.protocol.ZoneChoice;
 import io.viewq.protocol.ZoneTable;
+import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.Reply;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Searches made-up groups that are split between any two of their answers. */
@@ -67,7 +69,26 @@ class SplitSweepTest {
     assertThat(asked).containsExactly(4, 3);
   }
 
+  @Test
+  void aCursorInAChildThatThisNodeHasNotHeardOfAsksForARetry() throws Exception {
+    split(0);
+    Found page = Found.newBuilder().setNext("0").build();
+    while (page.getNext().startsWith("0")) {
+      page = sweep(this::table, Search.newBuilder().setAfter(page.getNext()).setLimit(1));
+    }
+
+    assertThat(Stream.of(page.getNext(), "99"))
+        .map(cursor -> replyTo(() -> ZoneTable.of(2), Search.newBuilder().setAfter(cursor)))
+        .map(reply -> reply.getFailure().getCode())
+        .containsExactly(ErrorCode.NO_QUORUM, ErrorCode.INVALID_REQUEST);
+  }
+
   private Found sweep(Supplier<ZoneTable> known, Search.Builder search)
+      throws InterruptedException {
+    return replyTo(known, search).getFound();
+  }
+
+  private Reply replyTo(Supplier<ZoneTable> known, Search.Builder search)
       throws InterruptedException {
     RecordingCaller caller = new RecordingCaller();
     new Sweep(
@@ -78,7 +99,7 @@ class SplitSweepTest {
             new Budget(1 << 20),
             Clock.following(() -> 0))
         .begin();
-    return caller.await().getFound();
+    return caller.await();
   }
 
   private ZoneTable table() {
