@@ -17,7 +17,7 @@ The traced full runs were much slower than untraced ones even before the fault, 
 |---|---|
 | The views were in place after 135 ms, but some calls first left the silent node after 370 to 540 | A client's hedge delay follows its slowest recent answers. The longest wait is that of the client with the longest delay |
 | One wake-up took four round trips after its task had arrived | A wake-up is an enqueue, a claim and a check, so it pays for any slow spell three times. And if a check was hedged, its first answer was dated from the claim's start, and checked again |
-| A node that returns takes 6 to 8 cores, where it took 4 | It compiles, replays, and passes on the requests that gathered in its sockets. On one machine those cores are the survivors' |
+| A node that returns takes 5 to 8 cores, where it took 4 | It compiles, replays, and passes on the requests that gathered in its sockets. On one machine those cores are the survivors' |
 | With 640 groups, the flush took over 100 ms of each ordering thread | One rehearsal links the flush's code, but leaves it to the interpreter |
 | Two silent nodes cost 390 ms with CPU to spare | Timers: two hedge delays, and nine more before a third node is dialled |
 | A kill discarded 40 compiled methods in the bench's drivers | Their first broken connection |
