@@ -64,6 +64,9 @@ One that is split off in the middle of the parent's listing goes on from where t
 A child read from the map whether its *first ancestor* still owed a new site its answer. Once that one had answered, the child gave the site zones that had tasks.
 A random mix of splits and new sites on maps alone found it, and so did the simulator.
 
+An independent test on real processes found two more. A node with an old map called a search's cursor in a new child invalid, which is final; it now asks for a retry.
+And a child that was recovered empty looked like a new group to a reader that came from the parent. It now answers `events_expired` once.
+
 Twelve lines were broken on purpose, together, and each of the tests that is about one of them failed.
 On six real nodes in two sites, zones moved between the sites and back, and a group was halved, under the load of 0.2.0's `viewq bench` and Python client. All answers were right, and no metric named a queue twice.
 

@@ -214,11 +214,8 @@ final class StateMachine {
 
   void beginZones(ZoneSource source) {
     zones.begin(source.first(), store, (owned, position) -> source.owned(position, owned));
+    board.noteSplits(zones.splits());
     board.noteSite(zones.share().site());
-  }
-
-  boolean hasQueues(String zone) {
-    return board.hasQueues(zone);
   }
 
   long firstKeptEvent() {

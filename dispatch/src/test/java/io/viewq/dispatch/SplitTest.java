@@ -10,6 +10,7 @@ import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.protocol.ZoneChoice;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.QueueInfo;
@@ -157,6 +158,25 @@ class SplitTest extends GroupScenario {
     assertThat(directory.backups).containsOnly(CHILD);
     assertThat(b.send(robot.claim()).answer()).matches(Dispatcher::isSplitOffZone);
     assertThat(zonesFoundIn(group)).isEmpty();
+  }
+
+  @Test
+  void aChildThatWasStartedEmptyTellsAReaderFromBeforeTheSplitOnce() {
+    FakeGroup empty = new FakeGroup();
+    String origin = feed(empty, "", null).getNext();
+    FakeZoneSource map = new FakeZoneSource();
+    map.first =
+        ZoneSet.ALL.with(new Split(5, new ZoneChoice(List.of(ZONE), 0), /* isChild= */ true, 0));
+    empty.nodes.forEach(node -> node.dispatcher.setZoneSource(map));
+
+    Client told =
+        empty.b.send(
+            Request.newBuilder().setReadEvents(ReadEvents.newBuilder().setAfter(origin)).build());
+
+    assertThat(told.error()).isEqualTo(ErrorCode.EVENTS_EXPIRED);
+    String next = feed(empty, "", told.answer().getFailure().getNext()).getNext();
+    empty.a.send(empty.open("w").enqueue("x"));
+    assertThat(feed(empty, "", next).getEventsList()).map(Event::getTask).containsExactly("x");
   }
 
   private FakeGroup split() {

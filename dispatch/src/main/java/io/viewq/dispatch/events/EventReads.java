@@ -48,13 +48,16 @@ public record EventReads(EventLog log, Change.LargeResults largeResults) {
     }
     long unread =
         place.equals(Place.OLDEST) ? log.first() : log.stretches().firstUnread(place, log.end());
-    boolean isLost = unread < place.next();
+    // A reader that comes from the parent has seen tasks there that an empty child has lost.
+    boolean isLost =
+        unread < place.next()
+            || (scope.isPrefix() && place.equals(Place.ORIGIN) && splits.hasLostInheritance());
     unread = scope.isPrefix() ? Math.max(unread, splits.lineage().firstOwnEvent()) : unread;
     if (isLost || unread < log.first()) {
       Failure.Builder failure =
           isLost ? EventRefusals.LOST.toBuilder() : EventRefusals.DROPPED.toBuilder();
       return Reply.newBuilder()
-          .setFailure(failure.setNext(cursorAt(scope, Math.max(unread, log.first()))));
+          .setFailure(failure.setNext(cursorAt(scope, splits, Math.max(unread, log.first()))));
     }
     EventPage.Builder page = EventPage.newBuilder();
     long next =
@@ -66,7 +69,7 @@ public record EventReads(EventLog log, Change.LargeResults largeResults) {
             request.hasLimit() ? request.getLimit() : Limits.DEFAULT_EVENTS_PER_PAGE);
     page.setChildren(scope.isPrefix() ? splits.lineage().childrenBefore(next) : 0);
     return Reply.newBuilder()
-        .setEvents(page.setNext(cursorAt(scope, next)).setMore(next < log.end()));
+        .setEvents(page.setNext(cursorAt(scope, splits, next)).setMore(next < log.end()));
   }
 
   private @Nullable Place placeOf(Scope scope, ReadEvents request) {
@@ -101,8 +104,10 @@ public record EventReads(EventLog log, Change.LargeResults largeResults) {
     return next;
   }
 
-  private String cursorAt(Scope scope, long number) {
-    return EventCursor.format(scope, siteLength(scope), log.stretches().placeBefore(number));
+  private String cursorAt(Scope scope, SplitHistory splits, long number) {
+    Place place = log.stretches().placeBefore(number);
+    boolean isAfterLoss = place.equals(Place.ORIGIN) && splits.hasLostInheritance();
+    return EventCursor.format(scope, siteLength(scope), isAfterLoss ? Place.AFTER_LOSS : place);
   }
 
   /** The cursor of a prefix names its groups. */

@@ -13,6 +13,9 @@ public record Place(long mark, long start, long next) {
   /** Before every event that the group has ever had. */
   public static final Place ORIGIN = new Place(0, EventLog.FIRST, EventLog.FIRST);
 
+  /** The same in a child that was started empty, for a reader that has been told of the loss. */
+  static final Place AFTER_LOSS = new Place(1, EventLog.FIRST, EventLog.FIRST);
+
   /** Stands for the oldest event that is kept when the group is first read. */
   public static final Place OLDEST = new Place(0, 0, 0);
 

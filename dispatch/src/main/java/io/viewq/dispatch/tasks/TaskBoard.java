@@ -203,11 +203,6 @@ public final class TaskBoard {
     return found == null ? 0 : tables.offers().claimable(found);
   }
 
-  public boolean hasQueues(String zone) {
-    cache.trim();
-    return tables.indexes().first(Keys.queuesOf(zone)) != null;
-  }
-
   /** Returns at least all zones with that prefix that have queues or events, some of them twice. */
   public Stream<String> zonesWithState(String prefix) {
     return Stream.concat(zonesIn(Keys.allQueues(), prefix), zonesIn(Keys.formerZones(), prefix));

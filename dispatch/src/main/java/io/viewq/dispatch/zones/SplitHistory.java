@@ -15,6 +15,11 @@ public record SplitHistory(ZoneSet zones, Lineage lineage) {
     return zones.isSplitOff(zone);
   }
 
+  /** Whether the group is a child that a recovery has started empty. */
+  public boolean hasLostInheritance() {
+    return lineage.ancestors().isEmpty() && zones.splits().stream().anyMatch(Split::isChild);
+  }
+
   /** Whether the zone had been split off by the time of the event with that number. */
   public boolean wasSplitOff(String zone, long event) {
     if (!isSplitOff(zone)) {
