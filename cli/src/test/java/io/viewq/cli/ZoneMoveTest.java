@@ -87,4 +87,22 @@ class ZoneMoveTest extends InProcessClusterScenario {
     cluster.start(3);
     cluster.awaitReady();
   }
+
+  @Test
+  void aDiskThatMissedTheMoveGivesTheZoneBackInASecondRecovery() throws Exception {
+    serve(3, "--groups=1");
+    cluster.enqueue("dock");
+    assertThat(cluster.readyIn("dock", 1)).isOne();
+    cluster.crash(1);
+    succeed(cluster.viewq("zone move dock --force"));
+    cluster.crash(2, 3);
+    cluster.install(2, cluster.files());
+    cluster.install(3, cluster.files());
+    cluster.start(1, 2, 3);
+
+    await(() -> cluster.viewq("recover --yes --start-empty").exitCode() == 0);
+
+    assertThat(cluster.get(2, "/v1/queues").path("queues")).hasSize(1);
+    assertThat(cluster.readyIn("dock", 2)).isOne();
+  }
 }

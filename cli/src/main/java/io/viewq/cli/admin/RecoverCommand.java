@@ -88,7 +88,7 @@ public final class RecoverCommand implements Callable<Integer> {
       }
       HealthText.likeGroups(out, health, health.waiting());
       if (plan.steps().isEmpty()) {
-        throw new CommandException(ExitCode.UNAVAILABLE, noMajority(plan, health));
+        throw new CommandException(ExitCode.UNAVAILABLE, whyNotPlanned(plan, health));
       }
       out.println();
       plan.print(out);
@@ -116,7 +116,7 @@ public final class RecoverCommand implements Callable<Integer> {
       return noDirectory(plan, now);
     }
     if (plan.isDone(now)) {
-      return noMajority(plan, now);
+      return whyNotPlanned(plan, now);
     }
 
     return refusals.isEmpty() ? STUCK : String.join(". ", refusals) + ".";
@@ -127,6 +127,13 @@ public final class RecoverCommand implements Callable<Integer> {
             + " Start most of the directory's nodes with their data, or mend the link to them; or, if"
             + " that data is lost, run 'viewq cluster recover'. The groups then serve by themselves.")
         .formatted(plan.describe(now.waiting().stream().map(Health.Group::group).toList()));
+  }
+
+  private static String whyNotPlanned(RecoveryPlan plan, Health now) {
+    return plan.postponed().isEmpty()
+        ? noMajority(plan, now)
+        : ("a split made %s, whose tasks may be left only in the group that was split. That group hands them over once it serves, so run this again then, without --start-empty.")
+            .formatted(plan.describe(plan.postponed()));
   }
 
   private static String noMajority(RecoveryPlan plan, Health now) {

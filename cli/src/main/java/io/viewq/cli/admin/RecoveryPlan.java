@@ -13,6 +13,7 @@ import io.viewq.group.NodeId;
 import io.viewq.group.log.Mark;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.server.api.LogEnds;
+import io.viewq.server.topology.GroupSplit;
 import io.viewq.server.topology.Topology;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -26,8 +27,11 @@ import java.util.stream.Stream;
  *
  * @param steps one for each waiting group of which a majority has answered
  * @param displaced the leaving nodes whose addresses other nodes have taken
+ * @param postponed the groups without data that may yet get some from those that they were split
+ *     off
  */
-record RecoveryPlan(Health health, List<Step> steps, List<NodeId> displaced) {
+record RecoveryPlan(
+    Health health, List<Step> steps, List<NodeId> displaced, List<Integer> postponed) {
   /** A replica that has answered, and where its log ends: at the origin, if it has no data. */
   record Source(NodeReport node, Mark end) {
     boolean hasData() {
@@ -95,7 +99,46 @@ record RecoveryPlan(Health health, List<Step> steps, List<NodeId> displaced) {
     if (!health.directory().serves()) {
       step(health.directory(), whole, directory).ifPresent(steps::add);
     }
-    return new RecoveryPlan(health, steps, whole.displaced());
+    List<Integer> postponed = awaitingParents(health, steps, whole, reports);
+    steps.removeIf(step -> postponed.contains(step.group()));
+    return new RecoveryPlan(health, steps, whole.displaced(), postponed);
+  }
+
+  /**
+   * A replica that missed a split holds its child's tasks, and passes them on once its own group
+   * serves. Until it has, its node runs no replica of the child. To start that empty would lose
+   * them.
+   */
+  private static List<Integer> awaitingParents(
+      Health health, List<Step> steps, Topology whole, List<NodeReport> reports) {
+    List<Integer> waiting = health.waiting().stream().map(Health.Group::group).toList();
+    List<Integer> postponed = new ArrayList<>();
+    for (GroupSplit split : whole.decidedSplits()) {
+      int child = split.child();
+      boolean hasData =
+          reports.stream()
+              .anyMatch(
+                  node ->
+                      node.replicaOf(child).filter(it -> source(node, it).hasData()).isPresent());
+      boolean isParentToServe =
+          postponed.contains(split.parent())
+              || health.waiting().stream()
+                  .anyMatch(it -> it.group() == split.parent() && it.awaitsDirectory())
+              || steps.stream()
+                  .anyMatch(it -> it.group() == split.parent() && it.newest().hasData());
+      boolean isForkToCome =
+          reports.stream()
+              .filter(
+                  node -> whole.replicasOf(child).contains(new NodeId(node.address().getNumber())))
+              .anyMatch(
+                  node ->
+                      node.replicaOf(child).isEmpty()
+                          && node.replicaOf(split.parent()).isPresent());
+      if (waiting.contains(child) && !hasData && (isParentToServe || isForkToCome)) {
+        postponed.add(child);
+      }
+    }
+    return postponed;
   }
 
   private static Optional<Step> step(Health.Group group, Topology whole, List<NodeReport> reports) {
