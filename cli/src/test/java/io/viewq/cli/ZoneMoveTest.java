@@ -1,5 +1,6 @@
 package io.viewq.cli;
 
+import static io.viewq.cli.InProcessCluster.await;
 import static io.viewq.cli.InProcessCluster.succeed;
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -104,12 +104,11 @@ final class Mover {
   private void start(Predicate<Integer> isWanted) {
     Set<Integer> due = new TreeSet<>(stored);
     due.removeIf(group -> group >= map.groups().size());
-    stored.removeAll(due);
-    assigned.stream()
-        .filter(isWanted)
-        .filter(group -> !tenants.splitter().awaitsFork(map, group))
-        .forEach(due::add);
-    tenants.start(List.copyOf(due), map);
+    assigned.stream().filter(isWanted).forEach(due::add);
+    tenants.start(
+        List.copyOf(due),
+        map,
+        group -> stored.remove(group) || !tenants.splitter().awaitsFork(map, group));
   }
 
   /**

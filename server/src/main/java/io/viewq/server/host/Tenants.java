@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,10 +77,14 @@ final class Tenants {
     occupied.remove(number);
   }
 
-  /** Starts a replica of each of those groups, unless its store is in use. */
-  void start(List<Integer> numbers, Topology map) {
+  /**
+   * Starts a replica of each of those groups, unless its store is in use.
+   *
+   * @param mayStart asked once those before it in the list are running
+   */
+  void start(List<Integer> numbers, Topology map, IntPredicate mayStart) {
     for (int number : numbers) {
-      if (reserve(number)) {
+      if (mayStart.test(number) && reserve(number)) {
         GroupConfig config =
             new GroupConfig(
                 node.self(),

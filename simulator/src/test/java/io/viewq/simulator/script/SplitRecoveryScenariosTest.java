@@ -107,6 +107,9 @@ final class SplitRecoveryScenariosTest extends SplitStory {
     story.crash(A);
     story.wipe(B);
     story.start(B, C);
+    story.runUntil("C has heard of the child", story.node(C)::hasNewestMap);
+    story.crash(C);
+    story.start(C);
     story.runFor(ofSeconds(3));
     assertThat(story.node(C).recover(0, Consent.TO_NEWEST_LOG)).isTrue();
     story.runUntil("C has a backup of the child", () -> story.node(C).logEnd(CHILD).isPresent());
