@@ -46,14 +46,28 @@ The child also inherits the running clock. Without that it began as after a rest
 
 ## The pause
 
-@@
+All runs are `viewq bench --scenario zone-move --servers 3 --groups 2 --zones 4 --skew 2 --payload 40 --rate 7200 --devices 4000`, with the three nodes on one disk. The zone has 70% of the load and of `--backlog`.
+The first two rows are single runs without TLS, beside other work.
+
+| build | machine | the zone's tasks | the move | the fork | its longest wait | others' p99, times normal |
+|---|---|---|---|---|---|---|
+| Copy at up to 256 MiB/s | Load 140 | 5.06 million, 1.1 GB | 9 s | 269 to 286 ms | 467 ms | 5.8 |
+| Copy at 32 MiB/s, and checkpoint the parent while the copy is level | Load 75 | 1.69 million | 14 s | 126 to 157 ms | 378 ms | 2.7 |
+| The same | Quiet | 5.06 million | 36 s | | 285 ms | 1.8 |
+
+The two changes were not timed apart, and the loads differed. The checkpoints leave the fork little to write back and to flush. The slower pace is meant to leave the disk to the log's syncs.
+
+The goal of 100 ms is missed. The child's first view follows the fork by 20 to 60 ms. The rest of the wait was not traced: it includes the sync of `founded.toml`, the sweeps of `Rerouter`, cold caches and the backlog.
+To take the flush out of the pause, the child would have to start before its store is durable, and start-up would have to fork it again from the parent's log. Not tried.
 
 ## What testing found
 
 - A child went by its first ancestor's answer to a new site, and gave up zones that had tasks. `OwnerChecker` caught it within 60 seeds.
 - A child's sequencer can be ready before its first view is stable, since it inherits a founded view and a running clock. A trace showed that. It now reports the founding only after that view, because replicas stop forking then.
+- The backup of a lost child passed its scenarios, and still failed on real nodes, twice. `viewq recover` started the child empty in the same run as its parent, and now leaves it for a second.
+  And a node that started with the new map asked whether to await the fork before its parent ran. In the scenario its map had been old.
 - `CatchUpChecker` took a voter that started its child late for a new incarnation, which must not lag once it is ready. Inherited incarnations now date from the split.
-- The scenarios strike each of three nodes, at each of nine steps, with a crash, a power cut, a wipe, an old disk, a blocked apply thread and an absence beyond the log. None failed.
+- The scenarios strike each of three nodes, at each of nine steps, with a crash, a power cut, a wipe, an old disk, a blocked apply thread and an absence beyond the log. None failed, nor did 1,500 fresh seeds with splits, sites and levels.
 - Twelve planted bugs are caught. Two survived at first. In one scenario the old sequencer was still in office and admitted the empty replica anyway. In the others the simulated store flushed too soon, or by luck as its process died.
 
 ## Limits
