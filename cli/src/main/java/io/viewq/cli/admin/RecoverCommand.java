@@ -132,7 +132,7 @@ public final class RecoverCommand implements Callable<Integer> {
   private static String whyNotPlanned(RecoveryPlan plan, Health now) {
     return plan.postponed().isEmpty()
         ? noMajority(plan, now)
-        : ("a split made %s, whose tasks may be left only in the group that was split. That group hands them over once it serves, so run this again then, without --start-empty.")
+        : "a split made %s, whose tasks may be left only in the group that was split. That group hands them over once it serves, so run this again then, without --start-empty."
             .formatted(plan.describe(plan.postponed()));
   }
 
