@@ -15,10 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/**
- * A zone's only task is done, and days later a site of its name is added. What leads up to each
- * expected failure is checked before the test, where the mark does not excuse it.
- */
+/** A zone's only task is done, and days later a site of its name is added. */
 class IdleZoneTest {
   private static final String ZONE = "yard";
 
