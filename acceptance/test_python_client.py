@@ -1,6 +1,7 @@
 """The Python client and the two robots against a real, secure cluster."""
 
 import collections
+import faulthandler
 import functools
 import os
 import re
@@ -256,6 +257,9 @@ class PythonClientTest(unittest.TestCase):
         self.watch_robot(java("--source", "11", ROOT / "examples/Robot.java"))
 
     def watch_robot(self, command: list[str | Path]) -> None:
+        # If one of the test's own calls hangs, this shows where.
+        faulthandler.dump_traceback_later(4 * PATIENCE_S)
+        self.addCleanup(faulthandler.cancel_dump_traceback_later)
         self.office.enqueue("pick", *[NewTask(n, id=f"t{n}") for n in range(6)])
         self.zone.open_session("robot").claim("pick", max=2)  # Before its reboot.
         self.office.cancel("t0")
@@ -271,8 +275,9 @@ class PythonClientTest(unittest.TestCase):
                 self.cluster.kill(self.cluster.sequencer_of(self.zone.name))
                 self.assertIsNone(robot.poll())
                 eventually(lambda: self.zone.queue("pick").completed == 5)
-            finally:
                 robot.send_signal(signal.SIGTERM)
-            said = robot.communicate()[0]
+                said = robot.communicate(timeout=PATIENCE_S)[0]
+            finally:
+                robot.kill()
         self.assertIn("stopped 't0'", said)
         self.assertEqual([said.count(f"picking 't{n}'") for n in range(6)], [1] * 6)

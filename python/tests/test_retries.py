@@ -160,7 +160,7 @@ class RetriesTest(ScriptedTest):
             raise KeyboardInterrupt
 
         seen = self.play(Step(body={"state": "stale"}, until_copies=2), Step())
-        with unittest.mock.patch("queue.SimpleQueue") as answers:
+        with unittest.mock.patch("viewq.exchange.Inbox") as answers:
             answers.return_value.get = interrupt
             self.assertRaises(KeyboardInterrupt, self.session.cancel, "a")
 

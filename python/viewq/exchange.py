@@ -19,6 +19,7 @@ from viewq.nodes import MAX_HEDGE_S, PROBE_INTERVAL_S, Nodes
 from viewq.progress import BLOCK_BYTES
 from viewq.request import Credentials, Request
 from viewq.rota import MAX_BACKOFF_S, Rota
+from viewq.waits import Inbox
 
 _MAX_OPEN_COPIES = 3  # As many again may be connecting. One more closes the second oldest.
 _PING_INTERVAL_S = 0.4  # With a hedge, a claim that waits finds a new address in half a second.
@@ -55,7 +56,7 @@ class Exchange:
         self._credentials = credentials
         self._note_map = note_map
         self._rota = Rota(nodes)
-        self._ended: queue.SimpleQueue[Attempt | None] = queue.SimpleQueue()
+        self._ended: Inbox[Attempt | None] = Inbox()
         self._copies: list[Attempt] = []
         self._ping: Attempt | None = None
         self._doubt_poll: Attempt | None = None

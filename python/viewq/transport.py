@@ -3,7 +3,6 @@
 import contextlib
 import functools
 import math
-import queue
 import time
 from typing import Any
 
@@ -16,6 +15,7 @@ from viewq.exchange import Exchange
 from viewq.nodes import Nodes
 from viewq.process import PerProcess
 from viewq.request import Credentials, Request
+from viewq.waits import Inbox
 
 _CLOSING_S = 2.0
 
@@ -70,7 +70,7 @@ class Transport:
     def _resolve_waiting_claims(self) -> None:
         """A hang-up is lost in a NAT that has forgotten the connection. These use new ones."""
         deadline = time.monotonic() + _CLOSING_S
-        ended: queue.SimpleQueue[None] = queue.SimpleQueue()
+        ended: Inbox[None] = Inbox()
 
         def resolve(request: Request) -> None:
             with contextlib.suppress(Exception):  # Its caller is told that the outcome is unknown.

@@ -16,6 +16,7 @@ from viewq.job import Job, Tenure
 from viewq.outcome import LOG, UNWANTED, Completion, Return, outcome_of, refused
 from viewq.records import Change, Claim, Order
 from viewq.session import Session
+from viewq.waits import Inbox
 from viewq.writer import BEYOND_RESOLVING
 from viewq.zone import Zone
 
@@ -71,13 +72,13 @@ class WorkerLoop:
     """Calls and handlers run on other threads, which post what follows from their ends."""
 
     def __init__(self, zone: Zone, plan: Plan) -> None:
-        self.returned: queue.SimpleQueue[Exception | None] = queue.SimpleQueue()
+        self.returned: Inbox[Exception | None] = Inbox()
         self.failure: Exception | None = None
         self.has_ended = False
         self._mistake: Exception | None = None  # Unlike a failure, it lets tasks be given back.
         self._zone = zone
         self._plan = plan
-        self._posted: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
+        self._posted: Inbox[Callable[[], None]] = Inbox()
         self._session: Session | None = None
         self._held: list[_Held] = []
         self._calls = 0
@@ -111,7 +112,7 @@ class WorkerLoop:
         try:
             self._posted.get(timeout=wait_s)()
             while True:
-                self._posted.get_nowait()()
+                self._posted.get(timeout=0)()
         except queue.Empty:
             return
 

@@ -3,11 +3,10 @@
 import itertools
 import math
 import threading
-import time
 from collections.abc import Callable, Mapping
 from typing import Any, NoReturn
 
-from viewq import cancelling, process
+from viewq import cancelling, process, waits
 from viewq.errors import NoAnswerError, OutcomeUnknownError, ViewqError, error_of
 from viewq.fate import outcome_unknown
 from viewq.request import Request
@@ -70,8 +69,7 @@ class Writer:
         return self._send(operation_id, request, deadline)
 
     def _take_turn(self, deadline: float) -> None:
-        left_s = -1 if deadline == math.inf else max(0, deadline - time.monotonic())
-        if not self._turn.acquire(timeout=left_s):
+        if not waits.acquire_by(self._turn.acquire, deadline):
             raise NoAnswerError("no_answer", "The timeout passed behind an earlier operation.")
 
     def _draw_id(self) -> str:
