@@ -44,6 +44,26 @@ class WorkerTest(ScriptedTest):
         self.assertEqual(self.tokens, [5])
         self.assertEqual(verbs[-4:], ["resolve", "sessions", "complete", "claim"])
 
+    def test_an_opening_that_timed_out_is_repeated_and_so_counts_as_one_restart(self) -> None:
+        self.zone = self.connect(timeout_s=0.2)
+        seen, worker = self.play(LOST), self.make()
+        threading.Thread(target=worker.run).start()
+        self.addCleanup(worker.stop)
+
+        eventually(lambda: seen and seen[-1].at - seen[0].at > 1)
+
+        self.assertEqual({(sent.verb, sent.key) for sent in seen}, {("sessions", seen[0].key)})
+
+    def test_only_an_expired_session_makes_it_open_another(self) -> None:
+        seen = self.play(opened(TASK), Step(404), OPENED, EXPIRED, OPENED, SUPERSEDED)
+        zone = self.enterContext(viewq.Client(self.nodes[:1], discover=False)).zone("z")
+
+        self.assertRaises(viewq.SessionEndedError, viewq.Worker(zone, "w", "q", print).run)
+
+        first, after_failed_read, after_expiry = [it.key for it in seen if it.verb == "sessions"]
+        self.assertEqual(after_failed_read, first)
+        self.assertNotEqual(after_expiry, first)
+
     def test_it_picks_once_though_a_restore_changes_the_token(self) -> None:
         self.work(OPENED, CLAIMED, EXPIRED, opened(TASK | {"token": 6}), Step())
 

@@ -5,6 +5,7 @@ import functools
 import math
 import queue
 import threading
+import uuid
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import TypeVar
@@ -80,6 +81,8 @@ class WorkerLoop:
         self._plan = plan
         self._posted: Inbox[Callable[[], None]] = Inbox()
         self._session: Session | None = None
+        # All tries to open a session share a key, or each would count as a restart of the worker.
+        self._opening_key = str(uuid.uuid4())
         self._held: list[_Held] = []
         self._calls = 0
         self._claim: Scope | None = None
@@ -271,7 +274,7 @@ class WorkerLoop:
                 if error.code not in BEYOND_RESOLVING:
                     raise
             self._undecided.pop()
-        session = self._session or zone.open_session(plan.name)
+        session = self._session or zone._open_session(plan.name, self._opening_key)
         tasks = zone.held_by(plan.name) if self._session else session.held
         queues = {task.queue for task in tasks}
         leases_ms = {name: plan.lease_ms or zone.queue(name).lease_ms for name in queues}
@@ -349,7 +352,7 @@ class WorkerLoop:
             ):
                 self._undecided.append(error.operation_id)
             if code == "session_expired":
-                self._session = None
+                self._session, self._opening_key = None, str(uuid.uuid4())
 
     def _fail(self, failure: Exception) -> None:
         self.failure = self.failure or failure

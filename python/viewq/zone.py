@@ -31,8 +31,14 @@ class Zone:
 
         `before_send` gets each operation's ID first, so that it can be saved for `resolve`.
         """
+        return self._open_session(worker, str(uuid.uuid4()), before_send)
+
+    def _open_session(
+        self, worker: str | None, key: str, before_send: Callable[[str], object] = lambda _: None
+    ) -> Session:
+        """Each call with one key gets the same session, so only one of the results may be used."""
         # Without the key, a late copy of this request would supersede the session that it opened.
-        path, key = f"{self._path}/sessions", str(uuid.uuid4())
+        path = f"{self._path}/sessions"
         request = Request(
             path, {"worker": worker}, opening_key=key, is_change=bool(worker), gives_tasks=_has_held
         )

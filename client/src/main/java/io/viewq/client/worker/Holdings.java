@@ -1,5 +1,6 @@
 package io.viewq.client.worker;
 
+import io.viewq.client.Call;
 import io.viewq.client.Session;
 import io.viewq.protocol.wire.ClaimedTask;
 import java.util.ArrayList;
@@ -17,9 +18,9 @@ final class Holdings {
     this.session = session;
   }
 
-  /** Blocks. It opens a session if it is given none. */
-  static Holdings read(Plan plan, @Nullable Session open) {
-    Holdings found = new Holdings(open != null ? open : plan.zone.openSession(plan.name).run());
+  /** Blocks. It runs the opening if it is given no session. */
+  static Holdings read(Plan plan, @Nullable Session open, Call<Session> opening) {
+    Holdings found = new Holdings(open != null ? open : opening.run());
     Map<String, Long> leases = new HashMap<>();
     for (ClaimedTask task :
         open != null ? plan.zone.heldBy(plan.name).run() : found.session.held()) {

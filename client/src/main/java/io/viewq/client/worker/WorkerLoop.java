@@ -2,6 +2,7 @@ package io.viewq.client.worker;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.viewq.client.Call;
 import io.viewq.client.Operation;
 import io.viewq.client.Session;
 import io.viewq.client.TaskException;
@@ -70,6 +71,9 @@ final class WorkerLoop {
   private @Nullable CompletableFuture<?> claim;
   private int calls;
 
+  /** All tries to open a session share a call, or each would count as a restart of the worker. */
+  private Call<Session> opening;
+
   /** Of what it holds. It then makes no call until it has read that. */
   private boolean isUnsure = true;
 
@@ -85,6 +89,7 @@ final class WorkerLoop {
 
   WorkerLoop(Plan plan) {
     this.plan = plan;
+    this.opening = plan.zone.openSession(plan.name);
   }
 
   void stop(long graceMillis) {
@@ -152,7 +157,7 @@ final class WorkerLoop {
       if (calls == 0 && now >= readAt) {
         readAt = now + RETRY_MILLIS;
         call(
-            CompletableFuture.supplyAsync(() -> Holdings.read(plan, open), threads),
+            CompletableFuture.supplyAsync(() -> Holdings.read(plan, open, opening), threads),
             null,
             this::takeHoldings);
       }
@@ -360,7 +365,10 @@ final class WorkerLoop {
       task.outcome = Outcome.refused(task.task, String.valueOf(error.getMessage()));
     } else if (PASSING.contains(code)) {
       isUnsure = true;
-      session = code == ErrorCode.SESSION_EXPIRED ? null : session;
+      if (code == ErrorCode.SESSION_EXPIRED) {
+        session = null;
+        opening = plan.zone.openSession(plan.name);
+      }
     } else {
       fail(error);
     }
