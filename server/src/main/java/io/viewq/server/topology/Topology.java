@@ -352,7 +352,9 @@ public record Topology(
         sites.stream()
             .filter(site -> site.added() > 0)
             .filter(
-                site -> !new Pool(site.name()).groups(this).stream().allMatch(Placement::founded));
+                site ->
+                    !new Pool(site.name())
+                        .groups(this).stream().limit(site.groups()).allMatch(Placement::founded));
     return Stream.concat(unfounded.map(Site::name), sitesUnderWay().stream().map(PlannedSite::name))
         .toList();
   }

@@ -87,6 +87,14 @@ class SplitsTest {
   }
 
   @Test
+  void aSiteThatServesIsNotUnfinishedWhileAZoneMovesThere() {
+    addSite("c");
+    cluster.settle().make(move("c", "a-1"));
+
+    assertThat(cluster.map.unfinishedSites()).isEmpty();
+  }
+
+  @Test
   void mistakesAreRefused() {
     assertThatThrownBy(() -> cluster.make(move("x", "a-1")))
         .hasMessageContaining("no site x: the cluster has a, b");
