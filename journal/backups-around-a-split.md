@@ -26,6 +26,14 @@ The node counts before and after it freezes the group, and refuses if the two di
 
 The restore stops if a group's own row lists other splits than the manifest gave it.
 
+Two faults were found by a model that mixed moves, halvings and new sites at random:
+
+- A child that keeps a zone of a later site is named in the table of zones, and was taken for a group that no split had made. Every backup then failed.
+- The restored cluster at first numbered its sites by name, and the children after them. A feed's cursor names groups by number, so an old one skipped some events and repeated others. Groups now keep their numbers.
+
+A first map cannot have a gap in its numbers. So a backup that has a later group but not an earlier split's child is taken again, and fails after three tries. It lasts only while a split is stuck and a later one has ended.
+The alternatives were a placeholder group, which every rule about moves would have to pass over, and voiding all cursors at such a restore.
+
 ## Fault runs
 
 The audit puts a group's answers in the order of their positions, and parent and child use the same positions after a split. It now sorts exchanges by the group in which their zone *ends*:
@@ -35,6 +43,8 @@ zones that end together have always been together. That gives up only the compar
 |---|---|---|---|
 | `--splits`, 3 minutes | 41 | 92,138 | None |
 | `--splits --moves --secure`, 6 minutes, 21 splits | 78 | 204,748 | 31 results were replayed just after their window should have closed |
+| `--splits`, 7 minutes, 23 moves and splits | 60 | 268,655 | None |
+| The second again, after the clock was mended | 94 | 265,546 | None |
 
 Those 31 were all in one group and its descendants, so the splits were suspected. But the stored anchors showed children that had seen no restart within 20 ms of their parents.
 The time was lost in [restarts of all nodes](downtime.md#what-is-left), and a scenario without splits does the same.

@@ -12,6 +12,7 @@ import io.viewq.server.config.Durations;
 import io.viewq.server.config.FirstSites;
 import io.viewq.server.config.NewAddresses;
 import io.viewq.server.config.Origin;
+import io.viewq.server.config.PastGroups;
 import io.viewq.server.config.Protection;
 import io.viewq.server.security.Certificates;
 import io.viewq.server.security.SecureDirectory;
@@ -115,11 +116,11 @@ final class InitCommand implements Runnable {
   private boolean forRestore;
 
   @Option(
-      names = "--splits-of",
+      names = "--groups-of",
       paramLabel = "BACKUP",
       description =
-          "With --for-restore: also have the groups that zone moves and splits had made in that backup.")
-  private Optional<Path> splitsOf;
+          "With --for-restore: have the groups that added sites, zone moves and splits had made in that backup.")
+  private Optional<Path> groupsOf;
 
   @Option(
       names = "--insecure",
@@ -184,8 +185,8 @@ final class InitCommand implements Runnable {
     if (siteGroups.isPresent() && first.isEmpty()) {
       throw new ConfigException("--site-groups needs --sites, with the site of each node");
     }
-    if (splitsOf.isPresent() && !forRestore) {
-      throw new ConfigException("--splits-of needs --for-restore");
+    if (groupsOf.isPresent() && !forRestore) {
+      throw new ConfigException("--groups-of needs --for-restore");
     }
     ClusterConfig cluster =
         new ClusterConfig(
@@ -204,7 +205,7 @@ final class InitCommand implements Runnable {
                 forRestore,
                 Instant.now().getEpochSecond(),
                 /* mayHaveServed= */ false,
-                splitsOf.map(RestoreCommand::splitsFor).orElse(List.of())));
+                groupsOf.map(RestoreCommand::groupsOf).orElse(PastGroups.NONE)));
     if (replicas.isEmpty() && addresses.size() == 2) {
       throw new ConfigException(
           "two nodes would keep only one copy of each task, since a majority of two copies could"

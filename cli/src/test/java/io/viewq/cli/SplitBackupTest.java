@@ -34,7 +34,8 @@ class SplitBackupTest extends InProcessClusterScenario {
         List.of("a-kept", "a-moved", "b-1", "b-2", "b-3", ODD, "office", "yard", "a-new");
     zones.subList(0, 8).forEach(cluster::enqueue);
     succeed(cluster.viewq("zone move b-1 b-2 " + ODD));
-    // This site's groups come after that child's, and before b's in a new cluster.
+    succeed(cluster.viewq("zone move a-kept"));
+    // This site comes after those children and after b, and a child keeps one of its zones.
     succeed(cluster.viewq("cluster add %s --site=a".formatted(cluster.address(2))));
     cluster.install(2, cluster.files());
     cluster.start(2);
@@ -42,12 +43,16 @@ class SplitBackupTest extends InProcessClusterScenario {
     cluster.enqueue("a-new");
     succeed(cluster.viewq("zone move a-moved b-2 --site=a"));
     succeed(cluster.viewq("cluster split 0"));
+    String cursor = cluster.get(1, "/v1/events?after=now").get("next").asString();
+    List<Integer> groups = zones.stream().map(cluster.mapAt(1).zones()::groupOf).toList();
     Path first = backUp("first");
     assertThat(cluster.post(1, "/v1/node/backup/0", "{}").has("error")).isTrue();
 
     restore(first, 2);
 
     assertEachHasOneTask(zones);
+    assertThat(zones).map(cluster.mapAt(1).zones()::groupOf).isEqualTo(groups);
+    assertThat(cluster.get(1, "/v1/events?after=" + cursor).required("events")).isEmpty();
     assertThat(cluster.get(1, "/v1/zones/b-2").get("site").asString()).isEqualTo("a");
     succeed(cluster.viewq("zone move b-1 b-3"));
     assertEachHasOneTask(zones);
@@ -92,7 +97,7 @@ class SplitBackupTest extends InProcessClusterScenario {
         .contains("moved zones");
     replaceCluster("unfit", 1, "--for-restore --groups=1");
     assertThat(run("restore", backup.toString(), cluster.home(1).toString()).err())
-        .contains("not the backup's moved zones", "--splits-of " + backup);
+        .contains("not the backup's moved zones", "--groups-of " + backup);
 
     replaceCluster("fit", 3, summaryOf(backup).get("init_options").asString());
     succeed(run("restore", backup.toString(), cluster.home(2).toString()));

@@ -5,13 +5,11 @@ import io.viewq.cli.text.Terminal;
 import io.viewq.server.backup.BackupSource;
 import io.viewq.server.backup.Frozen;
 import io.viewq.server.backup.Parallel;
-import io.viewq.server.config.PastSplit;
 import io.viewq.storage.store.SnapshotCheck;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 
@@ -48,16 +46,6 @@ record Backup(Path directory, Sums sums, Manifest manifest) implements BackupSou
   @Override
   public Instant takenAt() {
     return manifest.takenAt();
-  }
-
-  @Override
-  public int numberOf(String site, int index) {
-    return manifest.numberOf(site, index);
-  }
-
-  @Override
-  public List<PastSplit> splits() {
-    return manifest.splits();
   }
 
   @Override

@@ -7,7 +7,6 @@ import io.viewq.cli.FileErrors;
 import io.viewq.cli.text.Output;
 import io.viewq.cli.text.Parting;
 import io.viewq.protocol.Placements;
-import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.server.config.Address;
@@ -17,6 +16,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -90,7 +90,7 @@ public final class BackupCommand implements Callable<Integer> {
       ClusterMap unsplit = map.toBuilder().clearSplitGroups().build();
       Contents contents =
           Contents.copy(
-              ZoneTable.of(unsplit).groups(),
+              List.copyOf(Placements.all(unsplit).keySet()),
               group -> download.copy(group, draft.directory()),
               download::firstSplits);
       draft.publish(Manifest.of(unsplit, began, contents));

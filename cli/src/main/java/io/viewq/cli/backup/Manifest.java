@@ -1,6 +1,5 @@
 package io.viewq.cli.backup;
 
-import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
@@ -14,17 +13,16 @@ import io.viewq.server.backup.Frozen;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.Durations;
 import io.viewq.server.config.FirstSites;
+import io.viewq.server.config.PastGroups;
 import io.viewq.server.config.PastSplit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -105,36 +103,25 @@ record Manifest(
     return groups.stream().filter(it -> it.group() == number).findFirst().orElseThrow();
   }
 
-  int numberOf(String site, int index) {
-    return sites.stream()
-        .filter(it -> it.site().equals(site))
-        .map(it -> it.groups().get(index))
-        .findFirst()
-        .orElse(index);
-  }
-
   /** Whether that cluster divides the zones among its groups in the same way. */
   boolean hasGroupsOf(ClusterConfig cluster) {
     return cluster.groups() == sharedGroups()
         && cluster.siteGroups() == siteGroups()
         && List.copyOf(cluster.firstSites().sizes().keySet()).equals(siteNames())
-        && cluster.firstSplits().equals(splitsOfNewCluster());
+        && cluster.pastGroups().equals(pastGroups());
   }
 
-  /**
-   * Returns the splits as a new cluster numbers them: after its sites' groups, which go by name.
-   */
-  List<PastSplit> splitsOfNewCluster() {
-    List<Integer> order =
-        new ArrayList<>(IntStream.rangeClosed(0, sharedGroups()).boxed().toList());
-    sites.stream().sorted(comparing(SiteSummary::site)).forEach(it -> order.addAll(it.groups()));
-    splits.forEach(split -> order.add(split.child()));
+  PastGroups pastGroups() {
+    return new PastGroups(sites.stream().map(SiteSummary::site).toList(), splitsInItsSites());
+  }
+
+  private List<PastSplit> splitsInItsSites() {
     return splits.stream()
         .map(
             it ->
                 new PastSplit(
-                    order.indexOf(it.parent()),
-                    order.indexOf(it.child()),
+                    it.parent(),
+                    it.child(),
                     it.zones(),
                     it.salt(),
                     // The site may have been added while the backup was being taken.
@@ -150,7 +137,9 @@ record Manifest(
     String options =
         "--for-restore%s --groups %s --keep-finished %s"
             .formatted(
-                splits.isEmpty() ? "" : " --splits-of " + asShellWord(backup.toString()),
+                pastGroups().equals(PastGroups.NONE)
+                    ? ""
+                    : " --groups-of " + asShellWord(backup.toString()),
                 sharedGroups(),
                 Durations.format(Duration.ofMillis(keepFinishedMs)));
     String ofNodes =

@@ -15,7 +15,7 @@ import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.NodeFile;
 import io.viewq.server.config.Origin;
-import io.viewq.server.config.PastSplit;
+import io.viewq.server.config.PastGroups;
 import io.viewq.storage.Staging;
 import io.viewq.storage.identity.RefusedException;
 import java.io.IOException;
@@ -93,10 +93,10 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  /** Returns the splits with which a cluster for that backup must begin. */
-  public static List<PastSplit> splitsFor(Path backup) {
+  /** Returns the groups with which a cluster for that backup must begin. */
+  public static PastGroups groupsOf(Path backup) {
     try {
-      return Backup.open(backup).manifest().splitsOfNewCluster();
+      return Backup.open(backup).manifest().pastGroups();
     } catch (IOException e) {
       throw new CommandException(ExitCode.FAILED, FileErrors.describe(e));
     }
@@ -182,9 +182,9 @@ public final class RestoreCommand implements Callable<Integer> {
                       ? ""
                       : ", and the sites "
                           + String.join(", ", cluster.firstSites().sizes().keySet()),
-                  cluster.firstSplits().equals(manifest.splitsOfNewCluster())
+                  cluster.pastGroups().equals(manifest.pastGroups())
                       ? ""
-                      : ", but not the backup's moved zones",
+                      : ", but not the backup's moved zones or order of sites",
                   remedy));
     }
     if (!cluster.isRestored()) {

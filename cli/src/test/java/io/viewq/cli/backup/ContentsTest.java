@@ -1,10 +1,14 @@
 package io.viewq.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewq.server.backup.Frozen;
 import io.viewq.server.config.PastSplit;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -19,16 +23,37 @@ class ContentsTest {
     List<Integer> splitsWhenFrozen = List.of(ofRoot, 0, ofChild, 2, 2);
 
     Contents contents =
-        Contents.copy(
+        Contents.copyOnce(
             List.of(0),
             group -> new Frozen(group, 1, 1, 1, 1, 0, splitsWhenFrozen.get(group)),
-            (count, parent) ->
-                SPLITS.stream().filter(it -> it.parent() == parent).toList().subList(0, count));
+            ContentsTest::firstSplits);
 
     assertThat(contents.groups())
         .map(it -> String.valueOf(it.group()))
         .containsExactly(expected.split(" ", -1));
     assertThat(contents.splits()).hasSize(contents.groups().size() - 1);
+  }
+
+  @Test
+  void aBackupWithAGapInItsNumbersIsTakenAgainAndNeverKept() throws Exception {
+    AtomicInteger splitsOfChild = new AtomicInteger();
+
+    assertThat(copyWith(splitsOfChild::incrementAndGet).groups())
+        .map(Frozen::group)
+        .containsExactly(0, 2, 3, 4);
+    assertThatThrownBy(() -> copyWith(() -> 1))
+        .hasMessageContaining("an earlier split has not ended");
+  }
+
+  private static Contents copyWith(IntSupplier splitsOfChild) throws Exception {
+    return Contents.copy(
+        List.of(0),
+        group -> new Frozen(group, 1, 1, 1, 1, 0, group == 2 ? splitsOfChild.getAsInt() : 2),
+        ContentsTest::firstSplits);
+  }
+
+  private static List<PastSplit> firstSplits(int count, int parent) {
+    return SPLITS.stream().filter(it -> it.parent() == parent).toList().subList(0, count);
   }
 
   private static PastSplit split(int parent, int child) {

@@ -68,12 +68,7 @@ public final class Restorer {
   private Checkpoint restore(int group, Store store) throws IOException {
     Topology map = Topology.of(cluster);
     ZoneSet zones = ZoneSets.first(map, group);
-    // Sites that were added are numbered as they came, and a new cluster's by their names.
-    Frozen frozen =
-        backup.frozen(
-            map.splitOf(group)
-                .map(split -> backup.splits().get(map.splits().indexOf(split)).child())
-                .orElseGet(() -> backup.numberOf(zones.site(), zones.index())));
+    Frozen frozen = backup.frozen(group);
     Restore rows = store.restore(frozen.checkpoint());
     backup.read(frozen.group(), chunk -> rows.write(chunk).join());
     rows.commit().join();

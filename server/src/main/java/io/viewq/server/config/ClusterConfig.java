@@ -102,7 +102,7 @@ public record ClusterConfig(
     if (origin instanceof Origin.Founding founding) {
       founding.sites().check(nodes.size(), groups, siteGroups, replicas);
       Set<String> sites = founding.sites().sizes().keySet();
-      PastSplit.check(founding.splits(), groups, groups + 1 + sites.size() * siteGroups, sites);
+      var _ = founding.past().sitesByFirstGroup(sites, groups, siteGroups);
     }
     if (!retryWindow.isPositive()) {
       throw new ConfigException("retry_window must be longer than 0");
@@ -204,9 +204,9 @@ public record ClusterConfig(
     return origin instanceof Origin.Founding founding ? founding.sites() : FirstSites.NONE;
   }
 
-  /** Returns the splits with which a restored cluster began, or none if this node was added. */
-  public List<PastSplit> firstSplits() {
-    return origin instanceof Origin.Founding founding ? founding.splits() : List.of();
+  /** Returns those with which a restored cluster began, or none if this node was added. */
+  public PastGroups pastGroups() {
+    return origin instanceof Origin.Founding founding ? founding.past() : PastGroups.NONE;
   }
 
   /** Returns how many groups a site gets, also if the cluster was created without any. */

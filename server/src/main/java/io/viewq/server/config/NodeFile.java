@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -52,6 +51,7 @@ public final class NodeFile {
       List<String> nodes,
       List<String> racks,
       List<String> sites,
+      List<String> siteOrder,
       List<PastSplit> splits,
       List<Integer> numbers,
       int founder,
@@ -64,7 +64,12 @@ public final class NodeFile {
       }
       return numbers.isEmpty()
           ? new Origin.Founding(
-              racks, new FirstSites(sites), restored, created, mayHaveServed, splits)
+              racks,
+              new FirstSites(sites),
+              restored,
+              created,
+              mayHaveServed,
+              new PastGroups(siteOrder, splits))
           : new Origin.Added(
               numbers.stream().map(NodeId::new).toList(),
               founder < 1
@@ -163,12 +168,12 @@ public final class NodeFile {
               boolean restored,
               long created,
               _,
-              List<PastSplit> splits) ->
+              PastGroups past) ->
           namesSetting("racks", racks)
               + namesSetting("sites", sites.ofNodes())
               + createdSetting(created)
               + (restored ? RESTORED_SETTING : "")
-              + (splits.isEmpty() ? "" : TOML.writeValueAsString(Map.of("splits", splits)));
+              + (past.equals(PastGroups.NONE) ? "" : TOML.writeValueAsString(past));
       case Origin.Added(List<NodeId> names, Optional<Origin.Founder> founder) ->
           "# Their numbers. This node was added later, and asks them for the cluster's map.\nnumbers = %s\n"
                   .formatted(names.stream().map(NodeId::number).toList())
@@ -216,6 +221,7 @@ public final class NodeFile {
     defaults.put("keep_events", "");
     defaults.putArray("racks");
     defaults.putArray("splits");
+    defaults.putArray("site_order");
     defaults.putArray("numbers");
     Fields fields =
         TOML.treeToValue(defaults.setAll(TOML.readValue(text, ObjectNode.class)), Fields.class);

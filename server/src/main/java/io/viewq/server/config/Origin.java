@@ -19,7 +19,7 @@ public sealed interface Origin {
    * @param createdSecond when the files were written, since 1970; 0 if they do not say
    * @param mayHaveServed whether an earlier release made the cluster, whose nodes may then have
    *     founded its groups and kept no record of that
-   * @param splits those of the backup
+   * @param past those of the backup
    */
   record Founding(
       List<String> racks,
@@ -27,7 +27,7 @@ public sealed interface Origin {
       boolean restored,
       long createdSecond,
       boolean mayHaveServed,
-      List<PastSplit> splits)
+      PastGroups past)
       implements Origin {
     /** Describes one that begins without splits. */
     public Founding(
@@ -36,7 +36,7 @@ public sealed interface Origin {
         boolean restored,
         long createdSecond,
         boolean mayHaveServed) {
-      this(racks, sites, restored, createdSecond, mayHaveServed, List.of());
+      this(racks, sites, restored, createdSecond, mayHaveServed, PastGroups.NONE);
     }
 
     /** Describes a cluster that is made now. */
@@ -51,9 +51,9 @@ public sealed interface Origin {
 
     public Founding {
       racks = List.copyOf(racks);
-      splits = List.copyOf(splits);
-      if (!restored && !splits.isEmpty()) {
-        throw new ConfigException("splits is only for a cluster that begins from a backup");
+      if (!restored && !past.equals(PastGroups.NONE)) {
+        throw new ConfigException(
+            "splits and site_order are only for a cluster that begins from a backup");
       }
       racks.forEach(Origin::requireRack);
     }

@@ -191,12 +191,14 @@ public record Identity(
                 + " "
                 + founding.racks()
                 + founding.sites().ofNodes()
-                + founding.splits().stream().map(Identity::describe).collect(joining()))
+                + String.join(" ", founding.past().siteOrder())
+                + founding.past().splits().stream().map(Identity::describe).collect(joining()))
         : 0;
   }
 
   private static String describe(PastSplit split) {
-    return " %s %s %s %s".formatted(split.parent(), split.zones(), split.salt(), split.site());
+    return " %s %s %s %s %s"
+        .formatted(split.parent(), split.child(), split.zones(), split.salt(), split.site());
   }
 
   private static long hash(String text) {

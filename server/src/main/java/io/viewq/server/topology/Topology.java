@@ -12,6 +12,7 @@ import io.viewq.protocol.Zones;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.Origin;
+import io.viewq.server.config.PastGroups;
 import io.viewq.server.config.PastSplit;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -124,33 +126,39 @@ public record Topology(
                     .toList(),
                 cluster.replicas())
             .interleaved();
-    List<Placement> groups =
-        new ArrayList<>(Planner.found(shared, cluster.groups(), /* endsWithDirectory= */ true));
+    SortedMap<Integer, List<Placement>> byFirstNumber = new TreeMap<>();
+    byFirstNumber.put(0, Planner.found(shared, cluster.groups(), /* endsWithDirectory= */ true));
+    Map<String, Ring> rings = new TreeMap<>();
     List<Site> sites = new ArrayList<>();
-    for (String name : cluster.firstSites().sizes().keySet()) {
-      List<Member> own = nodes.stream().filter(member -> member.site().equals(name)).toList();
-      Ring ring = new Ring(own, cluster.replicas()).interleaved();
-      sites.add(new Site(name, groups.size(), cluster.siteGroups(), ring.names(), 0, Map.of()));
-      groups.addAll(Planner.found(ring, cluster.siteGroups(), /* endsWithDirectory= */ false));
+    PastGroups past = cluster.pastGroups();
+    past.sitesByFirstGroup(
+            cluster.firstSites().sizes().keySet(), cluster.directory(), cluster.siteGroups())
+        .forEach(
+            (first, name) -> {
+              List<Member> own =
+                  nodes.stream().filter(member -> member.site().equals(name)).toList();
+              Ring ring = new Ring(own, cluster.replicas()).interleaved();
+              rings.put(name, ring);
+              sites.add(new Site(name, first, cluster.siteGroups(), ring.names(), 0, Map.of()));
+              byFirstNumber.put(
+                  first, Planner.found(ring, cluster.siteGroups(), /* endsWithDirectory= */ false));
+            });
+    for (PastSplit split : past.splits()) {
+      List<List<NodeId>> windows = rings.getOrDefault(split.site(), shared).windows();
+      byFirstNumber.put(
+          split.child(), List.of(Placement.at(windows.get(split.child() % windows.size()))));
     }
-    Topology map =
-        new Topology(
-            1,
-            nodes,
-            lastNumber,
-            shared.names(),
-            groups,
-            sites,
-            List.of(),
-            List.of(),
-            List.of(),
-            Program.FIRST_LEVEL);
-    for (PastSplit split : cluster.firstSplits()) {
-      List<List<NodeId>> windows = new Pool(split.site()).ring(map, cluster.replicas()).windows();
-      groups.add(Placement.at(windows.get(split.child() % windows.size())));
-      map = map.withGroups(groups).with(GroupSplit.restored(split));
-    }
-    return map;
+    return new Topology(
+        1,
+        nodes,
+        lastNumber,
+        shared.names(),
+        byFirstNumber.values().stream().flatMap(List::stream).toList(),
+        sites,
+        List.of(),
+        past.splits().stream().map(GroupSplit::restored).toList(),
+        List.of(),
+        Program.FIRST_LEVEL);
   }
 
   /** Returns the directory's number, or -1 if the map has not been heard yet. */
