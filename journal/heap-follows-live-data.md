@@ -49,4 +49,21 @@ One node, 12,000 devices and 10,000 operations a second, just after its bulk loa
 | Mapped files | 42 |
 
 The heap's target rose from 1,410 to 1,843 MiB in the last 20 s of the load, and it never falls. So two things would meet the aim: a target that a bulk load does not set for good, and `-XX:TrimNativeHeapInterval`.
-Neither is in use. The first means more collections, and the second holds malloc's locks and takes the same pages again and again. Both need a quiet machine to show what they do to the longest waits.
+The first means more collections, and the second holds malloc's locks and takes the same pages again and again.
+
+## Five nodes with ten million tasks
+
+The warehouse load at 30,000 a second, on a quiet machine, one run each. Each row but the second adds to the one before.
+
+| change | the largest node's peak, MiB | CPU-µs an operation | claim p99, ms |
+|---|---|---|---|
+| None (e5c872b2) | 2,612 | 404 | 8.7 |
+| Not kept: trimming every 10 s, with `-XX:ZTenuringThreshold=1` | 2,704 | 446 | 16.5 |
+| Room for half a second of garbage. The host stole 0.8 cores in this run | 2,403 | 448 | 11.1 |
+| **Also two arenas, and `MALLOC_MMAP_THRESHOLD_` at 256 KiB** | 2,222 | 409 | 9.6 |
+
+Trimming was the wrong guess: it comes after the peak, so it cannot lower it. Early tenuring had looked 5% cheaper in one run with a million tasks, and that did not repeat.
+The last row took a node's native memory from 710 to 400 MiB. Its two settings were not timed apart. The reasoning is that glibc raises its threshold each time a mapped block is freed,
+so that memtables' blocks of a megabyte soon come from the arenas and stay there.
+
+Half a second cost nothing at saturation: 305,000 operations a second against 295,000. Loading ran at 213,000 and 223,000 tasks a second, against 254,000 and 260,000 on another host, so it may have cost there.

@@ -58,7 +58,10 @@ launch() {
   if [[ ${1:-} == node ]] && is_given '^-XX:(\+UseG1|-UseZ)GC$'; then tuning+=(-XX:MaxGCPauseMillis=15); fi
   # The store's cache is filled and emptied by many threads. With an arena for each, which is
   # glibc's default, what one has freed is of no use to the others, and it takes twice its size.
-  if [[ ${1:-} == node ]]; then export MALLOC_ARENA_MAX=${MALLOC_ARENA_MAX:-4}; fi
+  # Without a fixed threshold, glibc also keeps the large blocks of each flushed memtable.
+  if [[ ${1:-} == node ]]; then
+    export MALLOC_ARENA_MAX=${MALLOC_ARENA_MAX:-2} MALLOC_MMAP_THRESHOLD_=${MALLOC_MMAP_THRESHOLD_:-262144}
+  fi
   # The optimising compiler would take half of a lone core for a minute, and requests would wait.
   if [[ ${1:-} == node ]] && has_one_core; then tuning+=(-XX:TieredStopAtLevel=1); fi
   if [[ -t 2 ]]; then tuning+=(-Dviewq.terminal=true); fi

@@ -9,7 +9,7 @@ final class HeapTarget {
   /** With less, the collector runs so often that it costs more than the memory is worth. */
   private static final long LEAST_ROOM_BYTES = 768L << 20;
 
-  private static final int GARBAGE_SECONDS = 1;
+  private static final double GARBAGE_SECONDS = 0.5;
 
   /** Of each new second in the rate of allocation, so that one burst does not set it for good. */
   private static final double RATE_WEIGHT = 0.1;

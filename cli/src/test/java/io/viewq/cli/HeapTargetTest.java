@@ -24,7 +24,7 @@ final class HeapTargetTest {
     for (int second = 0; second < 60; second++) {
       bytes = target.next(0, 2_000 * MIB);
     }
-    assertThat(bytes).isBetween(1_900 * MIB, 2_000 * MIB);
+    assertThat(bytes).isBetween(950 * MIB, 1_000 * MIB);
   }
 
   @Test
