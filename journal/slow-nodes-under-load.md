@@ -74,3 +74,8 @@ In the overload, the generator does three times the work that it did while the c
 | Commands called a healthy cluster unreachable | Their 3 s included loading classes and TLS | After no answer, a command measures its share of a processor for 50 ms, and tries again until it has had half a deadline's worth (`OwnDelay`). Stopped for up to 800 ms after each 20, it now succeeds. Counting late ticks of a sleeping thread would not do, as the kernel favours sleepers |
 | `SmallDiskTest` ran over five minutes | A full node gives up 1, 2, 4 ... replicas, 10 s apart. It often took entries again for under a second, and then began at 1 | The doubling outlasts a break of up to 10 s. The case with 64 groups took 200 and 164 s before, and 76 and 77 after |
 | `LateAnswerTest.aCheckSharesItsLinkWithNoAnswerThatItHasOutdated` | Not found | None. It passed with standbys that never answer, and with the script up to 2.8 s late. A hedge delay over 500 ms was the guess, but the test's two earlier answers can raise it only to 400 |
+
+## Fewer threads for handshakes
+
+With eight, `stampede-one-node` answered its 8,000 devices in 1,606 ms, and the other devices' p99 was 115 ms. With four it took 1,655 ms, and their p99 was 53. Each is one run on a quiet machine,
+with a million tasks. So handshakes were not what the stampede waited for, and four is the limit now. Four survivors with eight each had been able to take all 32 cores.

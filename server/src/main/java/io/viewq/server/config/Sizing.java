@@ -10,8 +10,8 @@ public record Sizing(int applyThreads, int clientThreads, int handshakeThreads, 
   /** More threads than this would each get smaller batches, and wake more often for them. */
   private static final int MOST_CLIENT_THREADS = 2;
 
-  /** Enough to shake hands with a dead node's devices in a fraction of a second. */
-  private static final int MOST_HANDSHAKE_THREADS = 8;
+  /** More would greet a dead node's devices no sooner, and take cores from the other devices. */
+  private static final int MOST_HANDSHAKE_THREADS = 4;
 
   private static final int LEAST_LOG_KIBIBYTES = 256;
 
