@@ -61,6 +61,11 @@ record Splits(ClusterConfig cluster) {
     if (halvings.size() > Math.max(0, halve.earlier())) {
       return decideIfReady(map, halvings.getLast(), force);
     }
+    if (halvings.size() < halve.earlier()) {
+      throw new ConfigException(
+          "group %d has been halved %d times, so `earlier` cannot be %d"
+              .formatted(group, halvings.size(), halve.earlier()));
+    }
     if (Descent.of(map, group).namedZones().filter(zones -> zones.size() < 2).isPresent()) {
       throw new ConfigException(
           "group %d has only one zone, and a zone cannot be split".formatted(group));

@@ -103,6 +103,9 @@ class SplitsTest {
         .hasMessageContaining("directory");
     assertThatThrownBy(() -> cluster.make(new Change.Halve(7, 0, 0)))
         .hasMessageContaining("no group 7");
+    assertThatThrownBy(() -> cluster.make(new Change.Halve(0, 1, 0)))
+        .hasMessageContaining("halved 0 times");
+    assertThat(cluster.map.splits()).isEmpty();
     cluster.make(move("", "c-1"));
     int parent = cluster.map.zones().groupOf("c-1");
     assertThatThrownBy(() -> cluster.make(new Change.Halve(parent, 0, 0)))
