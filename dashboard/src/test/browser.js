@@ -44,8 +44,29 @@ export async function openTab(test, browser, origin, device = {}) {
 }
 
 /** Waits until the element shows the text. @param {Page} page @param {string} selector @param {string | RegExp} hasText */
-export function sees(page, selector, hasText) {
-  return page.locator(selector).filter({ hasText }).first().waitFor();
+export async function sees(page, selector, hasText) {
+  try {
+    await page.locator(selector).filter({ hasText }).first().waitFor();
+  } catch (error) {
+    const shown = await page.locator(`${selector}, #notices`).allTextContents();
+    assert.fail(`${error}\nInstead the page has ${JSON.stringify(shown).slice(0, 2_000)}`);
+  }
+}
+
+/**
+ * Measures an element, which a refresh may replace between being found and being measured.
+ * @param {import("playwright-core").Locator} element
+ * @returns {Promise<{x: number, y: number, width: number, height: number}>}
+ */
+export async function boxOf(element, { scroll = false } = {}) {
+  const box = await element.evaluate((found, mayScroll) => {
+    if (mayScroll) {
+      found.scrollIntoView({ block: "center", behavior: "instant" });
+    }
+    return found.isConnected && found.getBoundingClientRect().toJSON();
+  }, scroll);
+  assert.notEqual(box.width, 0, `${element} is hidden`);
+  return box || boxOf(element, { scroll });
 }
 
 /** Saves a picture if SCREENSHOTS names a folder. @param {Page} page @param {string} name */

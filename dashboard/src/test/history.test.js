@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { find, launch, openTab, photograph, sees } from "./browser.js";
 import { Cluster } from "./cluster.js";
-import { press } from "./supervising.js";
+import { press, pressSteady } from "./supervising.js";
 
 /** @typedef {import("playwright-core").Page} Page */
 
@@ -23,7 +23,7 @@ async function openDashboard(t) {
 /** @param {Page} page @param {string} panel @param {string} task */
 function openHistory(page, panel, task) {
   const row = page.locator(`${panel} tr`, { hasText: task });
-  return row.getByRole("button", { name: "History" }).click();
+  return pressSteady(row.getByRole("button", { name: "History" }), "click");
 }
 
 /** @param {string} at */

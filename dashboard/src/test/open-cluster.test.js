@@ -3,8 +3,9 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import { after, before, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { find, launch, openTab, photograph, sees } from "./browser.js";
+import { boxOf, find, launch, openTab, photograph, sees } from "./browser.js";
 import { Cluster, PATIENCE_MS } from "./cluster.js";
+import { pressSteady } from "./supervising.js";
 
 const MARKUP = '<img src=x onerror="document.title=1">/?#%\u202e';
 
@@ -54,8 +55,8 @@ test("users' text stays text", async (t) => {
   await page.setViewportSize({ width: 400, height: 1000 });
   await find(page, MARKUP);
   const button = page.locator("#found").getByRole("button", { name: "Release" }).first();
-  assert.ok(((await button.boundingBox())?.x ?? Infinity) < 400, "long names hide the button");
-  await button.click();
+  assert.ok((await boxOf(button)).x < 400, "long names hide the button");
+  await pressSteady(button, "click");
   await sees(page, "dialog", `Release ${shown} in ${shown}?`);
   assert.equal(await page.locator("img").count(), 1);
   await page.locator("dialog").getByRole("button", { name: "Release" }).click();
@@ -69,10 +70,10 @@ test("a release whose answer is lost happens once", async (t) => {
     times: 1,
   });
 
-  await page
-    .locator("#stranded tr", { hasText: "order-2" })
-    .getByRole("button", { name: "Release" })
-    .click();
+  await pressSteady(
+    page.locator("#stranded tr", { hasText: "order-2" }).getByRole("button", { name: "Release" }),
+    "click",
+  );
   await sees(page, "dialog", "robot-12 may still be carrying it out");
   await photograph(page, "release");
   await page.getByLabel("Reason").fill("towed away");
@@ -89,10 +90,10 @@ test("a release whose answer is lost happens once", async (t) => {
 test("a task that has changed hands since it was shown is not released", async (t) => {
   cluster.strand("race", "order-3");
   const page = await openDashboard(t);
-  await page
-    .locator("#stranded tr", { hasText: "order-3" })
-    .getByRole("button", { name: "Release" })
-    .click();
+  await pressSteady(
+    page.locator("#stranded tr", { hasText: "order-3" }).getByRole("button", { name: "Release" }),
+    "click",
+  );
 
   cluster.run("release", "race", "order-3");
   cluster.run("claim", "race", "pick", "--worker", "robot-13");

@@ -2,9 +2,9 @@
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
-import { launch, openTab, sees } from "./browser.js";
+import { boxOf, launch, openTab, sees } from "./browser.js";
 import { Cluster } from "./cluster.js";
-import { releaseButton } from "./supervising.js";
+import { pressSteady, releaseButton } from "./supervising.js";
 
 /** @typedef {import("playwright-core").Page} Page */
 
@@ -38,9 +38,8 @@ async function aimAt(button) {
 }
 
 /** @param {import("playwright-core").Locator} button @returns {Promise<[number, number]>} */
-async function centreOf(button) {
-  const box = await button.boundingBox();
-  assert.ok(box);
+async function centreOf(button, { scroll = false } = {}) {
+  const box = await boxOf(button, { scroll });
   return [box.x + box.width / 2, box.y + box.height / 2];
 }
 
@@ -72,21 +71,23 @@ test("no run of taps confirms a dialog unseen", async (t) => {
 
 test("a release is reported, and a second tap opens no other task's dialog", async (t) => {
   const page = await openWithStranded(t, "twice", [1, 2]);
-  await releaseButton(page, "twice-1").tap();
+  await pressSteady(releaseButton(page, "twice-1"), "tap");
   const confirm = page.locator("dialog .primary");
   await aimAt(confirm);
   await stopTime(page);
 
   await page.touchscreen.tap(...(await centreOf(confirm)));
   await sees(page, "#notices", /twice-1 .* was released/);
-  await releaseButton(page, "twice-2").tap({ force: true });
+  const next = releaseButton(page, "twice-2");
+  await page.touchscreen.tap(...(await centreOf(next, { scroll: true })));
 
+  assert.equal(await next.isEnabled(), false);
   assert.equal(await page.locator("dialog[open]").count(), 0);
 });
 
 test("a second tap does not hide that a release was refused", async (t) => {
   const page = await openWithStranded(t, "late", [1]);
-  await releaseButton(page, "late-1").tap();
+  await pressSteady(releaseButton(page, "late-1"), "tap");
   const aim = await aimAt(page.locator("dialog .primary"));
   cluster.run("release", "late", "late-1");
 

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { find, launch, openTab, photograph, sees } from "./browser.js";
 import { Cluster } from "./cluster.js";
+import { pressSteady } from "./supervising.js";
 
 const browser = await launch();
 const cluster = new Cluster(3, "--groups", "4", "--secure");
@@ -96,7 +97,7 @@ test("a supervisor sees and releases the tasks of its own zones only", async (t)
     'Nothing is held or dead under this name in the zones that begin with "wh07-"',
   );
 
-  await page.getByRole("button", { name: "Release" }).click();
+  await pressSteady(page.getByRole("button", { name: "Release" }), "click");
   await page.locator("dialog").getByRole("button", { name: "Release" }).click();
   await sees(page, "#stranded", "No task is overdue or dead");
   assert.equal(cluster.run("task", "wh07-dock", "order-1").state, "ready");

@@ -9,7 +9,38 @@ export function releaseButton(page, task) {
 
 /** @param {Page} page @param {string} task */
 export function openRelease(page, task) {
-  return releaseButton(page, task).click();
+  return pressSteady(releaseButton(page, task), "click");
+}
+
+/**
+ * Presses a button that the page disables whenever it moves. That can happen after Playwright has
+ * found it enabled, and only then is the press repeated. One that is lost otherwise fails the test.
+ * @param {import("playwright-core").Locator} button @param {"tap" | "click"} how
+ */
+export async function pressSteady(button, how) {
+  const seen = await button.evaluateHandle(({ dataset: { subject } }) => {
+    const press = { hasLanded: false, wasGuarded: false };
+    const isGuarded = () =>
+      Array.from(document.querySelectorAll("button")).some(
+        (it) => subject && it.dataset.subject === subject && it.disabled,
+      );
+    const begin = () => {
+      press.wasGuarded = isGuarded();
+    };
+    const land = (/** @type {Event} */ { target }) => {
+      press.hasLanded ||= target instanceof Element && target.closest("button") !== null;
+    };
+    addEventListener("pointerdown", begin, true);
+    addEventListener("click", land, true);
+    new MutationObserver(() => {
+      press.wasGuarded ||= isGuarded();
+    }).observe(document.body, { subtree: true, attributeFilter: ["disabled"] });
+    return press;
+  });
+  do {
+    await button[how]();
+    await button.page().waitForFunction((it) => it.hasLanded || it.wasGuarded, seen);
+  } while (!(await seen.jsonValue()).hasLanded);
 }
 
 /** @param {Page} page @param {string} name */

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { find, launch, openTab, photograph, sees, setHidden } from "./browser.js";
 import { Cluster } from "./cluster.js";
-import { openRelease, press } from "./supervising.js";
+import { openRelease, press, pressSteady } from "./supervising.js";
 
 /** @typedef {import("playwright-core").Page} Page */
 
@@ -284,10 +284,10 @@ test("a release expects exactly what was shown", async (t) => {
   cluster.run("claim", "running", "pick", "--worker", "robot-r");
   const page = await openDashboard(t);
   await find(page, "robot-r");
-  await page
-    .locator("#found tr", { hasText: "order-r" })
-    .getByRole("button", { name: "Release" })
-    .click();
+  await pressSteady(
+    page.locator("#found tr", { hasText: "order-r" }).getByRole("button", { name: "Release" }),
+    "click",
+  );
   await sees(page, "dialog", "Its lease is still running");
 
   const [request] = await Promise.all([page.waitForRequest("**/release"), press(page, "Release")]);

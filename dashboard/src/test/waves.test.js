@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { find, launch, openTab, photograph, sees } from "./browser.js";
 import { Cluster } from "./cluster.js";
-import { press } from "./supervising.js";
+import { press, pressSteady } from "./supervising.js";
 
 /** @typedef {import("playwright-core").Page} Page */
 
@@ -33,7 +33,7 @@ function enqueue(zone, count, ...options) {
 
 /** @param {Page} page @param {string} name */
 function tap(page, name) {
-  return page.getByRole("button", { name }).tap();
+  return pressSteady(page.getByRole("button", { name }), "tap");
 }
 
 for (const [zone, device] of Object.entries(DEVICES)) {
@@ -66,6 +66,21 @@ for (const [zone, device] of Object.entries(DEVICES)) {
     assert.equal(cluster.run("queues", zone, "pick").ready, 5);
   });
 }
+
+test("a tap does not count if the page moves under it, and the next one does", async (t) => {
+  enqueue("moved", 2, "--tag", "w");
+  const page = await open(t, "#zone=moved&tag=w", DEVICES.phone);
+  const touches = await page.locator("#progress-counts").evaluateHandle((counts) => {
+    const seen = { count: 0 };
+    addEventListener("touchstart", () => seen.count++ || counts.after("More news. ".repeat(9)));
+    return seen;
+  });
+
+  await tap(page, "Recall all");
+
+  await sees(page, "dialog", "2 tasks will be cancelled");
+  assert.ok((await touches.jsonValue()).count > 1);
+});
 
 test("a recall whose answer is lost spares the tasks that came after it", async (t) => {
   enqueue("lost", 4, "--tag", "w");
