@@ -36,6 +36,9 @@ class LateAnswerTest extends ScriptedTest {
   private static final Duration HEDGE = Duration.ofMillis(200);
   private static final ClaimedTask TASK = ClaimedTask.newBuilder().setId("t").build();
 
+  // An answer is late after 2 s plus the hedge delay, which a slow start raises to about 0.7 s.
+  private static final Duration LATE = Duration.ofSeconds(3);
+
   @Test
   void aReplayedExtensionOfALostTaskFails() {
     cluster.script = copy -> copy.answer(extended().addRevoked("t"));
@@ -78,7 +81,7 @@ class LateAnswerTest extends ScriptedTest {
     cluster.placeOn(1);
     var extension = session().extend(TASK).start();
     Received first = nextCopies(1).getFirst();
-    Thread.sleep(2_500);
+    Thread.sleep(LATE);
 
     cluster.script = copy -> copy.answer(extended().addRevoked("t"));
     first.answer(extended());
@@ -91,7 +94,7 @@ class LateAnswerTest extends ScriptedTest {
     Session session = open(cluster.client().minHedgeDelay(HEDGE).pingInterval(HEDGE));
     var claim = session.claim(Duration.ofMinutes(10), "pick").start();
     Received first = nextCopies(1).getFirst();
-    Thread.sleep(2_500);
+    Thread.sleep(LATE);
 
     cluster.script = copy -> copy.answer(claimed("kept", "t").addRevoked("t"));
     first.answer(claimed("kept", "t"));
@@ -130,7 +133,7 @@ class LateAnswerTest extends ScriptedTest {
     Session session = open(cluster.client().minHedgeDelay(HEDGE).pingInterval(never));
     var claim = session.claim(Duration.ofMinutes(10), "pick").start();
     Received first = cluster.next();
-    Thread.sleep(2_500);
+    Thread.sleep(LATE);
     // A node never answers a copy that has been called off.
     Set<Long> calledOff = ConcurrentHashMap.newKeySet();
     Executor shortly = CompletableFuture.delayedExecutor(100, MILLISECONDS);
@@ -164,7 +167,7 @@ class LateAnswerTest extends ScriptedTest {
               spare.trickle(claimed("t".repeat(100_000)), 1_000, Duration.ofMillis(50));
               return null;
             }));
-    Thread.sleep(2_500);
+    Thread.sleep(LATE);
     setSilent(false);
 
     copies.getLast().answer(claimed("t"));
@@ -194,7 +197,7 @@ class LateAnswerTest extends ScriptedTest {
     cluster.placeOn(1);
     var claim = session().claim("pick").start();
     Received first = cluster.next();
-    Thread.sleep(3_000);
+    Thread.sleep(LATE);
     first.answer(claimed(held("kept", 1), held("t", 2)));
 
     Received check = cluster.next();
@@ -215,7 +218,7 @@ class LateAnswerTest extends ScriptedTest {
     ViewqClient client = cluster.client().minHedgeDelay(HEDGE).build();
     var session = client.zone("dock").openSession("robot").start();
     Received first = cluster.next();
-    Thread.sleep(3_000);
+    Thread.sleep(LATE);
     List<ClaimedTask> held = List.of(held("kept", 1), held("lost", 2), held("claimed anew", 3));
     first.answer(
         Reply.newBuilder()
@@ -249,7 +252,7 @@ class LateAnswerTest extends ScriptedTest {
     setSilent(true);
     CompletableFuture<T> result = call.start();
     List<Received> late = nextCopies(copies);
-    Thread.sleep(2_500);
+    Thread.sleep(LATE);
     Reply original = reply.build();
     late.forEach(copy -> copy.answer(original.toBuilder()));
     cluster.script = copy -> copy.answer(original.toBuilder().addRevoked("t"));
