@@ -324,6 +324,7 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 
 ### The Python client
 
+- [Five tests that each failed once on a loaded machine](failures-on-a-loaded-machine.md)
 - [A call under way made the Python client forget to prefer its zone's replicas](python-call-undid-its-zones-replicas.md)
 - [A cluster id with a newline made Python retry for ever](python-cluster-id-with-a-newline.md)
 - [A Ctrl-C could leave a Python session locked](python-ctrl-c-kept-the-turn.md)
