@@ -147,6 +147,11 @@ public final class Dispatcher implements Application {
     return waiters.hasAny();
   }
 
+  /** Whether a job is under way, so that the smallest delivery may take milliseconds to apply. */
+  public boolean hasJobs() {
+    return !standing.isRestoring() && !standing.hasDeparted() && state.hasJobs();
+  }
+
   /** Whether a delivery should not be put off, because the replica's lag is judged by it. */
   public static boolean isLarge(Delivery delivery) {
     return delivery.sizeBytes() >= LARGE_ENTRY_BYTES;

@@ -432,6 +432,10 @@ final class StateMachine {
     return zones.isPurgeDue() ? 0 : Math.min(board.nextTimerMillis(), dropMillis);
   }
 
+  boolean hasJobs() {
+    return board.hasJobs();
+  }
+
   /** See {@link TaskBoard#firstRunningTimerMillis}. */
   long firstRunningTimerMillis() {
     return board.firstRunningTimerMillis();

@@ -25,6 +25,12 @@ final class Timekeeper {
   /** Timers should end within a second, so only a backlog that misses that anyway is slowed. */
   private static final long BURST_MILLIS = 1_000;
 
+  /**
+   * A job has no deadline, and a replica that is slower than this one falls behind for as long as
+   * it goes at full speed. See journal/turns-during-jobs.md.
+   */
+  private static final long JOB_BURST_MILLIS = 250;
+
   /** On a full disk, the pause after a message that has requeued all that it might. */
   static final long MERGE_PAUSE_MILLIS = 250;
 
@@ -42,6 +48,7 @@ final class Timekeeper {
   private final DiskGate disk;
   private final Clock clock;
   private final Rest rest = new Rest(BURST_MILLIS);
+  private final Rest restOfJobs = new Rest(JOB_BURST_MILLIS);
 
   private LongSupplier requeueLagMillis = () -> 0;
   private long graceEndMillis;
@@ -80,6 +87,9 @@ final class Timekeeper {
   /** Must hear of each entry that ran timers. */
   void noteEntry(long beganMillis, long endedMillis) {
     rest.noteEntry(beganMillis, endedMillis);
+    if (state.hasJobs()) {
+      restOfJobs.noteEntry(beganMillis, endedMillis);
+    }
   }
 
   void noteRequeuesUsedUp() {
@@ -90,7 +100,7 @@ final class Timekeeper {
     if (standing.isServing()
         && standing.isSequencer()
         && isDueBy(groupMillis)
-        && rest.endMillis() <= clock.monotonicMillis()
+        && Math.max(rest.endMillis(), restOfJobs.endMillis()) <= clock.monotonicMillis()
         && (mergePauseEndMillis <= clock.monotonicMillis() || !disk.awaitsMerges())) {
       noteGapUntil(standing.groupMillis(), state.elapsedAt(standing.groupMillis()));
       flights.sendTimer(this::timer);

@@ -192,6 +192,21 @@ class RunningOperationsTest extends GroupScenario {
     assertThat(next.result().getPosition()).isGreaterThan(updated.result().getPosition());
   }
 
+  @Test
+  void itsJobRestsWellBeforeItHasRunForASecond() {
+    Client recall = b.send(recall());
+    a.dispatcher.setCacheBytes(0);
+    a.store.onWrite = () -> group.stall(150); // With no cache, it writes after each entry.
+
+    letItEnd();
+    assertThat(recall.isWaiting()).isTrue();
+    assertThat(c.dispatcher.hasJobs()).isTrue();
+
+    group.pass(1_000);
+    assertThat(recall.result().getRecalled().getCancelled()).isEqualTo(TASKS);
+    assertThat(c.dispatcher.hasJobs()).isFalse();
+  }
+
   private void orderEachMillisecondForASecond(FakeGroup.Node sender) {
     for (int millis = 0; millis < 1_000; millis++) {
       sender.sendOutbox();

@@ -250,6 +250,11 @@ public final class TaskBoard {
     return timers.nextMillis();
   }
 
+  /** Whether {@link #runTimers} has any {@link Job} to carry on. */
+  public boolean hasJobs() {
+    return !tables.jobs().isEmpty();
+  }
+
   /** Returns a time before which no lease or delay ends, or {@link Long#MAX_VALUE} if none runs. */
   public long firstRunningTimerMillis() {
     cache.trim();

@@ -53,6 +53,12 @@ final class ToDispatcher implements Application {
   private long mostGatheredBytes = GATHERED_BYTES;
   private volatile boolean hasWaitingClaims;
 
+  /**
+   * A job's entries are tiny and take long. So they do not gather, and each has a turn to itself.
+   * See journal/turns-during-jobs.md.
+   */
+  private volatile boolean hasJobs;
+
   ToDispatcher(
       Dispatcher dispatcher,
       Strand strand,
@@ -82,8 +88,9 @@ final class ToDispatcher implements Application {
     mostGatheredBytes = Math.min(GATHERED_BYTES, bytes / 4);
   }
 
-  /** Learns whether any delivery may now end a wait. For the end of the dispatcher's turns. */
+  /** Learns how soon deliveries need a turn from now on. For the end of the dispatcher's turns. */
   void turnEnded() {
+    hasJobs = dispatcher.hasJobs();
     boolean hadWaitingClaims = hasWaitingClaims;
     // Set before the check: a delivery that is added after the check sees it.
     hasWaitingClaims = dispatcher.hasWaitingClaims();
@@ -96,9 +103,10 @@ final class ToDispatcher implements Application {
   public void deliver(Delivery delivery) {
     gatheredBytes += delivery.sizeBytes();
     deliveredMillis = delivery.after().timeMillis();
-    strand.addEvent(() -> dispatcher.deliver(delivery));
+    strand.addEvent(() -> apply(delivery));
     boolean mayEndWait = hasWaitingClaims;
     if (delivery.local()
+        || (hasJobs && isServing)
         || (mayEndWait && deliveredMillis - askedMillis >= CALM_MILLIS)
         || Dispatcher.isLarge(delivery)) {
       urgentTurn.markDue();
@@ -151,6 +159,14 @@ final class ToDispatcher implements Application {
   @Override
   public CompletableFuture<Restore> restore(Checkpoint checkpoint) {
     return ask(to -> to.restore(checkpoint));
+  }
+
+  /** For the dispatcher's turns. */
+  private void apply(Delivery delivery) {
+    dispatcher.deliver(delivery);
+    if (dispatcher.hasJobs()) {
+      strand.putOffOtherEvents();
+    }
   }
 
   private void post(Consumer<Dispatcher> call) {

@@ -23,6 +23,8 @@ public final class Strand {
   volatile @Nullable Haste wanted;
   boolean isRunning;
 
+  private boolean takesEvents;
+
   public Strand(Workers workers, Runnable endOfTurn) {
     this.workers = workers;
     this.endOfTurn = endOfTurn;
@@ -42,6 +44,14 @@ public final class Strand {
     return !events.isEmpty();
   }
 
+  /**
+   * Leaves the other events for the next turn. Only for an event, which calls it after long work,
+   * so that the requests and the fixed step do not wait for a whole run of such.
+   */
+  public void putOffOtherEvents() {
+    takesEvents = false;
+  }
+
   /** Has all that was added so far run. */
   public void askForTurn(Haste haste) {
     // An urgent turn that has not begun will see it. The workers must still hear of that turn now
@@ -53,7 +63,7 @@ public final class Strand {
 
   /** For the workers. What a turn leaves over is as urgent as the turn was. */
   public void takeTurn(Haste haste, Progress progress) {
-    boolean hasMore = run(events, EVENTS_PER_TURN, progress);
+    boolean hasMore = runEvents(progress);
     hasMore |= run(requests, REQUESTS_PER_TURN, progress);
     endOfTurn.run();
     progress.step();
@@ -62,6 +72,17 @@ public final class Strand {
     }
   }
 
+  private boolean runEvents(Progress progress) {
+    takesEvents = true;
+    for (int i = 0; i < EVENTS_PER_TURN && takesEvents; i++) {
+      if (!run(events, 1, progress)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns whether it stopped at the limit. */
   private static boolean run(Queue<Runnable> tasks, int most, Progress progress) {
     for (int i = 0; i < most; i++) {
       Runnable task = tasks.poll();

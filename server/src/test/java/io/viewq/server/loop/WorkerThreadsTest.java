@@ -68,6 +68,21 @@ final class WorkerThreadsTest {
   }
 
   @Test
+  void aLongEventLetsRequestsAndTheFixedStepPassTheOtherEvents() {
+    List<String> steps = new ArrayList<>();
+    CompletableFuture<List<String>> ended = new CompletableFuture<>();
+    Strand strand = new Strand(workers, () -> steps.add("end of turn"));
+    strand.addRequest(() -> steps.add("request"));
+    strand.addEvent(strand::putOffOtherEvents);
+    strand.addEvent(() -> steps.add("event"));
+    strand.addEvent(() -> ended.complete(List.copyOf(steps)));
+    strand.askForTurn(Haste.URGENT);
+    workers.start();
+
+    assertThat(ended.join()).containsExactly("request", "end of turn", "event");
+  }
+
+  @Test
   void aWakeupThatATurnAsksForComesAfterThatTurn() {
     List<String> steps = new ArrayList<>();
     CompletableFuture<List<String>> woken = new CompletableFuture<>();
