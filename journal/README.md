@@ -57,6 +57,7 @@ When you add an entry, list it here.
 - [Events and times](events.md)
 - [Replicated jobs, and forgotten queues](jobs.md)
 - [Waves, and a recall that holds at once](waves.md)
+- [Turns during a job](turns-during-jobs.md)
 - [Requeues wait for the holders that asked in time](holders-that-wait.md)
 
 ### Speed and overload

@@ -127,3 +127,5 @@ Cascades of 100,000 take 0.5 to 1.0 s of CPU in all three rows, with a longest c
 
 **Not shown:** that the targets now hold at 30,000 operations a second. The one run there, with the second row's change, lost four cores to the host: updates took 9.1 to 11.3 s, recalls 4.0 to 7.0 s, and claims' p99 was 300 to 1,644 ms.
 A wave needs 100 entries, each sent only after the last is applied, so whatever slows an entry counts a hundredfold. Smaller entries would make that worse, and so were not tried. The next step is to keep an updated task in its run.
+
+What was left on five nodes had [another cause](turns-during-jobs.md).
