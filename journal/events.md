@@ -88,6 +88,10 @@ Nothing overlaps within a page, so its costs add up. In a profile the largest we
 Two things changed. A time is formatted once for each millisecond, which was a fifth of the JSON. And half of a page's room goes by what each group gave last time, so the busiest needs no second round.
 **Their gain is not known.** The one later run at 4,000 gave 106,000 to 109,000 and 53 to 59 ms, while the machine's load was over 100.
 
+Later a waiting reader's p99 was 66 to 87 ms at full load, and all nodes' apply threads took 1.2 cores against the usual 0.77. Those two do not compare, since this scenario runs the `floor` load.
+At 10,000 a second on a busy machine, applying took 0.94 cores on the reader's node and 0.49 to 0.63 on the others. Reads were a third of those threads' samples on the reader's node, and two fifths of that went on stepping through blocks, which each page does from a block's start.
+The p99 there was 267 ms in a first trial, during which the profiler was started, and 26 in the second. So that run does not show the cause of the tail.
+
 ## Tests
 
 `ModelTest` compares every time, history and event with the reference. `EventsTest` has expiry, lost histories and floods, `FeedsTest` waiting, and `ClusterFeedTest` slow and failing groups.
