@@ -54,6 +54,7 @@ final class WaveChecker extends Checker {
   private final NavigableMap<Long, Operation> starts;
   private final Map<String, Task> tasks = new LinkedHashMap<>();
   private final Map<Count, Long> counts = new HashMap<>();
+  private final Map<String, Long> eventsByReason = new HashMap<>();
   private final Set<Event> ofOperations = Collections.newSetFromMap(new IdentityHashMap<>());
 
   WaveChecker(History history, String zone, List<Event> events) {
@@ -78,6 +79,7 @@ final class WaveChecker extends Checker {
       if (!FINISHED.contains(event.getKind())) {
         tasks.put(event.getTask(), new Task(state, new ArrayList<>()));
       }
+      eventsByReason.merge(event.getReason(), 1L, Long::sum);
       events.remove();
     }
     beginUpTo(position);
@@ -106,6 +108,13 @@ final class WaveChecker extends Checker {
         operation,
         reply,
         List.of(changed, held));
+    Write write = result.write();
+    require(
+        !write.hasRelease()
+            || eventsByReason.getOrDefault(write.getRelease().getReason(), 0L) == changed,
+        "a release took a task that it does not cover",
+        operation,
+        reply);
   }
 
   /** Whether an operation with a {@code where} caused the event, which has been passed. */
