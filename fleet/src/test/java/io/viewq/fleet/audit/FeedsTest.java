@@ -4,15 +4,19 @@ import static io.viewq.fleet.audit.Story.grant;
 import static io.viewq.fleet.audit.Story.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.viewq.fleet.audit.model.Rule;
 import io.viewq.fleet.history.Entry.FeedsRead;
 import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.Event.Kind;
 import io.viewq.protocol.wire.EventPage;
+import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.protocol.wire.TaskState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A task is enqueued, claimed, overdue and completed, and a reader of all zones is told of it. */
 class FeedsTest {
   @TempDir private Path scratch;
+  private Consumer<Story> seeOverdue = story -> story.count(QueueInfo.newBuilder().setOverdue(1));
 
   @Test
   void theTruePagePasses() throws IOException {
@@ -51,6 +56,26 @@ class FeedsTest {
         .containsExactly(Rule.EVENTS);
   }
 
+  @Test
+  void catchesTheLostEndOfALeaseThatOnlyAReadOfTheTaskShowed() throws IOException {
+    TaskInfo.Builder overdue =
+        TaskInfo.newBuilder()
+            .setId("t")
+            .setQueue("q")
+            .setState(TaskState.OVERDUE)
+            .setAttempt(1)
+            .setHolder("a")
+            .setPayload(ByteString.EMPTY);
+    seeOverdue =
+        story ->
+            story.read(
+                Story.request().setGetTask(GetTask.newBuilder().setTask("t")),
+                Reply.newBuilder().setTask(overdue));
+
+    assertThat(rulesBrokenBy(_ -> {})).isEmpty();
+    assertThat(rulesBrokenBy(feed -> feed.remove(2))).containsExactly(Rule.EVENTS);
+  }
+
   private Set<Rule> rulesBrokenBy(Consumer<List<Event>> fault) throws IOException {
     Story story = new Story();
     List<Event> feed = new ArrayList<>();
@@ -60,7 +85,7 @@ class FeedsTest {
     feed.add(event(Kind.CLAIMED, story.position).build());
     story.pass(5_000);
     feed.add(event(Kind.OVERDUE, ++story.position).clearBy().build());
-    story.count(QueueInfo.newBuilder().setOverdue(1));
+    seeOverdue.accept(story);
     story.complete("a", "t", 1);
     feed.add(event(Kind.COMPLETED, story.position).build());
     story.settle();
