@@ -37,6 +37,11 @@ enum Steady implements Script {
               .gauge("most changes of one group's sequencer")
               .atMost(2)
               .count(views.mostChangesOfSequencerInAGroup());
+          // Each of those two takes a wish and a handover.
+          stage
+              .gauge("most view changes in one group")
+              .atMost(4)
+              .count(views.mostViewChangesInAGroup());
           stage.gauge("p99, ms").record(waits.p99Millis());
           stage.gauge("longest wait, ms").record(waits.longestMillis());
         });
