@@ -84,6 +84,14 @@ final class Backlog implements AutoCloseable {
     return Instant.now();
   }
 
+  /** Call it after the answers. */
+  long orderedAfter(long position) {
+    return senders.stream()
+        .flatMap(Backlog::replies)
+        .filter(reply -> reply.getPosition() > position)
+        .count();
+  }
+
   long refused() {
     return senders.stream().flatMap(Backlog::replies).filter(Reply::hasFailure).count();
   }

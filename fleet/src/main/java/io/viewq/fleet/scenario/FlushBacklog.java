@@ -87,6 +87,10 @@ final class FlushBacklog implements Script {
         stage.gauge("messages refused").atMost(0).count(backlog.refused());
         List<ViewChange> views = stage.inspector().changesSince(group, before);
         stage.gauge("flushes").atMost(1).count(views.stream().filter(ViewChange::isFlush).count());
+        // One that lacks an answer may have been delivered already, and is then no load on a flush.
+        stage
+            .gauge("ordered only in the new view")
+            .count(views.isEmpty() ? 0 : backlog.orderedAfter(views.getFirst().position()));
       }
       double millis = stage.inspector().lastFlushMillis(group);
       stage.check(millis > 0, "no survivor has timed the flush");
