@@ -5,6 +5,8 @@ import static io.viewq.cli.InProcessCluster.succeed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.cli.CommandTest.Outcome;
+import io.viewq.server.topology.Placement;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -12,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Zones get new groups in a running cluster. */
@@ -87,6 +90,44 @@ class ZoneMoveTest extends InProcessClusterScenario {
     assertThat(cluster.readyIn("dock", 1)).isOne();
     cluster.start(3);
     cluster.awaitReady();
+  }
+
+  @ExpectedToFail(
+      value = "a recovered directory does not learn of a split from the nodes that return later",
+      withExceptions = AssertionError.class)
+  @Test
+  void aDirectoryThatIsRecoveredFromBeforeAMoveRoutesToTheNewGroup() throws Exception {
+    serve(4, "--replicas=1", "--groups=1", "--site-groups=1", "--sites=s1,s2,s3,s4");
+    int keeper = cluster.mapAt(1).directoryReplicas().getFirst().number();
+    int behind = keeper % 4 + 1;
+    int parent = behind % 4 + 1;
+    int owner = parent % 4 + 1;
+    String zone = "s%d-dock".formatted(parent);
+    cluster.enqueue(zone);
+    await(() -> cluster.mapAt(behind).groups().stream().allMatch(Placement::founded));
+    Path oldFiles = cluster.archive("old");
+    cluster.crash(behind);
+    succeed(cluster.viewq("zone move %s --site=s%d".formatted(zone, owner)));
+    int child = cluster.mapAt(keeper).zones().groupOf(zone);
+    await(() -> cluster.mapAt(owner).showsFounded(child));
+    long lostVersion = cluster.mapAt(keeper).version();
+    cluster.crash(keeper, parent, owner);
+    cluster.install(keeper, oldFiles);
+    cluster.start(keeper, behind);
+    while (cluster.mapAt(behind).version() <= lostVersion) {
+      cluster.viewq("cluster recover");
+    }
+
+    cluster.start(parent, owner);
+
+    assertThat(cluster.readyIn(zone, owner)).isOne();
+    String queue = "/v1/zones/%s/queues/pick".formatted(zone);
+    JsonNode answer = cluster.get(behind, queue);
+    for (int tries = 0; tries < 5 && answer.path("ready").asInt(0) == 0; tries++) {
+      Thread.sleep(1_000);
+      answer = cluster.get(behind, queue);
+    }
+    assertThat(answer.path("ready").asInt(0)).as("%s", answer).isOne();
   }
 
   @Test

@@ -23,6 +23,10 @@ import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.Sizing;
 import io.viewq.server.directory.MapSeed;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -37,6 +41,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One node has a small file system. It is skipped where a user may not mount one. */
 @Tag("slow")
@@ -168,8 +173,12 @@ class SmallDiskTest {
   /** Runs one idle node there, and fills its disk as another program would. */
   static final class FillingChild {
     public static void main(String[] args) throws Exception {
+      startAndFill(Path.of(args[0]));
+      Runtime.getRuntime().halt(0);
+    }
+
+    static Backend startAndFill(Path root) throws Exception {
       Thread.currentThread().setUncaughtExceptionHandler((_, failure) -> Child.halt(failure));
-      Path root = Path.of(args[0]);
       ClusterConfig cluster = TestClusters.cluster(1, 1, 1);
       Node node =
           Node.start(
@@ -185,10 +194,31 @@ class SmallDiskTest {
       Files.write(root.resolve("small").resolve("filler"), new byte[(int) (freeBytes * 9 / 10)]);
 
       await("the trouble", () -> backend.findTrouble().join().orElse("").contains("low on space"));
-      Runtime.getRuntime().halt(0);
+      return backend;
     }
 
     private FillingChild() {}
+  }
+
+  /** Asks that node, by HTTP, to move a zone. */
+  static final class MovingChild {
+    public static void main(String[] args) throws Exception {
+      var administration = FillingChild.startAndFill(Path.of(args[0])).administration();
+      await("the founding", () -> administration.map().map().showsFounded(0));
+      var address = administration.map().map().find(new NodeId(1)).orElseThrow().address();
+      String move = "{\"change\": {\"action\": \"move_zones\", \"zones\": [\"dock\"]}}";
+      HttpRequest request =
+          HttpRequest.newBuilder(URI.create("http://" + address + "/v1/cluster/changes"))
+              .POST(HttpRequest.BodyPublishers.ofString(move))
+              .build();
+      try (HttpClient http = HttpClient.newHttpClient()) {
+        HttpResponse<String> answer = http.send(request, HttpResponse.BodyHandlers.ofString());
+        assertThat(answer.statusCode()).as("%s", answer.body()).isGreaterThanOrEqualTo(400);
+      }
+      Runtime.getRuntime().halt(0);
+    }
+
+    private MovingChild() {}
   }
 
   @TempDir Path root;
@@ -212,6 +242,14 @@ class SmallDiskTest {
   @Test
   void aFullDiskDrainsByARecallAndByWorkWhileItsEventsAreKept() throws Exception {
     runWithSmallDisk(FullDiskDrain.class);
+  }
+
+  @ExpectedToFail(
+      value = "only the commands ask the nodes for their room",
+      withExceptions = AssertionError.class)
+  @Test
+  void aMoveByHttpIsRefusedIfADiskLacksRoomForTheCopy() throws Exception {
+    runWithSmallDisk(MovingChild.class);
   }
 
   private void runWithSmallDisk(Class<?> program, String... arguments) throws Exception {

@@ -3,6 +3,7 @@ package io.viewq.cli.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.viewq.cli.CommandException;
 import io.viewq.server.backup.Frozen;
 import io.viewq.server.config.PastSplit;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Group 0 is split into 2, and later into 4. In between, 2 is split into 3. */
 class ContentsTest {
@@ -43,6 +45,14 @@ class ContentsTest {
         .containsExactly(0, 2, 3, 4);
     assertThatThrownBy(() -> copyWith(() -> 1))
         .hasMessageContaining("an earlier split has not ended");
+  }
+
+  @ExpectedToFail(
+      value = "a restored cluster's first map cannot have a gap in its groups' numbers",
+      withExceptions = CommandException.class)
+  @Test
+  void aSplitThatIsStuckWhileALaterOneHasEndedPreventsNoBackup() throws Exception {
+    assertThat(copyWith(() -> 1).groups()).map(Frozen::group).contains(0, 2, 4);
   }
 
   private static Contents copyWith(IntSupplier splitsOfChild) throws Exception {

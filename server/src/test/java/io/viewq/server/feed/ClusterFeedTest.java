@@ -29,6 +29,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads made-up groups, whose delays and failures the test sets, on a clock of its own. */
 class ClusterFeedTest {
@@ -333,6 +334,21 @@ class ClusterFeedTest {
     assertThat(first.getEventsList()).isEqualTo(a.events);
     assertThat(second.getEventsList()).isEqualTo(child.events);
     assertThat(second.getUnavailableGroupsList()).isEmpty();
+  }
+
+  @ExpectedToFail(
+      value = "a child is begun only once its parent has been read up to the split",
+      withExceptions = AssertionError.class)
+  @Test
+  void aFeedBeginsAtThePresentWithoutAGroupThatAllItsZonesHaveLeft() {
+    Group child = split(a);
+    a.hasZones = false;
+    a.refuses = true;
+
+    String start = page(after("now")).getNext();
+    child.add(1, 0);
+
+    assertThat(page(after(start)).getEventsList()).isEqualTo(child.events);
   }
 
   private Group split(Group parent) {

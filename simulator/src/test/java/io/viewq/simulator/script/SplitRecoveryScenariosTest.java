@@ -3,6 +3,9 @@ package io.viewq.simulator.script;
 import static io.viewq.simulator.script.Scenario.A;
 import static io.viewq.simulator.script.Scenario.B;
 import static io.viewq.simulator.script.Scenario.C;
+import static io.viewq.simulator.script.Scenario.D;
+import static io.viewq.simulator.script.Scenario.E;
+import static io.viewq.simulator.script.Scenario.F;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +20,7 @@ import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.cluster.Sites;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** More disks are lost around a split than a group survives. D, E and F may become a site. */
 final class SplitRecoveryScenariosTest extends SplitStory {
@@ -95,6 +99,30 @@ final class SplitRecoveryScenariosTest extends SplitStory {
     succeed(robot, C, Verbs.claim("before", ofHours(1)));
     assertThat(lastWriter()).isEqualTo(CHILD);
     story.finish();
+  }
+
+  @ExpectedToFail(
+      value = "a parent leaves a backup of its child only on nodes that the map names for it",
+      withExceptions = AssertionError.class)
+  @Test
+  void aLostChildThatHadLeftItsParentsNodesGetsABackupToo() {
+    story.sites().addSite();
+    awaitWhole();
+    move("new", zone);
+    awaitWhole();
+    int child = story.sites().groupOf(zone);
+    assertThat(story.sites().map().replicasOf(child)).containsExactlyInAnyOrder(D, E, F);
+    story.dismissCheckers();
+    story.wipe(D, E, F);
+    story.start(D, E, F);
+
+    recoverParentFromBeforeTheSplit();
+    story.start(C);
+    story.runFor(ofSeconds(15));
+
+    assertThat(List.of(A, B, C, D, E, F))
+        .as("nodes, of which one must have data of the child")
+        .anyMatch(node -> story.node(node).logEnd(child).isPresent());
   }
 
   @Test
