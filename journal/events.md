@@ -92,6 +92,8 @@ Later a waiting reader's p99 was 66 to 87 ms at full load, and all nodes' apply 
 At 10,000 a second on a busy machine, applying took 0.94 cores on the reader's node and 0.49 to 0.63 on the others. Reads were a third of those threads' samples on the reader's node, and two fifths of that went on stepping through blocks, which each page does from a block's start.
 The p99 there was 267 ms in a first trial, during which the profiler was started, and 26 in the second. So that run does not show the cause of the tail.
 
+Each page waited for the slowest of 64 groups. Now a waiting reader's page that has events ends after 8 ms, if every group that it lacks has answered that promptly within 250 ms. Leaving out any slow group would starve a distant one.
+
 ## Tests
 
 `ModelTest` compares every time, history and event with the reference. `EventsTest` has expiry, lost histories and floods, `FeedsTest` waiting, and `ClusterFeedTest` slow and failing groups.

@@ -72,7 +72,8 @@ final class NodeBackend implements Backend {
             router::submit,
             searches,
             new SystemClock(),
-            relayLoop);
+            relayLoop,
+            relayLoop::after);
     relayLoop.every(ClusterFeed.TICK_MILLIS, feed::tick);
     this.tokens = tokens;
     this.relaying = relaying;

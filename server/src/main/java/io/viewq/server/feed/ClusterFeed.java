@@ -31,10 +31,19 @@ public final class ClusterFeed {
   /** A group stays a laggard for this long after it last failed a page, unless it answers. */
   private static final long LAGGARD_MILLIS = 2_000;
 
+  /** A group counts as usually prompt for this long after a prompt answer. */
+  private static final long PROMPT_MILLIS = 250;
+
+  /** Runs a task on the loop, after a delay. */
+  public interface Timer {
+    void after(long delayMillis, Runnable task);
+  }
+
   final BiConsumer<ValidRequest, Caller> router;
   final Budget memory;
   final Clock clock;
   final Executor loop;
+  final Timer timer;
   final LateParts lateParts;
   final IntFunction<List<Integer>> childrenOf;
   final Function<String, List<Integer>> presentGroups;
@@ -43,6 +52,7 @@ public final class ClusterFeed {
   private final Set<FeedPage> pages = new LinkedHashSet<>();
   private final Map<Integer, Long> failedAtMillis = new HashMap<>();
   private final Map<Integer, Integer> lastCounts = new HashMap<>();
+  private final Map<Integer, Long> promptAtMillis = new HashMap<>();
   private int knownGroups;
 
   /**
@@ -60,7 +70,8 @@ public final class ClusterFeed {
       BiConsumer<ValidRequest, Caller> router,
       Budget memory,
       Clock clock,
-      Executor loop) {
+      Executor loop,
+      Timer timer) {
     this.groupsWithPrefix = groupsWithPrefix;
     this.presentGroups = presentGroups;
     this.childrenOf = childrenOf;
@@ -68,6 +79,7 @@ public final class ClusterFeed {
     this.memory = memory;
     this.clock = clock;
     this.loop = loop;
+    this.timer = timer;
     this.lateParts = new LateParts(memory, clock);
   }
 
@@ -105,6 +117,15 @@ public final class ClusterFeed {
 
   void noteAnswered(int group) {
     failedAtMillis.remove(group);
+  }
+
+  void notePrompt(int group) {
+    promptAtMillis.put(group, clock.monotonicMillis());
+  }
+
+  boolean isUsuallyPrompt(int group) {
+    Long millis = promptAtMillis.get(group);
+    return millis != null && clock.monotonicMillis() - millis < PROMPT_MILLIS;
   }
 
   boolean isLaggard(int group) {

@@ -41,6 +41,12 @@ final class FeedPage {
   /** A round waits this long for a group, which is longer than a failover usually takes. */
   static final long PATIENCE_MILLIS = 500;
 
+  /** For so long a waiting reader's events are held for a group that is usually as prompt. */
+  static final long PROMPT_PATIENCE_MILLIS = 8;
+
+  /** With fewer groups, one is seldom slow, and a whole page is worth the wait. */
+  private static final int MANY_GROUPS = 16;
+
   /** While the page waits, a group that has failed is asked again after this long. */
   static final long RETRY_MILLIS = 250;
 
@@ -96,6 +102,7 @@ final class FeedPage {
 
   private @Nullable Failure expiry;
   private int rounds;
+  private boolean isImpatient;
   private volatile boolean isOver;
 
   FeedPage(ClusterFeed feed, Request request, Caller caller) {
@@ -132,6 +139,9 @@ final class FeedPage {
     known.addAll(groups);
     holdBackChildrenAmong(sources);
     sources.stream().filter(source -> source.state == State.BEHIND).forEach(this::takeLatePart);
+    if (read.getWaitMs() > 0 && sources.size() >= MANY_GROUPS) {
+      feed.timer.after(PROMPT_PATIENCE_MILLIS, this::losePatience);
+    }
     advance();
   }
 
@@ -241,6 +251,9 @@ final class FeedPage {
       feed.noteFailed(source.group);
     } else {
       feed.noteAnswered(source.group);
+      if (feed.clock.monotonicMillis() < source.sinceMillis + PROMPT_PATIENCE_MILLIS) {
+        feed.notePrompt(source.group);
+      }
     }
     if (isOver) {
       gathered.giveBack(heldBytes);
@@ -290,9 +303,31 @@ final class FeedPage {
           ask(source, share(), waitEndMillis - feed.clock.monotonicMillis());
         }
       }
-    } else if (isRoundOver && !beginRound()) {
-      end(expiry != null ? expired(expiry) : page());
+    } else if (isRoundOver) {
+      if (!beginRound()) {
+        end(expiry != null ? expired(expiry) : page());
+      }
+    } else if (isImpatient && gathered.count() > 0 && expiry == null) {
+      endWithoutSlowGroups();
     }
+  }
+
+  /**
+   * Of many groups, one or another is often held up for a moment. The next page asks it again. One
+   * that stays slow, or is far away, soon stops counting as prompt, and is then waited for.
+   */
+  private void endWithoutSlowGroups() {
+    List<Source> slow = sources.stream().filter(this::isAwaited).toList();
+    if (slow.stream()
+        .allMatch(it -> places.containsKey(it.group) && feed.isUsuallyPrompt(it.group))) {
+      slow.forEach(source -> source.state = State.BEHIND);
+      end(page());
+    }
+  }
+
+  private void losePatience() {
+    isImpatient = true;
+    advance();
   }
 
   /** Whether the page is to wait for its first event. */

@@ -116,6 +116,7 @@ class ClusterFeedTest {
   private final Group c = groups.get(70);
   private final List<Asked> asked = new ArrayList<>();
   private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final Queue<Map.Entry<Long, Runnable>> timers = new ArrayDeque<>();
   private final Budget memory = new Budget(MEMORY_BYTES);
   private long nowMillis;
   private final ClusterFeed feed =
@@ -127,7 +128,8 @@ class ClusterFeedTest {
               asked.add(new Asked(request.request().getReadEvents(), caller, nowMillis)),
           memory,
           Clock.following(() -> nowMillis),
-          tasks::add);
+          tasks::add,
+          (delayMillis, task) -> timers.add(Map.entry(nowMillis + delayMillis, task)));
 
   @AfterEach
   void allMemoryIsGivenBack() {
@@ -371,6 +373,48 @@ class ClusterFeedTest {
     assertThat(nowMillis - askedMillis).isLessThan(2 * a.delayMillis);
   }
 
+  /** Returns a cursor of the present, which all groups have just given promptly. */
+  private String addManyGroups() {
+    for (int number = 100; number < 120; number++) {
+      groups.put(number, new Group("z" + number));
+    }
+    return page(after("now")).getNext();
+  }
+
+  @Test
+  void aWaitingReadersEventsAreNotHeldForAGroupThatIsSlowForAMoment() {
+    String start = addManyGroups();
+    a.add(1, 0);
+    b.add(1, 0);
+    b.delayMillis = 60;
+    long askedMillis = nowMillis;
+    EventPage first = page(after(start).setWaitMs(1_000));
+
+    assertThat(nowMillis - askedMillis).isLessThan(2 * FeedPage.PROMPT_PATIENCE_MILLIS);
+    assertThat(first.getEventsList()).isEqualTo(a.events);
+    assertThat(first.getMore()).isTrue();
+    assertThat(first.getUnavailableGroupsList()).isEmpty();
+    assertThat(page(after(first.getNext()).setWaitMs(1_000)).getEventsList()).isEqualTo(b.events);
+    assertThat(page(after(start)).getEventsList()).as("without a wait").hasSize(2);
+  }
+
+  @Test
+  void aGroupThatStaysSlowIsWaitedForAgain() {
+    ReadEvents.Builder read = after(addManyGroups()).setWaitMs(1_000);
+    b.add(1, 0);
+    b.delayMillis = 60;
+    List<Event> got = new ArrayList<>();
+    while (nowMillis < 500) {
+      a.add(1, 0);
+      EventPage page = page(read);
+      got.addAll(page.getEventsList());
+      read.setAfter(page.getNext());
+    }
+
+    assertThat(got.stream().collect(groupingBy(Event::getZone)))
+        .isEqualTo(Map.of("a", a.events, "b", b.events));
+  }
+
   @Test
   void aCursorOfAnotherPrefixIsRefused() {
     String start = page(after("now")).getNext();
@@ -409,6 +453,9 @@ class ClusterFeedTest {
         feed.tick();
       }
       asked.removeIf(this::answerIfDue);
+      while (!timers.isEmpty() && timers.element().getKey() <= nowMillis) {
+        tasks.add(timers.remove().getValue());
+      }
       while (!tasks.isEmpty()) {
         tasks.remove().run();
       }
