@@ -93,6 +93,7 @@ At 10,000 a second on a busy machine, applying took 0.94 cores on the reader's n
 The p99 there was 267 ms in a first trial, during which the profiler was started, and 26 in the second. So that run does not show the cause of the tail.
 
 Each page waited for the slowest of 64 groups. Now a waiting reader's page that has events ends after 8 ms, if every group that it lacks has answered that promptly within 250 ms. Leaving out any slow group would starve a distant one.
+Under the `floor` load on a quiet machine, the p99 of three trials fell from 72, 92 and 101 ms to 44, 37 and 33. Reading from the oldest took 117,000 to 147,000 events a second, against 127,000.
 
 ## Tests
 

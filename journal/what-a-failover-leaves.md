@@ -48,6 +48,18 @@ Meanwhile a node's CPU for each operation fell by a sixth or more, and write-bac
 
 Small runs gave 51 ms for a whole `rolling-restart`, and 567 / 160 for `successor-killed` on an overloaded machine. In both double faults the slow calls are those of clients that have lost both their connections.
 
+## With ten million tasks
+
+Commit ff776424's changes on a quiet machine, with faults of 2 s. Each is one cluster, and every answer was right.
+
+| scenario | longest wait of each trial, ms, at the fault / at the return |
+|---|---|
+| `silent` | 148/87, 98/113, 89/30, 80/46, 72/50, 81/40, 72/64, 80/49, 72/37, 75/42, 72/49, 70/40, 72/48, 79/57, 65/32, 65/43, 75/31, 61/55, 64/39, 68/56 |
+| `killed` | 135/80, 46/95, 44/54, 42/76, 41/37 |
+
+Release 0.2.0, with a million tasks, had a median of 356 ms and a worst of 735 for `silent`, and 400 and 526 for `killed`, in nine trials each.
+A first failure still costs two or three times a later one, so something is still cold.
+
 ## A wrong takeover
 
 It costs the flush: 20 to 26 ms from the first doubt to the last view, for 13 groups in a small run. Later each group is handed back, which cost waits of up to about 40 ms. In 20 s with eleven pauses of 100 ms,
