@@ -50,7 +50,7 @@ Small runs gave 51 ms for a whole `rolling-restart`, and 567 / 160 for `successo
 
 ## With ten million tasks
 
-Commit ff776424's changes on a quiet machine, with faults of 2 s. Each is one cluster, and every answer was right.
+A build just before ff776424, with its changes to memory and handshakes, on a quiet machine, with faults of 2 s. Each is one cluster, and every answer was right.
 
 | scenario | longest wait of each trial, ms, at the fault / at the return |
 |---|---|
