@@ -43,6 +43,11 @@ The child also inherits the running clock. Without that it began as after a rest
 | A parent from before the split, and a child that the map does not show as founded | The parent forks again, in its new era, which outranks any first child. |
 | Such a parent, and a child that has served | The parent gives the zones up. A second true fork would outrank the living child without anybody's consent. |
 | The same, but the child's disks are lost too | At first the parent then purged the last copy of the tasks. It now leaves a clone that counts as a backup: its epoch is the lowest, it seats nobody, and only `viewq recover` goes on from it. |
+| The same, and the child had left the parent's nodes | At first only the child's mapped nodes made the clone, so the last copy was still purged. Now each of the parent's replicas makes it, in the write that gives the zones up. Where the map does not name it, it departs like any replica, but only after it has been set aside. |
+
+Setting aside was chosen since it has an alert, never fills the disk, and needs no new message. The two other ways were not built. A clone that stays as a replica could be adopted by `viewq recover`, but links need both ends,
+and the child's nodes have no reason to link to it; nor would it learn that the child lives, and so go. Holding the purge back would change what a logged entry does.
+The price is that an operator carries the copy to one of the child's nodes. That worked on six processes in two sites, with five disks lost and one old: all ten tasks came back. `ZoneMoveTest` follows the same steps.
 
 ## The pause
 
@@ -73,5 +78,5 @@ To take the flush out of the pause, the child would have to start before its sto
 ## Limits
 
 - The simulator forks a `MemoryStore`. `Mirrors` itself is covered by `RocksStoreTest` and by runs on real processes.
-- A fork without a copy holds up that node's checkpoints, and in the end its other groups' writes. On a full disk it waits for room. That needs a restart or a forced split, and a child that has yet to serve.
-- The backup of a lost child is made only on nodes that the map names for it. If the child had moved off all its parent's nodes, there is none.
+- A fork without a copy holds up that node's checkpoints, and in the end its other groups' writes. On a full disk it waits for room. That needs a restart or a forced split, and a child that has yet to serve; or a recovery to before a split.
+- A recovered parent cannot tell whether a child on other nodes lives, so it sets a backup aside in either case. `viewq recover` does not fetch it from there.

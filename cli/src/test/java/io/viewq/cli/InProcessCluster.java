@@ -76,6 +76,13 @@ final class InProcessCluster implements AutoCloseable {
     return root.resolve(name);
   }
 
+  /** Returns a copy of a stopped host with its data, for {@link #install}. */
+  Path image(int number) throws IOException {
+    Path image = Files.createTempDirectory(root, "image");
+    copy(home(number), image.resolve("n" + number));
+    return image;
+  }
+
   void start(int... numbers) throws IOException {
     for (int number : numbers) {
       Path home = home(number);

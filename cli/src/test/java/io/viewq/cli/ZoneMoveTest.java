@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.server.topology.Placement;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -146,5 +147,45 @@ class ZoneMoveTest extends InProcessClusterScenario {
 
     assertThat(cluster.get(2, "/v1/queues").path("queues")).hasSize(1);
     assertThat(cluster.readyIn("dock", 2)).isOne();
+  }
+
+  @Test
+  void aZoneThatIsLostAtAnotherSiteGoesOnFromWhatItsRecoveredParentSetsAside() throws Exception {
+    serve(6, "--replicas=3", "--groups=1", "--site-groups=1", "--sites=e,e,e,w,w,w");
+    cluster.enqueue("e-dock");
+    assertThat(cluster.readyIn("e-dock", 3)).isOne();
+    cluster.crash(3);
+    Path beforeTheMove = cluster.image(3);
+    cluster.start(3);
+    cluster.awaitReady();
+    succeed(cluster.viewq("zone move e-dock --site=w"));
+    int child = cluster.mapAt(4).zones().groupOf("e-dock");
+    await(() -> cluster.mapAt(3).replicasOf(child).stream().allMatch(it -> it.number() > 3));
+    cluster.crash(1, 2, 3, 4, 5, 6);
+    byte[] presentMap = Files.readAllBytes(cluster.data(3).resolve("map"));
+    cluster.install(3, beforeTheMove);
+    Files.write(cluster.data(3).resolve("map"), presentMap);
+    for (int lost : List.of(1, 2, 4, 5, 6)) {
+      cluster.install(lost, cluster.files());
+    }
+    cluster.start(1, 2, 3, 4, 5, 6);
+    await(() -> cluster.viewq("recover --yes --start-empty").err().contains("a split made"));
+    Path copy = cluster.data(3).resolve("set-aside/1");
+    await(() -> Files.exists(copy));
+    // It says this only once n3 has finished the copy, and dropped its replica.
+    await(() -> cluster.viewq("recover").err().contains("keep those tasks in set-aside/"));
+
+    cluster.crash(4);
+    cluster.reboot(4);
+    Files.delete(cluster.data(4).resolve("synced"));
+    Files.deleteIfExists(cluster.home(4).resolve("synced"));
+    for (String part : List.of("log", "store")) {
+      Files.move(cluster.data(4).resolve(part), cluster.home(4).resolve("old-" + part));
+      Files.move(copy.resolve(part), cluster.data(4).resolve(part));
+    }
+    cluster.start(4);
+    await(() -> cluster.viewq("recover --yes").exitCode() == 0);
+
+    assertThat(cluster.readyIn("e-dock", 5)).isOne();
   }
 }

@@ -35,6 +35,11 @@ public final class Split {
         "the group was recovered from its parent's state before their split");
   }
 
+  /** Whether the view is that of a {@link #checkpointOfBackup}. A {@link Seed} is not founded. */
+  public static boolean isBackup(View view) {
+    return view.cause() == View.Cause.RESTORED && view.founded();
+  }
+
   private static Checkpoint after(
       Checkpoint parent, Epoch epoch, Roster roster, View.Cause cause, String reason) {
     View last = parent.view().orElseThrow();

@@ -176,9 +176,18 @@ public final class RecoverCommand implements Callable<Integer> {
               + groups
               + ", so nothing was changed. Check each node's --data and its mount, bring back the"
               + " missing nodes, or restore a backup. Only to give up every task that was there,"
-              + " add --start-empty.");
+              + " add --start-empty."
+              + hintAtSetAside(plan, emptied));
     }
     out.printf("All that was in %s will be given up.%n%n", groups);
+  }
+
+  private static String hintAtSetAside(RecoveryPlan plan, List<Integer> emptied) {
+    List<Integer> children = emptied.stream().filter(plan.splitOff()::contains).toList();
+    return children.isEmpty()
+        ? ""
+        : " A split made %s. If the group that was split has been recovered to before that, its nodes keep those tasks in set-aside/, and their logs say where. docs/moving-zones.md says how to go on from them."
+            .formatted(plan.describe(children));
   }
 
   private void confirm(PrintWriter out) throws IOException {

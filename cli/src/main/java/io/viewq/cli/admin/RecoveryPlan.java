@@ -29,9 +29,14 @@ import java.util.stream.Stream;
  * @param displaced the leaving nodes whose addresses other nodes have taken
  * @param postponed the groups without data that may yet get some from those that they were split
  *     off
+ * @param splitOff the groups that splits have made
  */
 record RecoveryPlan(
-    Health health, List<Step> steps, List<NodeId> displaced, List<Integer> postponed) {
+    Health health,
+    List<Step> steps,
+    List<NodeId> displaced,
+    List<Integer> postponed,
+    List<Integer> splitOff) {
   /** A replica that has answered, and where its log ends: at the origin, if it has no data. */
   record Source(NodeReport node, Mark end) {
     boolean hasData() {
@@ -101,7 +106,8 @@ record RecoveryPlan(
     }
     List<Integer> postponed = awaitingParents(health, steps, whole, reports);
     steps.removeIf(step -> postponed.contains(step.group()));
-    return new RecoveryPlan(health, steps, whole.displaced(), postponed);
+    List<Integer> splitOff = whole.decidedSplits().stream().map(GroupSplit::child).toList();
+    return new RecoveryPlan(health, steps, whole.displaced(), postponed, splitOff);
   }
 
   /**

@@ -5,6 +5,7 @@ import io.viewq.group.AwakeClock;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Lineup;
 import io.viewq.group.Snapshot;
+import io.viewq.group.Split;
 import io.viewq.group.View;
 import io.viewq.group.log.Entry;
 import io.viewq.group.log.GroupLog;
@@ -64,7 +65,19 @@ public final class Outranked {
 
   /** Whether the log and the state may be dropped, while the group goes on under that lineup. */
   public boolean mayDrop(Lineup lineup) {
-    return !isAtRisk(Math.max(state.promised().era(), lineup.era())) || refuse();
+    boolean needsCopy =
+        isAtRisk(Math.max(state.promised().era(), lineup.era())) || isUncopiedBackup();
+    return !needsCopy || refuse();
+  }
+
+  /** No move has passed such a backup on, and the group may have lost all its own disks. */
+  private boolean isUncopiedBackup() {
+    View last = log.lastView();
+    return last != null && Split.isBackup(last) && !isCopied();
+  }
+
+  private boolean isCopied() {
+    return log.outline().lastOperation().equals(copied);
   }
 
   /** Whether the log may hold what the promised era lacks. Asking this makes no copy. */
@@ -74,9 +87,7 @@ public final class Outranked {
 
   private boolean isAtRisk(long era) {
     View last = log.lastView();
-    return last != null
-        && era > last.epoch().era()
-        && !log.outline().lastOperation().equals(copied);
+    return last != null && era > last.epoch().era() && !isCopied();
   }
 
   private boolean refuse() {

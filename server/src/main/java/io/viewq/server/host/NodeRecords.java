@@ -3,6 +3,7 @@ package io.viewq.server.host;
 import io.viewq.dispatch.store.Store;
 import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
+import io.viewq.group.Split;
 import io.viewq.group.local.HostRecords;
 import io.viewq.server.directory.Register;
 import java.util.List;
@@ -29,9 +30,10 @@ record NodeRecords(Surroundings node, int group) implements HostRecords {
 
   @Override
   public CompletableFuture<Void> setAside(Snapshot state, List<byte[]> undelivered) {
+    boolean isBackup = state.checkpoint().view().filter(Split::isBackup).isPresent();
     return node.storage()
         .setAside(group, store -> copy(state, store), undelivered)
-        .whenComplete(this::report)
+        .whenComplete(isBackup ? this::reportBackup : this::report)
         .thenAccept(_ -> {});
   }
 
@@ -52,6 +54,23 @@ record NodeRecords(Surroundings node, int group) implements HostRecords {
       throw e;
     }
     copy.commit().join();
+  }
+
+  private void reportBackup(@Nullable String place, @Nullable Throwable failure) {
+    if (failure == null) {
+      LOG.error(
+          "a recovery found tasks of group {} from before it was split off, and they are set aside"
+              + " in {}. If that group has lost all its disks, this is their last copy: see"
+              + " docs/moving-zones.md",
+          group,
+          place);
+    } else {
+      LOG.error(
+          "a recovery found tasks of group {} from before it was split off, and cannot set them"
+              + " aside: {}. This node keeps them and tries again",
+          group,
+          Objects.requireNonNullElse(failure.getCause(), failure).getMessage());
+    }
   }
 
   private void report(@Nullable String place, @Nullable Throwable failure) {

@@ -122,6 +122,9 @@ final class Splitter {
    * that replays an old log may find that the child is here already, or has left.
    */
   void fork(int parent, int child, Checkpoint at, Consumer<Changes> differences) {
+    if (hasLeft(node.directory().map(), child)) {
+      return;
+    }
     // A fork without a copy holds up the parent's writes and waits out a full disk, unlike a
     // transfer.
     if (!hasServed(node.directory().map(), child)
@@ -130,13 +133,17 @@ final class Splitter {
     }
   }
 
-  /** See {@link io.viewq.dispatch.zones.ZoneSource#forkBackup}. For the parent's dispatcher. */
+  /**
+   * See {@link io.viewq.dispatch.zones.ZoneSource#forkBackup}. For the parent's dispatcher. A node
+   * that the child has left cannot tell whether it lives, so it makes the backup too. The replica
+   * that starts from it sets it aside, and departs.
+   */
   void forkBackup(int parent, int child, Checkpoint at, Consumer<Changes> differences) {
     create(parent, child, Split.checkpointOfBackup(at), differences);
   }
 
   private void create(int parent, int child, Checkpoint first, Consumer<Changes> differences) {
-    if (hasLeft(node.directory().map(), child) || !tenants.reserve(child)) {
+    if (!tenants.reserve(child)) {
       return;
     }
     if (node.storage().store(child).checkpoint().index() > 0) {

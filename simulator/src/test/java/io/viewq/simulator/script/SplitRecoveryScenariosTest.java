@@ -18,9 +18,9 @@ import io.viewq.protocol.wire.TaskState;
 import io.viewq.simulator.cluster.Interception;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.cluster.Sites;
+import io.viewq.simulator.observe.Observation.SetAside;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** More disks are lost around a split than a group survives. D, E and F may become a site. */
 final class SplitRecoveryScenariosTest extends SplitStory {
@@ -101,28 +101,50 @@ final class SplitRecoveryScenariosTest extends SplitStory {
     story.finish();
   }
 
-  @ExpectedToFail(
-      value = "a parent leaves a backup of its child only on nodes that the map names for it",
-      withExceptions = AssertionError.class)
   @Test
   void aLostChildThatHadLeftItsParentsNodesGetsABackupToo() {
-    story.sites().addSite();
-    awaitWhole();
-    move("new", zone);
-    awaitWhole();
-    int child = story.sites().groupOf(zone);
-    assertThat(story.sites().map().replicasOf(child)).containsExactlyInAnyOrder(D, E, F);
-    story.dismissCheckers();
-    story.wipe(D, E, F);
-    story.start(D, E, F);
+    int child = loseChildAtAnotherSite();
 
     recoverParentFromBeforeTheSplit();
-    story.start(C);
+    story.runFor(ofSeconds(15));
+    story.crash(A);
+    story.start(A);
     story.runFor(ofSeconds(15));
 
-    assertThat(List.of(A, B, C, D, E, F))
-        .as("nodes, of which one must have data of the child")
-        .anyMatch(node -> story.node(node).logEnd(child).isPresent());
+    assertThat(nodesThatSetAside(child)).containsExactlyInAnyOrder(A, B);
+    assertThat(story.node(A).logEnd(child)).isEmpty();
+  }
+
+  @Test
+  void aBackupStaysInTheStoreUntilItCanBeSetAside() {
+    int child = loseChildAtAnotherSite();
+    story.node(A).allowSettingAside(false);
+
+    recoverParentFromBeforeTheSplit();
+    story.runFor(ofSeconds(15));
+    story.crash(A);
+    story.start(A);
+    story.runFor(ofSeconds(15));
+    assertThat(story.node(A).logEnd(child)).isPresent();
+    story.node(A).allowSettingAside(true);
+    story.runFor(ofSeconds(15));
+
+    assertThat(nodesThatSetAside(child)).containsExactly(B, A);
+    assertThat(story.node(A).logEnd(child)).isEmpty();
+  }
+
+  @Test
+  void aBackupThatCannotBeSetAsideDoesNotHinderALivingChild() {
+    int child = moveToAnotherSite();
+    enqueue(A, "after");
+    story.node(A).allowSettingAside(false);
+
+    recoverParentFromBeforeTheSplit();
+    story.runFor(ofSeconds(15));
+
+    assertThat(story.node(A).logEnd(child)).isPresent();
+    succeed(robot, A, Verbs.claim("after", ofHours(1)));
+    assertThat(story.node(D).view(child).orElseThrow().epoch().era()).isZero();
   }
 
   @Test
@@ -182,6 +204,31 @@ final class SplitRecoveryScenariosTest extends SplitStory {
 
     assertThat(REPLICAS)
         .allMatch(node -> story.node(node).status(CHILD).waitingFor().contains("from group 0"));
+  }
+
+  private int moveToAnotherSite() {
+    story.sites().addSite();
+    awaitWhole();
+    move("new", zone);
+    awaitWhole();
+    int child = story.sites().groupOf(zone);
+    assertThat(story.sites().map().replicasOf(child)).containsExactlyInAnyOrder(D, E, F);
+    return child;
+  }
+
+  private int loseChildAtAnotherSite() {
+    int child = moveToAnotherSite();
+    story.dismissCheckers();
+    story.wipe(D, E, F);
+    story.start(D, E, F);
+    return child;
+  }
+
+  private List<NodeId> nodesThatSetAside(int group) {
+    return story.seen(SetAside.class).stream()
+        .filter(it -> it.replica().group() == group)
+        .map(it -> it.replica().node())
+        .toList();
   }
 
   private void recoverParentFromBeforeTheSplit() {
