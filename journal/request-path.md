@@ -102,3 +102,17 @@ New timings tell new stories, and two of `SeedsTest` failed for older reasons.
 | A plain write skips its first visit to the apply thread | Under 2% | Most of the visit's 3.3% is encoding, and reading rows that applying then finds warm |
 | No timer for each request | 0.3% | |
 | Reads skip Netty's TLS handler | Under 1% | It also answers alerts and key updates |
+
+## Against 0.2.0, with cheaper applying too
+
+The warehouse load with a million tasks, on a quiet machine, three runs of each in turn.
+
+| | 0.2.0 | 21c9e54e |
+|---|---|---|
+| CPU-µs an operation | 512; 509; 512 | 381; 394; 380 |
+| Claim p50, ms | 3.4; 3.3; 3.3 | 4.3; 4.4; 4.2 |
+| Claim p99, ms | 14; 10; 19 | 8.5; 8.6; 8.5 |
+| The largest node, MiB | 3,980; 4,061; 4,094 | 1,786; 1,731; 1,798 |
+| Loading, thousands of tasks a second | 205; 217; 197 | 182; 193; 182 |
+
+That is 0.74 times the CPU, and the aim is 0.65. In one run of each over HTTP, e5c872b2 took 495 µs against 573.
