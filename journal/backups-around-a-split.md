@@ -31,6 +31,9 @@ Two faults were found by a model that mixed moves, halvings and new sites at ran
 - A child that keeps a zone of a later site is named in the table of zones, and was taken for a group that no split had made. Every backup then failed.
 - The restored cluster at first numbered its sites by name, and the children after them. A feed's cursor names groups by number, so an old one skipped some events and repeated others. Groups now keep their numbers.
 
+A third showed after a restore, but needs none. When a zone moves and a site of its name is added later, the table names the child for it. The site's search and feed took that child without its ancestors.
+The search walks down from roots, so it could miss the zone, and the feed lacked its events from before the move. Both now begin at the zone's first group. Mending only the search's walk was the first idea, and would have left the feed wrong.
+
 A first map cannot have a gap in its numbers. So a backup that has a later group but not an earlier split's child is taken again, and fails after three tries. It lasts only while a split is stuck and a later one has ended.
 The alternatives were a placeholder group, which every rule about moves would have to pass over, and voiding all cursors at such a restore.
 

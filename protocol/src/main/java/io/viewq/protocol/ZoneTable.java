@@ -218,7 +218,13 @@ public final class ZoneTable {
    * within one site thus needs no other.
    */
   public List<Integer> groupsWithPrefix(String prefix) {
-    return groupsWithPrefix(prefix, this::groupBeforeSplits);
+    return groupsWithPrefix(prefix, zone -> rootOf(groupBeforeSplits(zone)));
+  }
+
+  /** A zone that moved before its site was added is named for a child, which lacks its past. */
+  private int rootOf(int group) {
+    Child child = children.get(group);
+    return child == null ? group : rootOf(child.parent);
   }
 
   /** The same, without the groups outside a site from which all its kept zones have moved on. */

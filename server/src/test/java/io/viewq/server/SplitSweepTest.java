@@ -70,6 +70,23 @@ class SplitSweepTest {
   }
 
   @Test
+  void aSitesSearchHasZonesThatMovedBeforeTheSiteWasAdded() throws Exception {
+    children.add(new ZoneTable.Child(3, 0, new ZoneChoice(List.of("a-1"), 0), "", true));
+    children.add(new ZoneTable.Child(4, 1, new ZoneChoice(List.of("a-2"), 0), "", true));
+    children.add(new ZoneTable.Child(5, 4, new ZoneChoice(List.of("a-2"), 0), "", true));
+    ZoneTable table =
+        new ZoneTable(
+            2, Map.of("a", new ZoneTable.Range(6, 1)), Map.of("a-1", 3, "a-2", 5), children);
+
+    sweep(() -> table, Search.newBuilder().setZonePrefix("a-"));
+
+    assertThat(asked).containsExactly(3, 5, 6);
+    assertThat(table.groupsWithPrefix("a-"))
+        .as("those that its feed reads")
+        .containsExactly(0, 1, 3, 4, 5, 6);
+  }
+
+  @Test
   void aCursorInAChildThatThisNodeHasNotHeardOfAsksForARetry() throws Exception {
     split(0);
     Found page = Found.newBuilder().setNext("0").build();
