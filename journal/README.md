@@ -129,6 +129,7 @@ When you add an entry, list it here.
 - [A deep backlog, measured](deep-backlog.md)
 - [Reading ahead of the apply thread](reading-ahead.md)
 - [Runs on many machines](real-machines.md)
+- [Five real machines, with a deep backlog](five-machines.md)
 - [What the fixes of 0.2.0 cost](cost-of-the-fixes.md)
 
 ## Bugs
