@@ -134,7 +134,7 @@ class DocsTest(unittest.TestCase):
 
     def test_the_prometheus_configuration(self) -> None:
         self.make_authority()
-        (configuration,) = self.examples(DOCS / "operations.md", "yaml")
+        (configuration,) = self.examples(DOCS / "monitoring.md", "yaml")
         (self.scratch / "prometheus.yml").write_text(configuration)
         (self.scratch / "prometheus.token").touch()
         shutil.copy(ROOT / "monitoring/alerts.yml", self.scratch)
