@@ -1,8 +1,9 @@
 # The journal
 
 Each entry records one design decision or one bug: the problem, the options that were tried with their numbers, and why one was chosen.
-An entry describes the code as it was when the entry was written. The [manual](../README.md#documentation) describes the present.
+An entry describes the code as it was when the entry was written. The [manual](../docs/README.md) describes the present.
 
+[Design decisions](#design-decisions) come first, then [measurements](#measurements), then [bugs](#bugs).
 Start with [the flush](flush-and-primary-partition.md), [operation IDs](operation-ids.md) and [storage](storage.md).
 When you add an entry, list it here.
 
@@ -57,8 +58,10 @@ When you add an entry, list it here.
 - [Events and times](events.md)
 - [Replicated jobs, and forgotten queues](jobs.md)
 - [Waves, and a recall that holds at once](waves.md)
+- [Tasks that wait for other tasks](steps.md)
 - [Turns during a job](turns-during-jobs.md)
 - [Requeues wait for the holders that asked in time](holders-that-wait.md)
+- [Backoff, crash loops, a freed lock, and rights to queues](attempts-claims-and-rights.md)
 
 ### Speed and overload
 
@@ -68,6 +71,7 @@ When you add an entry, list it here.
 - [The apply path](apply-path.md)
 - [Carrying busy rows across checkpoints](carried-rows.md)
 - [Writing back in slices](write-back-in-slices.md)
+- [Reading ahead of the apply thread](reading-ahead.md)
 - [One heap for all groups](memory.md)
 - [The garbage collector](garbage-collector.md)
 - [A heap that follows the live data](heap-follows-live-data.md)
@@ -88,6 +92,7 @@ When you add an entry, list it here.
 - [Host names, and nodes that stay down](names.md)
 - [Backup and restore](backup.md)
 - [TLS and tokens](tls-and-tokens.md)
+- [A revocation is a write in every group](revocations-in-every-group.md)
 - [Guards against operators' mistakes](operators-mistakes.md)
 - [Old files counted as permission to begin](old-files-found-nothing.md)
 - [Sites](sites.md)
@@ -104,20 +109,24 @@ When you add an entry, list it here.
 - [An import that does not guess](import-refuses-to-guess.md)
 - [How the dashboard sees the whole cluster](dashboard-survey.md)
 - [The dashboard for a supervisor](dashboard-for-a-supervisor.md)
+- [Events on the dashboard, and the readers as a user meets them](events-for-people-and-scripts.md)
+- [Metrics of queues, from one node each](queue-metrics.md)
 - [Commands behind a tunnel](commands-behind-a-tunnel.md)
 - [JVM options that a host sets](host-java-options.md)
 - [A worker in one call, and asyncio](workers.md)
 - [The Java client beside another protobuf runtime](other-protobuf.md)
+- [A manual that can be learnt in an hour](manual.md)
 
 ### Testing
 
-- [Five tests that had become weaker than in 0.2.0](tests-made-strict-again.md)
 - [The simulator runs the host and the relay](simulated-host.md)
 - [Planted bugs, and what the checkers may see](planted-bugs.md)
 - [What the fault tests found](fault-findings.md)
 - [The warehouse load](warehouse-load.md)
 - [Fitting the tests into ten minutes on two cores](test-time.md)
 - [CI from 47 minutes to under 10](fast-ci.md)
+- [Five tests that had become weaker than in 0.2.0](tests-made-strict-again.md)
+- [Five tests that each failed once on a loaded machine](failures-on-a-loaded-machine.md)
 
 ## Measurements
 
@@ -127,7 +136,6 @@ When you add an entry, list it here.
 - [Large clusters, as measured before 0.2.0](measured-scale.md)
 - [Seeds and fault runs before 0.2.0](measured-seeds-and-faults.md)
 - [A deep backlog, measured](deep-backlog.md)
-- [Reading ahead of the apply thread](reading-ahead.md)
 - [Runs on many machines](real-machines.md)
 - [Five real machines, with a deep backlog](five-machines.md)
 - [What the fixes of 0.2.0 cost](cost-of-the-fixes.md)
@@ -165,7 +173,6 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [A node that a restore had left out kept an earlier release's cluster waiting](left-out-node-vetoed-a-restore.md)
 - [A node that a restore left out took groups' only copies](moves-to-a-node-left-out-of-a-restore.md)
 - [Putting back an outranked copy needed the consent to lose every task](putting-back-asked-to-lose-everything.md)
-- [A revocation is a write in every group](revocations-in-every-group.md)
 - [A recovered directory could lose revocations, and use a version twice](recovering-the-directory.md)
 - [A recovery emptied a group that had moved away](recovery-by-a-map-from-mid-move.md)
 - [A recovery's plan left out the nodes that a group was moving to](recovery-left-out-a-moves-targets.md)
@@ -326,7 +333,6 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 
 ### The Python client
 
-- [Five tests that each failed once on a loaded machine](failures-on-a-loaded-machine.md)
 - [A call under way made the Python client forget to prefer its zone's replicas](python-call-undid-its-zones-replicas.md)
 - [A cluster id with a newline made Python retry for ever](python-cluster-id-with-a-newline.md)
 - [A Ctrl-C could leave a Python session locked](python-ctrl-c-kept-the-turn.md)
@@ -385,10 +391,6 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 
 ### The dashboard and alerts
 
-- [Events on the dashboard, and the readers as a user meets them](events-for-people-and-scripts.md)
-- [Metrics of queues, from one node each](queue-metrics.md)
-- [Tasks that wait for other tasks](steps.md)
-- [Backoff, crash loops, a freed lock, and rights to queues](attempts-claims-and-rights.md)
 - [The dashboard denied a release that had happened](browser-repeats-a-release.md)
 - [The dashboard and the alert ignored broken links](dashboard-and-alert-beside-a-broken-link.md)
 - [A device's token made the dashboard's look-ups seem to fail](dashboard-look-up-with-a-devices-token.md)

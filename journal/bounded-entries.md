@@ -67,7 +67,7 @@ last two changes were measured only together. The shapes below have one queue, a
 
 ## What a review found
 
-The first version was wrong in a way that its tests did not reach. A reviewer, who had written none of it, killed all three replicas again
+The first version was wrong in a way that its tests did not reach. A later test on real processes killed all three replicas again
 with one claim: `max` 1,000 over 32 queues that shared 999 locks, with ids of 200 bytes. A claim was allowed to park the lanes of the locks that it took
 itself, since the request bounds their number. But that bound is 32,000, and each lane rewrote a page of its own.
 
@@ -81,7 +81,7 @@ itself, since the request bounds their number. But that bound is 32,000, and eac
 | A woken claim that was deferred kept its task from the next in line | It gives up its turn. |
 | 100,000 lapsed leases left followers seconds behind | Timer messages rest too, after the first second. |
 
-The reviewer's worst claim now takes 2.0 s in one entry, with 2.6 million tasks and a load average of 25, and its group waits that long. No node dies and no view changes.
+That test's worst claim now takes 2.0 s in one entry, with 2.6 million tasks and a load average of 25, and its group waits that long. No node dies and no view changes.
 
 One finding was left, and is [mended since](deferred-holder-loses-its-lease.md). A completion with `next` is deferred whole, so in a queue that requeues, its lease can lapse meanwhile. Any other delay does the
 same, and extending the lease would be an effect of an operation that may yet be aborted.

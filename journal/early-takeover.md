@@ -30,7 +30,7 @@ would take the first turn in the next search, which the others leave out.
 
 **Idle groups stay.** A group without an entry for 2 s keeps the 200 ms. Nobody waits, and a quiet cluster on a busy host changes no view. Later, [a request came to end that](slow-nodes-under-load.md#idle-groups).
 
-**Heartbeats go every 10 ms,** the detector's tick. The prototype's 5 ms and limit of 25 would save 5 to 10 ms, for twice the wake-ups of every idle node.
+**Heartbeats go every 10 ms,** the detector's tick. A heartbeat every 5 ms, with a limit of 25, would save 5 to 10 ms, for twice the wake-ups of every idle node.
 
 Quicker heartbeats had a side effect. Where all disks are slow, followers heard of the sequencer's stall a few milliseconds before they found their own,
 and replaced it; `SlowDiskScenariosTest` caught that. The old 30 ms between beats had mostly hidden the race. A stall is now told 30 ms late on purpose.

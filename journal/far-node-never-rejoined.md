@@ -13,4 +13,4 @@ A longer timeout for all would have made each dial of a dead host slower, and a 
 
 **Cost.** Up to four sockets are open towards a silent peer for each kind of link, where there was one.
 
-**Test.** `ConnectPatienceTest` has the rule. Only the finder's script, with delayed links, shows the whole.
+**Test.** `ConnectPatienceTest` has the rule. Only a run with delayed links, which the repository lacks, shows the whole.

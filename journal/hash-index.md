@@ -28,7 +28,7 @@ Finished tasks had the same cost waiting for the second day: 860 million rows wi
 | Where are the filters? | In one cache for the node, but for the small segments' | A group's own cache is a few MiB, and the busiest group's filters are 54 MB. Only the node that sends a group's enqueues needs them. |
 
 Having no deletions has a price: one key can collect entries. A client could requeue one task for ever, cancel and reopen one id, or use one lock again and again, and each look-up would
-then read ever more blocks. The first answer (1bc3d81) was a rule for each case: three runs a task, none for a lock that a run has had, and a row for a reopened task. A reviewer found two more cases within
+then read ever more blocks. The first answer (1bc3d81) was a rule for each case: three runs a task, none for a lock that a run has had, and a row for a reopened task. A reviewing model found two more cases within
 minutes. One was an id that returns after `keep_finished`, whose look-up took 2,671 reads after 2,000 lives. So the rules are gone, and the index defends itself: when it writes more than 8 entries with one hash,
 it reads their blocks and keeps those that still have the key. With a limit of 2, a wave of 100,000 that was cancelled and reopened three times made one cancellation read
 3,244 blocks. That can still happen after nine times, and is about what one entry may read anyway.
