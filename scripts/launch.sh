@@ -77,7 +77,8 @@ launch() {
   fi
 
   # The JVM writes its warnings to standard output unless told otherwise, and that is for results.
-  local warnings=(-XX:+DisplayVMOutputToStderr -Xlog:all=off:stdout -Xlog:all=warning:stderr)
+  # A lack of huge pages is not worth one.
+  local warnings=(-XX:+DisplayVMOutputToStderr -Xlog:all=off:stdout '-Xlog:all=warning,pagesize=off:stderr')
   split_options "${VIEWQ_JAVA_OPTS:-}"
   local java=("$home/bin/java" "${warnings[@]}" --enable-native-access=ALL-UNNAMED
     --sun-misc-unsafe-memory-access=allow -Djava.library.path="$lib/native" "${tuning[@]}" "${words[@]}"
@@ -104,6 +105,8 @@ set_lasting_options() {
   # would make each pause wait for a busy disk, and memory that is given back is slow to get again.
   node_tuning=("${lasting[@]}" "${steady[@]}" -XX:+UseZGC -XX:MaxRAMPercentage=18 -XX:ErgoHeapSizeLimit=5g
     -XX:-ZUncommit -XX:+PerfDisableSharedMem -XX:+ExitOnOutOfMemoryError)
+  # This is for the compiled code. The node itself asks for the heap's huge pages.
+  node_tuning+=(-XX:+UseTransparentHugePages)
 }
 
 # nproc knows of taskset, but not of a container's quota.

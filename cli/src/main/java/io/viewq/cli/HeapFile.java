@@ -4,6 +4,7 @@ import static java.nio.channels.FileChannel.MapMode.READ_ONLY;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -19,7 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 final class HeapFile {
   private static final String NAME = "/memfd:java_heap";
-  private static final long STEP_BYTES = 2 << 20;
+  private static final long STEP_BYTES = HugePages.BYTES;
   private static final Path MEMORY_REPORT = Path.of("/proc/meminfo");
 
   private HeapFile() {}
@@ -66,13 +67,19 @@ final class HeapFile {
 
   // A plain read would give zeros and leave the holes as they are.
   private static void read(Path file, long fromBytes, long toBytes) throws IOException {
+    int descriptor = Integer.parseInt(file.getFileName().toString());
     try (FileChannel heap = FileChannel.open(file)) {
       long size = Math.min(heap.size(), toBytes);
       for (long offset = fromBytes;
           offset < size && isHalfAvailable(Files.readAllLines(MEMORY_REPORT));
           offset += STEP_BYTES) {
         try (Arena step = Arena.ofConfined()) {
-          heap.map(READ_ONLY, offset, Math.min(STEP_BYTES, size - offset), step).load();
+          MemorySegment part =
+              heap.map(READ_ONLY, offset, Math.min(STEP_BYTES, size - offset), step);
+          part.asSlice(0, 1).load();
+          if (!HugePages.request(descriptor, offset)) {
+            part.load();
+          }
         }
       }
     }

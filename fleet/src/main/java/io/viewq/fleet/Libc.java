@@ -8,7 +8,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 
-/** The system calls that the fleet needs and Java lacks. */
+/** The system calls that the fleet and the commands need, and that Java lacks. */
 @SuppressWarnings("ImmutableEnumChecker") // A method handle never changes.
 public enum Libc {
   NICE("nice", FunctionDescriptor.of(JAVA_INT, JAVA_INT)),
@@ -22,7 +22,13 @@ public enum Libc {
       FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS),
       Linker.Option.firstVariadicArg(2)),
   READ("read", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG)),
-  WRITE("write", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG));
+  WRITE("write", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG)),
+  MMAP(
+      "mmap",
+      FunctionDescriptor.of(
+          JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG)),
+  MUNMAP("munmap", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG)),
+  MADVISE("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
 
   private final MethodHandle handle;
 
