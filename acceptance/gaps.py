@@ -18,6 +18,7 @@ from pathlib import Path
 
 import viewq
 from cluster import ROOT, Cluster, eventually, java
+from namespaces import join, namespace, run_in, within
 
 HOST, ZONE = "10.1.0.2", "gaps"
 PAUSE_S = 0.02
@@ -30,15 +31,15 @@ class Network:
     """This process's namespace has the cluster."""
 
     def __init__(self, stack: contextlib.ExitStack) -> None:
-        self.router, self.devices = (stack.enter_context(_namespace()) for _ in range(2))
+        self.router, self.devices = (stack.enter_context(namespace()) for _ in range(2))
         self._addresses = itertools.count(FIRST_ADDRESS)
         self._address = next(self._addresses)
-        _run(os.getpid(), f"ip link add up0 type veth peer up0 netns {self.router}")
-        _run(self.router, f"ip link add air0 type veth peer air0 netns {self.devices}")
-        _join(os.getpid(), "up0", HOST, via="10.1.0.1")
-        _join(self.router, "up0", "10.1.0.1")
-        _join(self.router, "air0", "10.2.0.1")
-        _run(self.router, "echo 1 > /proc/sys/net/ipv4/ip_forward")
+        run_in(os.getpid(), f"ip link add up0 type veth peer up0 netns {self.router}")
+        run_in(self.router, f"ip link add air0 type veth peer air0 netns {self.devices}")
+        join(os.getpid(), "up0", HOST, via="10.1.0.1")
+        join(self.router, "up0", "10.1.0.1")
+        join(self.router, "air0", "10.2.0.1")
+        run_in(self.router, "echo 1 > /proc/sys/net/ipv4/ip_forward")
         self._connect_devices()
 
     @contextlib.contextmanager
@@ -46,40 +47,17 @@ class Network:
         """Packets vanish. Or the devices' interface goes down, and perhaps gets a new address."""
         if fault == "drop":
             chain = "chain c { type filter hook forward priority 0; policy drop; }"
-            _run(self.router, f"printf 'table ip gap {{\\n{chain}\\n}}\\n' | nft -f -")
+            run_in(self.router, f"printf 'table ip gap {{\\n{chain}\\n}}\\n' | nft -f -")
             yield
-            _run(self.router, "nft delete table ip gap")
+            run_in(self.router, "nft delete table ip gap")
         else:
-            _run(self.devices, "ip link set air0 down && ip address flush dev air0")
+            run_in(self.devices, "ip link set air0 down && ip address flush dev air0")
             yield
             self._address = next(self._addresses) if fault == "renumber" else self._address
             self._connect_devices()
 
     def _connect_devices(self) -> None:
-        _join(self.devices, "air0", f"10.2.0.{self._address}", via="10.2.0.1")
-
-
-@contextlib.contextmanager
-def _namespace() -> Iterator[int]:
-    """Yields a process that keeps a new namespace alive."""
-    with subprocess.Popen(["unshare", "--net", "cat"], stdin=subprocess.PIPE) as keeper:
-        own = Path("/proc/self/ns/net").readlink()
-        eventually(lambda: Path(f"/proc/{keeper.pid}/ns/net").readlink() != own)
-        yield keeper.pid
-
-
-def _within(process: int) -> list[str | Path]:
-    return ["nsenter", "--target", str(process), "--net"]
-
-
-def _run(process: int, script: str) -> None:
-    subprocess.run([*_within(process), "sh", "-c", f"PATH=$PATH:/usr/sbin; {script}"], check=True)
-
-
-def _join(process: int, interface: str, address: str, via: str = "") -> None:
-    route = f" && ip route add default via {via}" if via else ""
-    up = f"ip link set lo up && ip link set {interface} up"
-    _run(process, f"ip address add {address}/24 dev {interface} && {up}{route}")
+        join(self.devices, "air0", f"10.2.0.{self._address}", via="10.2.0.1")
 
 
 def connections_accepted() -> int:
@@ -159,7 +137,7 @@ def main() -> None:
         }
         for name in arguments.clients:
             settings = [cluster.nodes, str(cluster.ca), token, str(arguments.devices)]
-            command = [*_within(network.devices), *programs[name], *settings]
+            command = [*within(network.devices), *programs[name], *settings]
             pipe = subprocess.PIPE
             with subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True) as process:
                 try:

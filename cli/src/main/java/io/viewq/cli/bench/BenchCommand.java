@@ -235,10 +235,10 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private ExitCode play(Scenario chosen) throws IOException, InterruptedException {
-    boolean isExternal = chosen == Scenario.EXTERNAL;
+    boolean isExternal = chosen.needsRunningCluster();
     if (isExternal ? temporary != null : running != null) {
       throw usage(
-          "the scenario 'external' needs a running cluster, and the others start their own");
+          "'external' and a head office need a running cluster, and other scenarios start their own");
     }
     if (victim != null && (temporary != null || !chosen.harmsOneNode())) {
       throw usage(
@@ -281,7 +281,7 @@ public final class BenchCommand implements Callable<Integer> {
     return new Setup(
         workload,
         chosen.access(
-            accessOptions.spreadAccess(workload, chosen != Scenario.EXTERNAL && victim == null),
+            accessOptions.spreadAccess(workload, !chosen.needsRunningCluster() && victim == null),
             workload),
         rate.orElse(Setup.FULL_RATE),
         trials.orElse(chosen.trials()),
@@ -335,7 +335,7 @@ public final class BenchCommand implements Callable<Integer> {
     try (ViewqClient client = options.client()) {
       map = ClusterOptions.reach(client);
     }
-    return job.on(Venue.of(map, withOwnTokens(options), part));
+    return job.on(Venue.of(map, workload(), withOwnTokens(options), part));
   }
 
   /** Devices get tokens of their own if the cluster's directory has the key that signs them. */

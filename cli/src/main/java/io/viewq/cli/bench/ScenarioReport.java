@@ -1,6 +1,9 @@
 package io.viewq.cli.bench;
 
 import static io.viewq.cli.CommandException.usage;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 
 import io.viewq.cli.ExitCode;
 import io.viewq.fleet.driver.Part;
@@ -11,6 +14,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -60,12 +65,19 @@ record ScenarioReport(
         trials.isEmpty()
             ? first.outcome().trialsMillis()
             : trials.stream().map(Instant::toEpochMilli).sorted().toList();
+    Map<String, List<Outcome>> bySite =
+        parts.stream()
+            .collect(
+                groupingBy(
+                    part -> part.setup().workload().site(),
+                    TreeMap::new,
+                    mapping(ScenarioReport::outcome, toList())));
     return of(
         first.scenario(),
         first.security(),
         wholeSetup(parts),
         Part.WHOLE,
-        Outcome.merge(parts.stream().map(ScenarioReport::outcome).toList(), trialsMillis));
+        Outcome.merge(bySite, trialsMillis));
   }
 
   /** The parts of one fleet each have its whole setup, so only the first of them counts. */

@@ -22,10 +22,43 @@ record ScenarioText(PrintWriter out) {
       DateTimeFormatter.ofPattern("HH:mm", Locale.ROOT).withZone(ZoneId.systemDefault());
 
   void print(ScenarioReport report) {
-    Setup setup = report.setup();
     Outcome outcome = report.outcome();
     out.println();
     row("scenario", report.scenario() + (report.tls() ? ", with TLS" : ", without TLS"));
+    boolean hasFleet = outcome.drivers() > 0;
+    if (hasFleet) {
+      fleet(report);
+    }
+    out.println();
+    outcome.scores().forEach(this::score);
+    new SharedRows(out).nodes(outcome.nodes());
+    if (outcome.nodes().isEmpty()) {
+      out.println();
+    }
+    if (report.scenario().equals(Scenario.EXTERNAL.toString()) && !outcome.minutes().isEmpty()) {
+      minutes(outcome.minutes());
+    }
+    if (outcome.scores().stream().anyMatch(score -> !score.targets().isEmpty())) {
+      row("targets", report.metTargets() ? "all met" : "MISSED");
+    }
+    if (hasFleet) {
+      Counts tasks = outcome.tasks();
+      row(
+          "tasks",
+          "%,d ready, %,d held, %,d completed, %,d cancelled"
+              .formatted(tasks.ready(), tasks.held(), tasks.completed(), tasks.cancelled()));
+    }
+    row(
+        "check",
+        report.passed()
+            ? "passed: all %,d answers were right".formatted(outcome.operations())
+            : "FAILED");
+    outcome.complaints().forEach(complaint -> out.println("  " + complaint));
+  }
+
+  private void fleet(ScenarioReport report) {
+    Setup setup = report.setup();
+    Outcome outcome = report.outcome();
     SharedRows shared = new SharedRows(out);
     shared.load(setup.workload(), setup.rate(), report.part());
     shared.clients(setup.access(), report.security());
@@ -38,29 +71,6 @@ record ScenarioText(PrintWriter out) {
                     : "%,d open after the warm-up".formatted(outcome.connections()),
                 outcome.drivers()));
     shared.backlog(setup.workload(), outcome.loading());
-    out.println();
-    outcome.scores().forEach(this::score);
-    shared.nodes(outcome.nodes());
-    if (outcome.nodes().isEmpty()) {
-      out.println();
-    }
-    if (report.scenario().equals(Scenario.EXTERNAL.toString()) && !outcome.minutes().isEmpty()) {
-      minutes(outcome.minutes());
-    }
-    if (outcome.scores().stream().anyMatch(score -> !score.targets().isEmpty())) {
-      row("targets", report.metTargets() ? "all met" : "MISSED");
-    }
-    Counts tasks = outcome.tasks();
-    row(
-        "tasks",
-        "%,d ready, %,d held, %,d completed, %,d cancelled"
-            .formatted(tasks.ready(), tasks.held(), tasks.completed(), tasks.cancelled()));
-    row(
-        "check",
-        report.passed()
-            ? "passed: all %,d answers were right".formatted(outcome.operations())
-            : "FAILED");
-    outcome.complaints().forEach(complaint -> out.println("  " + complaint));
   }
 
   private void minutes(List<Minute> minutes) {

@@ -3,17 +3,23 @@ package io.viewq.fleet.scenario;
 import io.viewq.fleet.cluster.Inspector;
 import io.viewq.fleet.cluster.Inspector.View;
 import io.viewq.fleet.measure.Figures.Waits;
+import io.viewq.fleet.measure.Recorder.Watch;
+import io.viewq.fleet.stage.Outcome;
 import io.viewq.fleet.stage.Script;
 import io.viewq.fleet.stage.Stage;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Someone else injects the faults. A trial begins shortly before each failover that the nodes
  * report, and lasts until the next, so it includes the failed node's return. A large cluster is not
  * watched: whoever merges the reports says when its trials began.
+ *
+ * <p>The number of trials that was asked for divides the run into equal periods, each with its p99.
  */
 final class External implements Script {
   private static final Duration POLL = Duration.ofSeconds(1);
@@ -25,10 +31,26 @@ final class External implements Script {
   @Override
   public void play(Stage stage) throws IOException, InterruptedException {
     stage.startFleet();
+    List<Watch> periods = watchPeriods(stage);
     Waits waits = stage.waitsDuring(() -> markFailovers(stage));
+    periods.forEach(it -> stage.gauge(Outcome.PERIODS_P99).record(it.close().p99Millis()));
     stage.gauge("p99 of the whole run, ms").record(waits.p99Millis());
     stage.gauge("longest wait of the whole run, ms").record(waits.longestMillis());
     stage.longestWaitsByTrial().forEach(stage.gauge("longest wait, ms")::record);
+  }
+
+  private static List<Watch> watchPeriods(Stage stage) {
+    int count = stage.setup().trials();
+    long startNanos = System.nanoTime();
+    long lengthNanos = stage.setup().duration().toNanos() / count;
+    return IntStream.range(0, count == 1 ? 0 : count)
+        .mapToObj(
+            period ->
+                stage
+                    .fleet()
+                    .recorder()
+                    .watch(it -> Math.floorDiv(it.dueNanos() - startNanos, lengthNanos) == period))
+        .toList();
   }
 
   private static void markFailovers(Stage stage) throws InterruptedException {

@@ -51,7 +51,9 @@ public enum Scenario {
   STEADY(Steady.IN_ONE_ROOM, 1, "20m"),
   STEADY_APART(Steady.FAR_APART, 1, "20m"),
   PAUSES(new Pauses(), 1, "20m"),
-  EXTERNAL(new External(), 1, "1m");
+  EXTERNAL(new External(), 1, "1m"),
+  HEAD_OFFICE(HeadOffice.FEED_FOR_EACH_SITE, 1, "1m"),
+  HEAD_OFFICE_ONE_FEED(HeadOffice.ONE_FEED, 1, "1m");
 
   private final Script script;
   private final int trials;
@@ -99,6 +101,11 @@ public enum Scenario {
       case DEDUP_GROWTH, OVERLOAD, WAVE, RECALL, STEPS, COMING_DUE, FEED, HTTP, STEADY, PAUSES -> 1;
       default -> 3;
     };
+  }
+
+  /** Whether it is played on a cluster that runs already, and not on one of its own. */
+  public boolean needsRunningCluster() {
+    return this == EXTERNAL || script instanceof HeadOffice;
   }
 
   /** Whether it meddles with packets. */

@@ -36,7 +36,7 @@ public final class Bulk {
     payloadBytes = workload.payloadBytes();
   }
 
-  static ByteString payload(int bytes) {
+  public static ByteString payload(int bytes) {
     return ByteString.copyFrom(Catalog.payload(ThreadLocalRandom.current(), bytes));
   }
 

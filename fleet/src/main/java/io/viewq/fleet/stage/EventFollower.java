@@ -18,7 +18,7 @@ public final class EventFollower {
 
   public EventFollower(Venue venue) throws IOException, InterruptedException {
     EventReader reader = new EventReader(venue.nodes(), venue.credentials());
-    reader.skipToPresent();
+    reader.skipToPresent("");
     reading = new FutureTask<>(() -> follow(reader));
     Thread.ofPlatform().daemon().name("events").start(reading);
   }

@@ -1,5 +1,6 @@
 package io.viewq.fleet.stage;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.server.config.Address;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -24,10 +26,21 @@ public final class EventReader implements AutoCloseable {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
 
   /** As much of an event as the bench looks at. */
-  public record Event(String zone, String task, long position) {}
+  public record Event(
+      String zone,
+      String task,
+      String queue,
+      String event,
+      String at,
+      long position,
+      @Nullable String worker) {}
 
   /** What one request gave. */
-  public record Page(List<Event> events, String next, boolean more) {}
+  public record Page(
+      List<Event> events,
+      String next,
+      boolean more,
+      @JsonProperty("unavailable_groups") List<Integer> unavailableGroups) {}
 
   private final List<Address> nodes;
   private final Credentials credentials;
@@ -43,7 +56,9 @@ public final class EventReader implements AutoCloseable {
     http = credentials.httpClient();
   }
 
-  void skipToPresent() throws IOException, InterruptedException {
+  /** From now on, reads only new events, of the zones whose names begin with the prefix. */
+  public void skipToPresent(String zonePrefix) throws IOException, InterruptedException {
+    question.put("zone_prefix", zonePrefix);
     question.put("after", "now");
     next(Duration.ZERO);
   }

@@ -6,7 +6,9 @@ import io.viewq.fleet.measure.Figures.Interval;
 import io.viewq.fleet.measure.Loading;
 import io.viewq.fleet.measure.Minute;
 import io.viewq.fleet.measure.Timeline;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What a scenario found. Times are in milliseconds since 1970.
@@ -31,13 +33,28 @@ public record Outcome(
     List<Long> trialsMillis,
     List<Minute> minutes,
     List<Interval> timeline) {
-  /** Merges the outcomes of benches that shared a cluster. */
-  public static Outcome merge(List<Outcome> parts, List<Long> trialsMillis) {
-    Timeline timeline =
-        Timeline.of(parts.stream().flatMap(part -> part.timeline.stream()).toList());
+  /** The name of a score that merging keeps for each bench, since percentiles do not add up. */
+  public static final String PERIODS_P99 = "p99 of each period, ms";
+
+  /** Merges the outcomes of benches that shared a cluster. Several sites also get scores each. */
+  public static Outcome merge(Map<String, List<Outcome>> bySite, List<Long> trialsMillis) {
+    List<Outcome> parts = bySite.values().stream().flatMap(List::stream).toList();
+    Timeline timeline = timelineOf(parts);
+    List<Score> scores = new ArrayList<>(List.of(longestWaits("", timeline, trialsMillis)));
+    if (bySite.size() > 1) {
+      bySite.forEach(
+          (site, own) -> scores.add(longestWaits(site + ", ", timelineOf(own), trialsMillis)));
+    }
+    bySite.forEach(
+        (site, own) ->
+            own.stream()
+                .flatMap(part -> part.scores.stream())
+                .filter(score -> score.name().equals(PERIODS_P99))
+                .forEach(
+                    it -> scores.add(new Score(site + ", " + it.name(), it.values(), List.of()))));
     return new Outcome(
         parts.stream().flatMap(part -> part.complaints.stream()).toList(),
-        List.of(new Score("longest wait, ms", timeline.longestWaitsFrom(trialsMillis), List.of())),
+        scores,
         parts.stream().mapToLong(Outcome::operations).sum(),
         parts.stream().map(Outcome::tasks).reduce(Counts.ZERO, Counts::plus),
         parts.stream().map(Outcome::loading).reduce(Loading.NONE, Loading::plus),
@@ -48,6 +65,15 @@ public record Outcome(
         trialsMillis,
         Minute.merge(parts.stream().flatMap(part -> part.minutes.stream()).toList()),
         timeline.since(0));
+  }
+
+  private static Timeline timelineOf(List<Outcome> parts) {
+    return Timeline.of(parts.stream().flatMap(part -> part.timeline.stream()).toList());
+  }
+
+  private static Score longestWaits(String label, Timeline timeline, List<Long> trialsMillis) {
+    return new Score(
+        label + "longest wait, ms", timeline.longestWaitsFrom(trialsMillis), List.of());
   }
 
   public boolean metTargets() {

@@ -64,6 +64,7 @@ public final class Stage {
   private @Nullable EventFollower follower;
   private long warmMillis;
   private long connections;
+  private long checkedBesides;
 
   private Stage(Setup setup, Venue venue, Consumer<String> progress) {
     this.setup = setup;
@@ -96,6 +97,11 @@ public final class Stage {
 
   public Credentials credentials() {
     return venue.credentials();
+  }
+
+  /** Returns the nodes of each site, in the order of the sites' names. */
+  public Map<String, List<Address>> sites() {
+    return venue.sites();
   }
 
   public Inspector inspector() {
@@ -219,6 +225,11 @@ public final class Stage {
     return recorder.answered();
   }
 
+  /** Adds to the report's count of answers those that the script has checked itself. */
+  public void countChecked(long answers) {
+    checkedBesides += answers;
+  }
+
   /** Returns the figure of that name, which the report lists in the order of first use. */
   public Gauge gauge(String name) {
     return gauges.computeIfAbsent(name, _ -> new Gauge(name, progress));
@@ -264,7 +275,7 @@ public final class Stage {
     return new Outcome(
         complaints,
         gauges.values().stream().map(Gauge::score).toList(),
-        recorder.answered(),
+        recorder.answered() + checkedBesides,
         verdict.tasks(),
         loading,
         costs,

@@ -9,22 +9,29 @@ import io.viewq.fleet.link.Access;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.fleet.load.Assignment;
 import io.viewq.fleet.load.Workload;
+import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.protocol.wire.Site;
 import io.viewq.server.config.Address;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster that a scenario runs on.
  *
+ * @param nodes those that the fleet is told of
+ * @param sites the nodes of each, in the order of the sites' names
  * @param part of the fleet, which this bench runs
  * @param local its processes, if they are this one's children
  * @param network theirs, if it is private
  */
 public record Venue(
     List<Address> nodes,
+    Map<String, List<Address>> sites,
     Credentials credentials,
     int groups,
     Duration keepFinished,
@@ -34,6 +41,7 @@ public record Venue(
   public static Venue of(LocalCluster cluster, @Nullable PrivateNetwork network) {
     return new Venue(
         cluster.config().nodes(),
+        Map.of(),
         cluster.credentials(),
         cluster.config().groups(),
         cluster.config().keepFinished(),
@@ -42,13 +50,22 @@ public record Venue(
         network);
   }
 
-  public static Venue of(ClusterMap map, Credentials credentials, Part part) {
-    List<Address> nodes =
-        map.getNodesList().stream()
-            .map(node -> new Address(node.getHost(), node.getPort()))
-            .toList();
+  /** If the fleet's first zone is in a site, the fleet is told of that site's nodes only. */
+  public static Venue of(ClusterMap map, Workload workload, Credentials credentials, Part part) {
+    Map<Integer, Address> nodes = new TreeMap<>();
+    map.getNodesList()
+        .forEach(node -> nodes.put(node.getNumber(), new Address(node.getHost(), node.getPort())));
+    Map<String, List<Address>> sites = new TreeMap<>();
+    for (Site site : map.getSitesList()) {
+      sites.put(site.getName(), site.getNodesList().stream().map(nodes::get).toList());
+    }
+    ZoneTable zones = ZoneTable.of(map);
     return new Venue(
-        nodes,
+        zones
+            .siteOf(zones.groupOf(workload.shares().getFirst().zone()))
+            .map(sites::get)
+            .orElseGet(() -> List.copyOf(nodes.values())),
+        sites,
         credentials,
         map.getGroupsCount(),
         Duration.ofMillis(map.getKeepFinishedMs()),
