@@ -22,9 +22,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class FailoverTest extends ScriptedTest {
@@ -149,6 +152,48 @@ class FailoverTest extends ScriptedTest {
                 .limit(2_000)
                 .anyMatch(node -> node != 1))
         .isTrue();
+  }
+
+  @Test
+  @Tag("slow")
+  void bothConnectionsAreKeptUntilTheNewSequencerHasAnswered() throws Exception {
+    Session session = open(cluster.client());
+    while (cluster.node(2).connections() + cluster.node(3).connections() == 0) {
+      Thread.sleep(5);
+    }
+    FakeNode standby = cluster.node(cluster.node(2).connections() == 0 ? 3 : 2);
+    FakeNode successor = cluster.node(5 - standby.number);
+    successor.silent = true;
+    cluster.script = copy -> copy.answer(cancelled().setSequencer(successor.number));
+    IntSupplier kept = () -> cluster.node(1).connections() + standby.connections();
+
+    session.cancel("t").run();
+
+    Thread.sleep(Duration.ofSeconds(17)); // Longer than an unwanted connection lasts.
+    assertThat(kept.getAsInt()).isEqualTo(2);
+    successor.silent = false;
+    successor.hangUpAll();
+    while (kept.getAsInt() > 1) {
+      Thread.sleep(5);
+    }
+  }
+
+  @Test
+  void aStandbyThatIsSilentTooIsPingedAfterOneHedgeDelay() throws Exception {
+    Duration hedge = Duration.ofSeconds(2);
+    cluster.placeOn(1, 2);
+    Session session = open(cluster.client().minHedgeDelay(hedge));
+    AtomicInteger pongsLeft = cluster.node(2).pongsLeft;
+    while (pongsLeft.get() == Integer.MAX_VALUE) {
+      Thread.sleep(5);
+    }
+    pongsLeft.set(0);
+
+    // It ends before its second hedge is due.
+    var read = session.zone().queues().deadline(hedge.multipliedBy(3).minusMillis(50));
+
+    assertThatThrownBy(read::run).isInstanceOf(NoAnswerException.class);
+    assertThat(pongsLeft).hasNegativeValue();
   }
 
   @Test
@@ -492,6 +537,24 @@ class FailoverTest extends ScriptedTest {
   }
 
   @Test
+  void aClaimWhoseNodeFailsJustAfterTakingItMovesWithoutWaitingForAPing() throws Exception {
+    Duration hedge = Duration.ofSeconds(1);
+    Session session = open(cluster.client().minHedgeDelay(hedge).pingInterval(NO_HEDGING));
+    cluster.node(1).pongsLeft.set(1);
+    cluster.script =
+        copy -> {
+          if (copy.node().number != 1) {
+            copy.answer(claimed("t"));
+          }
+        };
+
+    var claim = session.claim(Duration.ofMinutes(1), "pick").start();
+
+    // Any connection is pinged after 20 s of quiet.
+    assertThat(claim).succeedsWithin(Duration.ofSeconds(15));
+  }
+
+  @Test
   void aParkedClaimMovesAtItsStandbysWord() throws Exception {
     cluster.upgrade();
     Duration hedge = Duration.ofMillis(500);
@@ -500,6 +563,7 @@ class FailoverTest extends ScriptedTest {
     Received watch = cluster.next(copy -> copy.request().hasDescribeCluster());
     assertThat(watch.request().getDescribeCluster().getWatchedNode()).isEqualTo(1);
     assertThat(watch.node().number).isIn(2, 3);
+    Thread.sleep(hedge.multipliedBy(4)); // The claim's one early ping is answered.
     cluster.node(1).silent = true;
     cluster.script =
         copy -> {

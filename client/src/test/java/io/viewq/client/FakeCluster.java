@@ -131,7 +131,7 @@ final class FakeCluster implements AutoCloseable {
         if (known != 0 && known == answer.getVersion()) {
           answer.clearNodes().clearGroups();
         }
-        if (!received.node().silent) {
+        if (!received.node().silent && received.node().pongsLeft.getAndDecrement() > 0) {
           received.answer(Reply.newBuilder().setCluster(answer));
         }
       }

@@ -74,6 +74,8 @@ final class FakeNode {
   volatile boolean silent;
   // How many more connections it turns away for their token.
   final AtomicInteger refusals = new AtomicInteger();
+  // How many more pings it answers. Those that it ignores are counted off too.
+  final AtomicInteger pongsLeft = new AtomicInteger(Integer.MAX_VALUE);
   volatile int preamble = Framing.PREAMBLE;
   private volatile boolean isKilled;
   private final ServerSocket listener;

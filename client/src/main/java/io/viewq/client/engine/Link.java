@@ -186,6 +186,10 @@ final class Link implements Connection.Listener {
     return provenAt;
   }
 
+  long heardAt() {
+    return heardAt;
+  }
+
   Transfers transfers() {
     return transfers;
   }
@@ -389,6 +393,11 @@ final class Link implements Connection.Listener {
       ping();
     }
     return owedSince == EventLoop.NEVER ? heardAt + quietMillis : silentAt();
+  }
+
+  /** Has the {@link #tidy} of this pass, and no later one, take it for wanted. */
+  void keepThroughTidy() {
+    wantedAt = Math.max(wantedAt, loop.polledAt() - UNWANTED_AFTER_MILLIS + 1);
   }
 
   /** Closes a connection that is dead or no longer wanted, and keeps any other alive. */

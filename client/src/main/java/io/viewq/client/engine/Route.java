@@ -312,6 +312,20 @@ final class Route {
   }
 
   /**
+   * Keeps two connections until the sequencer's is made. That may be put off for longer than an
+   * unwanted one lasts, and a failure in between would find the client with no standby.
+   */
+  void keepStandIns() {
+    if (keepsStandby && sequencer != null && !sequencer.isEstablished()) {
+      Link standby = standby();
+      Link second = first(replicas, link -> !link.equals(standby) && link.isEstablished());
+      if (second != null) {
+        second.keepThroughTidy();
+      }
+    }
+  }
+
+  /**
    * Goes back, in time, to the standby that this client drew. Otherwise a fleet's standbys would
    * gather on the nodes that have failed least, or have stood in as sequencers, and fail together.
    */

@@ -147,6 +147,7 @@ final class Router {
     for (Route route : routes.values()) {
       route.warmUp(Link::wantEventually);
       route.restoreStandby();
+      route.keepStandIns();
       route.keepOnlyWayIn();
     }
     links.values().forEach(Link::tidy);

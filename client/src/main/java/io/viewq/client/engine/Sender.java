@@ -179,6 +179,10 @@ final class Sender {
         alarm.ringBy(watchAt);
       } else {
         watchFromElsewhere(copy);
+        // Only an unanswered ping leads to a further node, so it does not wait for the next hedge.
+        if (copy.link.isSilent()) {
+          copy.route.pingSilent();
+        }
         alarm.ringBy(suspectAt);
       }
       return;
@@ -188,7 +192,7 @@ final class Sender {
             + LIVE_NODE_PATIENCE * patience
             + MILLIS_PER_TASK * copy.extraTasks();
     boolean waiting = loop.polledAt() < copy.sentAt + copy.waitMillis();
-    long quietMillis = waiting ? pingIntervalMillis : 2 * hedgeDelay.millis();
+    long quietMillis = waiting ? pingIntervalFor(copy) : 2 * hedgeDelay.millis();
     if (!copy.link.isSilent() && loop.polledAt() < overdueAt) {
       if (waiting) {
         watchFromElsewhere(copy);
@@ -201,6 +205,16 @@ final class Sender {
     } else {
       hedge(exchange, copy);
     }
+  }
+
+  /**
+   * Most claims that may wait find a task at once. If the node fails between its pong and that
+   * answer, and the standby fails too, only the next ping shows it. So that one comes early.
+   */
+  private long pingIntervalFor(Copy waiting) {
+    return waiting.link.heardAt() > waiting.sentAt + hedgeDelay.millis()
+        ? pingIntervalMillis
+        : Math.min(pingIntervalMillis, 2 * hedgeDelay.millis());
   }
 
   private void watchFromElsewhere(Copy copy) {
