@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -80,6 +81,7 @@ public final class FailureDetector {
   private final Paces paces;
   private final NavigableMap<NodeId, Peer> peers = new TreeMap<>();
 
+  private Set<NodeId> atOtherSites = Set.of();
   private Health health = Health.GOOD;
   private Health told = Health.GOOD;
   private long stuckAt;
@@ -138,6 +140,11 @@ public final class FailureDetector {
     watched.forEach(node -> peers.computeIfAbsent(node, Peer::new));
   }
 
+  /** Names the peers whose distance says nothing of their pace, or of this node's. */
+  public void setAtOtherSites(Set<NodeId> nodes) {
+    atOtherSites = nodes;
+  }
+
   /** Sends the heartbeats, and judges silence. */
   public void tick(Health own) {
     awake.tick();
@@ -160,6 +167,7 @@ public final class FailureDetector {
   private void judgePaces() {
     paces.tick();
     List<PeerHealth> trusted = new ArrayList<>(peers.size());
+    int judges = 0;
     int critics = 0;
     for (Peer peer : peers.values()) {
       if (peer.measured.isTrusted()) {
@@ -170,7 +178,11 @@ public final class FailureDetector {
             meter.stampMillis(peer.node),
             peer.last.sentMillis());
         trusted.add(peer.measured);
-        critics += peer.last.findsYouSlow() ? 1 : 0;
+        peer.measured.setAtAnotherSite(atOtherSites.contains(peer.node));
+        if (!peer.measured.isAtAnotherSite()) {
+          judges++;
+          critics += peer.last.findsYouSlow() ? 1 : 0;
+        }
       }
     }
     paces.judge(trusted);
@@ -178,7 +190,7 @@ public final class FailureDetector {
     ownLinks.judge(
         trusted, health.stuck() || isHeldUp.getAsBoolean(), paces.now(), paces.stepMillis());
     peers.values().forEach(Peer::sendPadding);
-    Pace byPeers = 2 * critics > trusted.size() ? Pace.SLOW : Pace.GOOD;
+    Pace byPeers = 2 * critics > judges ? Pace.SLOW : Pace.GOOD;
     Pace pace = ownLinks.areSlow() ? Pace.SLOW_LINKS : byPeers;
     if (pace != ownPace) {
       ownPace = pace;

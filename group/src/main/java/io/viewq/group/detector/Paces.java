@@ -138,17 +138,28 @@ final class Paces {
   /**
    * Another peer that is as slow excuses this one, as in a distant room. It does not if neither has
    * any node near it, and half of the peers are quick.
+   *
+   * <p>Other sites are distant by nature. So a peer there is slow only if it is also far from its
+   * own site's nodes, and it excuses no peer of this site.
    */
   private boolean isExcessive(PeerHealth peer, List<PeerHealth> trusted) {
+    if (peer.isAtAnotherSite() && !isFarFromAll(peer)) {
+      return false;
+    }
+    int compared = 0;
     int quicker = 0;
     for (PeerHealth other : trusted) {
+      if (other.isAtAnotherSite() && !peer.isAtAnotherSite()) {
+        continue;
+      }
+      compared++;
       if (peer.delayMillis() > 2 * other.delayMillis() + EXCESS_MILLIS) {
         quicker++;
       } else if (!other.equals(peer) && !(isFarFromAll(peer) && isFarFromAll(other))) {
         return false;
       }
     }
-    return 2 * quicker >= trusted.size();
+    return 2 * quicker >= compared;
   }
 
   private boolean isFarFromAll(PeerHealth peer) {

@@ -38,6 +38,7 @@ final class PeerHealth {
   private double roundTripMillis;
   private double deviationMillis;
 
+  private boolean isAtAnotherSite;
   private boolean isTrusted;
   private long trustedAt;
   private long heardAt;
@@ -83,6 +84,14 @@ final class PeerHealth {
 
   boolean isTrusted() {
     return isTrusted;
+  }
+
+  void setAtAnotherSite(boolean atAnotherSite) {
+    isAtAnotherSite = atAnotherSite;
+  }
+
+  boolean isAtAnotherSite() {
+    return isAtAnotherSite;
   }
 
   boolean isSettled(long now) {

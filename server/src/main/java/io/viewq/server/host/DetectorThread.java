@@ -54,10 +54,11 @@ final class DetectorThread {
   }
 
   /** For any thread. */
-  void setNeighbours(Set<NodeId> neighbours) {
+  void setNeighbours(Set<NodeId> neighbours, Set<NodeId> atOtherSites) {
     loop.execute(
         () -> {
           detector.setPeers(neighbours);
+          detector.setAtOtherSites(atOtherSites);
           links.setPeers(neighbours);
         });
   }

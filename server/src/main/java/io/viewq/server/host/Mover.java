@@ -6,6 +6,7 @@ import io.viewq.group.RosterStatus;
 import io.viewq.group.Status;
 import io.viewq.group.View;
 import io.viewq.server.topology.Change;
+import io.viewq.server.topology.Member;
 import io.viewq.server.topology.Placement;
 import io.viewq.server.topology.Topology;
 import java.util.List;
@@ -45,6 +46,7 @@ final class Mover {
   private volatile Optional<String> arrivalObstacle = Optional.empty();
   private List<Integer> assigned = List.of();
   private Set<NodeId> needed = Set.of();
+  private long linkedMapVersion;
 
   /** Starts the replicas that the map names, and any others that the disk holds. */
   Mover(Surroundings node, OrderingThread ordering, DetectorThread detector, Tenants tenants) {
@@ -192,10 +194,23 @@ final class Mover {
         lastNeededMillis.values().removeIf(millis -> nowMillis - millis > PARTING_MILLIS);
     if (hasParted || !peers.equals(needed)) {
       needed = peers;
-      Set<NodeId> neighbours = new TreeSet<>(lastNeededMillis.keySet());
-      ordering.setNeighbours(neighbours, needed);
-      detector.setNeighbours(neighbours);
+      ordering.setNeighbours(new TreeSet<>(lastNeededMillis.keySet()), needed);
+      tellDetector();
+    } else if (linkedMapVersion != map.version()) {
+      tellDetector(); // A group can name a new peer before the map gives its site.
     }
+  }
+
+  private void tellDetector() {
+    linkedMapVersion = map.version();
+    Set<NodeId> neighbours = new TreeSet<>(lastNeededMillis.keySet());
+    Set<NodeId> atOtherSites = new TreeSet<>(neighbours);
+    atOtherSites.removeIf(peer -> siteOf(peer).equals(siteOf(node.self())));
+    detector.setNeighbours(neighbours, atOtherSites);
+  }
+
+  private String siteOf(NodeId id) {
+    return map.find(id).map(Member::site).orElse("");
   }
 
   /** The sequencer speaks for its group, again and again until the map shows that it was heard. */
