@@ -43,7 +43,7 @@ WINDOWS = {
 class Chain:
     """The machines, and the processes on them. Each keeps its files in `results/HOST`."""
 
-    def __init__(self, stack: contextlib.ExitStack, sites: int, results: Path) -> None:
+    def __init__(self, stack: contextlib.ExitStack, sites: int, loaded: int, results: Path) -> None:
         self._stack, self.sites, self.results = stack, sites, results
         self.cluster = str(results / "cluster")
         self._routers = [stack.enter_context(namespace()) for _ in range(sites + 1)]
@@ -52,7 +52,7 @@ class Chain:
             run_in(router, "ip link add switch type bridge")
             join(router, "switch", f"10.{site}.0.254")
         self.servers = [host for site in range(1, sites + 1) for host in servers_of(site)]
-        self.loaders = [f"10.{site}.0.9" for site in range(1, sites + 1)]
+        self.loaders = [f"10.{site}.0.9" for site in range(1, sites + 1)][-loaded:]
         self._machines = {it: self._add(it) for it in [OFFICE, *self.servers, *self.loaders]}
         self._nodes: dict[str, subprocess.Popen[bytes]] = {}
 
@@ -139,7 +139,7 @@ def begin(window: str, chain: Chain, victims: dict[str, str]) -> None:
             mark(host)
             chain.plug(host, is_in=False)
         case "site" | "directory-site" | "one-way" | "lossy" | "flapping":
-            mark(",".join([*servers_of(site), chain.loaders[site - 1]]))
+            mark(",".join([*servers_of(site), f"10.{site}.0.9"]))
             chain.uplinks.drops = lambda *ends: site in ends and is_lost(window, ends[0] == site)
         case "kill":
             mark(host)
@@ -234,6 +234,7 @@ def main() -> int:
     parser.add_argument("windows", nargs="+", choices=WINDOWS, metavar="window")
     for name, default, meaning in [
         ("sites", 4, "at least 3"),
+        ("loaded", 4, "how many of them have devices"),
         ("zones", 8, "in each site"),
         ("devices", 2_000, "in all"),
         ("rate", 2_400, "operations a second in all; head office adds a tenth as many tasks"),
@@ -251,7 +252,7 @@ def main() -> int:
         parser.error(f"{options.results} exists; name a new directory")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with contextlib.ExitStack() as stack:
-        chain = Chain(stack, options.sites, options.results.resolve())
+        chain = Chain(stack, options.sites, options.loaded, options.results.resolve())
         rehearse(chain, options)
     # The cluster's directory is gone by now, but its list of hosts is among the results.
     return subprocess.call([MACHINES, "report", chain.results, chain.results])
