@@ -25,6 +25,18 @@ public final class FailureDetector {
   /** How often the host calls {@link #tick}, which sends each peer a heartbeat. */
   public static final int TICK_MILLIS = 10;
 
+  /** The time between heartbeats that have long brought no news. See journal/idle-cost.md. */
+  static final int IDLE_BEAT_MILLIS = 50;
+
+  /** After this long without news a receiver allows for that. */
+  private static final long ALLOWS_IDLE_MILLIS = 7_000;
+
+  /** A sender waits longer, since the first of those heartbeats may have been lost. */
+  private static final long BEGINS_IDLE_MILLIS = 8_000;
+
+  /** A peer that has not slowed by then is of an earlier version, and would find this node late. */
+  private static final long EXPECTS_IDLE_MILLIS = 8_500;
+
   /** Says, after a node's name, why it is {@linkplain Output#stuck stuck}. */
   public static final String STUCK = "has a stuck disk or thread";
 
@@ -166,12 +178,13 @@ public final class FailureDetector {
 
   private void judgePaces() {
     paces.tick();
+    long nowMillis = clock.monotonicMillis();
     List<PeerHealth> trusted = new ArrayList<>(peers.size());
     int judges = 0;
     int critics = 0;
     for (Peer peer : peers.values()) {
       if (peer.measured.isTrusted()) {
-        paces.sample(peer.measured, output.lastDataMillis(peer.node), peer.last.echoMillis());
+        peer.samplePace(nowMillis);
         peer.measured.sampleData(
             paces.now(),
             meter.receivedBytes(peer.node),
@@ -230,6 +243,9 @@ public final class FailureDetector {
   private final class Peer {
     private final NodeId node;
 
+    private final Repetition sent = new Repetition();
+    private final Repetition received = new Repetition();
+
     private PeerHealth measured = new PeerHealth();
     private Pace pace = Pace.GOOD;
     private Heartbeat last =
@@ -244,6 +260,7 @@ public final class FailureDetector {
             LinkReport.NONE,
             Waits.NONE);
     private Milestone witnessed = Milestone.NONE;
+    private long lastSentMillis;
     private long lastArrivedMillis;
     private long heardAt = Integer.MIN_VALUE;
     private long confirmedAt;
@@ -257,8 +274,7 @@ public final class FailureDetector {
     void beat() {
       long now = clock.monotonicMillis();
       long echoMillis = last.sentMillis() + now - lastArrivedMillis;
-      output.send(
-          node,
+      Heartbeat heartbeat =
           new Heartbeat(
               milestone(),
               now,
@@ -275,7 +291,36 @@ public final class FailureDetector {
                   ownLinks.rateToTry(measured, paces.now()),
                   ownLinks.testedRate(),
                   ownLinks.areSlow()),
-              waits.after(now - waitsMillis)));
+              waits.after(now - waitsMillis));
+      boolean isDue =
+          Math.floorDiv(now, IDLE_BEAT_MILLIS) != Math.floorDiv(lastSentMillis, IDLE_BEAT_MILLIS);
+      if (isDue || !isIdle() || sent.isNews(heartbeat)) {
+        lastSentMillis = now;
+        sent.add(heartbeat);
+        output.send(node, heartbeat);
+      }
+    }
+
+    private boolean isIdle() {
+      long millis = Math.min(sent.millis(), received.millis());
+      return millis >= BEGINS_IDLE_MILLIS
+          && (millis < EXPECTS_IDLE_MILLIS || !received.isAtFullRate());
+    }
+
+    /** Returns how much later than a tick after its last heartbeat the peer may send the next. */
+    private long allowanceMillis() {
+      return received.millis() >= ALLOWS_IDLE_MILLIS ? IDLE_BEAT_MILLIS - TICK_MILLIS : 0;
+    }
+
+    /** Counts the heartbeats that the peer may leave out as if they had come. */
+    void samplePace(long nowMillis) {
+      long ticks = (nowMillis - lastArrivedMillis) / TICK_MILLIS;
+      long excusedMillis = Math.min(allowanceMillis(), ticks * TICK_MILLIS);
+      long dataMillis = output.lastDataMillis(node);
+      if (excusedMillis > 0) {
+        dataMillis = Math.max(dataMillis, lastArrivedMillis + excusedMillis);
+      }
+      paces.sample(measured, dataMillis, last.echoMillis() + excusedMillis);
     }
 
     void sendPadding() {
@@ -316,6 +361,7 @@ public final class FailureDetector {
       }
       boolean wasHeard = isHeard();
       last = heartbeat;
+      received.add(heartbeat);
       lastArrivedMillis = clock.monotonicMillis();
       heardAt = awake.now();
       measured.heard(paces.now());
@@ -337,13 +383,17 @@ public final class FailureDetector {
     }
 
     void judgeSilence() {
-      if (verdict != Verdict.SUSPECTED && awake.since(confirmedAt) > measured.suspicionMillis()) {
+      if (verdict != Verdict.SUSPECTED && awake.since(confirmedAt) > suspicionMillis()) {
         suspect(isHeard() ? "stopped hearing " + self : "went silent");
       }
     }
 
     private boolean isHeard() {
-      return awake.since(heardAt) <= measured.suspicionMillis();
+      return awake.since(heardAt) <= suspicionMillis();
+    }
+
+    private long suspicionMillis() {
+      return measured.suspicionMillis() + allowanceMillis();
     }
 
     void suspect(String why) {

@@ -137,6 +137,47 @@ final class FailureDetectorTest implements Clock {
     assertThat(b.verdicts).containsExactly("trust n1");
   }
 
+  @Test
+  void idleNodesSendAFifthOfTheHeartbeatsUntilEitherSyncs() {
+    run(20_000);
+    assertThat(beatsOfAIn(1_000)).isEqualTo(20);
+
+    b.syncs++;
+    run(20);
+    assertThat(beatsOfAIn(5_000)).isEqualTo(500);
+    assertThat(a.verdicts).isEmpty();
+    assertThat(b.verdicts).isEmpty();
+  }
+
+  @Test
+  void anIdleNodeMayPauseForAsLongAsABusyOne() {
+    run(20_000);
+    for (int phase = 0; phase < 5; phase++) {
+      b.paused = true;
+      run(200);
+      b.paused = false;
+      run(1_010);
+    }
+    assertThat(a.verdicts).isEmpty();
+
+    b.paused = true;
+    run(280);
+    assertThat(a.verdicts).containsExactly("n2 went silent");
+  }
+
+  @Test
+  void aPeerOfAVersionThatNeverSlowsGetsEveryHeartbeat() {
+    b.neverSlows = true;
+    run(9_000);
+    assertThat(beatsOfAIn(10_000)).isEqualTo(1_000);
+  }
+
+  private int beatsOfAIn(long millis) {
+    int before = a.beats;
+    run(millis);
+    return a.beats - before;
+  }
+
   private void run(long millis) {
     for (long end = nowMillis + millis; nowMillis < end; nowMillis += FailureDetector.TICK_MILLIS) {
       a.step();
@@ -165,6 +206,9 @@ final class FailureDetectorTest implements Clock {
     long syncs = 10;
     boolean paused;
     boolean deaf;
+    boolean neverSlows;
+    int beats;
+    Heartbeat last;
 
     End(int self, int peer) {
       this.self = new NodeId(self);
@@ -183,14 +227,35 @@ final class FailureDetectorTest implements Clock {
     void step() {
       if (!paused) {
         detector.tick(health);
+        if (neverSlows && last.sentMillis() < nowMillis) {
+          repeatLast();
+        }
         while (!deaf && !paused && !socket.isEmpty()) {
           detector.receive(peer, socket.remove());
         }
       }
     }
 
+    private void repeatLast() {
+      long echoMillis = last.echoMillis() + nowMillis - last.sentMillis();
+      send(
+          peer,
+          new Heartbeat(
+              last.own(),
+              nowMillis,
+              echoMillis,
+              last.hearsYou(),
+              last.findsYouSlow(),
+              last.health(),
+              last.yours(),
+              last.links(),
+              last.waits()));
+    }
+
     @Override
     public void send(NodeId to, Heartbeat heartbeat) {
+      beats++;
+      last = heartbeat;
       (to.equals(a.self) ? a : b).socket.add(heartbeat);
     }
 

@@ -101,6 +101,36 @@ final class PaceScenariosTest extends DeviceStory {
   }
 
   @Test
+  void aRestCausesNoTakeoverAndSlowsNoLaterOne() {
+    for (int millis = 6_900; millis < 12_000; millis += 407) {
+      story.runFor(ofMillis(millis));
+      work(ofMillis(100));
+    }
+    assertThat(causes()).isEmpty();
+
+    story.node(A).setPaused(true);
+    assertThat(timeOfAWrite()).isLessThan(ofMillis(60));
+  }
+
+  @Test
+  void aSequencerThatGoesSilentDuringARestCostsFortyMillisecondsMore() {
+    story.runFor(ofSeconds(20));
+    story.node(A).setPaused(true);
+    assertThat(timeOfAWrite()).isLessThan(ofMillis(100));
+  }
+
+  @Test
+  void aNodeThatBecomesSlowDuringARestIsLeftAtTheFirstRequest() {
+    story.runFor(ofSeconds(20));
+    moveAAway(ofMillis(36));
+    story.runFor(ofSeconds(4));
+
+    work(ofMillis(500));
+
+    assertThat(story.sequencer()).contains(B);
+  }
+
+  @Test
   void nodesThatPauseTogetherAndWakeOneByOneDoubtNobody() {
     Stream.of(ALL).forEach(node -> story.node(node).setPaused(true));
     story.runFor(ofSeconds(1));
