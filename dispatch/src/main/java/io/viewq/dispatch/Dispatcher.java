@@ -147,6 +147,11 @@ public final class Dispatcher implements Application {
     return waiters.hasAny();
   }
 
+  /** Whether a late {@link #tick} could delay an answer, or the end of a lease or a delay. */
+  public boolean hasTimers() {
+    return standing.isSequencer() || service.hasCalls();
+  }
+
   /** Whether a job is under way, so that the smallest delivery may take milliseconds to apply. */
   public boolean hasJobs() {
     return !standing.isRestoring() && !standing.hasDeparted() && state.hasJobs();

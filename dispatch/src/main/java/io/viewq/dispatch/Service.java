@@ -351,7 +351,7 @@ final class Service {
   }
 
   void tick() {
-    if (!admission.isEmpty() || pipelines.hasStalled()) {
+    if (hasCalls()) {
       expireCalls();
     }
     timekeeper.sendIfDueBy(standing.groupMillis());
@@ -401,6 +401,10 @@ final class Service {
     }
     largeCalls.endIdleTurn(standing.isServing());
     allotment.setClaimed(!flights.isEmpty());
+  }
+
+  boolean hasCalls() {
+    return !admission.isEmpty() || pipelines.hasStalled();
   }
 
   /** Whether {@link #drain} has left reads for its next call. */

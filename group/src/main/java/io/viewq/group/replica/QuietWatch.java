@@ -10,6 +10,9 @@ final class QuietWatch {
   /** Long enough for the last entry's stability to have been passed on. */
   private static final long SETTLE_MILLIS = 100;
 
+  /** Long enough that a group in light use does not keep beginning and ending rests. */
+  private static final long REST_MILLIS = 7_000;
+
   private final Local local;
   private long lastIndex;
   private long busyAt;
@@ -34,5 +37,9 @@ final class QuietWatch {
 
   boolean isQuiet() {
     return local.awake().since(busyAt) > SETTLE_MILLIS;
+  }
+
+  boolean mayRest() {
+    return local.awake().since(busyAt) > REST_MILLIS;
   }
 }

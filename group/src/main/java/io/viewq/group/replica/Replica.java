@@ -199,8 +199,20 @@ public final class Replica implements Group {
     if (!quiet.isQuiet() && !onlyFollows()) {
       return false;
     }
-    local.awake().tick();
+    noteTime();
     return true;
+  }
+
+  /**
+   * Whether it has been quiet for seconds. The host may then skip twice as many ticks, if it calls
+   * {@link #noteTime} in place of every {@link #QUIET_TICKS}th, and before each event.
+   */
+  public boolean mayRest() {
+    return quiet.mayRest();
+  }
+
+  public void noteTime() {
+    local.awake().tick();
   }
 
   /** Entries drive a follower that keeps up, and its timers are as long as a quiet one's. */

@@ -10,6 +10,7 @@ import io.viewq.group.detector.StallWatch;
 import io.viewq.group.flush.Consent;
 import io.viewq.group.replica.Replica;
 import io.viewq.server.api.Backend.ReplicaState;
+import io.viewq.server.loop.QuickTimers;
 import io.viewq.server.loop.Scheduler;
 import io.viewq.server.loop.Workers;
 import io.viewq.server.topology.KnownZones;
@@ -76,12 +77,13 @@ public final class Host {
     loop.every(Mover.PERIOD_MILLIS, mover::check);
     loop.every(DIRECTORY_SAVE_MILLIS, () -> tenants.directory().ifPresent(HostedDirectory::save));
     checkpointer = new Checkpointer(node, loop, groups);
-    loop.every(Checkpointer.TICK_MILLIS, checkpointer::tick);
+    QuickTimers timers = ordering.timers();
+    timers.every(Checkpointer.TICK_MILLIS, checkpointer::tick);
     loop.every(CacheShares.PERIOD_MILLIS, tenants::shareCache);
-    loop.every(DiskGuard.PERIOD_MILLIS, new DiskGuard(node, suspicions(), groups)::check);
+    timers.every(DiskGuard.PERIOD_MILLIS, new DiskGuard(node, suspicions(), groups)::check);
     loop.every(
         LogGuard.PERIOD_MILLIS, new LogGuard(node.log()::isCrowded, suspicions(), groups)::check);
-    loop.every(OverflowGuard.PERIOD_MILLIS, new OverflowGuard(node, ordering, groups)::check);
+    timers.every(OverflowGuard.PERIOD_MILLIS, new OverflowGuard(node, ordering, groups)::check);
     loop.every(WaitLog.PERIOD_MILLIS, new WaitLog(groups)::check);
     loop.every(Dispatcher.TICK_MILLIS, tenants::tickDispatchers);
     loop.every(SAMPLE_MILLIS, () -> groups.forEach(HostedGroup::sample));

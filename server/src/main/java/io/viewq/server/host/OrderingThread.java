@@ -7,6 +7,7 @@ import io.viewq.group.message.Message;
 import io.viewq.group.message.Transport;
 import io.viewq.group.replica.Replica;
 import io.viewq.server.loop.Agenda;
+import io.viewq.server.loop.QuickTimers;
 import io.viewq.server.loop.Scheduler;
 import io.viewq.server.peer.Peers;
 import java.util.ArrayList;
@@ -28,7 +29,11 @@ final class OrderingThread {
   /** With gaps this long between ticks, the thread itself soon makes the data links late. */
   private static final long HELD_UP_MILLIS = 80;
 
+  /** The time between ticks while all replicas {@linkplain Replica#mayRest rest}. */
+  private static final int RESTING_MILLIS = Replica.QUIET_TICKS * Replica.TICK_MILLIS;
+
   private final Scheduler loop;
+  private final QuickTimers timers;
   private final Clock clock;
   private final Peers.Data links;
   private final Suspicions suspicions;
@@ -38,6 +43,7 @@ final class OrderingThread {
   private final GroupTable<ReplicaHost> byGroup = new GroupTable<>();
   private final Agenda nextTick = new Agenda();
   private long ticks;
+  // When the last tick ran or, in a rest, when the last of those that are left out would have.
   private volatile long tickMillis;
   private volatile long heldUpMillis;
   private volatile boolean isRefusingEntries;
@@ -45,6 +51,7 @@ final class OrderingThread {
   OrderingThread(Surroundings node) {
 
     this.loop = node.threads().ordering();
+    this.timers = new QuickTimers(loop, RESTING_MILLIS);
     this.clock = node.clock();
     this.tickMillis = clock.monotonicMillis();
     this.heldUpMillis = tickMillis;
@@ -61,7 +68,7 @@ final class OrderingThread {
           links.setReading(
               isRefusingEntries || node.log().pendingBytes() < mostUnsyncedBytes(node));
         });
-    loop.every(Replica.TICK_MILLIS, this::tick);
+    timers.every(Replica.TICK_MILLIS, this::tick);
   }
 
   /** Quiet replicas all tick in the same pass, so that their roll calls share one write a link. */
@@ -70,14 +77,36 @@ final class OrderingThread {
     if (nowMillis - tickMillis > HELD_UP_MILLIS) {
       heldUpMillis = nowMillis;
     }
-    tickMillis = nowMillis;
-    boolean isForAll = ++ticks % Replica.QUIET_TICKS == 0;
+    boolean isForAll = ++ticks % (isResting() ? 2 : Replica.QUIET_TICKS) == 0;
+    boolean mayRest = true;
     for (ReplicaHost host : replicas) {
       if (isForAll || !host.peek().skipTickIfQuiet()) {
         host.touch().tick();
       }
+      mayRest = mayRest && host.peek().mayRest();
     }
     nextTick.run();
+    if (mayRest) {
+      timers.beginRest();
+    }
+    tickMillis = isResting() ? nowMillis + RESTING_MILLIS - Replica.TICK_MILLIS : nowMillis;
+  }
+
+  /** Whether no replica has had anything to do for seconds, so that timers run less often. */
+  boolean isResting() {
+    return timers.isResting();
+  }
+
+  void endRest() {
+    timers.endRest();
+    for (ReplicaHost host : replicas) {
+      host.peek().noteTime();
+    }
+  }
+
+  /** Returns the timers that need be quick only while some replica has work. */
+  QuickTimers timers() {
+    return timers;
   }
 
   /** Returns the work that waits for the replicas' next tick. */

@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 final class ReplicaHost {
   private final int group;
   private final NodeId self;
+  private final OrderingThread thread;
   private final Scheduler loop;
   private final Agenda.Item drain;
   private final Replica replica;
@@ -36,6 +37,7 @@ final class ReplicaHost {
     this.group = group;
     this.self = node.self();
     setAssignment(config.assignment());
+    this.thread = thread;
     this.loop = thread.loop();
     this.drain = loop.work().item(this::drain);
     Environment environment =
@@ -58,6 +60,16 @@ final class ReplicaHost {
   private void drain() {
     replica.drain();
     currentUntilMillis = replica.currentUntilMillis();
+    if (thread.isResting() && !replica.mayRest()) {
+      thread.endRest();
+    }
+  }
+
+  private void beforeEvent() {
+    if (thread.isResting()) {
+      replica.noteTime();
+    }
+    drain.markDue();
   }
 
   /** See {@link Replica#currentUntilMillis}. For any thread. */
@@ -100,13 +112,13 @@ final class ReplicaHost {
 
   /** Returns the replica, to be given an event. It is drained at the end of this pass. */
   Replica touch() {
-    drain.markDue();
+    beforeEvent();
     return replica;
   }
 
   /** Like {@link #touch}, for the calls of the replica's dispatcher. */
   Group input() {
-    drain.markDue();
+    beforeEvent();
     return input;
   }
 

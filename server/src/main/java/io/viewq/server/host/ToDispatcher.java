@@ -34,11 +34,16 @@ final class ToDispatcher implements Application {
    */
   private static final int CALM_MILLIS = 2 * Replica.TICK_MILLIS;
 
+  /** On a resting node, a dispatcher without timers takes one of so many ticks. */
+  private static final int RESTING_TICKS = 10;
+
   private final Dispatcher dispatcher;
+  private final OrderingThread thread;
   private final Strand strand;
   private final ViewLog views;
   private final FlushTimer flushes;
   private final Standing standing;
+  private final Runnable dispatcherTick;
   private final Agenda.Item urgentTurn;
   private final Agenda.Item leisurelyTurn;
   private final Agenda.Item turnAtNextTick;
@@ -51,7 +56,9 @@ final class ToDispatcher implements Application {
 
   private long gatheredBytes;
   private long mostGatheredBytes = GATHERED_BYTES;
+  private long ticks;
   private volatile boolean hasWaitingClaims;
+  private volatile boolean hasTimers;
 
   /**
    * A job's entries are tiny and take long. So they do not gather, and each has a turn to itself.
@@ -67,10 +74,12 @@ final class ToDispatcher implements Application {
       FlushTimer flushes,
       Standing standing) {
     this.dispatcher = dispatcher;
+    this.thread = thread;
     this.strand = strand;
     this.views = views;
     this.flushes = flushes;
     this.standing = standing;
+    dispatcherTick = dispatcher::tick;
     Agenda endOfPass = thread.loop().output();
     urgentTurn = endOfPass.item(() -> askForTurn(Haste.URGENT));
     leisurelyTurn = endOfPass.item(() -> askForTurn(Haste.LEISURELY));
@@ -79,8 +88,10 @@ final class ToDispatcher implements Application {
 
   /** Runs the dispatcher's timers, and all that has gathered. */
   void tick() {
-    strand.addEvent(dispatcher::tick);
-    askForTurn(Haste.LEISURELY);
+    if (++ticks % RESTING_TICKS == 0 || hasTimers || !thread.isResting()) {
+      strand.addEvent(dispatcherTick);
+      askForTurn(Haste.LEISURELY);
+    }
   }
 
   /** Says that the replica delivers no more until that much is applied, headers included. */
@@ -91,6 +102,7 @@ final class ToDispatcher implements Application {
   /** Learns how soon deliveries need a turn from now on. For the end of the dispatcher's turns. */
   void turnEnded() {
     hasJobs = dispatcher.hasJobs();
+    hasTimers = dispatcher.hasTimers();
     boolean hadWaitingClaims = hasWaitingClaims;
     // Set before the check: a delivery that is added after the check sees it.
     hasWaitingClaims = dispatcher.hasWaitingClaims();

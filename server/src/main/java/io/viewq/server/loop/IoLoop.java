@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -107,8 +108,8 @@ public final class IoLoop implements Scheduler, AutoCloseable {
   }
 
   @Override
-  public void every(long periodMillis, Runnable task) {
-    new Periodic(MILLISECONDS.toNanos(periodMillis), guarded(task)).schedule();
+  public void repeatWhile(long periodMillis, BooleanSupplier task) {
+    new Periodic(MILLISECONDS.toNanos(periodMillis), task).schedule();
   }
 
   /** Has the next pass begin by then, which is cheaper than a timer. For {@link #afterWork}. */
@@ -116,7 +117,12 @@ public final class IoLoop implements Scheduler, AutoCloseable {
     sleepNanos = nanos;
   }
 
-  /** Like {@link #every}, until the future is cancelled. */
+  /** Runs a task once, in the same pass as those that next repeat with that period. */
+  public Future<?> atNextMultiple(long periodMillis, Runnable task) {
+    return scheduleAtNextMultiple(MILLISECONDS.toNanos(periodMillis), guarded(task));
+  }
+
+  /** Repeats a task, with that time between its runs, until the future is cancelled. */
   public Future<?> repeat(long periodMillis, Runnable task) {
     return netty.scheduleWithFixedDelay(guarded(task), periodMillis, periodMillis, MILLISECONDS);
   }
@@ -139,26 +145,29 @@ public final class IoLoop implements Scheduler, AutoCloseable {
   /** Runs on multiples of its period, so that an idle loop wakes once for all its timers. */
   private final class Periodic implements Runnable {
     private final long periodNanos;
-    private final Runnable task;
+    private final BooleanSupplier task;
+    private final Runnable guardedRun = guarded(this);
 
-    Periodic(long periodNanos, Runnable task) {
+    Periodic(long periodNanos, BooleanSupplier task) {
       this.periodNanos = periodNanos;
       this.task = task;
     }
 
     void schedule() {
-      var _ =
-          netty.schedule(
-              this, periodNanos - (System.nanoTime() - madeNanos) % periodNanos, NANOSECONDS);
+      var _ = scheduleAtNextMultiple(periodNanos, guardedRun);
     }
 
     @Override
     public void run() {
-      task.run();
-      if (!netty.isShuttingDown()) {
+      if (task.getAsBoolean() && !netty.isShuttingDown()) {
         schedule();
       }
     }
+  }
+
+  private Future<?> scheduleAtNextMultiple(long periodNanos, Runnable task) {
+    return netty.schedule(
+        task, periodNanos - (System.nanoTime() - madeNanos) % periodNanos, NANOSECONDS);
   }
 
   private void run() {

@@ -1,6 +1,7 @@
 package io.viewq.server.loop;
 
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /**
  * One thread that works in passes: it runs its tasks and timers, does the {@link #work} that these
@@ -22,7 +23,17 @@ public interface Scheduler extends Executor {
   void after(long delayMillis, Runnable task);
 
   /** Repeats a task for as long as the thread runs. Runs that a pause has cost are not made up. */
-  void every(long periodMillis, Runnable task);
+  default void every(long periodMillis, Runnable task) {
+    repeatWhile(
+        periodMillis,
+        () -> {
+          task.run();
+          return true;
+        });
+  }
+
+  /** Like {@link #every}, until the task returns false. */
+  void repeatWhile(long periodMillis, BooleanSupplier task);
 
   Agenda work();
 

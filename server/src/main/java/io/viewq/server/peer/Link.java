@@ -122,7 +122,7 @@ public final class Link {
     this.inflow = connection.identity.inflowFrom(theirs.from());
     this.listener = listener;
     flush = loop.output().item(this::flush);
-    checks = loop.repeat(CHECK_MILLIS, check);
+    checks = loop.atNextMultiple(CHECK_MILLIS, check);
     channel.config().setWriteBufferWaterMark(ROOM);
     channel.pipeline().addLast(new Reader());
     var _ = channel.closeFuture().addListener(_ -> loop.execute(this::ended));
@@ -275,6 +275,7 @@ public final class Link {
   }
 
   private void check() {
+    checks = loop.atNextMultiple(CHECK_MILLIS, check);
     if (incumbents.isRival(theirs)) {
       close(); // It was opened while its node had no heartbeat link, or that was another's.
       return;
@@ -318,7 +319,7 @@ public final class Link {
       isResting = false;
       silentMillis = 0;
       checks.cancel(false);
-      checks = loop.repeat(CHECK_MILLIS, check);
+      checks = loop.atNextMultiple(CHECK_MILLIS, check);
     }
   }
 

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 
 /** One thread of a process: it runs tasks in order, in passes, each pass after some delay. */
 final class Lane implements Scheduler {
@@ -82,14 +83,15 @@ final class Lane implements Scheduler {
   }
 
   @Override
-  public void every(long periodMillis, Runnable task) {
+  public void repeatWhile(long periodMillis, BooleanSupplier task) {
     after(
         periodMillis,
         new Runnable() {
           @Override
           public void run() {
-            task.run();
-            after(periodMillis, this);
+            if (task.getAsBoolean()) {
+              after(periodMillis, this);
+            }
           }
         });
   }
