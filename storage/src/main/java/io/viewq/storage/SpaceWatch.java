@@ -29,6 +29,9 @@ public final class SpaceWatch implements DiskSpace, Closeable {
 
   private static final Duration INTERVAL = Duration.ofMillis(100);
 
+  /** A node that has ample room and takes nothing on measures once in so many intervals. */
+  private static final int IDLE_ROUNDS = 5;
+
   /**
    * The other replicas' operations land here too, so a node reserves only this part of its room.
    */
@@ -82,8 +85,11 @@ public final class SpaceWatch implements DiskSpace, Closeable {
   /** Measures until it is closed. */
   void run() {
     try {
-      while (!closed) {
+      for (long round = 0; !closed; round++) {
         LockSupport.parkNanos(INTERVAL.toNanos());
+        if (round % IDLE_ROUNDS != 0 && isIdle()) {
+          continue;
+        }
         last = measure();
         judge();
         if (dropsUnderWay.get() > 0) {
@@ -95,6 +101,13 @@ public final class SpaceWatch implements DiskSpace, Closeable {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot measure the free space in " + disk, e);
     }
+  }
+
+  private boolean isIdle() {
+    return writtenBytes() == last.writtenBytes()
+        && last.roomBytes() > 2 * lowBytes()
+        && roundsRationed == 0
+        && dropsUnderWay.get() == 0;
   }
 
   /** Bytes are looked for in the order in which they move, so none is missed on its way. */

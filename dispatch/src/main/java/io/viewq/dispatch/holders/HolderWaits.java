@@ -138,6 +138,9 @@ public final class HolderWaits implements WaitReports {
       heldUpMillis += intake.heldUpMillis(); // A new connection passes through several threads.
     }
     all = all.after(heldUpMillis);
+    if (refusedMillis.isEmpty()) {
+      return all;
+    }
     // A holder's first try may have gone to any node, at any time, so its age is unknown.
     Map<Integer, Integer> refused = new HashMap<>();
     refusedMillis.forEach(

@@ -49,6 +49,9 @@ public record Waits(int anyMillis, SortedMap<Integer, Integer> groupMillis) {
 
   /** Returns what they have grown to that much later, if none has ended. */
   public Waits after(long millis) {
+    if (groupMillis.isEmpty()) {
+      return new Waits(bounded(anyMillis + millis), groupMillis);
+    }
     SortedMap<Integer, Integer> later = new TreeMap<>(groupMillis);
     later.replaceAll((_, waited) -> bounded(waited + millis));
     return new Waits(bounded(anyMillis + millis), later);
@@ -62,6 +65,9 @@ public record Waits(int anyMillis, SortedMap<Integer, Integer> groupMillis) {
 
   /** Returns the longer wait of the two for each group. */
   public Waits and(Waits other) {
+    if (other.groupMillis.isEmpty()) {
+      return other.anyMillis <= anyMillis ? this : new Waits(other.anyMillis, groupMillis);
+    }
     SortedMap<Integer, Integer> both = new TreeMap<>(groupMillis);
     other.groupMillis.forEach((group, millis) -> both.merge(group, millis, Math::max));
     return new Waits(Math.max(anyMillis, other.anyMillis), both);

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,9 @@ final class DetectorThread {
   private final List<StallWatch> watches;
   private final BulkPace bulkPace;
   private @Nullable SiteNodes ownSite;
+  // Made ahead: under the node's compiler flags, making a lambda is a call into the JVM.
+  private final Predicate<NodeId> inOwnSite = this::isInOwnSite;
+  private final Predicate<NodeId> inOtherSite = inOwnSite.negate();
   private final Scheduler loop;
   private final Peers.Heartbeats links;
   private final FailureDetector detector;
@@ -96,8 +100,8 @@ final class DetectorThread {
             node.log().isCrowded(),
             node.storage().space().shortage(),
             bulkPace.isBehind(node.clock().monotonicMillis())));
-    bulkPace.setNeighbourBehind(ordering.suspicions().isAnyBehind(this::isInOwnSite));
-    bulkPace.setOtherSiteBehind(ordering.suspicions().isAnyBehind(peer -> !isInOwnSite(peer)));
+    bulkPace.setNeighbourBehind(ordering.suspicions().isAnyBehind(inOwnSite));
+    bulkPace.setOtherSiteBehind(ordering.suspicions().isAnyBehind(inOtherSite));
   }
 
   /** A node that has a neighbour has a map, and so knows its own site. */

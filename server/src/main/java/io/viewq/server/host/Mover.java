@@ -106,7 +106,11 @@ final class Mover {
   private void start(Predicate<Integer> isWanted) {
     Set<Integer> due = new TreeSet<>(stored);
     due.removeIf(group -> group >= map.groups().size());
-    assigned.stream().filter(isWanted).forEach(due::add);
+    for (Integer group : assigned) {
+      if (tenants.group(group) == null && isWanted.test(group)) {
+        due.add(group);
+      }
+    }
     tenants.start(
         List.copyOf(due),
         map,

@@ -58,6 +58,8 @@ public final class Suspicions {
   private final Map<NodeId, Subject> subjects = new ConcurrentSkipListMap<>();
   private final AtomicLong count = new AtomicLong();
   private final List<Consumer<NodeId>> doubtListeners = new CopyOnWriteArrayList<>();
+  // Spares each tick a search. It may stay set after the troubled neighbour has gone.
+  private volatile boolean isAnyTroubled;
 
   Suspicions(NodeId self, Scheduler loop, Consumer<Consumer<Replica>> replicas) {
     this.self = self;
@@ -158,21 +160,23 @@ public final class Suspicions {
 
   /** Whether any neighbour has last said such a thing of itself, be it trusted or not. */
   boolean hasAnyReported(Predicate<Health> trouble) {
-    return subjects.values().stream().anyMatch(it -> trouble.test(it.health));
+    return isAnyTroubled && subjects.values().stream().anyMatch(it -> trouble.test(it.health));
   }
 
   /** Whether one of those neighbours is trusted and behind. For any thread. */
   boolean isAnyBehind(Predicate<NodeId> counts) {
-    return subjects.entrySet().stream()
-        .anyMatch(
-            it ->
-                !it.getValue().isSuspected
-                    && it.getValue().health.behind()
-                    && counts.test(it.getKey()));
+    return isAnyTroubled
+        && subjects.entrySet().stream()
+            .anyMatch(
+                it ->
+                    !it.getValue().isSuspected
+                        && it.getValue().health.behind()
+                        && counts.test(it.getKey()));
   }
 
   void setHealth(NodeId node, Health health) {
     subject(node).health = health;
+    isAnyTroubled = subjects.values().stream().anyMatch(it -> !it.health.equals(Health.GOOD));
   }
 
   void setPace(NodeId node, Pace pace) {

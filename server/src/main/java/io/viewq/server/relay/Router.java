@@ -294,6 +294,9 @@ public final class Router {
 
   private void sweep() {
     tellOfWaits();
+    if (routes.isEmpty() && stale.isEmpty() && returnedHere.isEmpty() && awaitingMap.isEmpty()) {
+      return;
+    }
     for (Route route : List.copyOf(routes.values())) {
       if (replicas.doubts(route.peer())) {
         route.recall(this::mayMoveOn).forEach(this::advance);

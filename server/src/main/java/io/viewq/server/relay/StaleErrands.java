@@ -35,6 +35,10 @@ final class StaleErrands {
     perTurn = Math.max(waiting.size() == 1 ? LEAST_PER_TURN : perTurn, waiting.size() / MOST_TURNS);
   }
 
+  boolean isEmpty() {
+    return waiting.isEmpty() && unpaced.isEmpty();
+  }
+
   /** Takes those that were read last, since they may have come after the pause. */
   List<Errand> takeTurn() {
     List<Errand> last = waiting.subList(Math.max(0, waiting.size() - perTurn), waiting.size());

@@ -62,11 +62,13 @@ final class ReadProgress {
 
   /** A backlog is over once its connection has kept up for a whole check. */
   void endCheck() {
-    backlogs.keySet().stream()
-        .filter(Connection::keepsHoldersWaiting)
-        .toList()
-        .forEach(this::leftUnread);
-    backlogs.values().removeIf(backlog -> backlog.lastCheck < check);
+    if (!backlogs.isEmpty()) {
+      backlogs.keySet().stream()
+          .filter(Connection::keepsHoldersWaiting)
+          .toList()
+          .forEach(this::leftUnread);
+      backlogs.values().removeIf(backlog -> backlog.lastCheck < check);
+    }
     checkedMillis = beganMillis;
     long upToMillis = beganMillis;
     for (Backlog backlog : backlogs.values()) {
