@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -77,6 +78,14 @@ class ZoneMoveTest extends InProcessClusterScenario {
   }
 
   @Test
+  void secureNodesAskEachOtherForTheirRoom() throws Exception {
+    serve(3, "--groups=1", "--secure");
+    await(() -> cluster.mapAt(1).showsFounded(0));
+
+    assertThat(succeed(cluster.viewq("zone move dock")).out()).contains("have moved to group 2");
+  }
+
+  @Test
   void aMoveWithoutOneOfItsReplicasNeedsForce() throws Exception {
     serve(3, "--groups=1");
     cluster.enqueue("dock");
@@ -132,7 +141,7 @@ class ZoneMoveTest extends InProcessClusterScenario {
   }
 
   @Test
-  void aDiskThatMissedTheMoveGivesTheZoneBackInASecondRecovery() throws Exception {
+  void aDiskThatMissedTheMoveGivesTheZoneBackInTheSameRecovery() throws Exception {
     serve(3, "--groups=1");
     cluster.enqueue("dock");
     assertThat(cluster.readyIn("dock", 1)).isOne();
@@ -143,7 +152,14 @@ class ZoneMoveTest extends InProcessClusterScenario {
     cluster.install(3, cluster.files());
     cluster.start(1, 2, 3);
 
-    await(() -> cluster.viewq("recover --yes --start-empty").exitCode() == 0);
+    await(() -> Stream.of(1, 2, 3).allMatch(node -> !cluster.mapAt(node).splits().isEmpty()));
+    for (int node = 1; node <= 3; node++) {
+      int asked = node;
+      await(() -> cluster.get(asked, "/v1/node/directory").has("role"));
+      await(() -> cluster.get(asked, "/v1/node/groups/0").has("role"));
+    }
+
+    succeed(cluster.viewq("recover --yes --start-empty"));
 
     assertThat(cluster.get(2, "/v1/queues").path("queues")).hasSize(1);
     assertThat(cluster.readyIn("dock", 2)).isOne();

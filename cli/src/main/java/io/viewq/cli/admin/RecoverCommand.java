@@ -46,6 +46,12 @@ public final class RecoverCommand implements Callable<Integer> {
           + " only from the log that was listed or a newer one, and only while most of its nodes"
           + " reach each other. Unless it waits for the directory, check those nodes, and run this"
           + " again.";
+  private static final String SET_ASIDE =
+      "If the group that was split has been recovered to before that, its nodes keep those tasks in"
+          + " set-aside/, and their logs say where. docs/moving-zones.md says how to go on from them.";
+
+  private final BufferedReader answers =
+      new BufferedReader(new InputStreamReader(System.in, UTF_8));
 
   @Mixin private ClusterOptions cluster;
   @Mixin private Output output;
@@ -88,7 +94,7 @@ public final class RecoverCommand implements Callable<Integer> {
       }
       HealthText.likeGroups(out, health, health.waiting());
       if (plan.steps().isEmpty()) {
-        throw new CommandException(ExitCode.UNAVAILABLE, whyNotPlanned(plan, health));
+        throw new CommandException(ExitCode.UNAVAILABLE, whyLeftOut(plan));
       }
       out.println();
       plan.print(out);
@@ -96,27 +102,50 @@ public final class RecoverCommand implements Callable<Integer> {
 
       out.println(RISK);
       requireConsentToStartEmpty(plan, out);
-      confirm(out);
-      Recovery recovery = new Recovery(nodes, plan, out);
-      Health recovered = recovery.run().withoutCutOff();
-      output.print(recovered, words -> HealthText.summary(words, recovered));
-      if (recovered.waiting().isEmpty() && plan.isDone(recovered)) {
-        return ExitCode.OK.number();
+      if (!isConfirmed(out)) {
+        throw usage("not confirmed, so nothing was changed");
       }
-      HealthText.likeGroups(out, recovered, recovered.waiting(), recovered.directory());
-      throw new CommandException(
-          ExitCode.UNAVAILABLE, whyUnfinished(plan, recovered, recovery.refusals()));
+      recover(nodes, plan, out);
+      return ExitCode.OK.number();
     }
   }
 
-  private static String whyUnfinished(RecoveryPlan plan, Health now, List<String> refusals) {
+  /** Goes on to the groups that were postponed, with a table and a confirmation of their own. */
+  private void recover(Nodes nodes, RecoveryPlan plan, PrintWriter out)
+      throws IOException, InterruptedException {
+    Recovery recovery = new Recovery(nodes, plan, out);
+    Health now = recovery.run();
+    if (plan.isDone(now) && !plan.postponed().isEmpty()) {
+      RecoveryPlan next = recovery.planPostponed();
+      now = next.health();
+      if (!next.steps().isEmpty()) {
+        out.printf("%nThe groups that were split off can now be recovered too.%n%n");
+        next.print(out);
+        out.println();
+        if (isConfirmed(out)) {
+          recover(nodes, next, out);
+          return;
+        }
+      }
+    }
+    Health recovered = now.withoutCutOff();
+    output.print(recovered, words -> HealthText.summary(words, recovered));
+    if (!recovered.waiting().isEmpty() || !plan.isDone(recovered)) {
+      HealthText.likeGroups(out, recovered, recovered.waiting(), recovered.directory());
+      throw new CommandException(
+          ExitCode.UNAVAILABLE, whyUnfinished(nodes, plan, recovered, recovery.refusals()));
+    }
+  }
+
+  private static String whyUnfinished(
+      Nodes nodes, RecoveryPlan plan, Health now, List<String> refusals) {
     if (refusals.isEmpty()
         && !now.waiting().isEmpty()
         && now.waiting().stream().allMatch(Health.Group::awaitsDirectory)) {
       return noDirectory(plan, now);
     }
     if (plan.isDone(now)) {
-      return whyNotPlanned(plan, now);
+      return whyLeftOut(nodes.planRecovery());
     }
 
     return refusals.isEmpty() ? STUCK : String.join(". ", refusals) + ".";
@@ -129,15 +158,23 @@ public final class RecoverCommand implements Callable<Integer> {
         .formatted(plan.describe(now.waiting().stream().map(Health.Group::group).toList()));
   }
 
-  private static String whyNotPlanned(RecoveryPlan plan, Health now) {
-    return plan.postponed().isEmpty()
-        ? noMajority(plan, now)
-        : "a split made %s, whose tasks may be left only in the group that was split. That group hands them over once it serves, so run this again then, without --start-empty."
-            .formatted(plan.describe(plan.postponed()));
+  private static String whyLeftOut(RecoveryPlan present) {
+    if (present.lacksAMajority()) {
+      return noMajority(present);
+    }
+    if (!present.postponed().isEmpty()) {
+      return "a split made %s, whose tasks may be left only in the group that was split. That group hands them over once it serves, so run this again then, without --start-empty."
+          .formatted(present.describe(present.postponed()));
+    }
+    List<Integer> lost = present.lostChildren();
+    return lost.isEmpty()
+        ? "some groups were not part of this recovery. Run this again to see what is left."
+        : "a split made %s, whose own nodes have no data. %s"
+            .formatted(present.describe(lost), SET_ASIDE);
   }
 
-  private static String noMajority(RecoveryPlan plan, Health now) {
-    List<NodeId> displaced = plan.displacedFrom(now);
+  private static String noMajority(RecoveryPlan plan) {
+    List<NodeId> displaced = plan.displacedFrom(plan.health());
     return displaced.isEmpty()
         ? NO_MAJORITY
         : NO_MAJORITY
@@ -186,18 +223,16 @@ public final class RecoverCommand implements Callable<Integer> {
     List<Integer> children = emptied.stream().filter(plan.splitOff()::contains).toList();
     return children.isEmpty()
         ? ""
-        : " A split made %s. If the group that was split has been recovered to before that, its nodes keep those tasks in set-aside/, and their logs say where. docs/moving-zones.md says how to go on from them."
-            .formatted(plan.describe(children));
+        : " A split made %s. %s".formatted(plan.describe(children), SET_ASIDE);
   }
 
-  private void confirm(PrintWriter out) throws IOException {
-    if (!confirmed) {
-      out.print("Type 'recover' to go on: ");
-      out.flush();
-      String answer = new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine();
-      if (answer == null || !answer.strip().equals("recover")) {
-        throw usage("not confirmed, so nothing was changed");
-      }
+  private boolean isConfirmed(PrintWriter out) throws IOException {
+    if (confirmed) {
+      return true;
     }
+    out.print("Type 'recover' to go on: ");
+    out.flush();
+    String answer = answers.readLine();
+    return answer != null && answer.strip().equals("recover");
   }
 }

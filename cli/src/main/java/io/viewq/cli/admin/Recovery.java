@@ -29,6 +29,7 @@ final class Recovery {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(30);
   private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final Duration HAND_OVER_PATIENCE = Duration.ofSeconds(30);
 
   private final Nodes nodes;
   private final RecoveryPlan plan;
@@ -60,6 +61,25 @@ final class Recovery {
       throw new CommandException(
           ExitCode.FAILED,
           "the recovery has begun, but must be run again with another token: " + e.getMessage());
+    }
+  }
+
+  /**
+   * Waits for the recovered groups to hand over to those that were postponed, and returns the plan
+   * for these. It looks twice, since a child that has just been forked may serve by itself.
+   */
+  RecoveryPlan planPostponed() throws InterruptedException {
+    long beganAt = System.nanoTime();
+    List<Integer> seen = List.of();
+    while (true) {
+      Thread.sleep(POLL_INTERVAL);
+      RecoveryPlan next = nodes.planRecovery().after(plan);
+      List<Integer> groups = next.steps().stream().map(Step::group).toList();
+      boolean isSettled = groups.isEmpty() ? next.postponed().isEmpty() : groups.equals(seen);
+      if (isSettled || hasPassed(HAND_OVER_PATIENCE, beganAt)) {
+        return next;
+      }
+      seen = groups;
     }
   }
 

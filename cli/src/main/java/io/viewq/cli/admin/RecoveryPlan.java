@@ -27,8 +27,8 @@ import java.util.stream.Stream;
  *
  * @param steps one for each waiting group of which a majority has answered
  * @param displaced the leaving nodes whose addresses other nodes have taken
- * @param postponed the groups without data that may yet get some from those that they were split
- *     off
+ * @param postponed the groups that may yet get their data, or a majority of replicas, from those
+ *     that they were split off
  * @param splitOff the groups that splits have made
  */
 record RecoveryPlan(
@@ -113,7 +113,7 @@ record RecoveryPlan(
   /**
    * A replica that missed a split holds its child's tasks, and passes them on once its own group
    * serves. Until it has, its node runs no replica of the child. To start that empty would lose
-   * them.
+   * them. Nor does an empty node run one, unless its map shows that the child has served.
    */
   private static List<Integer> awaitingParents(
       Health health, List<Step> steps, Topology whole, List<NodeReport> reports) {
@@ -132,15 +132,23 @@ record RecoveryPlan(
                   .anyMatch(it -> it.group() == split.parent() && it.awaitsDirectory())
               || steps.stream()
                   .anyMatch(it -> it.group() == split.parent() && it.newest().hasData());
-      boolean isForkToCome =
+      List<NodeReport> running =
           reports.stream()
               .filter(
                   node -> whole.replicasOf(child).contains(new NodeId(node.address().getNumber())))
+              .filter(NodeReport::answered)
+              .toList();
+      boolean isForkToCome =
+          running.stream()
               .anyMatch(
                   node ->
                       node.replicaOf(child).isEmpty()
                           && node.replicaOf(split.parent()).isPresent());
-      if (waiting.contains(child) && !hasData && (isParentToServe || isForkToCome)) {
+      boolean lacksReplicas = steps.stream().noneMatch(step -> step.group() == child);
+      boolean lacksNodes = lacksReplicas && 2 * running.size() <= whole.replicasOf(child).size();
+      if (waiting.contains(child)
+          && (!hasData || (lacksReplicas && !lacksNodes))
+          && (isParentToServe || isForkToCome)) {
         postponed.add(child);
       }
     }
@@ -183,6 +191,41 @@ record RecoveryPlan(
   private static Source source(NodeReport node, NodeReport.Replica replica) {
     String end = replica.logEnd();
     return new Source(node, end == null ? Mark.ORIGIN : LogEnds.parse(end));
+  }
+
+  /**
+   * Keeps only what that earlier plan postponed, and starts none of it empty: the operator's word
+   * was given before anybody knew what the parents would hand over.
+   */
+  RecoveryPlan after(RecoveryPlan earlier) {
+    List<Step> due =
+        steps.stream()
+            .filter(step -> earlier.postponed.contains(step.group()))
+            .filter(step -> hasDataOnOwnNode(step) && !step.prefersBackupToHistory())
+            .toList();
+    List<Integer> later = postponed.stream().filter(earlier.postponed::contains).toList();
+    return new RecoveryPlan(health, due, displaced, later, splitOff);
+  }
+
+  /** Whether a waiting group is left out because too few of its nodes have answered. */
+  boolean lacksAMajority() {
+    return health.waiting().stream()
+        .filter(group -> !group.awaitsDirectory() && !postponed.contains(group.group()))
+        .anyMatch(group -> steps.stream().noneMatch(step -> step.group() == group.group()));
+  }
+
+  /** Returns the groups that splits have made, and of which their own nodes have no data. */
+  List<Integer> lostChildren() {
+    return steps.stream()
+        .filter(step -> splitOff.contains(step.group()) && !hasDataOnOwnNode(step))
+        .map(Step::group)
+        .toList();
+  }
+
+  /** Another node runs a child only until it has set the parent's copy aside. */
+  private boolean hasDataOnOwnNode(Step step) {
+    Health.Group group = health.groupNumbered(step.group());
+    return step.sources().stream().anyMatch(it -> it.hasData() && group.isOn(it.node().name()));
   }
 
   /** Returns the number of the directory group. */

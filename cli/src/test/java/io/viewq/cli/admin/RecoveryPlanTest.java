@@ -2,18 +2,22 @@ package io.viewq.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.group.Assignment;
 import io.viewq.group.Epoch;
 import io.viewq.group.NodeId;
 import io.viewq.group.log.Mark;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;
+import io.viewq.protocol.wire.SplitGroup;
 import io.viewq.server.api.LogEnds;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.Protection;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Editor;
+import io.viewq.server.topology.GroupSplit;
+import io.viewq.server.topology.Placement;
 import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Topology;
 import java.time.Duration;
@@ -23,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class RecoveryPlanTest {
+  private static final String DATA = LogEnds.format(new Mark(new Epoch(1, 1), 9));
+
   @Test
   void aSilentNodeToWhichTheGroupWasMovingIsListedAsAbsent() {
     RecoveryPlan plan = plan(1, address(2), waiting(1, null), silent(2));
@@ -55,6 +61,49 @@ class RecoveryPlanTest {
     assertThat(plan(1, address(2), silent(1), arrived).steps()).hasSize(1);
   }
 
+  @Test
+  void aChildThatEmptyNodesStartOnlyAfterItsParentIsPostponedAndLacksNoMajority() {
+    RecoveryPlan plan = planSplit(holding(1, DATA, 0, 2), holding(2, null, 0), holding(3, null, 0));
+
+    assertThat(plan.steps()).map(RecoveryPlan.Step::group).containsExactly(0);
+    assertThat(plan.postponed()).containsExactly(2);
+    assertThat(plan.lacksAMajority()).isFalse();
+  }
+
+  @Test
+  void aSplitDoesNotHideThatTooFewNodesRun() {
+    assertThat(planSplit(holding(1, DATA, 0), silent(2), silent(3)).lacksAMajority()).isTrue();
+  }
+
+  @Test
+  void aLaterRoundTakesOnlyWhatWasPostponedAndStartsNothingEmpty() {
+    RecoveryPlan first = planSplit(holding(1, DATA, 0), holding(2, null, 0), silent(3));
+    RecoveryPlan handedOver = planSplit(holding(1, DATA, 0, 2), holding(2, null, 0, 2), silent(3));
+    RecoveryPlan lost = planSplit(holding(1, null, 0, 2), holding(2, null, 0, 2), silent(3));
+
+    assertThat(handedOver.after(first).steps()).map(RecoveryPlan.Step::group).containsExactly(2);
+    assertThat(lost.after(first).steps()).isEmpty();
+    assertThat(lost.lostChildren()).containsExactly(2);
+  }
+
+  /** Plans for three nodes, whose map does not yet show that group 2, split off 0, has served. */
+  private static RecoveryPlan planSplit(NodeReport... reports) {
+    List<NodeId> nodes = List.of(new NodeId(1), new NodeId(2), new NodeId(3));
+    GroupSplit split =
+        new GroupSplit(2, 0, 2, List.of("a"), 0, "", GroupSplit.Stage.DECIDED, List.of());
+    List<Placement> groups =
+        IntStream.range(0, 3)
+            .mapToObj(group -> new Placement(Assignment.founding(nodes), nodes, group < 2))
+            .toList();
+    Topology whole =
+        new Topology(
+            3, List.of(), 3, nodes, groups, List.of(), List.of(), List.of(split), List.of(), 1);
+    GroupPlacement onAll = GroupPlacement.newBuilder().addAllReplicas(List.of(1, 2, 3)).build();
+    ClusterMap.Builder map = ClusterMap.newBuilder().addGroups(onAll);
+    map.addSplitGroups(SplitGroup.newBuilder().setGroup(2).setPlacement(onAll));
+    return RecoveryPlan.of(map.build(), whole, List.of(reports), List.of());
+  }
+
   /** Plans for one group on all the first nodes, of which n1 is being replaced. */
   private static RecoveryPlan plan(int replicas, Address successor, NodeReport... reports) {
     Duration any = Duration.ofMinutes(10);
@@ -72,10 +121,18 @@ class RecoveryPlanTest {
   }
 
   private static NodeReport waiting(int number, @Nullable String logEnd) {
+    return holding(number, logEnd, 0);
+  }
+
+  private static NodeReport holding(int number, @Nullable String logEnd, int... groups) {
     return new NodeReport(
         node(number),
         "",
-        List.of(new NodeReport.Replica(0, "joining", null, /* ready= */ false, "data", logEnd)));
+        IntStream.of(groups)
+            .mapToObj(
+                it ->
+                    new NodeReport.Replica(it, "joining", null, /* ready= */ false, "data", logEnd))
+            .toList());
   }
 
   private static NodeReport silent(int number) {
