@@ -41,7 +41,6 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One node has a small file system. It is skipped where a user may not mount one. */
 @Tag("slow")
@@ -213,8 +212,10 @@ class SmallDiskTest {
               .build();
       try (HttpClient http = HttpClient.newHttpClient()) {
         HttpResponse<String> answer = http.send(request, HttpResponse.BodyHandlers.ofString());
-        assertThat(answer.statusCode()).as("%s", answer.body()).isGreaterThanOrEqualTo(400);
+        assertThat(answer.statusCode()).as("%s", answer.body()).isEqualTo(409);
+        assertThat(answer.body()).contains("n1 needs room");
       }
+      assertThat(administration.map().map().splits()).isEmpty();
       Runtime.getRuntime().halt(0);
     }
 
@@ -244,9 +245,6 @@ class SmallDiskTest {
     runWithSmallDisk(FullDiskDrain.class);
   }
 
-  @ExpectedToFail(
-      value = "only the commands ask the nodes for their room",
-      withExceptions = AssertionError.class)
   @Test
   void aMoveByHttpIsRefusedIfADiskLacksRoomForTheCopy() throws Exception {
     runWithSmallDisk(MovingChild.class);

@@ -77,11 +77,9 @@ public final class SplitCommands {
 
     @Override
     final void run(DirectoryClient directory) throws IOException, InterruptedException {
-      reached.requireNoTunnel("A split must ask each of the group's nodes for its room");
       Topology before = MapCommands.newest(directory);
       Proposal proposal = new Proposal(change(before), /* dryRun= */ false, force);
       Topology map = directory.propose(proposal.asDryRun()).map();
-      new SplitRoom(directory::diskUseAt, before, force).require(map);
       boolean isNew = !sitesOfSplits(map).equals(sitesOfSplits(before));
       if (!dryRun) {
         MapPage made = commit(directory, proposal);

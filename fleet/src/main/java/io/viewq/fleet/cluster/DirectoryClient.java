@@ -1,11 +1,9 @@
 package io.viewq.fleet.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.toMap;
 
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.link.Credentials;
-import io.viewq.server.api.DiskUse;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.Origin;
 import io.viewq.server.topology.MapPage;
@@ -181,21 +179,6 @@ public final class DirectoryClient implements AutoCloseable {
         .map(page -> page.get("arrival_obstacle"))
         .map(JsonNode::asString)
         .filter(why -> !why.isEmpty());
-  }
-
-  /** Returns what a node's disk has and can take, if the node answers. */
-  public Optional<DiskUse> diskUseAt(Address node) throws Refusal, InterruptedException {
-    return send(credentials.request(node, "/v1/node/disk"))
-        .map(
-            page ->
-                new DiskUse(
-                    page.required("spare_bytes").asLong(),
-                    page.required("groups")
-                        .valueStream()
-                        .collect(
-                            toMap(
-                                it -> it.required("group").asInt(),
-                                it -> it.required("bytes").asLong()))));
   }
 
   @Override

@@ -10,8 +10,10 @@ import io.viewq.group.NodeId;
 import io.viewq.group.log.Mark;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.server.api.Administration;
 import io.viewq.server.api.Backend;
 import io.viewq.server.api.RecoveryOrder;
+import io.viewq.server.api.survey.Surveyor;
 import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.Origin;
 import io.viewq.server.topology.Change;
@@ -39,9 +41,11 @@ final class DirectoryPages {
   record Body(Change change, boolean dryRun, boolean force) {}
 
   private final Backend backend;
+  private final Surveyor surveyor;
 
-  DirectoryPages(Backend backend) {
+  DirectoryPages(Backend backend, Surveyor surveyor) {
     this.backend = backend;
+    this.surveyor = surveyor;
   }
 
   /** A node that has been removed hears of no later change, so its map would mislead. */
@@ -70,8 +74,14 @@ final class DirectoryPages {
   CompletableFuture<Response> change(Received received, Target target, String tokenId)
       throws InvalidRequestException {
     target.allowOnly(List.of());
+    Proposal proposal = read(received.body()).by(tokenId);
+    Administration administration = backend.administration();
     return NodePages.inTime(
-        backend.administration().propose(read(received.body()).by(tokenId)), this::responseTo);
+        SplitProposer.takes(proposal.change())
+            ? new SplitProposer(administration, surveyor, HttpApi.tokenOf(received))
+                .propose(proposal)
+            : administration.propose(proposal),
+        this::responseTo);
   }
 
   CompletableFuture<Response> replica() {

@@ -71,7 +71,7 @@ public final class HttpApi {
     this.guard = new BrowserGuard(address);
     this.backups = new BackupPages(backend, backupPatience, new SystemClock());
     this.pages = new NodePages(backend, registry, surveyor);
-    this.directory = new DirectoryPages(backend);
+    this.directory = new DirectoryPages(backend, surveyor);
     this.doubts = DoubtPolls.start(backend);
   }
 

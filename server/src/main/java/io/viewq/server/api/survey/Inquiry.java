@@ -33,10 +33,10 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One request for another node's report. It has a connection of its own, so a node keeps none to
+ * One request for a page of another node. It has a connection of its own, so a node keeps none to
  * the cluster at large. It carries the viewer's token, so it opens no door that was not open.
  */
-final class Inquiry extends SimpleChannelInboundHandler<FullHttpResponse> {
+final class Inquiry<T> extends SimpleChannelInboundHandler<FullHttpResponse> {
   private static final long PATIENCE_MILLIS = 1_500;
   private static final int MAX_REPORT_BYTES = 4 << 20;
 
@@ -44,16 +44,20 @@ final class Inquiry extends SimpleChannelInboundHandler<FullHttpResponse> {
   private final Address address;
   private final String token;
   private final @Nullable Tls tls;
-  private final CompletableFuture<Report> report = new CompletableFuture<>();
+  private final String path;
+  private final Class<T> type;
+  private final CompletableFuture<T> report = new CompletableFuture<>();
 
-  Inquiry(NodeAddress node, String token, @Nullable Tls tls) {
+  Inquiry(NodeAddress node, String path, Class<T> type, String token, @Nullable Tls tls) {
+    this.path = path;
+    this.type = type;
     this.node = node;
     this.address = new Address(node.getHost(), node.getPort());
     this.token = token;
     this.tls = tls;
   }
 
-  CompletableFuture<Report> start(EventLoopGroup loop, Locator locator) {
+  CompletableFuture<T> start(EventLoopGroup loop, Locator locator) {
     var _ = loop.schedule(() -> fail("not answering"), PATIENCE_MILLIS, MILLISECONDS);
     var _ =
         locator
@@ -125,8 +129,7 @@ final class Inquiry extends SimpleChannelInboundHandler<FullHttpResponse> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
     if (response.status().equals(HttpResponseStatus.OK)) {
-      report.complete(
-          Json.MAPPER.readValue(ByteBufUtil.getBytes(response.content()), Report.class));
+      report.complete(Json.MAPPER.readValue(ByteBufUtil.getBytes(response.content()), type));
     } else {
       fail("answering " + response.status());
     }
@@ -144,7 +147,7 @@ final class Inquiry extends SimpleChannelInboundHandler<FullHttpResponse> {
 
   private void send(ChannelHandlerContext context) {
     FullHttpRequest request =
-        new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/v1/node/report");
+        new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, path);
     request
         .headers()
         .set(HttpHeaderNames.HOST, NetUtil.toSocketAddressString(node.getHost(), node.getPort()));

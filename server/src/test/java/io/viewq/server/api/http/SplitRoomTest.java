@@ -1,6 +1,6 @@
-package io.viewq.cli.cluster;
+package io.viewq.server.api.http;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.Assignment;
 import io.viewq.group.NodeId;
@@ -12,7 +12,6 @@ import io.viewq.server.topology.Placement;
 import io.viewq.server.topology.Topology;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -21,15 +20,23 @@ class SplitRoomTest {
   private static final List<NodeId> NODES = List.of(new NodeId(1));
 
   @Test
-  void theCopiesOfAllGroupsThatAreSplitMustFitTogether() throws Exception {
+  void theCopiesOfAllGroupsThatAreSplitMustFitTogether() {
     DiskUse disk = new DiskUse(100_000_000, Map.of(0, 60_000_000L, 1, 60_000_000L));
-    SplitRoom room =
-        new SplitRoom(_ -> Optional.of(disk), splitting(0), /* passesOverSilent= */ false);
+    Map<NodeId, DiskUse> disks = Map.of(NODES.getFirst(), disk);
 
-    room.require(splitting(1));
+    assertThat(roomFor(1).obstacle(disks, /* passesOverSilent= */ false)).isEmpty();
+    assertThat(roomFor(2).obstacle(disks, /* passesOverSilent= */ true).orElseThrow())
+        .contains("n1", "121 MB", "only 100 MB");
+  }
 
-    assertThatThrownBy(() -> room.require(splitting(2)))
-        .hasMessageContainingAll("n1", "121 MB", "only 100 MB");
+  @Test
+  void aRepeatOfASplitThatHasBegunAsksNobody() {
+    assertThat(roomFor(1).nodesToAsk()).containsExactlyElementsOf(NODES);
+    assertThat(new SplitRoom(splitting(1), splitting(1)).nodesToAsk()).isEmpty();
+  }
+
+  private static SplitRoom roomFor(int parents) {
+    return new SplitRoom(splitting(0), splitting(parents));
   }
 
   private static Topology splitting(int parents) {
