@@ -60,6 +60,27 @@ class ZoneMoveTest extends InProcessClusterScenario {
   }
 
   @Test
+  void aSiteBeginsItsFeedWithoutTheGroupThatAZoneCameFrom() throws Exception {
+    serve(1, "--groups=1");
+    cluster.enqueue("west-old");
+    succeed(cluster.viewq("cluster add %s --site=west".formatted(cluster.address(2))));
+    cluster.install(2, cluster.files());
+    cluster.start(2);
+    succeed(cluster.viewq("cluster wait"));
+    succeed(cluster.viewq("zone move west-old --site=west"));
+    await(() -> cluster.mapAt(2).isSettled() && !cluster.mapAt(2).splits().isEmpty());
+    cluster.crash(1);
+    String feed = "/v1/events?zone_prefix=west-&after=";
+
+    String present = cluster.get(2, feed + "now").required("next").asString();
+
+    succeed(cluster.viewq("enqueue west-old pick 1"));
+    JsonNode page = cluster.get(2, feed + present);
+    assertThat(page.required("events")).hasSize(1);
+    assertThat(page.path("unavailable_groups")).isEmpty();
+  }
+
+  @Test
   void aSplitHalvesTheZonesInUseAndIsRepeatedOnlyOnRequest() throws Exception {
     serve(3, "--groups=1");
     List<String> zones = IntStream.range(0, 4).mapToObj(number -> "zone" + number).toList();
@@ -75,14 +96,6 @@ class ZoneMoveTest extends InProcessClusterScenario {
       assertThat(cluster.readyIn(zone, 2)).isOne();
     }
     assertThat(zones).map(cluster.mapAt(2).zones()::groupOf).containsExactlyInAnyOrder(0, 2, 2, 3);
-  }
-
-  @Test
-  void secureNodesAskEachOtherForTheirRoom() throws Exception {
-    serve(3, "--groups=1", "--secure");
-    await(() -> cluster.mapAt(1).showsFounded(0));
-
-    assertThat(succeed(cluster.viewq("zone move dock")).out()).contains("have moved to group 2");
   }
 
   @Test

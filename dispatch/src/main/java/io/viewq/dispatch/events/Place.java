@@ -19,6 +19,9 @@ public record Place(long mark, long start, long next) {
   /** Stands for the oldest event that is kept when the group is first read. */
   public static final Place OLDEST = new Place(0, 0, 0);
 
-  /** Stands for a place in a group that took the zone later, in a history that a restore undid. */
-  static final Place OF_LOST_GROUP = new Place(0, EventLog.FIRST, Long.MAX_VALUE);
+  /**
+   * No group has it, so a read from here is told that events are gone. It stands for a place in a
+   * history that a restore undid, or in a group that the reader's zones had left when it began.
+   */
+  public static final Place OF_LOST_GROUP = new Place(0, EventLog.FIRST, Long.MAX_VALUE);
 }

@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * late or never come, and the next page asks for the same events again.
  *
  * <p>A zone that has moved has its earlier events in the parent, and its later ones in the child.
- * So a reader begins a child only once it has passed the split in the parent.
+ * So a reader begins a child only once it has passed the split in the parent. One that begins at
+ * the present can do without a parent that all its zones have left.
  */
 final class FeedPage {
   /** A round waits this long for a group, which is longer than a failover usually takes. */
@@ -63,7 +64,9 @@ final class FeedPage {
     WAITING,
     FAILED,
     /** The reader has not begun it, and is not known to have passed its split. */
-    BEHIND_PARENT
+    BEHIND_PARENT,
+    /** All the reader's zones have left it, and it did not say where its present is. */
+    PASSED_OVER
   }
 
   private static final class Source {
@@ -161,10 +164,11 @@ final class FeedPage {
 
   /** A group that all the zones have left has no more events for a reader of all its children. */
   private boolean leadsToUnbegun(int group, Set<Integer> present) {
-    return feed.childrenOf.apply(group).stream()
-        .anyMatch(
-            child ->
-                !isBegun(child) && (present.contains(child) || leadsToUnbegun(child, present)));
+    return !Place.OF_LOST_GROUP.equals(places.get(group))
+        && feed.childrenOf.apply(group).stream()
+            .anyMatch(
+                child ->
+                    !isBegun(child) && (present.contains(child) || leadsToUnbegun(child, present)));
   }
 
   private boolean isBegun(int group) {
@@ -216,9 +220,25 @@ final class FeedPage {
         askAgain(source);
       } else if (isLate(source)) {
         feed.noteFailed(source.group);
+        passOverIfLeft(source);
       }
     }
     advance();
+  }
+
+  /**
+   * A site that is cut off can then begin its feed. If a node with an older map asks that group
+   * after all, the reader is told that it has lost its place.
+   */
+  private void passOverIfLeft(Source source) {
+    if (!places.containsKey(source.group)
+        && !feed.presentGroups.apply(scope.name()).contains(source.group)) {
+      source.state = State.PASSED_OVER;
+      places.put(source.group, Place.OF_LOST_GROUP);
+      pastGone.put(source.group, Place.OF_LOST_GROUP);
+      source.childrenPassed = feed.childrenOf.apply(source.group).size();
+      beginChildrenOf(source);
+    }
   }
 
   private void askAgain(Source failed) {
@@ -261,7 +281,12 @@ final class FeedPage {
       return;
     }
     source.sinceMillis = feed.clock.monotonicMillis();
-    if (reply.hasEvents()) {
+    if (hasFailed) {
+      passOverIfLeft(source);
+    }
+    if (source.state == State.PASSED_OVER) {
+      gathered.giveBack(heldBytes);
+    } else if (reply.hasEvents()) {
       take(source, reply.getEvents(), heldBytes);
     } else if (reply.getFailure().getCode() == ErrorCode.EVENTS_EXPIRED) {
       expiry = reply.getFailure();

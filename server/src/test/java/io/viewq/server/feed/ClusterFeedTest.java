@@ -29,7 +29,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads made-up groups, whose delays and failures the test sets, on a clock of its own. */
 class ClusterFeedTest {
@@ -338,18 +337,24 @@ class ClusterFeedTest {
     assertThat(second.getUnavailableGroupsList()).isEmpty();
   }
 
-  @ExpectedToFail(
-      value = "a child is begun only once its parent has been read up to the split",
-      withExceptions = AssertionError.class)
-  @Test
-  void aFeedBeginsAtThePresentWithoutAGroupThatAllItsZonesHaveLeft() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFeedBeginsAtThePresentWithoutAGroupThatAllItsZonesHaveLeft(boolean isSilent) {
+    a.add(3, 0);
     Group child = split(a);
     a.hasZones = false;
-    a.refuses = true;
+    a.refuses = !isSilent;
+    a.delayMillis = isSilent ? 1_000_000 : 1;
 
     String start = page(after("now")).getNext();
     child.add(1, 0);
 
+    EventPage cutOff = page(after(start));
+    assertThat(cutOff.getEventsList()).isEqualTo(child.events);
+    assertThat(cutOff.getUnavailableGroupsList()).isEmpty();
+    assertThat(nowMillis).isLessThan(2 * FeedPage.PATIENCE_MILLIS);
+    a.refuses = false;
+    a.delayMillis = 1;
     assertThat(page(after(start)).getEventsList()).isEqualTo(child.events);
   }
 
