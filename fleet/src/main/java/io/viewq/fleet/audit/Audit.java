@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import io.viewq.fleet.audit.Findings.Evidence;
 import io.viewq.fleet.audit.model.Rule;
+import io.viewq.fleet.audit.model.Step;
 import io.viewq.fleet.history.Entry.Fault;
 import io.viewq.fleet.history.Entry.Regrouped;
 import io.viewq.fleet.history.Entry.Replica;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** Checks a whole record. */
 public final class Audit {
@@ -39,16 +41,22 @@ public final class Audit {
     Regrouped end =
         history.notes(Regrouped.class).stream()
             .findAny()
-            .orElse(new Regrouped(Map.of(), history.setup().lastGroup()));
-    for (int group : history.groups()) {
-      // Zones that end in one group have always shared one, and positions go on across a split.
-      history.exchanges(group).stream()
-          .collect(groupingBy(it -> end.groupsByZone().getOrDefault(it.request().getZone(), group)))
-          .values()
-          .forEach(exchanges -> new GroupAudit(history, findings).check(exchanges));
-    }
+            .orElse(new Regrouped(Map.of(), Map.of(), history.setup().lastGroup()));
     Map<Integer, List<Replica>> reports =
         history.notes(Replica.class).stream().collect(groupingBy(Replica::group));
+    SplitAudit splits = new SplitAudit(end.parents(), reports, findings);
+    for (int group : history.groups()) {
+      // Zones that end in one group have always shared one, and positions go on across a split.
+      Map<Integer, List<Step>> steps = new TreeMap<>();
+      history.exchanges(group).stream()
+          .collect(groupingBy(it -> end.groupsByZone().getOrDefault(it.request().getZone(), group)))
+          .forEach(
+              (last, exchanges) ->
+                  steps.put(last, new GroupAudit(history, findings).check(exchanges)));
+      if (steps.size() > 1) {
+        splits.check(steps);
+      }
+    }
     for (int group = 0; group <= end.lastGroup(); group++) {
       new ReplicaAudit(group, history.setup().replicas(), findings)
           .check(reports.getOrDefault(group, List.of()), settledNanos);

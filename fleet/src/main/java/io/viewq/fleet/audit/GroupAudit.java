@@ -16,7 +16,6 @@ import io.viewq.fleet.history.Text;
 import io.viewq.fleet.traffic.LargeWaves;
 import io.viewq.protocol.wire.Request;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,13 +42,10 @@ final class GroupAudit {
     windowNanos = MILLISECONDS.toNanos(history.setup().retryWindowMillis());
   }
 
-  void check(List<Exchange> exchanges) {
+  /** Returns the steps that have positions. */
+  List<Step> check(List<Exchange> exchanges) {
     collectSteps(exchanges);
-    steps.sort(
-        Comparator.comparingLong(Step::position)
-            .thenComparing(step -> !step.isWrite())
-            .thenComparingLong(Step::sentNanos));
-    long[] knownByNanos = checkRealTime();
+    long[] knownByNanos = RealTime.sortAndCheck(steps, findings);
     for (int i = 0; i < steps.size(); i++) {
       replay(steps.get(i), knownByNanos[i]);
     }
@@ -57,6 +53,7 @@ final class GroupAudit {
     history.notes(Blackout.class).forEach(this::checkNoneServed);
     history.notes(Settled.class).forEach(this::checkDelaysEnded);
     history.notes(FeedsRead.class).forEach(this::checkFeeds);
+    return steps;
   }
 
   private void checkFeeds(FeedsRead read) {
@@ -116,27 +113,6 @@ final class GroupAudit {
       }
     }
     unknownFromNanos.merge(zone, copy.sentNanos(), Math::min);
-  }
-
-  /** Returns, for each step, when a client first heard of it or of any later one. */
-  private long[] checkRealTime() {
-    long[] knownByNanos = new long[steps.size()];
-    Step firstHeard = null;
-    for (int i = steps.size() - 1; i >= 0; i--) {
-      Step step = steps.get(i);
-      // Reads of one position are sorted by sending, so none precedes one that ended before it.
-      if (firstHeard != null && firstHeard.receivedNanos() < step.sentNanos()) {
-        findings.violation(Rule.REAL_TIME, step + ", though earlier " + firstHeard);
-      }
-      if (i > 0 && step.isWrite() && steps.get(i - 1).position() == step.position()) {
-        findings.violation(Rule.REAL_TIME, step + " shares its position with " + steps.get(i - 1));
-      }
-      if (firstHeard == null || step.receivedNanos() < firstHeard.receivedNanos()) {
-        firstHeard = step;
-      }
-      knownByNanos[i] = firstHeard.receivedNanos();
-    }
-    return knownByNanos;
   }
 
   private void replay(Step step, long knownByNanos) {

@@ -92,7 +92,12 @@ final class Watcher {
   /** A node's map may be behind, but a split only ever gives a zone a group of a higher number. */
   Regrouped findGroupsOf(List<String> zones, Setup setup) throws InterruptedException {
     Map<String, Integer> groups = new TreeMap<>();
+    Map<Integer, Integer> parents = new TreeMap<>();
     for (Address node : nodes) {
+      get(node, "/v1/cluster/map").stream()
+          .flatMap(page -> page.at("/map/splits").valueStream())
+          .forEach(
+              it -> parents.put(it.required("child").intValue(), it.required("parent").intValue()));
       for (String zone : zones) {
         get(node, "/v1/zones/" + zone)
             .ifPresent(page -> groups.merge(zone, page.required("group").intValue(), Math::max));
@@ -100,6 +105,7 @@ final class Watcher {
     }
     return new Regrouped(
         groups,
+        parents,
         survey(_ -> true).stream().mapToInt(Replica::group).reduce(setup.lastGroup(), Math::max));
   }
 

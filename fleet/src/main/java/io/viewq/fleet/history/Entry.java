@@ -80,8 +80,12 @@ public sealed interface Entry {
   /** So many readers of each zone have read its events to the end, after all other requests. */
   record FeedsRead(int readers) implements Entry {}
 
-  /** Where splits have left the run's zones, and the highest number of any group by then. */
-  record Regrouped(Map<String, Integer> groupsByZone, int lastGroup) implements Entry {}
+  /**
+   * Where splits have left the run's zones, each child's parent, and the highest number of any
+   * group by then.
+   */
+  record Regrouped(Map<String, Integer> groupsByZone, Map<Integer, Integer> parents, int lastGroup)
+      implements Entry {}
 
   /** What a node said of its replica of a group, with the views that it had not listed before. */
   record Replica(long atNanos, int node, int group, long delivered, String digest, List<View> views)

@@ -18,14 +18,18 @@ import com.google.protobuf.ByteString;
 import io.viewq.fleet.audit.model.Rule;
 import io.viewq.fleet.history.Entry.Blackout;
 import io.viewq.fleet.history.Entry.Exchange;
+import io.viewq.fleet.history.Entry.Regrouped;
+import io.viewq.fleet.history.Entry.Replica;
 import io.viewq.fleet.history.Entry.Settled;
 import io.viewq.fleet.history.Entry.View;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claims;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.protocol.wire.QueueList;
 import io.viewq.protocol.wire.Recalled;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -37,6 +41,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -237,6 +242,27 @@ class AuditTest {
           s.enqueue(task("t"));
           s.position -= lie ? 1 : 0;
           s.count(QueueInfo.newBuilder().setReady(lie ? 0 : 1));
+        });
+  }
+
+  @Test
+  void catchesAReadFromThePastOfAnotherZoneOnlyBeforeASplitPartedThem() throws IOException {
+    assertCaught(
+        Rule.REAL_TIME,
+        (s, lie) -> {
+          s.claim("a");
+          long fork = s.position;
+          s.claim("a");
+          s.position = lie ? fork - 1 : fork;
+          s.read(
+              request().setZone("moved").setListQueues(ListQueues.getDefaultInstance()),
+              Reply.newBuilder().setQueues(QueueList.getDefaultInstance()));
+          s.settle();
+          s.entries.add(new Regrouped(Map.of("moved", 2), Map.of(2, 0), 2));
+          View first = new View(1, fork, List.of("n1", "n2"), "n1", "a split", "then");
+          for (int node = 1; node <= 3; node++) {
+            s.entries.add(new Replica(++s.nowNanos, node, 2, 1_000, "final", List.of(first)));
+          }
         });
   }
 
