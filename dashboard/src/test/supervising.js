@@ -2,6 +2,9 @@
 
 /** @typedef {import("playwright-core").Page} Page */
 
+/** A refresh may move a button under one press. A page that does so again cannot be used. */
+const MOST_PRESSES = 2;
+
 /** @param {Page} page @param {string} task */
 export function releaseButton(page, task) {
   return page.locator("#stranded tr", { hasText: task }).getByRole("button", { name: "Release" });
@@ -37,10 +40,14 @@ export async function pressSteady(button, how) {
     }).observe(document.body, { subtree: true, attributeFilter: ["disabled"] });
     return press;
   });
-  do {
+  for (let presses = 1; presses <= MOST_PRESSES; presses++) {
     await button[how]();
     await button.page().waitForFunction((it) => it.hasLanded || it.wasGuarded, seen);
-  } while (!(await seen.jsonValue()).hasLanded);
+    if ((await seen.jsonValue()).hasLanded) {
+      return;
+    }
+  }
+  throw new Error(`the page disabled the button under each of ${MOST_PRESSES} presses`);
 }
 
 /** @param {Page} page @param {string} name */

@@ -18,7 +18,7 @@ final class HeapTargetTest {
 
   @Test
   void aLastingFloodOfGarbageRaisesItAndOneBurstDoesNot() {
-    assertThat(target.next(0, 2_000 * MIB)).isEqualTo(768 * MIB);
+    assertThat(target.next(0, 4_000 * MIB)).isEqualTo(768 * MIB);
 
     long bytes = 0;
     for (int second = 0; second < 60; second++) {
