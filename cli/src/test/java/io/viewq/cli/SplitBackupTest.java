@@ -1,11 +1,14 @@
 package io.viewq.cli;
 
 import static io.viewq.cli.CommandTest.run;
+import static io.viewq.cli.InProcessCluster.await;
 import static io.viewq.cli.InProcessCluster.succeed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.cli.text.Json;
+import io.viewq.protocol.ZoneTable;
+import io.viewq.server.topology.GroupSplit;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Path;
@@ -83,6 +86,36 @@ class SplitBackupTest extends InProcessClusterScenario {
       restore(backup, 1);
       assertEachHasOneTask(zones);
     }
+  }
+
+  @Test
+  void aRestoreFinishesASplitThatWasStuckBelowALaterGroup() throws Exception {
+    serve(3, "--groups=2");
+    ZoneTable table = cluster.mapAt(1).zones();
+    List<String> zones = IntStream.range(0, 8).mapToObj(number -> "zone" + number).toList();
+    zones.forEach(cluster::enqueue);
+    String stuck = zones.stream().filter(it -> table.groupOf(it) == 0).findFirst().orElseThrow();
+    String later = zones.stream().filter(it -> table.groupOf(it) == 1).findFirst().orElseThrow();
+    cluster.crash(3);
+    // Without a repeat, force only lets it begin.
+    String move =
+        "{\"change\": {\"action\": \"move_zones\", \"zones\": [\"%s\"]}, \"force\": true, \"dry_run\": %b}";
+    await(() -> cluster.post(1, "/v1/cluster/changes", move.formatted(stuck, true)).has("map"));
+    cluster.post(1, "/v1/cluster/changes", move.formatted(stuck, false));
+    succeed(cluster.viewq("zone move --force " + later));
+    String cursor = cluster.get(1, "/v1/events?after=now").get("next").asString();
+    Path backup = backUp("backup");
+    assertThat(cluster.mapAt(1).splits()).map(GroupSplit::isDecided).containsExactly(false, true);
+
+    restore(backup, 1);
+
+    assertEachHasOneTask(zones);
+    assertThat(List.of(stuck, later)).map(cluster.mapAt(1).zones()::groupOf).containsExactly(3, 4);
+    assertThat(cluster.get(1, "/v1/events?after=" + cursor).required("events")).isEmpty();
+    restore(backUp("second"), 1);
+    assertEachHasOneTask(zones);
+    cluster.enqueue(stuck);
+    assertThat(cluster.get(1, "/v1/events?after=" + cursor).required("events")).hasSize(1);
   }
 
   @Test

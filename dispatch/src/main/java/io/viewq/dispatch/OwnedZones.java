@@ -187,13 +187,26 @@ final class OwnedZones {
 
   /**
    * Fits a backup's share to the cluster that is made from it, in which all sites and splits are
-   * first ones. The zones of a site that was still being added come back.
+   * first ones. The zones of a site that was still being added come back. Any splits that had not
+   * ended are made now.
    */
-  void revive(ZoneSet founded) {
-    List<Split> unversioned =
-        share.splits().stream().map(it -> new Split(0, it.zones(), it.isChild(), 0)).toList();
+  void revive(ZoneSet founded, int splitsMade, long eventsEnd) {
+    // A group without the row has begun with the founded share, and so with all its splits.
+    List<Split> made =
+        share.splits().stream()
+            .limit(splitsMade)
+            .map(it -> new Split(0, it.zones(), it.isChild(), 0))
+            .toList();
+    List<Split> all = founded.splits();
     Invariant.check(
-        unversioned.equals(founded.splits()), "a group's splits are not those of its backup");
+        made.equals(all.stream().limit(made.size()).toList()),
+        "a group's splits are not those of its backup");
+    // No session outlasts a restore, so none needs the parent's number.
+    Lineage.Point now = new Lineage.Point(/* group= */ 0, /* lastSession= */ 0, eventsEnd);
+    for (Split split : all.subList(made.size(), all.size())) {
+      lineage = split.isChild() ? lineage.ofChild(now) : lineage.withChild(now);
+      isPurgeDue = true;
+    }
     Map<String, Cession> cessions = new HashMap<>(founded.cessions());
     cessions.replaceAll(
         (name, it) -> new Cession(0, it.state(), share.cessions().getOrDefault(name, it).kept()));

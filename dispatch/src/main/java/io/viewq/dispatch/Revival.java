@@ -21,14 +21,13 @@ public final class Revival {
    * Takes a store that holds the backup's rows to the checkpoint of a {@link Seed}.
    *
    * @param founded the zones with which the new cluster would found the group
+   * @param splitsMade how many of its splits the backup has been through
    */
   public static void revive(
-      Store store, Checkpoint seed, ZoneSet founded, long keepFinishedMillis) {
+      Store store, Checkpoint seed, ZoneSet founded, int splitsMade, long keepFinishedMillis) {
     OwnedZones zones = new OwnedZones();
     zones.begin(founded, store, (_, _) -> {});
-    zones.revive(founded);
     store.write(seed, SessionTable::dropAll);
-    store.write(seed, zones::writeBack);
     // It adds nothing to the hash indexes, so its salt is never stored, and it drops no event.
     TaskBoard board =
         new TaskBoard(
@@ -40,6 +39,8 @@ public final class Revival {
             DispatchConfig.OVERRUN_BYTES,
             0,
             (_, _) -> {});
+    zones.revive(founded, splitsMade, board.eventsEnd());
+    store.write(seed, zones::writeBack);
     board.skipTokensTo(StateMachine.numbersPassedOverAt(seed));
     board.quarantine(
         () -> {

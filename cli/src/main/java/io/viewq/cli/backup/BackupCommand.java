@@ -92,7 +92,8 @@ public final class BackupCommand implements Callable<Integer> {
           Contents.copy(
               List.copyOf(Placements.all(unsplit).keySet()),
               group -> download.copy(group, draft.directory()),
-              download::firstSplits);
+              download::firstSplits,
+              download::begunSplits);
       draft.publish(Manifest.of(unsplit, began, contents));
     }
     Backup.Summary written = Backup.open(target).summary();

@@ -6,23 +6,23 @@ import io.viewq.server.backup.Frozen;
 import io.viewq.server.backup.Parallel;
 import io.viewq.server.config.PastSplit;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * The groups of one backup. They are frozen at different moments, so the map cannot say which
  * belong in it: a parent that is frozen before its split still has the child's zones, and one
  * frozen after it has not. So a child is copied after its parent, and only if that copy is from
  * after the split.
+ *
+ * <p>A restored cluster keeps the groups' numbers, and can have no gap in them. So a split that has
+ * not ended is listed too if there is a later group. The restore makes its child from the parent.
  */
 record Contents(List<Frozen> groups, List<PastSplit> splits) {
-  private static final int ATTEMPTS = 3;
-  private static final Duration PAUSE = Duration.ofSeconds(1);
-
   /** The cluster. Several threads may use it. */
   interface Source {
     Frozen copy(int group) throws IOException, InterruptedException;
@@ -33,26 +33,40 @@ record Contents(List<Frozen> groups, List<PastSplit> splits) {
     List<PastSplit> first(int count, int parent) throws InterruptedException;
   }
 
-  /**
-   * Takes the groups that no split has made. A restored cluster must keep the groups' numbers, so
-   * it begins again if it has a later group but not the child of an earlier split.
-   */
-  static Contents copy(List<Integer> roots, Source source, Children children)
-      throws IOException, InterruptedException {
-    for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
-      Thread.sleep(PAUSE.multipliedBy(attempt));
-      Contents contents = copyOnce(roots, source, children);
-      // Only the directory's number may be missing.
-      if (contents.groups.getLast().group() <= contents.groups.size()) {
-        return contents;
-      }
-    }
-    throw new CommandException(
-        ExitCode.UNAVAILABLE,
-        "an earlier split has not ended though later groups exist, so no backup was written; see 'viewq cluster show', and run this again after 'viewq cluster wait'");
+  /** Lists all the splits that have begun, oldest first. */
+  interface Begun {
+    List<PastSplit> splits() throws IOException, InterruptedException;
   }
 
-  static Contents copyOnce(List<Integer> roots, Source source, Children children)
+  /** Takes the groups that no split has made. */
+  static Contents copy(List<Integer> roots, Source source, Children children, Begun begun)
+      throws IOException, InterruptedException {
+    Contents contents = copyMade(roots, source, children);
+    if (contents.hasGap()) {
+      contents = contents.withUnfinished(begun.splits());
+    }
+    if (contents.hasGap()) {
+      throw new CommandException(
+          ExitCode.UNAVAILABLE,
+          "the cluster has gained a site and then split a group meanwhile, so no backup was written; run this again");
+    }
+    return contents;
+  }
+
+  /** Only the directory's number may be missing. */
+  private boolean hasGap() {
+    IntStream numbers =
+        IntStream.concat(
+            groups.stream().mapToInt(Frozen::group), splits.stream().mapToInt(PastSplit::child));
+    return groups.getLast().group() > numbers.distinct().count();
+  }
+
+  private Contents withUnfinished(List<PastSplit> begun) {
+    return new Contents(
+        groups, begun.stream().filter(it -> it.child() <= groups.getLast().group()).toList());
+  }
+
+  static Contents copyMade(List<Integer> roots, Source source, Children children)
       throws IOException, InterruptedException {
     SortedMap<Integer, Frozen> groups = new TreeMap<>();
     SortedMap<Integer, PastSplit> splits = new TreeMap<>();

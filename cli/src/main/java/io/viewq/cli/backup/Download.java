@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
 import io.viewq.cli.text.Json;
+import io.viewq.fleet.FleetException;
+import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.protocol.Placements;
 import io.viewq.protocol.wire.ClusterMap;
@@ -135,6 +137,21 @@ final class Download implements AutoCloseable {
       }
       Thread.sleep(PAUSE);
       renewMap();
+    }
+  }
+
+  /** The clients' map leaves out a split until it has been decided, so this reads the whole one. */
+  List<PastSplit> begunSplits() throws IOException, InterruptedException {
+    List<Address> nodes =
+        newest.getNodesList().stream().map(it -> new Address(it.getHost(), it.getPort())).toList();
+    try (DirectoryClient directory = new DirectoryClient(nodes, credentials, PATIENCE)) {
+      return directory.map(newest.getVersion()).map().splits().stream()
+          .map(it -> new PastSplit(it.parent(), it.child(), it.zones(), it.salt(), it.site()))
+          .toList();
+    } catch (FleetException _) {
+      throw new CommandException(
+          ExitCode.UNAVAILABLE,
+          "no node gave the cluster's map, so no backup was written; see 'viewq status'");
     }
   }
 

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -33,7 +34,8 @@ import tools.jackson.databind.JsonNode;
  * @param groups all of them, in ascending order
  * @param sites in the order of their groups; empty if the cluster has none
  * @param nodesWithoutSite how many a cluster with sites had
- * @param splits those that the groups had made when they were frozen
+ * @param splits those that the groups had made when they were frozen, and those that the restore is
+ *     to finish. See {@link Contents}
  */
 record Manifest(
     int version,
@@ -99,8 +101,16 @@ record Manifest(
     Files.writeString(directory.resolve(FILE), json + "\n");
   }
 
+  /** For the child of an unfinished split, it returns the parent. */
   Frozen group(int number) {
-    return groups.stream().filter(it -> it.group() == number).findFirst().orElseThrow();
+    return groups.stream()
+        .filter(it -> it.group() == number)
+        .findFirst()
+        .orElseGet(() -> group(splitOf(number).orElseThrow().parent()));
+  }
+
+  private Optional<PastSplit> splitOf(int child) {
+    return splits.stream().filter(it -> it.child() == child).findFirst();
   }
 
   /** Whether that cluster divides the zones among its groups in the same way. */
@@ -157,7 +167,8 @@ record Manifest(
   }
 
   private int sharedGroups() {
-    return groups.size() - splits.size() - sites.size() * siteGroups();
+    int roots = (int) groups.stream().filter(it -> splitOf(it.group()).isEmpty()).count();
+    return roots - sites.size() * siteGroups();
   }
 
   private int siteGroups() {

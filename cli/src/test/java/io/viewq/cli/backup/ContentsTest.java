@@ -3,16 +3,12 @@ package io.viewq.cli.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.viewq.cli.CommandException;
 import io.viewq.server.backup.Frozen;
 import io.viewq.server.config.PastSplit;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Group 0 is split into 2, and later into 4. In between, 2 is split into 3. */
 class ContentsTest {
@@ -25,7 +21,7 @@ class ContentsTest {
     List<Integer> splitsWhenFrozen = List.of(ofRoot, 0, ofChild, 2, 2);
 
     Contents contents =
-        Contents.copyOnce(
+        Contents.copyMade(
             List.of(0),
             group -> new Frozen(group, 1, 1, 1, 1, 0, splitsWhenFrozen.get(group)),
             ContentsTest::firstSplits);
@@ -37,29 +33,25 @@ class ContentsTest {
   }
 
   @Test
-  void aBackupWithAGapInItsNumbersIsTakenAgainAndNeverKept() throws Exception {
-    AtomicInteger splitsOfChild = new AtomicInteger();
-
-    assertThat(copyWith(splitsOfChild::incrementAndGet).groups())
-        .map(Frozen::group)
-        .containsExactly(0, 2, 3, 4);
-    assertThatThrownBy(() -> copyWith(() -> 1))
-        .hasMessageContaining("an earlier split has not ended");
-  }
-
-  @ExpectedToFail(
-      value = "a restored cluster's first map cannot have a gap in its groups' numbers",
-      withExceptions = CommandException.class)
-  @Test
   void aSplitThatIsStuckWhileALaterOneHasEndedPreventsNoBackup() throws Exception {
-    assertThat(copyWith(() -> 1).groups()).map(Frozen::group).contains(0, 2, 4);
+    Contents contents = copyWithoutGroup3(SPLITS);
+
+    assertThat(contents.groups()).map(Frozen::group).containsExactly(0, 2, 4);
+    assertThat(contents.splits()).isEqualTo(SPLITS);
   }
 
-  private static Contents copyWith(IntSupplier splitsOfChild) throws Exception {
+  @Test
+  void aBackupWithAGapThatNoSplitFillsIsNeverKept() {
+    assertThatThrownBy(() -> copyWithoutGroup3(List.of(split(0, 2), split(0, 4))))
+        .hasMessageContaining("no backup was written");
+  }
+
+  private static Contents copyWithoutGroup3(List<PastSplit> begun) throws Exception {
     return Contents.copy(
         List.of(0),
-        group -> new Frozen(group, 1, 1, 1, 1, 0, group == 2 ? splitsOfChild.getAsInt() : 2),
-        ContentsTest::firstSplits);
+        group -> new Frozen(group, 1, 1, 1, 1, 0, group == 2 ? 1 : 2),
+        ContentsTest::firstSplits,
+        () -> begun);
   }
 
   private static List<PastSplit> firstSplits(int count, int parent) {

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 public interface BackupSource {
   Instant takenAt();
 
+  /** For the child of a split that had not ended, it returns the parent. */
   Frozen frozen(int group);
 
   /** Checks a group's checksum, and hands over its chunks in order. */

@@ -73,7 +73,7 @@ public final class Restorer {
     backup.read(frozen.group(), chunk -> rows.write(chunk).join());
     rows.commit().join();
     Checkpoint seed = frozen.seed(backup.takenAt()).checkpointFor(map.replicasOf(group));
-    Revival.revive(store, seed, zones, cluster.keepFinished().toMillis());
+    Revival.revive(store, seed, zones, frozen.splits(), cluster.keepFinished().toMillis());
     return seed;
   }
 }
