@@ -34,13 +34,22 @@ Two faults were found by a model that mixed moves, halvings and new sites at ran
 A third showed after a restore, but needs none. When a zone moves and a site of its name is added later, the table names the child for it. The site's search and feed took that child without its ancestors.
 The search walks down from roots, so it could miss the zone, and the feed lacked its events from before the move. Both now begin at the zone's first group. Mending only the search's walk was the first idea, and would have left the feed wrong.
 
-A first map cannot have a gap in its numbers. So a backup that has a later group but not an earlier split's child is taken again, and fails after three tries. It lasts only while a split is stuck and a later one has ended.
-The alternatives were a placeholder group, which every rule about moves would have to pass over, and voiding all cursors at such a restore.
+A first map cannot have a gap in its numbers. At first a backup that had a later group, but not an earlier split's child, was taken again, and failed after three tries. So one dead node could stop the nightly backups.
+
+| option | verdict |
+|---|---|
+| A placeholder group | Every rule about moves would have to pass over it. |
+| Number the later groups anew | It voids all cursors. |
+| Decide splits in the order of their numbers | A split at a site that is cut off would hold up all other sites' moves. |
+| **List the split in the manifest, and let the restore finish it** | Chosen. The child is restored from the parent's file, and each side notes the split in its row and purges as usual. Running nodes do nothing new. |
+
+The first version took the splits that a group had made from its row. A group without sites or splits has no row, and then assumes the share that it was founded with, which already had the split.
+Its child served, but was missing from searches. The test caught that, and the count now comes from the manifest.
 
 ## Fault runs
 
 The audit puts a group's answers in the order of their positions, and parent and child use the same positions after a split. It now sorts exchanges by the group in which their zone *ends*:
-zones that end together have always been together. That gives up only the comparison of two zones from before they were parted.
+zones that end together have always been together. That gave up the comparison of two zones from before they were parted. `SplitAudit` has brought it back: a child's first view gives the position of its split, and all steps before that are checked in the order of both sides.
 
 | run | faults | exchanges | violations |
 |---|---|---|---|

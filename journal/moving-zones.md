@@ -9,11 +9,14 @@ This entry is about all that lies above the clone: the directory's steps, hiding
 
 | step | who | where |
 |---|---|---|
-| 1. Ask each node for its room, and refuse if one is short or silent | The command | `SplitRoom` |
+| 1. Ask each node for its room, and refuse if one is short or silent | The node that takes the change | `SplitProposer`, `SplitRoom` |
 | 2. Record the split, and reserve the child's number | The directory | `Splits`, `GroupSplit` |
 | 3. Decide, once the replicas have reported their copies | The directory | `Splits.advance` |
 | 4. Log the split, and fork at the end of that entry | The parent | `ZoneFollower`, `OwnedZones` |
 | 5. Mark the child as founded, and let both groups move again | The directory | `Moves` |
+
+At first only the commands took step 1, so a move by HTTP could begin a split that never fitted. The directory's links have no frame for a disk's room, and a new one would need a level. So the node asks the others over HTTP
+with the caller's token, as it does for the dashboard, and the commands' own check is gone.
 
 The first design could call a split off before step 3. The map lists groups by number, so that needs either holes in the list, which every reader must skip, or numbers that are used twice while a dead node
 still has a copy under one. A split now only goes forward. A dead replica would then hold it up for ever, since its seat cannot move either. So one that is being drained or replaced is not awaited, and `--force` awaits only a majority.
@@ -50,6 +53,14 @@ A zone's cursor names no group, and the child has the same events under the same
 | Each side gives only its own zones, and a child begins at the parent's place, as first planned | A node with an old map reads on in the parent, without the moved zones. The child then begins past their events, which are silently lost. |
 | **The parent keeps all events before the split, and the child begins after it** | Chosen. An old map only delays events. The parent's page says how many of its splits the reader has passed, and a child is begun only then, so each zone keeps its order. |
 
+That rule kept a site that was cut off from beginning its own feed at `now`, if a zone had come to it from a shared group. Such a parent will have no more of the site's events, but the cursor needs some place in it.
+
+| the cursor's place in a parent that does not answer | at a node whose map lacks the move |
+|---|---|
+| None | It counts as a new group, so its old events come after the child's newer ones. Not built. |
+| None, and a lower number that is missing means "passed over" | It cannot be told from a cursor that has outlived a restore. Not built. |
+| **One that no group has** | Chosen. The reader gets `events_expired`. A node with the present map never asks that group. |
+
 A search in ascending order of groups would list a zone twice if it moved between two pages. `SweepCursor` visits a group's children just after it, newest first, so a later child is already behind the cursor.
 One that is split off in the middle of the parent's listing goes on from where that stood. A node that is told of more children than its map has lists the parent in `unavailable_groups`.
 
@@ -72,6 +83,6 @@ On six real nodes in two sites, zones moved between the sites and back, and a gr
 
 ## Limits
 
-- `POST /v1/cluster/changes` does not check the disks. A copy that finds no room is given up and tried again, so such a split waits.
+- A disk can still fill up after the check. A copy that finds no room is given up and tried again, so such a split waits.
 - Bulk loads are paced by the site that a group's first ancestor had (`LargeCalls`). A zone that has come from a shared group is therefore still slowed when a neighbour in another site falls behind.
 - Until its purge has ended, a foreign zone's bulk operations count towards the group's limit.

@@ -49,6 +49,14 @@ Setting aside was chosen since it has an alert, never fills the disk, and needs 
 and the child's nodes have no reason to link to it; nor would it learn that the child lives, and so go. Holding the purge back would change what a logged entry does.
 The price is that an operator carries the copy to one of the child's nodes. That worked on six processes in two sites, with five disks lost and one old: all ten tasks came back. `ZoneMoveTest` follows the same steps.
 
+### One run of `viewq recover`
+
+A node starts a child only once its replica of the parent has passed the split, or its map shows that the child has served. So with two of three disks lost just at the split, the child had one replica, and the command
+recovered the parent and then said to start more nodes. All three were running. A child without data was left for a second run on purpose.
+
+Both kinds are now postponed. Once the parent serves, the command waits up to 30 s for the hand-over, and plans those children, with a table and a confirmation of their own. That round starts nothing empty, even with `--start-empty`,
+since the last copy may just have been set aside. Listing the child in the first table was the other way, but nobody can then say which log it will go on from. The closing advice now comes from a fresh survey.
+
 ## The pause
 
 All runs are `viewq bench --scenario zone-move --servers 3 --groups 2 --zones 4 --skew 2 --payload 40 --rate 7200 --devices 4000`, with the three nodes on one disk. The zone has 70% of the load and of `--backlog`.
@@ -69,7 +77,7 @@ To take the flush out of the pause, the child would have to start before its sto
 
 - A child went by its first ancestor's answer to a new site, and gave up zones that had tasks. `OwnerChecker` caught it within 60 seeds.
 - A child's sequencer can be ready before its first view is stable, since it inherits a founded view and a running clock. A trace showed that. It now reports the founding only after that view, because replicas stop forking then.
-- The backup of a lost child passed its scenarios, and still failed on real nodes, twice. `viewq recover` started the child empty in the same run as its parent, and now leaves it for a second.
+- The backup of a lost child passed its scenarios, and still failed on real nodes, twice. `viewq recover` started the child empty in the same run as its parent, and now leaves it for a later round.
   And a node that started with the new map asked whether to await the fork before its parent ran. In the scenario its map had been old.
 - `CatchUpChecker` took a voter that started its child late for a new incarnation, which must not lag once it is ready. Inherited incarnations now date from the split.
 - The scenarios strike each of three nodes, at each of nine steps, with a crash, a power cut, a wipe, an old disk, a blocked apply thread and an absence beyond the log. None failed, nor did 1,500 fresh seeds with splits, sites and levels.

@@ -1201,7 +1201,7 @@ paths:
         | `drain`, `undrain`, `remove` | `nodes: [NAME]` |
         | `replace` | `node`, `address` |
         | `rebalance`, `upgrade` | |
-        | `move_zones` | `zones: [NAME]`, `site?`. Unlike `viewq zone move`, it does not check the disks' room |
+        | `move_zones` | `zones: [NAME]`, `site?`. Refused if a disk lacks room for the copy or, without `force`, if a node that needs one is silent |
         | `split` | `group`; `earlier?`, how often it has been halved before; `salt?`, which picks the half. Likewise |
         | `revoke` | `tokens: [ID]` |
       requestBody:
