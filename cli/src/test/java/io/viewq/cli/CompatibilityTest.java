@@ -103,7 +103,7 @@ class CompatibilityTest {
     List<String> versions =
         Files.readAllLines(Path.of("../CHANGELOG.md")).stream()
             .filter(line -> line.startsWith("## "))
-            .map(line -> line.substring("## ".length()))
+            .map(line -> line.split(" ", -1)[1])
             .toList();
 
     assertThat(versions).doesNotHaveDuplicates();
