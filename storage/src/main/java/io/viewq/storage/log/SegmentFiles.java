@@ -25,6 +25,12 @@ final class SegmentFiles {
   /** Zeros are synced in steps, so that a commit never queues behind a whole segment of them. */
   private static final int FILL_STEP_BYTES = 1 << 20;
 
+  /**
+   * Linux caches a file in pieces as large as the writes that filled it, and each later sync goes
+   * through every block of a piece that it touches.
+   */
+  private static final int FILL_WRITE_BYTES = 64 << 10;
+
   private final Disk disk;
   private final int fullSizeBytes;
 
@@ -85,10 +91,13 @@ final class SegmentFiles {
   }
 
   private static void fillWithZeros(DiskFile file, int sizeBytes) throws IOException {
-    byte[] zeros = new byte[Math.min(sizeBytes, FILL_STEP_BYTES)];
+    byte[] zeros = new byte[Math.min(sizeBytes, FILL_WRITE_BYTES)];
     for (int offset = 0; offset < sizeBytes; offset += zeros.length) {
-      file.write(ByteBuffer.wrap(zeros, 0, Math.min(zeros.length, sizeBytes - offset)), offset);
-      file.sync();
+      int end = Math.min(offset + zeros.length, sizeBytes);
+      file.write(ByteBuffer.wrap(zeros, 0, end - offset), offset);
+      if (end % FILL_STEP_BYTES == 0 || end == sizeBytes) {
+        file.sync();
+      }
     }
   }
 
