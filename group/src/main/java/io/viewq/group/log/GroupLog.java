@@ -315,14 +315,20 @@ public final class GroupLog {
   public void sync() {
     if (unsynced) {
       unsynced = false;
-      long target = last();
-      long truncationsBefore = truncations;
-      journal.sync(
-          () -> {
-            if (truncations == truncationsBefore) {
-              synced = target;
-            }
-          });
+      journal.sync(new Sync());
+    }
+  }
+
+  // Not a lambda: under the node's compiler flags, making one is a call into the JVM.
+  private final class Sync implements Runnable {
+    private final long target = last();
+    private final long truncationsBefore = truncations;
+
+    @Override
+    public void run() {
+      if (truncations == truncationsBefore) {
+        synced = target;
+      }
     }
   }
 

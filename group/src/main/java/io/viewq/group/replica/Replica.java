@@ -41,9 +41,11 @@ import io.viewq.group.replica.Phase.Wedged;
 import io.viewq.group.sequencer.Sequencer;
 import io.viewq.group.transfer.SnapshotDonor;
 import io.viewq.group.transfer.SnapshotReceiver;
+import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +64,7 @@ public final class Replica implements Group {
 
   private final Local local;
   private final Application application;
+  private final Predicate<ByteBuffer> canTake;
   private final Outbox outbox;
   private final Barriers barriers;
   private final Consumer<Message.BarrierReply> ownBarrier;
@@ -94,6 +97,7 @@ public final class Replica implements Group {
       GroupConfig config, Environment environment, Application application, Checkpoint saved) {
     local = Local.recover(config, environment, saved);
     this.application = application;
+    canTake = application::canTake;
     crossCheck = new CrossCheck(local);
     outbox = new Outbox(local);
     barriers = new Barriers(local, application);
@@ -159,7 +163,7 @@ public final class Replica implements Group {
       case Message.NeedsSnapshot needs -> allegiance.onNeedsSnapshot(needs);
       case Message.BarrierReply reply -> barriers.onReply(reply);
       case Message.Attestation attestation -> crossCheck.onAttestation(from, attestation);
-      case Message.Submit submit when !submit.bundle().allMatch(application::canTake) -> {}
+      case Message.Submit submit when !submit.bundle().allMatch(canTake) -> {}
       case Message.Chunk chunk -> receiver.onChunk(chunk);
       case Message.ChunkRequest request when !receiver.isCommitting() ->
           donor.onRequest(from, request);

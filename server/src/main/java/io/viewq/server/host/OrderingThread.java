@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one thread that runs all of a node's replicas and its data links. Each pass drains the
@@ -180,9 +181,17 @@ final class OrderingThread {
   }
 
   private final class DataListener implements Peers.DataListener {
+    private @Nullable NodeId lastPeer;
+    private long lastPass;
+
     @Override
     public void received(NodeId from, int group, Message message) {
-      suspicions.noteData(from, clock.monotonicMillis());
+      // One read brings the messages of many groups.
+      if (!from.equals(lastPeer) || lastPass != loop.progress()) {
+        lastPeer = from;
+        lastPass = loop.progress();
+        suspicions.noteData(from, clock.monotonicMillis());
+      }
       ReplicaHost host = byGroup.get(group);
       // Without one, the group is new or moving, and one of the two nodes has yet to hear of it.
       if (host != null) {

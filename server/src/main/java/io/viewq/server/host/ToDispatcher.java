@@ -115,7 +115,7 @@ final class ToDispatcher implements Application {
   public void deliver(Delivery delivery) {
     gatheredBytes += delivery.sizeBytes();
     deliveredMillis = delivery.after().timeMillis();
-    strand.addEvent(() -> apply(delivery));
+    strand.addEvent(new Apply(delivery));
     boolean mayEndWait = hasWaitingClaims;
     if (delivery.local()
         || (hasJobs && isServing)
@@ -173,11 +173,20 @@ final class ToDispatcher implements Application {
     return ask(to -> to.restore(checkpoint));
   }
 
-  /** For the dispatcher's turns. */
-  private void apply(Delivery delivery) {
-    dispatcher.deliver(delivery);
-    if (dispatcher.hasJobs()) {
-      strand.putOffOtherEvents();
+  // Not a lambda: under the node's compiler flags, making one is a call into the JVM.
+  private final class Apply implements Runnable {
+    private final Delivery delivery;
+
+    Apply(Delivery delivery) {
+      this.delivery = delivery;
+    }
+
+    @Override
+    public void run() {
+      dispatcher.deliver(delivery);
+      if (dispatcher.hasJobs()) {
+        strand.putOffOtherEvents();
+      }
     }
   }
 

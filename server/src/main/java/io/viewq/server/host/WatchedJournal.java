@@ -8,6 +8,15 @@ import java.util.function.Consumer;
 
 /** A journal whose callbacks get its replica drained, and no other. */
 final class WatchedJournal extends ForwardingJournal {
+  // Not a lambda: under the node's compiler flags, making one is a call into the JVM.
+  private record ThenDrain(Runnable synced, Agenda.Item drain) implements Runnable {
+    @Override
+    public void run() {
+      synced.run();
+      drain.markDue();
+    }
+  }
+
   private final Agenda.Item drain;
 
   WatchedJournal(Journal journal, Agenda.Item drain) {
@@ -17,11 +26,7 @@ final class WatchedJournal extends ForwardingJournal {
 
   @Override
   public void sync(Runnable synced) {
-    super.sync(
-        () -> {
-          synced.run();
-          drain.markDue();
-        });
+    super.sync(new ThenDrain(synced, drain));
   }
 
   @Override

@@ -303,7 +303,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   /** Does all that can be done now: takes requests, sends replies, and closes if it is time. */
   final void proceed() {
     hasNewReplies = false;
-    guarded(Connection::advance);
+    guarded(Connection::advance, this);
   }
 
   private void advance() {
@@ -570,15 +570,15 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
 
   /** Runs a step unless the connection is closed. Its failure must not touch other connections. */
   private void guarded(Runnable step) {
-    guarded(_ -> step.run());
+    guarded(Runnable::run, step);
   }
 
-  private void guarded(Consumer<Connection> step) {
+  private <T> void guarded(Consumer<T> step, T subject) {
     if (closed) {
       return;
     }
     try {
-      step.accept(this);
+      step.accept(subject);
     } catch (RuntimeException | Error e) {
       fail(e);
     }

@@ -60,6 +60,9 @@ public final class HttpApi {
   private final PagesUnderWay reads = new PagesUnderWay();
   private final PagesUnderWay actions = new PagesUnderWay();
 
+  /** Nearly all clients name a node alike, and matching is slow. */
+  private volatile String lastValidHost = "";
+
   /** {@code backupPatience} is how long one request of a backup may take. */
   public HttpApi(
       InetSocketAddress address,
@@ -138,17 +141,21 @@ public final class HttpApi {
   }
 
   /** A proxy might go by another {@code Host} than the guard does (RFC 9112, 3.2). */
-  private static void checkHost(HttpRequest request) throws InvalidRequestException {
+  private void checkHost(HttpRequest request) throws InvalidRequestException {
     List<String> named = request.headers().getAll(HttpHeaderNames.HOST);
     int hosts = named.size();
     if (hosts > 1 || (hosts == 0 && !request.protocolVersion().equals(HttpVersion.HTTP_1_0))) {
       throw InvalidRequestException.invalid(
           "The request has %d Host headers. Send exactly one.".formatted(hosts));
     }
-    if (hosts == 1 && !HOST.matcher(named.getFirst()).matches()) {
+    if (hosts == 0 || named.getFirst().equals(lastValidHost)) {
+      return;
+    }
+    if (!HOST.matcher(named.getFirst()).matches()) {
       throw InvalidRequestException.invalid(
           "The Host header is not valid. Send only a name or an IP, and perhaps a port.");
     }
+    lastValidHost = named.getFirst();
   }
 
   private static boolean isCompressed(Received received) {

@@ -27,6 +27,7 @@ import io.viewq.server.security.Gate;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP connection. It serves one request at a time, so pipelined ones keep their order. */
@@ -44,6 +45,8 @@ public final class HttpConnection extends Connection {
 
   private final Backend backend;
   private final HttpApi api;
+  private final Runnable inviteBody;
+  private final IntPredicate isWanted;
 
   /** Null between requests. */
   private @Nullable RequestReader reader;
@@ -82,6 +85,8 @@ public final class HttpConnection extends Connection {
     this.tokenChecks = tokenChecks;
     this.backend = backend;
     this.api = api;
+    this.inviteBody = () -> output(CONTINUE.length).writeBytes(CONTINUE);
+    this.isWanted = backend::mayAdmit;
   }
 
   /** Returns all that a client without TLS gets from a port that has it. */
@@ -107,7 +112,7 @@ public final class HttpConnection extends Connection {
       if (start < 0) {
         return false;
       }
-      reader = newReader();
+      reader = new RequestReader(inviteBody, isWanted);
     }
     if (reader.heldBytes() == 0) { // The first line stays in the input until it is whole.
       isHead =
@@ -177,10 +182,6 @@ public final class HttpConnection extends Connection {
     reader = null;
     awaitingCheck = null;
     current = null;
-  }
-
-  private RequestReader newReader() {
-    return new RequestReader(() -> output(CONTINUE.length).writeBytes(CONTINUE), backend::mayAdmit);
   }
 
   private void serve(Received received) {
