@@ -6,6 +6,7 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Properties;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -231,7 +232,11 @@ final class RocksTuning implements AutoCloseable {
    * in level 0 unless {@link BlobStart} says otherwise, and filters spare look-ups its many files.
    */
   private ColumnFamilyOptions withLastingBlobs(CompressionType compression) {
-    return withBlobs(withFilters(blocks(4)), compression)
+    ColumnFamilyOptions base =
+        compression == CompressionType.ZSTD_COMPRESSION
+            ? atCompressionLevelOne()
+            : new ColumnFamilyOptions();
+    return withBlobs(withFilters(base, blocks(4)), compression)
         .setMinBlobSize(MIN_BLOB_BYTES)
         .setBlobFileStartingLevel(1)
         // Were they alike, RocksDB could move level 0's files down as they are, values and all.
@@ -242,13 +247,14 @@ final class RocksTuning implements AutoCloseable {
 
   /** For tables in which many look-ups miss. */
   private ColumnFamilyOptions filtered(BlockBasedTableConfig blocks) {
-    return withFilters(blocks)
+    return withFilters(new ColumnFamilyOptions(), blocks)
         .setMemtableWholeKeyFiltering(true)
         .setMemtablePrefixBloomSizeRatio(MEMTABLE_BLOOM_RATIO);
   }
 
-  private ColumnFamilyOptions withFilters(BlockBasedTableConfig blocks) {
+  private ColumnFamilyOptions withFilters(ColumnFamilyOptions base, BlockBasedTableConfig blocks) {
     return family(
+            base,
             blocks
                 .setFilterPolicy(own(new BloomFilter(BLOOM_BITS_PER_KEY)))
                 .setPartitionFilters(true))
@@ -256,8 +262,23 @@ final class RocksTuning implements AutoCloseable {
         .setLevel0StopWritesTrigger(FILES_THAT_SLOW_WRITES + FILES_THAT_SLOW_WRITES / 2);
   }
 
+  /**
+   * Zstandard's default level, 3, is slower and shrinks ids no further. Other tables must not have
+   * this, since at any positive level LZ4 takes its slow method.
+   */
+  private static ColumnFamilyOptions atCompressionLevelOne() {
+    Properties levels = new Properties();
+    levels.setProperty("compression_opts", "{level=1}");
+    levels.setProperty("blob_compression_opts", "{level=1}"); // The Java binding has no setter.
+    return ColumnFamilyOptions.getColumnFamilyOptionsFromProps(levels);
+  }
+
   private ColumnFamilyOptions family(BlockBasedTableConfig blocks) {
-    return own(new ColumnFamilyOptions())
+    return family(new ColumnFamilyOptions(), blocks);
+  }
+
+  private ColumnFamilyOptions family(ColumnFamilyOptions base, BlockBasedTableConfig blocks) {
+    return own(base)
         .setTableFormatConfig(blocks)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         .setWriteBufferSize(Math.min(memoryBytes / 2 / FLUSHES, FILES_PER_MEMTABLE * fileBytes))
