@@ -205,7 +205,15 @@ final class Database implements AutoCloseable {
 
   /** Applies what the writer adds, waiting for as long as the disk is full. */
   void write(Consumer<AtomicWrite> writer) {
-    try (WriteBatch batch = new WriteBatch()) {
+    write(/* expectedBytes= */ 0, writer);
+  }
+
+  /**
+   * The same for a large write, whose batch would otherwise be copied each time that it doubled.
+   */
+  void write(long expectedBytes, Consumer<AtomicWrite> writer) {
+    int roomBytes = Math.clamp(expectedBytes + expectedBytes / 16, 0, Integer.MAX_VALUE);
+    try (WriteBatch batch = new WriteBatch(roomBytes)) {
       AtomicWrite write = new AtomicWrite(this, batch);
       writer.accept(write);
       outwaitFullDisk(() -> rocks.write(writeOptions, batch));

@@ -114,6 +114,7 @@ final class Mirrors {
           due.values().removeIf(fork -> fork.first.position() != next.checkpoint().position());
           due.keySet().forEach(this::copyTheRest);
           database.write(
+              write.sizeBytes(),
               batch -> {
                 write.addTo(batch, next.space());
                 Catalog.putHead(batch, next);

@@ -6,7 +6,6 @@ import io.viewq.dispatch.store.PackedRows;
 import io.viewq.dispatch.store.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -121,7 +120,7 @@ final class PendingWrite implements Changes {
     switch (step) {
       case Rows(Map<Key, Row> byKey) ->
           byKey.values().stream()
-              .sorted(Comparator.comparing(Row::key))
+              .sorted((one, other) -> one.key().compareTo(other.key()))
               .forEachOrdered(
                   row -> add(batch, table, space.qualify(row.key().bytes()), row.value()));
       case Packed(PackedRows rows) ->
