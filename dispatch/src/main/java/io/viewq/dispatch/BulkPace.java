@@ -1,5 +1,6 @@
 package io.viewq.dispatch;
 
+import io.viewq.dispatch.store.Store;
 import io.viewq.group.MemoryPool;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -20,6 +21,9 @@ public final class BulkPace {
   /** A follower that waits for no entry may hear this late that one is stable, queue or not. */
   static final long NOTICE_MILLIS = 10;
 
+  /** The node's groups share one database, and asking whether it is behind takes its main lock. */
+  private static final long STORE_CHECK_MILLIS = 10;
+
   /** The room of a delivered batch, which is kept from the next. */
   private record Pause(int work, boolean isShared, long endMillis) {}
 
@@ -32,6 +36,7 @@ public final class BulkPace {
   private volatile long behindUntilMillis = Long.MIN_VALUE;
   private volatile boolean isNeighbourBehind;
   private volatile boolean isOtherSiteBehind;
+  private volatile long nextStoreCheckMillis = Long.MIN_VALUE;
 
   /** Whether this node asks its neighbours to pause. */
   public boolean isBehind(long nowMillis) {
@@ -49,7 +54,15 @@ public final class BulkPace {
   }
 
   /** Notes that a replica here has come to a large entry, that long after it was ordered. */
-  synchronized void noteLag(long lagMillis, boolean isStoreBehind, long nowMillis) {
+  void noteLag(long lagMillis, Store store, long nowMillis) {
+    boolean isCheckDue = nowMillis >= nextStoreCheckMillis;
+    if (isCheckDue) {
+      nextStoreCheckMillis = nowMillis + STORE_CHECK_MILLIS;
+    }
+    pauseFor(lagMillis, isCheckDue && store.isBehind(), nowMillis);
+  }
+
+  private synchronized void pauseFor(long lagMillis, boolean isStoreBehind, long nowMillis) {
     long excessMillis =
         lagMillis - NOTICE_MILLIS - target.millisWith(Math.max(0, lagMillis), nowMillis);
     long pauseMillis =

@@ -292,9 +292,8 @@ public final class Dispatcher implements Application {
     advanceTo(delivery.after());
     if (isLarge(delivery) && standing.isServing()) {
       long lagMillis = standing.groupMillis() - delivery.after().timeMillis();
-      bulkPace.noteLag(lagMillis, store.isBehind(), clock.monotonicMillis());
+      bulkPace.noteLag(lagMillis, store, clock.monotonicMillis());
     }
-    service.beginEntry();
     long unwrittenBefore = state.unwrittenTaskBytes();
     List<ByteBuffer> messages = delivery.messages();
     boolean hasDeferred = false;

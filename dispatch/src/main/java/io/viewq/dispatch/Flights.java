@@ -82,13 +82,13 @@ final class Flights {
     this.onLost = onLost;
   }
 
-  void send(LogMessage.Kind kind, Call call, Terms terms) {
-    call.markMulticast(clock.monotonicMillis());
+  void send(LogMessage.Kind kind, Call call, Terms terms, long nowMillis) {
+    call.markMulticast(nowMillis);
     Copy copy = call.request().hasWrite() ? copyOf(kind, call) : null;
     Flight flight =
         new Flight(
             sentTag + 1,
-            clock.monotonicMillis(),
+            nowMillis,
             call.isBatch() ? 0 : call.work(), // The node's BulkPace bounds batches.
             disk.reservationFor(call.request()),
             copy,
@@ -169,7 +169,7 @@ final class Flights {
    * Ends the flight of a delivered message, and returns its calls, the sender first. There are none
    * for a timer, or for a message that crossed a snapshot's installation and was taken for lost.
    */
-  List<Call> land(long tag) {
+  List<Call> land(long tag, long nowMillis) {
     loseUpTo(tag - 1, onLost);
     endedTag = Math.max(endedTag, tag);
     if (!hasFlightUpTo(tag)) {
@@ -177,7 +177,6 @@ final class Flights {
     }
     Flight flight = inOrder.getFirst();
     if (tag > resumedTag && flight.work() > 0) {
-      long nowMillis = clock.monotonicMillis();
       window.observe(flight.work(), nowMillis - flight.sentMillis(), nowMillis);
     }
     return removeFirst();

@@ -190,12 +190,9 @@ final class Service {
 
   void beforeAdvancingTo(Checkpoint next) {
     timekeeper.beforeAdvancingTo(next);
-    isOrderSlow = standing.groupMillis() - next.timeMillis() > SLOW_ORDER_MILLIS;
-  }
-
-  void beginEntry() {
     lookupBytes = 0;
     entryBeganMillis = clock.monotonicMillis();
+    isOrderSlow = standing.groupMillisAt(entryBeganMillis) - next.timeMillis() > SLOW_ORDER_MILLIS;
   }
 
   /** Takes whether any of the entry's operations was deferred, and whether it ran timers. */
@@ -233,13 +230,14 @@ final class Service {
     if (outcome instanceof Outcome.RequeuesUsedUp) {
       timekeeper.noteRequeuesUsedUp();
     }
-    List<Call> calls = flights.land(tag);
+    long nowMillis = clock.monotonicMillis();
+    List<Call> calls = flights.land(tag, nowMillis);
     if (calls.isEmpty()) {
       return;
     }
     for (Call call : calls) {
       call.markDelivered();
-      largeCalls.delivered(call, clock.monotonicMillis());
+      largeCalls.delivered(call, nowMillis);
       pipelines.land(call);
     }
     if (outcome instanceof Outcome.Deferred) {
@@ -266,7 +264,7 @@ final class Service {
     // A reply can take megabytes to build, and one delivery can call for thousands. So none is
     // built for a caller that has left, whose time is up, or to whom it could not be sent.
     Call first = calls.getFirst();
-    if (first.isOverdue(clock.monotonicMillis()) || lacksRoomForAnswer(first)) {
+    if (first.isOverdue(nowMillis) || lacksRoomForAnswer(first)) {
       first.answerUndecided();
     }
     Reply reply = calls.size() == 1 && first.isAbandoned() ? null : outcome.reply();
@@ -597,14 +595,15 @@ final class Service {
 
   private void multicast(Kind kind, Call call) {
     long nowMillis = clock.monotonicMillis();
-    long offsetMillis = state.elapsedAt(groupMillis()) - nowMillis;
+    long offsetMillis = state.elapsedAt(groupMillisAt(nowMillis)) - nowMillis;
     long askedMillis = Math.max(0, call.askedMillis() + offsetMillis);
     long expiresMillis = Math.max(0, call.expiryMillis(nowMillis) + offsetMillis);
     flights.send(
         kind,
         call,
         new Terms(
-            askedMillis, expiresMillis, pipelines.send(call), timekeeper.wallOffsetIfNeeded()));
+            askedMillis, expiresMillis, pipelines.send(call), timekeeper.wallOffsetIfNeeded()),
+        nowMillis);
   }
 
   /**
@@ -724,6 +723,10 @@ final class Service {
   }
 
   private long groupMillis() {
-    return Math.max(state.checkpoint().timeMillis(), standing.groupMillis());
+    return groupMillisAt(clock.monotonicMillis());
+  }
+
+  private long groupMillisAt(long nowMillis) {
+    return Math.max(state.checkpoint().timeMillis(), standing.groupMillisAt(nowMillis));
   }
 }

@@ -64,7 +64,12 @@ final class Standing {
 
   /** Estimates group time, which an idle group's last delivery can trail by any amount. */
   long groupMillis() {
-    return clock.monotonicMillis() + clockOffsetMillis;
+    return groupMillisAt(clock.monotonicMillis());
+  }
+
+  /** The same for a time that the caller has, since reading the clock stalls the processor. */
+  long groupMillisAt(long monotonicMillis) {
+    return monotonicMillis + clockOffsetMillis;
   }
 
   private void noteService() {
