@@ -107,6 +107,8 @@ set_lasting_options() {
     -XX:-ZUncommit -XX:+PerfDisableSharedMem -XX:+ExitOnOutOfMemoryError)
   # This is for the compiled code. The node itself asks for the heap's huge pages.
   node_tuning+=(-XX:+UseTransparentHugePages)
+  # With no branch left out, the usual inlining keeps a core compiling for the first half minute.
+  node_tuning+=(-XX:FreqInlineSize=150 -XX:InlineSmallCode=1500)
 }
 
 # nproc knows of taskset, but not of a container's quota.
