@@ -69,12 +69,14 @@ When you add an entry, list it here.
 - [Reading clients in rounds](read-rounds.md)
 - [The CPU of a request outside the state machine](request-path.md)
 - [The apply path](apply-path.md)
+- [Why saturation got slower than in 0.2.0](saturation.md)
 - [Carrying busy rows across checkpoints](carried-rows.md)
 - [Writing back in slices](write-back-in-slices.md)
 - [Reading ahead of the apply thread](reading-ahead.md)
 - [One heap for all groups](memory.md)
 - [The garbage collector](garbage-collector.md)
 - [A heap that follows the live data](heap-follows-live-data.md)
+- [Huge pages for ZGC's heap](huge-pages.md)
 - [What an idle node costs](idle-cost.md)
 - [Overload](overload.md)
 - [Stampedes](stampedes.md)

@@ -30,3 +30,17 @@ Followers were always that far behind, since they let deliveries gather up to 16
 | Pace jobs by the followers' lag, like batches | One node that stays behind would hold a recall to four entries a second. Not built. |
 
 The three were not timed apart. `WorkerThreadsTest` and `RunningOperationsTest` test the short turn and the rest. That the host asks for such turns shows only in the benchmark.
+
+## What is left
+
+At full load the longest claim then took 67 to 365 ms, and claims' p99 during a recall 32 to 117 ms. Both were worst in the first trial.
+Another trace of `--scenario steps` had three nodes on 12 busy cores, 10,000 operations a second, [huge pages](huge-pages.md) and [less inlining](saturation.md). The longest claims of its six jobs took 46 to 101 ms.
+
+| of 3,494 entries during jobs | ms |
+|---|---|
+| Median, p90 and p99 | 12; 23; 41 |
+| The longest, which had no timer message, and so probably the command's own 1,024 steps | 103 |
+| The longest write-back within one of the 40 slowest | 25 |
+
+So the entries themselves are what a claim waits for, and it can wait for two or three. The command's 1,024 steps are part of the log's meaning, and changing them needs a new version of it.
+A timer message does carry its own limit, so the sequencer could ask for fewer steps while entries are slow. That was not built: it leaves the longest entry as it is, and more round trips would threaten a recall's 2 s.
