@@ -216,6 +216,8 @@ def rehearse(chain: Chain, options: argparse.Namespace) -> None:
     chain.start(OFFICE, "before", MACHINES, "views", chain.cluster).wait()
     lines = chain.ask(MACHINES, "victims", chain.cluster).splitlines()
     victims = dict(line.split(maxsplit=1) for line in lines)
+    if time.time() > start:
+        print(f"LATE: the windows begin {time.time() - start:.0f} s late; raise --lead.")
     for number, window in enumerate(options.windows):
         time.sleep(max(0, start + number * options.period - time.time()))
         begin(window, chain, victims)

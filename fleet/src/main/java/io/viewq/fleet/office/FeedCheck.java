@@ -12,8 +12,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Follows the events of the zones with one prefix, and checks that each comes once. */
@@ -49,12 +51,21 @@ public final class FeedCheck {
         readPage(ledger, WAIT);
       }
       ledger.endAt(snapshots());
-      EventReader.Page page;
-      do {
-        page = readPage(ledger, Duration.ZERO);
-      } while (page.more() || !page.unavailableGroups().isEmpty());
+      Set<Integer> unread = new HashSet<>(readToPresent(ledger));
+      while (!unread.isEmpty()) {
+        unread.retainAll(readToPresent(ledger));
+      }
       return new Result(ledger.checked(), oldestMillis, ledger.complaints());
     }
+  }
+
+  /** Returns the groups that could not answer. Among hundreds, there may always be one. */
+  private List<Integer> readToPresent(FeedLedger ledger) throws IOException, InterruptedException {
+    EventReader.Page page;
+    do {
+      page = readPage(ledger, Duration.ZERO);
+    } while (page.more());
+    return page.unavailableGroups();
   }
 
   private EventReader.Page readPage(FeedLedger ledger, Duration wait)
