@@ -54,6 +54,7 @@ class Chain:
         self.servers = [host for site in range(1, sites + 1) for host in servers_of(site)]
         self.loaders = [f"10.{site}.0.9" for site in range(1, sites + 1)][-loaded:]
         self._machines = {it: self._add(it) for it in [OFFICE, *self.servers, *self.loaders]}
+        self.move: subprocess.Popen[bytes] | None = None
         self._nodes: dict[str, subprocess.Popen[bytes]] = {}
 
     def found(self, options: list[str]) -> None:
@@ -152,7 +153,7 @@ def begin(window: str, chain: Chain, victims: dict[str, str]) -> None:
         case "move":
             mark()
             move = ["zone", "move", f"{name_of(site)}-big-1", "--cluster", chain.cluster]
-            chain.start(OFFICE, "move.txt", VIEWQ, *move)
+            chain.move = chain.start(OFFICE, "move.txt", VIEWQ, *move)
         case "back":
             mark()
             chain.uplinks.drops = lambda _source, _target: False
@@ -221,6 +222,9 @@ def rehearse(chain: Chain, options: argparse.Namespace) -> None:
     for number, window in enumerate(options.windows):
         time.sleep(max(0, start + number * options.period - time.time()))
         begin(window, chain, victims)
+    time.sleep(max(0, start + length - time.time()))
+    if chain.move and chain.move.poll() != 0:
+        sys.exit(f"The move failed, or outlasted the windows; see {chain.results / OFFICE}.")
     for process in benches:
         process.wait()
     chain.start(OFFICE, "after", MACHINES, "views", chain.cluster).wait()

@@ -98,6 +98,7 @@ When you add an entry, list it here.
 - [Guards against operators' mistakes](operators-mistakes.md)
 - [Old files counted as permission to begin](old-files-found-nothing.md)
 - [Sites](sites.md)
+- [Measuring a chain of sites, and judging a node's pace within its site](the-chain.md)
 - [Adding a site to a running cluster](adding-a-site.md)
 - [Backups and fault runs around a split](backups-around-a-split.md)
 - [Rolling upgrades](rolling-upgrades.md)

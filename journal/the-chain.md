@@ -1,0 +1,64 @@
+# Measuring a chain of sites
+
+**The question for many machines.** Does a chain keep one warehouse's waits? That is 42 sites of three servers, 20 to 90 ms apart, with 150,000 devices and 180,000 operations a second.
+A server is cut off, then the directory's sequencer, then a site. No wait may pass 500 ms, no group may be taken over away from the fault, and head office must read every event once.
+One machine cannot answer this: 126 nodes took 14 cores while they started, before any load.
+
+## The tools
+
+Each site's fleet is an ordinary `viewq bench --scenario external` that is told of its own site's nodes. Only head office, the summary and the rehearsal are new.
+
+**Was every event read once?** The fleets' ledgers are on 49 other machines, and the run makes tens of millions of events. None of the rejected options was built.
+
+| option | verdict |
+|---|---|
+| Send the ledgers to head office | Gigabytes, and a new file format |
+| Read each feed at its site too, and compare digests | An event that both readers miss passes |
+| Read from the oldest event, and compare with the final counts | The backlog alone is 300 million events |
+| Compare with the counts while the fleets rest | The machines would have to agree on two pauses |
+| Compare with the counts between two positions of each zone | Chosen |
+
+A read of a zone's queues carries its position, and so does each event. So head office reads the counts twice under load, and the events between must add up to the difference:
+tasks enqueued, completed, cancelled and held. The fleets check those same counts against their own ledgers. Repeats are found exactly, since a zone's events are in order.
+The check misses a lost `updated`, and a claim that is lost together with its requeue. `FeedLedgerTest` drops each of eight events in turn, and lets a repeat stand in for a lost one.
+
+**One feed or 42?** A page has at most 10,000 events, and waits for the farthest group. At 90 ms that bounds one reader at 110,000 events a second, before its own way to its node.
+That is arithmetic, and was not measured. The chain makes more, so `head-office` reads each site by its prefix. `head-office-one-feed` keeps the single cursor for smaller runs.
+
+**Head office's tasks** go to queues that no device claims, since a fleet takes an unknown task for a wrong answer. So they load the links and the groups, but the devices still enqueue most tasks.
+
+**Takeovers away from the fault.** The judge used to fail on any new view in a group with no replica on a victim. Placing by load now makes such views, and a site that is cut off is a victim whose own groups must not change.
+So the judge reads each view's cause, and a fault is a *side* of a partition. It excuses a group only if it parts its replicas, and a takeover only if it had the sequencer.
+That is stricter for groups that lost a follower, and it found the fault below at once.
+
+**Round trips** are TCP connections to a node's port, which its kernel answers. Not every machine has `ping`.
+
+**The rehearsal** gives each machine a network namespace, and runs the very steps of `scripts/machines`. A scenario inside `viewq bench` would have been one command, but there all clients
+share one address, so a site could not be cut off together with its devices and apart from head office.
+
+## Paces were compared across sites
+
+The first rehearsal had four sites and 700 devices. Its longest wait was 126 ms, but three of its seven takeovers were in shared groups whose sequencer was healthy.
+
+A peer is slow if it answers much later than all others, unless another is as late. A node with two near peers and two far ones had each far one excuse the other.
+When one was cut off, the other became "slow" after 2 s. The node that came back had no sequencer either, so the two made a majority, and deposed a healthy one.
+
+Reading that rule showed the worse half: a far peer also excused a slow node of the same site. In the simulator, with sites 60 ms apart, a sequencer that was 40 ms from its own followers kept its role.
+Without sites it loses that in about 2 s.
+
+The detector is now told which peers are at other sites. A peer of its own site is compared with that site only, and only that site's word makes the node take itself for slow.
+A peer elsewhere is slow only if it also reports that it is far from its own neighbours. Clusters without sites are judged as before. `SitePaceScenariosTest` has both halves, and both failed before.
+
+The detector could have guessed the sites from round trips, with no word from the map. But then the rule would have changed for clusters without sites too, and a starved node may well report near neighbours.
+**The cost:** a shared group keeps a sequencer whose whole site has merely become more distant.
+
+## All 42 sites on one machine
+
+126 nodes with heaps of 128 MiB took 21 GB, on a machine that other work kept at a load of 300 to 490.
+
+The first try had not been founded after three minutes. The sockets showed every node dialling strangers, which looked like a mesh of all with all. It was not:
+a node that finds no directory tries one random other a second. The rehearsal's packet router was starved, so handshakes timed out and the directory's replicas kept suspecting each other.
+
+With the nodes at a lower priority than the router, and two shared groups instead of eight, all 338 groups were founded. The map, `status`, tokens, a cursor over all groups and head office's enqueues worked,
+and all 43,245 answers to 149 devices were right. The waits of 2 s and 633 stray takeovers are those of starved nodes.
+The one feed did not finish within two minutes, so **events were not checked at that size**. The reader then waited for a page that lacked no group, which may never have come. It now needs each group only once.
