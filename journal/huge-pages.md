@@ -30,11 +30,13 @@ The two were not timed apart. Both tables are from a busy Xeon, with one run eac
 | Huge pages | 12.47 | 19.1 |
 
 In one cluster under the warehouse load at 12,000 a second, two nodes had huge pages turned off with `prctl`. The others had over 99% of their heaps in them.
-The nodes' shares of the clients differ, so this only shows that the gain is about as large there.
+The nodes' shares of the clients differ, so this only suggests a gain.
 
 | cores | all threads | apply | ordering | client |
 |---|---|---|---|---|
 | Small pages | 1.36; 1.35 | 0.39; 0.38 | 0.39; 0.39 | 0.29; 0.29 |
 | Huge pages | 1.44; 1.12; 1.14 | 0.40; 0.31; 0.30 | 0.37; 0.35; 0.34 | 0.40; 0.19; 0.19 |
+
+On a quiet EPYC at saturation, this and four smaller changes [together](saturation.md#all-together) saved only 4% of the CPU, and raised no throughput.
 
 Not measured: a machine whose memory is so fragmented that the kernel must compact it for each page, and ARM.

@@ -3,7 +3,7 @@
 ## The problem
 
 `./viewq bench --warmup 22s --duration 6s` gave 274,000 to 290,000 operations a second, and 0.2.0 gave 309,000 to 349,000. The aim was 1.5 times 0.2.0's.
-Both keep about 21 cores busy, at 78 and 64 CPU-µs an operation. So throughput follows the cost of an operation, and nothing points to a window or the generator.
+Both keep about 21 cores busy, at 78 and 64 CPU-µs an operation. So I took the cost of an operation for the limit. [The result](#all-together) does not confirm that.
 
 ## Where the CPU goes
 
@@ -15,7 +15,7 @@ One profile of each, on a Xeon that was busy with other work, and busier for the
 | Collector | 0.02 | 0.14 | [A heap of 1 GiB](heap-follows-live-data.md) instead of nearly 4 |
 | Flushes, compactions and the store's writers | 0.10 | 0.24 | Zstandard is a third of it. Until flushes have been large for a while, events and finished tasks are compressed twice |
 
-The apply threads have the same shape in both, but for events, which take 6% of them. No method has over 6%. So the loss is the price of events and of a node with under half the memory, and it is spread over four kinds of thread.
+The apply threads have the same shape in both, but for events, which take 6% of them. No method has over 6%. So the added CPU is the price of events and of a node with under half the memory, and it is spread over four kinds of thread.
 
 ## What was kept
 
@@ -28,6 +28,20 @@ A follower in `scripts/bench-apply`, each pair at the same time, once. The secon
 | A write's batch has its size from the start | The writers took 0.85 µs instead of 0.93, and 0.26 instead of 0.34 in the plain shape. |
 | `FreqInlineSize=150`, `InlineSmallCode=1500` | The optimising compiler took 7.1 s instead of 13.8 in the plain shape, and 10.9 instead of 15.2 in the warehouse's, in runs a minute apart. Applying took about 1% longer, and allocates 4% more. |
 | The store is asked every 10 ms whether it is behind, and an operation reads the clock twice on its way out and back instead of seven times | Not timed. Each was 1.1% of the apply threads' samples. |
+
+## All together
+
+The command above, on 32 cores of an AMD EPYC that ran nothing else, twice each in turn. The nodes had their huge pages.
+
+| | operations a second | CPU-µs an operation | CPU-seconds that the host stole |
+|---|---|---|---|
+| Before (5d61b669) | 269,000; 261,000 | 80.5; 84.0 | 12; 18 |
+| After | 264,000; 261,000 | 78.4; 78.9 | 27; 30 |
+
+**An operation costs 4% less, and throughput has not risen. The regression stays.** The host stole twice as much from the newer build, which may hide a small gain.
+But servers and driver use only 25 of the 32 cores, so something beside CPU may also set the rate. That was not found. The next step is to time where a request waits, in both releases, on a quiet machine.
+
+The same pair under the warehouse load was spoiled by a noisy host. A bulk load's rate was not compared.
 
 ## What was not
 
@@ -48,5 +62,5 @@ In both, the group's turns fill nearly a core on every replica. In the newer, th
 
 ## Why 1.5 times is out of reach
 
-It needs 43 µs an operation, which is what remains of the 78 if applying costs almost nothing. Five replicas each follow a dozen chains of objects for an operation, and no single chain is worth more than a few percent.
+On the same 21 cores it needs 43 µs an operation, which is what remains of the 78 if applying costs almost nothing. Five replicas each follow a dozen chains of objects for an operation, and no single chain is worth more than a few percent.
 The design that would do it is still [sessions and tasks in flat arrays](apply-path.md#what-is-left-now). One queue also needs its replies built on other threads.
