@@ -122,7 +122,8 @@ final class StatusReporter {
     if (!view.members().contains(local.self())) {
       return "a view that includes it";
     }
-    if (!deliverer.delivered().view().map(View::founded).orElse(false)) {
+    View delivered = deliverer.delivered().view().orElse(null);
+    if (delivered == null || !delivered.founded()) {
       return "every replica to take part in founding the group";
     }
     return local.groupClock().hasServedLately() ? null : "a majority to acknowledge the sequencer";

@@ -82,7 +82,7 @@ final class Steward {
     // After a pause, this may run before the timers that give proposals up.
     long oldestMillis = clock.monotonicMillis() - PATIENCE_MILLIS;
     waiting.removeIf(each -> each.verdict().isDone() || each.takenMillis() < oldestMillis);
-    if (isOffering(map)) {
+    if (waiting.isEmpty() || isOffering(map)) {
       return;
     }
     List<Waiting> open =

@@ -74,7 +74,7 @@ public final class Host {
         new DetectorThread(node, ordering, stallWatches(node.storage(), node.log()), applying);
     checkup = new Checkup(loop, node.storage(), node.clock(), detector::lastStuckMillis);
     mover = new Mover(node, ordering, detector, tenants);
-    loop.every(Mover.PERIOD_MILLIS, mover::check);
+    loop.every(Mover.PERIOD_MILLIS, mover::tick);
     loop.every(DIRECTORY_SAVE_MILLIS, () -> tenants.directory().ifPresent(HostedDirectory::save));
     checkpointer = new Checkpointer(node, loop, groups);
     QuickTimers timers = ordering.timers();

@@ -27,8 +27,11 @@ import org.slf4j.LoggerFactory;
 final class Mover {
   private static final Logger LOG = LoggerFactory.getLogger(Mover.class);
 
-  /** How often the host calls {@link #check}. */
+  /** How often the host calls {@link #tick}. */
   static final int PERIOD_MILLIS = 200;
+
+  /** A resting node checks at one of so many ticks. A new map is still followed at once. */
+  private static final int RESTING_TICKS = 3;
 
   /** A link outlasts its use by this much, so that the other end has stopped needing it too. */
   private static final int PARTING_MILLIS = 3_000;
@@ -43,6 +46,7 @@ final class Mover {
   private final Map<NodeId, Long> lastNeededMillis = new TreeMap<>();
   private final ArrivalWatch arrivals;
   private Topology map;
+  private long ticks;
   private volatile Optional<String> arrivalObstacle = Optional.empty();
   private List<Integer> assigned = List.of();
   private Set<NodeId> needed = Set.of();
@@ -80,7 +84,13 @@ final class Mover {
     check();
   }
 
-  void check() {
+  void tick() {
+    if (++ticks % RESTING_TICKS == 0 || !ordering.isResting()) {
+      check();
+    }
+  }
+
+  private void check() {
     start(this::seatsThisNode);
     if (mayTakeArrivals()) {
       start(_ -> true);

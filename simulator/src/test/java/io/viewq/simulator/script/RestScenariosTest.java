@@ -24,8 +24,8 @@ final class RestScenariosTest {
 
   @Test
   void theFirstTaskReachesAClaimOnAFollowerAsSoonAsEver() {
-    assertThat(medianWakeUpAfter(ofSeconds(10)))
-        .isLessThan(medianWakeUpAfter(ofSeconds(1)).plusMillis(10));
+    Duration beforeAnyRest = medianWakeUpAfter(ofSeconds(1));
+    assertThat(medianWakeUpAfter(ofSeconds(10))).isLessThan(beforeAnyRest.plusMillis(10));
     story.finish();
   }
 
