@@ -25,8 +25,8 @@ public final class ReadInterval {
 
   private static final long BUSY_NANOS = MICROSECONDS.toNanos(1_000);
 
-  /** Two milliseconds took a claim's median over 5 ms at full load. See journal/read-rounds.md. */
-  private static final long VERY_BUSY_NANOS = MICROSECONDS.toNanos(1_600);
+  /** Two milliseconds took a claim's median past 5 ms over HTTP. See journal/request-path.md. */
+  private static final long VERY_BUSY_NANOS = MICROSECONDS.toNanos(1_800);
 
   private record Sample(long atMillis, long requests, long intervalNanos) {}
 
@@ -45,7 +45,7 @@ public final class ReadInterval {
     return last.intervalNanos;
   }
 
-  @SuppressWarnings("JavaInstantGetSecondsGetNano") // The interval divides a second.
+  @SuppressWarnings("JavaInstantGetSecondsGetNano") // A second's last round may be short.
   public long nanosToNextRead() {
     Instant now = clock.instant();
     long intervalNanos = sampleAt(now.toEpochMilli()).intervalNanos;
