@@ -20,6 +20,7 @@ When you add an entry, list it here.
 - [Slow nodes, idle groups and backlogs under load](slow-nodes-under-load.md)
 - [A node's return, and its first flush](quiet-return.md)
 - [What was left of a failover's wait](what-a-failover-leaves.md)
+- [Restarts in turn, and two failures at once](restarts-in-turn.md)
 - [Why a cluster's first failover took three seconds](first-failover.md)
 - [The Java client: order, hedging and giving up](client-failover.md)
 - [How soon an HTTP client should give up on a node](http-retries.md)
