@@ -68,7 +68,7 @@ So the codecs are not the cost. Plain devices ask any node, so four requests in 
 
 Two clusters with 64 groups ran side by side on a busy machine, once. Without the compiler's threads a node took 0.101 cores before and 0.095 after, and **the aim of 0.05 is missed**.
 Its timers now run together, and it works out less for each group, which took ordering from 0.039 to 0.033. The heartbeats take 0.027, and a dozen other threads share the rest, at about 60 µs for each of their wake-ups.
-Reaching the aim needs slower heartbeats while no group is in use, and groups that sleep through ticks. `Paces` learns its limit from silences, so the first would slow a failover that follows a rest.
+Reaching the aim needs slower heartbeats while no group is in use, and groups that sleep through ticks. `Paces` learns its limit from silences, so the first would slow a failover that follows a rest. [That was built later](idle-cost.md#fewer-heartbeats).
 
 ## At full load
 
@@ -116,3 +116,37 @@ The warehouse load with a million tasks, on a quiet machine, three runs of each 
 | Loading, thousands of tasks a second | 205; 217; 197 | 182; 193; 182 |
 
 That is 0.74 times the CPU, and the aim is 0.65. In one run of each over HTTP, e5c872b2 took 495 µs against 573.
+
+## A last attempt
+
+A profile of one node over HTTP, at 17,000 a second, gave applying 32%, ordering 27%, the client threads 23% and the log 6%. In the ordering and client threads no method had 1.5%.
+Sending, with TLS, had 11%. Parsing HTTP had 1.9%, reading JSON 1.5% and writing it 1%.
+
+Two earlier profiles were useless. In one the compiler took a third of the node, just after the profiler had been attached to it, so load the agent at the start. The other met a load average of 300.
+
+| change | gain by itself |
+|---|---|
+| A new segment is filled with zeros 64 KiB at a time, not 1 MiB | A write of 3,000 bytes and its sync took 39 µs of CPU, not 49, in a loop on ext4. Fills of 256, 16 and 4 KiB gave 43, 41 and 43. The profile showed each sync going through many blocks, so the kernel presumably caches the file in pieces as large as its first writes |
+| Fewer lambdas for each entry and request | Not timed. They had 0.7% of the profile |
+| The last valid `Host` header is remembered | Not timed; 0.4% |
+| A peer's sign of life is noted once for each read | Not timed; at most 0.4% |
+
+Then the warehouse load ran on a quiet machine, once each, with those changes and with the heap in huge pages.
+
+| rounds | Java client: µs an operation | times 0.2.0 | claim p50, ms | HTTP: µs | times 0.2.0 | claim p50, ms |
+|---|---|---|---|---|---|---|
+| 1.6 ms | 377 | 0.74 | 4.23 | 463 | 0.81 | 4.56 |
+| 2 ms | 354 | 0.69 | 4.57 | 458 | 0.80 | 5.03 |
+
+The ratios use the earlier runs of 0.2.0, not runs in turn. Rounds of 2 ms break the limit of 5 ms over HTTP, so **they are now 1.8 ms**, which lies between the two and was not timed here.
+
+**The aim of 0.65 is missed.** Longer rounds are the only large gain left, and the median has no room for them. The rest is paid for each entry on five replicas, and for each request on a cold connection.
+Over HTTP, four requests in five also arrive at a follower, and so cost two more messages and an entry that they seldom share.
+
+| not done | why |
+|---|---|
+| Half as many pings from waiting Java clients | About 1.5%, and nothing over HTTP. A device whose address changes would wait half a second longer |
+| Deleting the timer for each request | 0.3%, and it is what answers while a stalled disk blocks the apply thread |
+| Deleting `ToReplica` and `ToDispatcher` | They have about 1% on the ordering thread. Something must carry calls between two threads, so they can go only if ordering and applying share one |
+| Encoding an append once for all followers | At most 0.4% |
+| Not hashing the token of each HTTP request | 0.4%, but the heap would then hold tokens |
