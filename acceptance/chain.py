@@ -247,7 +247,7 @@ def main() -> int:
         ("backlog", 100_000, "tasks in all"),
         ("lead", 30, "seconds for the devices to connect and warm up"),
         ("period", 20, "seconds of each window"),
-        ("init", "--groups 4 --site-groups 4 --retry-window 15s", "options of viewq init"),
+        ("init", "--groups 4 --site-groups 4", "options of viewq init"),
         ("office", "head-office", "its scenario"),
         ("big-zone", "", "options of a further bench, with one zone in the largest site"),
     ]:

@@ -62,3 +62,30 @@ a node that finds no directory tries one random other a second. The rehearsal's 
 With the nodes at a lower priority than the router, and two shared groups instead of eight, all 338 groups were founded. The map, `status`, tokens, a cursor over all groups and head office's enqueues worked,
 and all 43,245 answers to 149 devices were right. The waits of 2 s and 633 stray takeovers are those of starved nodes.
 The one feed did not finish within two minutes, so **events were not checked at that size**. The reader then waited for a page that lacked no group, which may never have come. It now needs each group only once.
+
+## Uplinks, restarts and a move, with delays
+
+The four-site rehearsal was repeated after the detector's fix. None of its four takeovers was away from the fault, no node was called slow, and its longest wait was 138 ms.
+
+These are single runs of `acceptance/chain.py`, with three sites, 900 devices, 1,080 operations a second, one feed, and windows of 8 or 10 s. The machine was shared, and its host stole 8 to 21% of its CPU.
+In each, every answer was right, each of head office's tasks was stored once, and its feed caught up and passed the check.
+
+| fault | target | measured |
+|---|---|---|
+| The uplink is one-way, loses 30% and flaps for 30 s in all, and later is down for 10 s. The retry window is 7 s | The site's longest wait 500 ms | 37 ms |
+| | Other sites' p99 within 1.2 times | **Not shown.** It went from 10 or 12 ms to between 9 and 18, in step with the stolen CPU |
+| The site is cut off, and its busiest server is killed | As with the link up, 80 ms | 51 ms |
+| Then all its servers are killed and started | As with the link up, 7.5 s | **13.9 s** |
+| A zone with 400,000 tasks and 2,000 operations a second gets a group of its own | Its longest wait 500 ms, with 5 million and 5,000 | 293 ms |
+| | Other zones' p99 within twice normal | **2.2 times** in its site, and unchanged elsewhere |
+
+**The restart.** The groups served 5 s after the kill either way. With the site cut off, the first answers came 2 s later, which is the documented wait for the directory before tokens are taken.
+Most devices had caught up 4.5 s after that, against 3.5 s with the link up, but a few waited about 3 s longer still. The cause of that was not found.
+
+**Open: a lossy uplink moves a site's own sequencers.** Six seconds into the 30% loss, a node took itself for one with slow links, and two groups of its site changed sequencer. It got them back 26 s later, and no device waited over 37 ms.
+`OwnLinks` still weighs links to other sites with those at home, as `Paces` did, which is the likely cause. No fix was tried, and no test shows it yet.
+
+**At full size, nothing was measured.** The three runs were once made side by side on 32 cores, with 4,500 devices each and a zone of 5 million tasks. That overloaded the machine, and waits reached seconds in calm windows too.
+The uplink's run and the move each had about a million right answers, the former with six stray takeovers. The restart's run failed its check, and the violations' texts were not kept.
+Its site had been down for 24 s, with a retry window of 15 s. Three nodes with that window and such an outage fail with the same message: operations in flight are told that their window has passed, as promised, and a bench's device then stops for good.
+With the default window they pass, so a rehearsal no longer shortens it unasked.
