@@ -76,6 +76,7 @@ final class Service {
   private final Pipelines pipelines = new Pipelines();
   private final Consumer<Call> sendAgain = this::sendAgain;
   private final Consumer<Call> lose = this::lose;
+  private final Consumer<Call> waitOn = this::waitOn;
 
   private final ZoneLoads loads = new ZoneLoads();
   private @Nullable RevocationCopier copier;
@@ -269,7 +270,7 @@ final class Service {
     }
     Reply reply = calls.size() == 1 && first.isAbandoned() ? null : outcome.reply();
     if (reply == null) {
-      calls.forEach(this::waitOn);
+      calls.forEach(waitOn);
       return;
     }
     lookupBytes += outcome instanceof Outcome.Lookup ? reply.getSerializedSize() : 0;

@@ -98,7 +98,7 @@ final class TlsChannel implements WritableByteChannel {
       throw new SSLException("the node does not use TLS");
     }
     if (count < 0 && !computing) {
-      throw new IOException("closed by the other end");
+      throw closedByOtherEnd();
     }
     return count > 0;
   }
@@ -183,13 +183,18 @@ final class TlsChannel implements WritableByteChannel {
 
   private Status note(SSLEngineResult result) throws IOException {
     if (result.getStatus() == Status.CLOSED) {
-      throw new IOException("closed by the other end");
+      throw closedByOtherEnd();
     }
     if (result.getStatus() == Status.BUFFER_OVERFLOW) {
       throw new SSLException("a record is larger than TLS allows");
     }
     established |= result.getHandshakeStatus() == HandshakeStatus.FINISHED;
     return result.getStatus();
+  }
+
+  /** Made in place, the first of these would discard the compiled code that reads all sockets. */
+  private static IOException closedByOtherEnd() {
+    return new IOException("closed by the other end");
   }
 
   private static ByteBuffer copyOf(ByteBuffer bytes) {
