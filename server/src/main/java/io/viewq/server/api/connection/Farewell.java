@@ -13,10 +13,13 @@ import java.util.concurrent.CompletableFuture;
  * would otherwise wait for a handshake, behind thousands like it.
  */
 final class Farewell {
-  /** The other nodes take handshakes at this pace without delaying their own clients. */
-  private static final Duration GAP = Duration.ofNanos(500_000);
+  /**
+   * In a rolling restart most clients must dial before they leave, while the node before this one
+   * is still compiling. See journal/restarts-in-turn.md.
+   */
+  private static final Duration GAP = Duration.ofNanos(1_500_000);
 
-  private static final Duration LONGEST_ROUND = Duration.ofSeconds(4);
+  private static final Duration LONGEST_ROUND = Duration.ofSeconds(12);
   private static final long MOVING_MILLIS = 1_000;
 
   private Farewell() {}
