@@ -3,7 +3,7 @@
 ## Problem
 
 A crash cost about 75 ms, but `rolling-upgrade` at 30,000 operations a second cost 1,259, against a target of 300. `two-silent` cost 591 ms in one trial.
-The guess was that a node calls itself ready too early, and is given roles while its code is cold. **The rolling restart is traced, and not mended.**
+The guess was that a node calls itself ready too early, and is given roles while its code is cold. It was wrong. **On one machine a rolling restart still misses its target.**
 
 The tracer read each thread's time on a core and in the run queue. Clients wrote down each copy of each call that took over 45 ms, and nodes their roles and how many of their groups were behind.
 Each figure is one trial. Only the full run had a machine to itself. The waits in rolling restarts are the tracer's, and count from a call's first copy, or for a wake-up from its task.
@@ -28,13 +28,13 @@ The slowest calls were to the others, in over a hundred zones at once.
 | The fifth does | 862 | 3.8 | 4.4 |
 | It catches up | 576 | Under 2.4 | 7.1 |
 
-The nodes' compilers take two to four cores more. On separate machines, the devices' handshakes and a restarted node's work would not take the other nodes' cores. That has not been measured.
+The nodes' compilers take two to four cores more. On separate machines, the devices' handshakes and a restarted node's work would not take the other nodes' cores. There, with 130 million tasks and before the slower farewell, five restarts in turn cost 193, 150, 193, 186 and 175 ms, while calm minutes had 106 to 156.
 The bench also stops a node every 11 to 16 s, before clients have replaced their standbys. With 1,000 clients, a roll took four dials for each.
 
 | option | result |
 |---|---|
 | No client goes back to the standby that it drew within a minute of a node's leaving | Dials fell from 3,962 to 3,448. But those in a farewell, which come together, rose from 138 to 420. Not kept |
-| A farewell at a third of the pace | Built, but not in this release |
+| **A farewell at a third of the pace** | Kept. The full run cost 745 ms: stops at most 138, and returns 159, 298, 745, 189 and 222, while the node caught up. A stop takes up to 8 s longer, which also spaces the restarts. That run had the changes below too |
 | Dialling a new sequencer later than within 20 s | Not built. Clients would pay a hop for longer after every failure |
 | A low priority for the drivers' handshakes | Not built. It would change the bench, and not the product |
 | Hedging only at the standby's word | Not built. In the run with three nodes, hedges added a third to the slow calls for a second, and then died away while the waits stayed |
@@ -58,7 +58,7 @@ The five hedge delays before that dial stay, since [less patience](client-failov
 
 Within half a second of a small cluster's first kill, the survivors discarded three optimised methods and the drivers four. Two were `Service.delivered`, for a lambda, and the drivers' were for the first `throw` in `TlsChannel`.
 But the nodes began 107 compilations, the drivers 54 and the bench 61, and the drivers' compilers took up to seven cores. So most of what is left is probably code that is hot for the first time.
-A node that wakes from its first pause also discards code, in `Unread`, `DelayedCaller` and `Router`. None of this was changed.
+A node that wakes from its first pause also discards code, in `Unread`, `DelayedCaller` and `Router`. That is unchanged. The lambda is now made ahead, and the exception in a method of its own. What those two gain was not measured.
 
 ## When all nodes return at once
 
