@@ -134,6 +134,8 @@ When you add an entry, list it here.
 
 ## Measurements
 
+- [The figures of release 0.3.0](release-figures.md)
+- [The figures of releases 0.1.0 and 0.2.0](earlier-releases-figures.md)
 - [The first version](first-version.md)
 - [Throughput, cost and disk, as measured before 0.2.0](measured-performance.md)
 - [Failovers, stampedes and overload, as measured before 0.2.0](measured-failover.md)
