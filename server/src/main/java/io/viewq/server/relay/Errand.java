@@ -11,6 +11,7 @@ import io.viewq.protocol.wire.Request;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,8 @@ final class Errand implements Caller {
   /** A larger request may be long on its way, and keeps those behind it waiting too. */
   private static final int BULKY_BYTES = 16 << 10;
 
+  private record SecondChance(BooleanSupplier isWorthIt, Consumer<Errand> taker) {}
+
   private final int group;
   private final ValidRequest request;
   private final Caller caller;
@@ -41,7 +44,7 @@ final class Errand implements Caller {
   private final AtomicBoolean isOver = new AtomicBoolean();
   private List<NodeId> candidates = List.of();
   private final AtomicLong heldUpMillis = new AtomicLong();
-  private volatile @Nullable Consumer<Errand> secondChance;
+  private volatile @Nullable SecondChance secondChance;
   private int tried;
   private boolean insists;
   private volatile boolean mayBeApplied;
@@ -69,9 +72,12 @@ final class Errand implements Caller {
     tried = 0;
   }
 
-  /** Has it go there, once, instead of telling its caller that no replica serves. */
-  void setSecondChance(Consumer<Errand> taker) {
-    secondChance = taker;
+  /**
+   * Has it go there, once, instead of telling its caller that no replica serves, if it is worth it
+   * by then.
+   */
+  void setSecondChance(BooleanSupplier isWorthIt, Consumer<Errand> taker) {
+    secondChance = new SecondChance(isWorthIt, taker);
   }
 
   /** Returns the next node to try in this round, if there is one. */
@@ -145,10 +151,10 @@ final class Errand implements Caller {
    */
   @Override
   public void reply(Reply reply) {
-    Consumer<Errand> taker = secondChance;
+    SecondChance chance = secondChance;
     secondChance = null;
-    if (taker != null && mayTryAgainAfter(reply)) {
-      taker.accept(this);
+    if (chance != null && chance.isWorthIt().getAsBoolean() && mayTryAgainAfter(reply)) {
+      chance.taker().accept(this);
     } else if (end()) {
       boolean isRefusal = reply.hasFailure() && reply.getPosition() == 0;
       caller.reply(isRefusal && mayBeApplied ? Refusals.OUTCOME_UNKNOWN : reply);

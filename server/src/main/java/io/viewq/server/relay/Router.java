@@ -195,8 +195,13 @@ public final class Router {
   }
 
   private void begin(Errand errand) {
-    if (isChangingHands(errand.group())) {
-      errand.setSecondChance(refused -> loop.execute(() -> offerToNewcomer(refused)));
+    int group = errand.group();
+    List<NodeId> holders = map.get().replicasOf(group);
+    if (holders.size() == 1) {
+      // This node may hear of a move only while the request is on its way.
+      errand.setSecondChance(
+          () -> isChangingHands(group) || !map.get().replicasOf(group).equals(holders),
+          refused -> loop.execute(() -> offerToNewcomer(refused)));
     }
     passedOn.increment();
     otherSites.passedOn(errand.group(), errand.request(clock.monotonicMillis()).request());
@@ -212,7 +217,7 @@ public final class Router {
   /** The next map may be long in coming, since the directory may be down. */
   private void offerToNewcomer(Errand errand) {
     returnedHere.remove(errand);
-    errand.setSecondChance(refused -> loop.execute(() -> awaitMap(refused)));
+    errand.setSecondChance(() -> true, refused -> loop.execute(() -> awaitMap(refused)));
     List<NodeId> wish = map.get().group(errand.group()).wish();
     errand.offerTo(wish.stream().filter(node -> !node.equals(self)).toList());
     advance(errand);

@@ -14,6 +14,7 @@ import io.viewq.dispatch.levels.Program;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.LinkMeter;
 import io.viewq.group.message.Flow;
+import io.viewq.server.SystemClock;
 import io.viewq.server.TestClusters;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
@@ -149,6 +150,23 @@ class MeshTest {
     one.awaitFlow(2, Flow.CLEAR);
 
     assertThat(one.events).as("the link stayed open").isEmpty();
+  }
+
+  /** Data counts as late if its stamps fall behind the heartbeats, which go by the node's clock. */
+  @Test
+  void aLinkKeepsStampingItsDataByTheNodesClock() throws Exception {
+    Identity identity = identity(cluster, 2);
+    Inflow inflow = identity.inflowFrom(new NodeId(1));
+    Peer two = new Peer(identity, Purpose.DATA);
+    var _ = new Peer(1);
+    assertThat(next(two.events)).isEqualTo("connected n1");
+    SystemClock clock = new SystemClock();
+
+    for (int round = 0; round < 2; round++) {
+      long sinceMillis = clock.monotonicMillis();
+      TestClusters.await("a newer stamp", () -> inflow.stampMillis > sinceMillis);
+      assertThat(inflow.stampMillis).isLessThanOrEqualTo(clock.monotonicMillis());
+    }
   }
 
   @Test

@@ -66,7 +66,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One group, on n1, n2 and n3, whose replicas the test plays. n4 has none. */
 class RouterTest {
@@ -400,9 +399,6 @@ class RouterTest {
     assertThat(caller.await()).isEqualTo(RESULT);
   }
 
-  @ExpectedToFail(
-      value = "a request follows only a move that was known when it came",
-      withExceptions = AssertionError.class)
   @Test
   void aRequestFollowsAGroupOfOneThatMovesWhileItIsOnItsWay() throws Exception {
     node(4).learn(Assignment.founding(List.of(new NodeId(1))));
