@@ -218,6 +218,8 @@ class RevokedTokensTest {
     Grant grant = Grant.of(Role.ADMIN, "stolen");
     Path stolen = Files.writeString(scratch.resolve("stolen"), TokenIssuer.of(fresh).issue(grant));
     succeed(revoke(LongStream.of(HexFormat.fromHexDigitsToLong(grant.id()))));
+    Path ofOldKey = token("old");
+    assertThat(status(ofOldKey, keeper, zones.getFirst() + "/queues")).isEqualTo(200);
     Random ids = new Random(1);
     succeed(revoke(ids.longs(19_999)));
 
@@ -237,7 +239,10 @@ class RevokedTokensTest {
 
     assertThat(revoke(ids.longs(1)).err()).contains("at most 100000", "replace the signing key");
     for (String zone : zones) {
-      assertThat(status(stolen, keeper, zone + "/queues")).isEqualTo(401);
+      for (int node : List.of(keeper, other)) {
+        assertThat(status(stolen, node, zone + "/queues")).isEqualTo(401);
+        assertThat(status(ofOldKey, node, zone + "/queues")).isEqualTo(401);
+      }
       assertThat(cluster.get(keeper, zone + "/queues").has("queues")).isTrue();
     }
   }

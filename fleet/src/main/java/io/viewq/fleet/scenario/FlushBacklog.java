@@ -90,6 +90,7 @@ final class FlushBacklog implements Script {
         // One that lacks an answer may have been delivered already, and is then no load on a flush.
         stage
             .gauge("ordered only in the new view")
+            .atLeast(messages)
             .count(views.isEmpty() ? 0 : backlog.orderedAfter(views.getFirst().position()));
       }
       double millis = stage.inspector().lastFlushMillis(group);

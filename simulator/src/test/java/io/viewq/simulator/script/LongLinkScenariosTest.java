@@ -59,6 +59,7 @@ final class LongLinkScenariosTest extends DeviceStory {
   @Test
   void thoseThatStoodBackLeadBeforeOneThatIsFarBehind() {
     haveAStandBack();
+    misjudgeLinksOf(A); // Or it would soon be trusted again.
     story.limitBandwidth(A, C, BYTES_PER_SECOND / 8);
     story.limitBandwidth(B, C, BYTES_PER_SECOND / 8);
     load(B, 3);
@@ -92,7 +93,9 @@ final class LongLinkScenariosTest extends DeviceStory {
   }
 
   private void haveAStandBack() {
-    misjudgeLinksOf(A);
+    story.limitBandwidth(A, BYTES_PER_SECOND);
+    load(A, 7);
+    story.limitBandwidth(0);
     story.runFor(Duration.ofSeconds(30));
     assertThat(story.sequencer()).contains(B);
   }
