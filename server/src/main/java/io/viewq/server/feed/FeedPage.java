@@ -289,9 +289,7 @@ final class FeedPage {
     } else if (reply.hasEvents()) {
       take(source, reply.getEvents(), heldBytes);
     } else if (reply.getFailure().getCode() == ErrorCode.EVENTS_EXPIRED) {
-      expiry = reply.getFailure();
-      pastGone.put(source.group, placeIn(expiry.getNext()));
-      source.state = State.LEVEL;
+      noteGone(source, reply.getFailure());
     } else if (hasFailed && places.containsKey(source.group)) {
       source.state = State.FAILED;
     } else {
@@ -299,6 +297,23 @@ final class FeedPage {
       return;
     }
     advance();
+  }
+
+  /**
+   * An expiry takes the other groups back to where the page began. If this page has only just
+   * passed the group's split, that would begin the child before its parent has been read. So the
+   * reader gets the page, and the expiry with the next.
+   */
+  private void noteGone(Source source, Failure gone) {
+    if (source.mergedWith != source.group && gathered.count() > 0) {
+      places.put(source.group, Place.OF_LOST_GROUP);
+      source.state = State.BEHIND;
+      rounds = MOST_ROUNDS;
+    } else {
+      expiry = gone;
+      pastGone.put(source.group, placeIn(gone.getNext()));
+      source.state = State.LEVEL;
+    }
   }
 
   private void take(Source source, EventPage part, long heldBytes) {

@@ -266,6 +266,28 @@ class ClusterFeedTest {
   }
 
   @Test
+  void aChildWhoseEventsAreGoneIsNotBegunBeforeItsParentsHaveBeenGiven() {
+    String cursor = page(after("now")).getNext();
+    a.add(30, 0);
+    Group child = split(a);
+    child.add(9, 1);
+    child.dropped = 1;
+    List<Event> read = new ArrayList<>();
+    int expiries = 0;
+
+    for (int pages = 0; pages < 20; pages++) {
+      Reply reply = answer(after(cursor).setLimit(expiries == 0 ? 1_000 : 12));
+      expiries += reply.hasFailure() ? 1 : 0;
+      cursor = reply.hasFailure() ? reply.getFailure().getNext() : reply.getEvents().getNext();
+      read.addAll(reply.getEvents().getEventsList());
+    }
+
+    assertThat(expiries).isOne();
+    assertThat(read.subList(0, 30)).isEqualTo(a.events);
+    assertThat(read.subList(30, read.size())).isEqualTo(child.events.subList(1, 9));
+  }
+
+  @Test
   void aGroupThatIsMadeLaterIsReadFromItsBeginning() {
     String start = page(after("now")).getNext();
     groups.put(71, new Group("d"));
