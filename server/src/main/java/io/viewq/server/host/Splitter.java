@@ -89,20 +89,24 @@ final class Splitter {
   /**
    * Whether a replica of the group must not start empty, since the parent's replica may yet fork
    * it. A child is on a majority of disks only if every replica that holds the split does. Once it
-   * has served, waiting only spares it a transfer.
+   * has served, waiting spares it a transfer, and keeps its vote.
    */
   boolean awaitsFork(Topology map, int group) {
-    return map.splitOf(group)
-            .filter(
-                split -> {
-                  HostedGroup parent = tenants.group(split.parent());
-                  boolean hasData = parent != null && parent.replica().peek().logEnd().isPresent();
-                  return !(parent != null && parent.hasPassed(split))
-                      && (hasData || !map.showsFounded(group));
-                })
-            .isPresent()
+    return map.splitOf(group).filter(split -> mayYetPass(map, split)).isPresent()
         // A restored cluster begins with its backup's children.
         && node.directory().firstMap().splitOf(group).isEmpty();
+  }
+
+  private boolean mayYetPass(Topology map, GroupSplit split) {
+    HostedGroup parent = tenants.group(split.parent());
+    boolean isNew = !map.showsFounded(split.child());
+    if (parent == null) {
+      // The parent may await its own fork. A child that started before it would inherit no vote.
+      return isNew
+          || (map.splitOf(split.parent()).isPresent()
+              && map.replicasOf(split.parent()).contains(node.self()));
+    }
+    return !parent.hasPassed(split) && (isNew || parent.replica().peek().logEnd().isPresent());
   }
 
   Optional<Inheritance> inheritanceOf(Topology map, int group) {

@@ -183,6 +183,35 @@ final class SplitScenariosTest extends SplitStory {
   }
 
   @Test
+  void aReplicaThatMissedTwoSplitsInARowVotesInTheGrandchild() {
+    story.crash(C);
+    forceMove(CHILD, zone, "neighbour");
+    forceMove(CHILD + 1, zone);
+    enqueue(A, "x");
+    Interception toC = story.intercept(packets().to(C));
+    story.start(C);
+    story.runUntil("C has the map", () -> story.node(C).hasNewestMap());
+    story.runFor(ofSeconds(1));
+
+    story.wipe(B);
+    toC.lift();
+
+    assertThat(story.stateOf("x", C)).isEqualTo(TaskState.READY);
+    story.finish();
+  }
+
+  private void forceMove(int child, String... zones) {
+    Change move = new Change.MoveZones(List.of(zones), "");
+    story.sites().split(move, /* force= */ false);
+    story.runUntil(
+        "A and B have copied",
+        () -> story.sites().map().splitOf(child).orElseThrow().copied().size() == 2);
+    story.sites().split(move, /* force= */ true);
+    story.runUntil("the child serves", () -> story.sites().map().showsFounded(child));
+    story.runFor(ofSeconds(2));
+  }
+
+  @Test
   void aReplicaThatHoldsTheSplitForksBeforeASnapshotTakesItPast() {
     enqueue(A, "x");
     story.crash(C);
