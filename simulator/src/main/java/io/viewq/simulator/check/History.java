@@ -337,7 +337,9 @@ final class History implements Observer {
               with(
                   fate.operation,
                   write -> write.setRelease(Release.newBuilder().setTask(event.getTask())));
-          results.add(new Result(one, Reply.newBuilder().setPosition(event.getPosition()).build()));
+          // A write that names the task has it released first, at that write's own position.
+          results.addFirst(
+              new Result(one, Reply.newBuilder().setPosition(event.getPosition()).build()));
         }
       }
     }

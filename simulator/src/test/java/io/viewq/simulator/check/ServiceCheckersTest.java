@@ -11,6 +11,8 @@ import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Enqueued;
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Event;
+import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.GetWorker;
 import io.viewq.protocol.wire.ListQueues;
@@ -18,12 +20,14 @@ import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.QueueList;
+import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.SessionOpened;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.WorkerInfo;
 import io.viewq.protocol.wire.Write;
 import io.viewq.simulator.clients.Queues;
@@ -153,6 +157,30 @@ final class ServiceCheckersTest {
     unreleased.apply(claim(), claimed("x", 1));
     unreleased.apply(claim(), claimed("x", 2));
     unreleased.assertBreaks("a held task was handed out again", unreleased::finish);
+  }
+
+  @Test
+  void aReleaseOfManyEndsAHoldAtTheNextClaimsPositionButNoLater() {
+    claimedAgainAndReleasedAfter(0).finish();
+
+    Forgery late = claimedAgainAndReleasedAfter(1);
+    late.assertBreaks("a held task was handed out again", late::finish);
+  }
+
+  private static Forgery claimedAgainAndReleasedAfter(int positions) {
+    Forgery run = new Forgery(SingleHolderChecker::new);
+    run.apply(claim(), claimed("x", 1));
+    Release.Builder many =
+        Release.newBuilder().setReason("shift").setWhere(Where.newBuilder().setTag("wave"));
+    String zone = run.ask(Write.newBuilder().setRelease(many)).operation().request().getZone();
+    run.apply(claim(), claimed("x", 2));
+    Event.Builder released =
+        Event.newBuilder().setZone(zone).setTask("x").setWorker("w").setReason("shift");
+    released.setPosition(run.history.reachedBy(A).position() + positions);
+    run.answer(
+        run.ask(Request.newBuilder().setReadEvents(ReadEvents.getDefaultInstance())),
+        Reply.newBuilder().setEvents(EventPage.newBuilder().addEvents(released)));
+    return run;
   }
 
   @Test
