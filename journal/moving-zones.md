@@ -78,6 +78,8 @@ A random mix of splits and new sites on maps alone found it, and so did the simu
 An independent test on real processes found two more. A node with an old map called a search's cursor in a new child invalid, which is final; it now asks for a retry.
 And a child that was recovered empty looked like a new group to a reader that came from the parent. It now answers `events_expired` once.
 
+That answer's cursor could begin the child while it took the parent back to before the split, so a zone's events came out of order. A page that has only just passed the split is now given first, and the expiry with the next.
+
 Twelve lines were broken on purpose, together, and each of the tests that is about one of them failed.
 On six real nodes in two sites, zones moved between the sites and back, and a group was halved, under the load of 0.2.0's `viewq bench` and Python client. All answers were right, and no metric named a queue twice.
 

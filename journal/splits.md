@@ -81,6 +81,7 @@ To take the flush out of the pause, the child would have to start before its sto
   And a node that started with the new map asked whether to await the fork before its parent ran. In the scenario its map had been old.
 - `CatchUpChecker` took a voter that started its child late for a new incarnation, which must not lag once it is ready. Inherited incarnations now date from the split.
 - The scenarios strike each of three nodes, at each of nine steps, with a crash, a power cut, a wipe, an old disk, a blocked apply thread and an absence beyond the log. None failed, nor did 1,500 fresh seeds with splits, sites and levels.
+- A later seed found a node that had missed two splits in a row. It started the grandchild while the child still awaited its fork, and so inherited no vote. One wiped disk then stopped that group. A child now waits until such a parent runs.
 - Twelve planted bugs are caught. Two survived at first. In one scenario the old sequencer was still in office and admitted the empty replica anyway. In the others the simulated store flushed too soon, or by luck as its process died.
 
 ## Limits

@@ -28,3 +28,8 @@ A model that had written none of them read each one's history.
 
 At full size, `flush-backlog` had 51,730 and 52,958 such messages in two trials. Scaled down to 1,250, it had 0 and 273, and still met all its targets. Such a run now misses one.
 Freezing a majority while the backlog is sent kept all 1,250 unordered, in three trials of three. It was not kept, since the flush would then be timed on nodes that have just woken.
+
+## A checker that was wrong
+
+One seed in 12,000 reported a second holder. A running release of many had covered the task, and a claim by name made it meet the task first, so the release's event had the claim's position.
+The simulator's `History` put the claim first in such a tie, and now puts the release first. `ServiceCheckersTest` shows that a release one position later is still caught.
