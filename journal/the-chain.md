@@ -89,3 +89,38 @@ Most devices had caught up 4.5 s after that, against 3.5 s with the link up, but
 The uplink's run and the move each had about a million right answers, the former with six stray takeovers. The restart's run failed its check, and the violations' texts were not kept.
 Its site had been down for 24 s, with a retry window of 15 s. Three nodes with that window and such an outage fail with the same message: operations in flight are told that their window has passed, as promised, and a bench's device then stops for good.
 With the default window they pass, so a rehearsal no longer shortens it unasked.
+
+## On 176 real machines
+
+This is one run at `3acfdda6`, which took 130 core-hours. The machines were KVM guests on shared hosts, joined by tunnels in software. Sites of 400 to 9,000 devices had
+three servers of two to six cores. They lay in seven regions, 20 to 90 ms apart, with no delay inside a region. The 344 groups served within 40 s of the first copy,
+and 300 million tasks of 40 bytes loaded in 164 s, so about 550 million would have fitted in five minutes. Head office enqueued 18,000 tasks a second and read a feed for each site.
+
+| window of 40 s | longest wait at the harmed site, ms | at any other |
+|---|---|---|
+| No fault | | 517 |
+| A server of a large site is cut off. It led some groups, but not the busiest zone's | 179 | 210 |
+| It returns | 73 | 216 |
+| The directory's sequencer is cut off. It also serves a large site | **606** | **543** |
+| It returns | **846** | **4,550** |
+| That whole site is cut off, with its devices | 83 | **6,730** |
+| It returns | **611** | 319 |
+
+Claims took 6.9 ms in the median and 41 at p99. All 61.5 million answers were right. Head office read 74.7 million events once each, and its eight doubtful
+enqueues made their tasks once. Its feed of the harmed site fell up to 128 s behind, and caught up. That is longer than either cut, and was not traced. The other feeds lagged by 1.2 s at most.
+
+**Two of the three targets are missed.** The limit on waits is 540 ms with 20 round trips, and 38 of the 42 sites stayed within it.
+
+| wait, ms | what the machines logged then | whose |
+|---|---|---|
+| 6,730 | That site's load machine was 98% busy with 46% stolen. Its servers were at 42 to 76% | Probably the host's |
+| 4,550 | Its load machine was 93% busy with 64% stolen. Its servers were under 30% | Probably the host's |
+| 543 | Its three servers of two cores and its load machine were all over 94% busy | Too few cores |
+| 846 | One of the two survivors was 97% busy with 58% stolen, while the third caught up | Both |
+| 606 | A connection from one load machine to its site took 227 ms in that window | Not traced |
+| 611 | Nothing unusual. Head office's reads and enqueues had just come back | Ours, not traced |
+
+Of 29 takeovers, 21 were away from any fault. They came from ten servers, eight of which had two cores. Each of those had 19 to 58% of its CPU stolen at some time in the run.
+A sequencer that stands still for a few tens of milliseconds is replaced by design, and at those sites no wait passed 543 ms. None of these takeovers came at the moment of a cut.
+
+The run on 1,000 small machines was to follow only if the chain met its targets, so it was not made.
