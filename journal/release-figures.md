@@ -63,6 +63,13 @@ The p99 is 1.91 times as long, against a limit of 2. Loading took 240 s, and the
 On that cluster, without eviction, `--scenario recall` reprioritised in 1,865, 1,496 and 1,914 ms, while the group's claims had a p99 of 55.7, 43.7 and 57.7 ms.
 It recalled in 1,225, 1,001 and 956 ms, with 32.1, 43.6 and 36.2. A claim behind the recalled wave waited 1,192, 988 and 941 ms.
 
+## A silent node
+
+`fef0c4e2` ran `./viewq bench --scenario silent --backlog 10000000 --payload 40 --warmup 22s --duration 2s --rest 0s --trials 20`, with 68 s stolen in 584.
+The median was 71.5 ms and the worst 158.7. No healthy member was removed. The nodes had 2,186, 2,531, 2,290, 2,133 and 2,280 MiB resident.
+
+At the fault and at the return, the longest waits were 111/119, 94/159, 80/50, 70/53, 105/71, 68/55, 72/37, 66/48, 71/26, 67/37, 68/30, 61/37, 75/46, 64/31, 75/35, 65/124, 83/45, 70/41, 74/46 and 64/45 ms.
+
 ## Untidy failures
 
 `932b38d5` ran `./viewq bench --scenario NAME --backlog 1000000 --payload 40 --warmup 22s --rest 0s`. No healthy member was removed. These four had `--duration 15s --trials 2`:
