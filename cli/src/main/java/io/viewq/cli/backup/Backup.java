@@ -10,7 +10,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 
 /** A backup on disk. Nothing of it is used before its checksum has been checked. */
@@ -38,9 +41,23 @@ record Backup(Path directory, Sums sums, Manifest manifest) implements BackupSou
     return new Backup(directory, sums, Manifest.read(directory));
   }
 
-  /** Finds damage anywhere, before anything is written. */
-  void check() throws IOException, InterruptedException {
-    Parallel.map(manifest.groups().stream().map(Frozen::group).toList(), this::checkedInside);
+  /**
+   * Finds damage anywhere, and any site that is missing, before anything is written.
+   *
+   * @param waivedSites those that the operator does without
+   */
+  void check(List<String> waivedSites) throws IOException, InterruptedException {
+    Set<String> missing = new ConcurrentSkipListSet<>();
+    Parallel.map(
+        manifest.groups().stream().map(Frozen::group).toList(),
+        group -> checkedInside(group, missing::add));
+    missing.removeIf(site -> manifest.accountsFor(site) || waivedSites.contains(site));
+    if (!missing.isEmpty()) {
+      throw new IOException(
+          "the backup in %s lacks the site %s, to which its groups had given zones. Unless the site was still being added at %s, its tasks are missing. Use another backup, or give '--without-sites %s' to do without them"
+              .formatted(
+                  directory, String.join(" and ", missing), takenAt(), String.join(",", missing)));
+    }
   }
 
   @Override
@@ -72,9 +89,9 @@ record Backup(Path directory, Sums sums, Manifest manifest) implements BackupSou
   }
 
   /** An earlier release summed up whatever it had been sent, damaged or not. */
-  private Path checkedInside(int group) throws IOException {
+  private Path checkedInside(int group, Consumer<String> cededSites) throws IOException {
     Path file = checked(group);
-    SnapshotCheck chunks = frozen(group).chunkCheck();
+    SnapshotCheck chunks = frozen(group).chunkCheck(cededSites);
     try {
       GroupFile.read(file, chunks::add);
       chunks.end();

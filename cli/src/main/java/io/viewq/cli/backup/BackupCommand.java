@@ -5,7 +5,6 @@ import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
 import io.viewq.cli.FileErrors;
 import io.viewq.cli.text.Output;
-import io.viewq.cli.text.Parting;
 import io.viewq.protocol.Placements;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.NodeAddress;
@@ -16,7 +15,6 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,6 +39,7 @@ public final class BackupCommand implements Callable<Integer> {
       description = "Only check that BACKUP is a complete and intact backup.")
   private boolean checkOnly;
 
+  @Mixin private WaivedSites waived;
   @Mixin private ClusterOptions cluster;
   @Mixin private Output output;
 
@@ -60,7 +59,7 @@ public final class BackupCommand implements Callable<Integer> {
 
   private void check() throws IOException, InterruptedException {
     Backup backup = Backup.open(target);
-    backup.check();
+    backup.check(waived.names());
     Backup.Summary intact = backup.summary();
     output.print(
         intact,
@@ -74,28 +73,13 @@ public final class BackupCommand implements Callable<Integer> {
     if (Files.exists(target, LinkOption.NOFOLLOW_LINKS)) {
       throw CommandException.usage(target + " exists; each backup needs a new directory");
     }
+    if (!waived.names().isEmpty()) {
+      throw CommandException.usage("--without-sites is for --check; a new backup has every site");
+    }
     Instant began = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     ClusterOptions.Reached reached = cluster.reach(output);
-    ClusterMap map = sourcesIn(reached);
-    try (Draft draft = new Draft(target);
-        Download download =
-            new Download(
-                map,
-                older -> ClusterOptions.mapAfter(older, reached.credentials()),
-                reached.credentials());
-        var _ =
-            new Parting(
-                spec.commandLine().getErr(),
-                "no backup was written; delete " + draft.directory())) {
-      ClusterMap unsplit = map.toBuilder().clearSplitGroups().build();
-      Contents contents =
-          Contents.copy(
-              List.copyOf(Placements.all(unsplit).keySet()),
-              group -> download.copy(group, draft.directory()),
-              download::firstSplits,
-              download::begunSplits);
-      draft.publish(Manifest.of(unsplit, began, contents));
-    }
+    new BackupWriter(target, reached.credentials(), began, spec.commandLine().getErr())
+        .write(sourcesIn(reached));
     Backup.Summary written = Backup.open(target).summary();
     output.print(written, out -> out.printf("Wrote %s: %s.%n", target, written.inWords()));
   }

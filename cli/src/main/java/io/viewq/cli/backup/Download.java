@@ -15,6 +15,10 @@ import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.server.backup.Frozen;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.PastSplit;
+import io.viewq.server.topology.Change;
+import io.viewq.server.topology.Member;
+import io.viewq.server.topology.Proposal;
+import io.viewq.server.topology.Topology;
 import io.viewq.storage.store.SnapshotCheck;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -33,6 +37,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -69,6 +74,7 @@ final class Download implements AutoCloseable {
   private final Duration silence;
   private final HttpClient http;
   private final Set<Integer> failedNodes = ConcurrentHashMap.newKeySet();
+  private final Set<String> cededSites = new ConcurrentSkipListSet<>();
   private volatile ClusterMap newest;
 
   /** {@code maps} gives the present map, for when a group has moved since {@code first}. */
@@ -142,9 +148,7 @@ final class Download implements AutoCloseable {
 
   /** The clients' map leaves out a split until it has been decided, so this reads the whole one. */
   List<PastSplit> begunSplits() throws IOException, InterruptedException {
-    List<Address> nodes =
-        newest.getNodesList().stream().map(it -> new Address(it.getHost(), it.getPort())).toList();
-    try (DirectoryClient directory = new DirectoryClient(nodes, credentials, PATIENCE)) {
+    try (DirectoryClient directory = directory()) {
       return directory.map(newest.getVersion()).map().splits().stream()
           .map(it -> new PastSplit(it.parent(), it.child(), it.zones(), it.salt(), it.site()))
           .toList();
@@ -153,6 +157,74 @@ final class Download implements AutoCloseable {
           ExitCode.UNAVAILABLE,
           "no node gave the cluster's map, so no backup was written; see 'viewq status'");
     }
+  }
+
+  /** Returns the sites to which the copied groups have given zones, and which that map lacks. */
+  List<String> sitesMissingFrom(ClusterMap map) {
+    return cededSites.stream()
+        .filter(name -> map.getSitesList().stream().noneMatch(it -> it.getName().equals(name)))
+        .toList();
+  }
+
+  /**
+   * Returns a map with the groups of one of the sites, or nothing if none of them has any yet. Only
+   * the directory can say the latter, since any node's map may be old.
+   */
+  Optional<ClusterMap> mapWithAnyOf(List<String> sites) throws IOException, InterruptedException {
+    if (sites.isEmpty()) {
+      return Optional.empty();
+    }
+    Topology current = askDirectoryAbout(sites);
+    for (String site : sites) {
+      if (current.site(site).isPresent()) {
+        return Optional.of(mapAt(site, current));
+      } else if (current.plannedSites().stream().noneMatch(it -> it.name().equals(site))) {
+        throw lacking(List.of(site), "which the directory does not know. Start that site's nodes");
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The directory answers a change that changes nothing with its map, in every release. */
+  private Topology askDirectoryAbout(List<String> sites) throws IOException, InterruptedException {
+    try (DirectoryClient directory = directory()) {
+      return directory.propose(Proposal.of(new Change.Undrain(List.of())).asDryRun()).map();
+    } catch (FleetException _) {
+      throw lacking(
+          sites, "which the map lacks, and the directory does not answer. See 'viewq status'");
+    }
+  }
+
+  private ClusterMap mapAt(String site, Topology current) throws InterruptedException {
+    ClusterMap.Builder nodes = ClusterMap.newBuilder();
+    current.nodes().stream()
+        .filter(member -> member.site().equals(site))
+        .map(Member::address)
+        .forEach(
+            it -> nodes.addNodes(NodeAddress.newBuilder().setHost(it.host()).setPort(it.port())));
+    ClusterMap map;
+    try {
+      map = maps.after(nodes.build());
+    } catch (CommandException e) {
+      throw lacking(List.of(site), "whose nodes gave no map: " + e.getMessage());
+    }
+    if (sitesMissingFrom(map).contains(site)) {
+      throw lacking(List.of(site), "whose nodes have yet to hear of their groups. Run this again");
+    }
+    return map;
+  }
+
+  private static CommandException lacking(List<String> sites, String why) {
+    return new CommandException(
+        ExitCode.UNAVAILABLE,
+        "no backup was written, since it would lack the tasks of the site %s, %s"
+            .formatted(String.join(" and ", sites), why));
+  }
+
+  private DirectoryClient directory() {
+    List<Address> nodes =
+        newest.getNodesList().stream().map(it -> new Address(it.getHost(), it.getPort())).toList();
+    return new DirectoryClient(nodes, credentials, PATIENCE);
   }
 
   private synchronized void renewMap() throws InterruptedException {
@@ -189,7 +261,7 @@ final class Download implements AutoCloseable {
         throw new NodeFailure("Its answer was damaged on the way.");
       }
 
-      SnapshotCheck check = frozen.chunkCheck();
+      SnapshotCheck check = frozen.chunkCheck(cededSites::add);
       String cursor = begun.path("next").asString("");
       while (true) {
         HttpResponse<byte[]> chunk = post(node, "/v1/node/chunks/" + cursor, "{}");

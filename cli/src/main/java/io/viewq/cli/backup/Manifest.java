@@ -36,6 +36,8 @@ import tools.jackson.databind.JsonNode;
  * @param nodesWithoutSite how many a cluster with sites had
  * @param splits those that the groups had made when they were frozen, and those that the restore is
  *     to finish. See {@link Contents}
+ * @param sitesWithoutGroups those to which groups had given zones, and which were still being
+ *     added. 0.3.0 did not list them
  */
 record Manifest(
     int version,
@@ -48,7 +50,9 @@ record Manifest(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
         int nodesWithoutSite,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<PastSplit> splits) {
+        List<PastSplit> splits,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> sitesWithoutGroups) {
   static final String FILE = "manifest.json";
 
   /** Earlier releases can read it. */
@@ -58,7 +62,8 @@ record Manifest(
   private static final int VERSION_WITH_SITES = 2;
 
   /** Takes a map without the groups that splits have made. */
-  static Manifest of(ClusterMap map, Instant takenAt, Contents contents) {
+  static Manifest of(
+      ClusterMap map, Instant takenAt, Contents contents, List<String> sitesWithoutGroups) {
     int version =
         map.getSitesCount() == 0 && contents.splits().isEmpty() ? VERSION : VERSION_WITH_SITES;
 
@@ -70,7 +75,8 @@ record Manifest(
         contents.groups(),
         SiteSummary.allIn(map),
         countNodesWithoutSite(map),
-        contents.splits());
+        contents.splits(),
+        sitesWithoutGroups);
   }
 
   /**
@@ -111,6 +117,11 @@ record Manifest(
 
   private Optional<PastSplit> splitOf(int child) {
     return splits.stream().filter(it -> it.child() == child).findFirst();
+  }
+
+  /** Whether the backup is known to have all the tasks that the site had. */
+  boolean accountsFor(String site) {
+    return siteNames().contains(site) || sitesWithoutGroups.contains(site);
   }
 
   /** Whether that cluster divides the zones among its groups in the same way. */

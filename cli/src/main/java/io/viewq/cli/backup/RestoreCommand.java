@@ -50,6 +50,7 @@ public final class RestoreCommand implements Callable<Integer> {
       paused: when the tasks have been checked against the site, run 'viewq resume'.\
       """;
 
+  @Mixin private WaivedSites waived;
   @Mixin private Output output;
 
   @Parameters(index = "0", paramLabel = "BACKUP", description = "What 'viewq backup' wrote.")
@@ -113,7 +114,7 @@ public final class RestoreCommand implements Callable<Integer> {
       }
       restorers.put(target, new Restorer(backup, target.node(), target.home()));
     }
-    backup.check();
+    backup.check(waived.names());
     Backup.Summary summary = backup.summary();
     output.progress().printf("Restoring %s.%n", summary.inWords());
     List<Filled> nodes = new ArrayList<>();

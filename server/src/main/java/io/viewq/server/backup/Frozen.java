@@ -3,12 +3,16 @@ package io.viewq.server.backup;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import io.viewq.dispatch.store.Table;
+import io.viewq.dispatch.zones.ZonesRow;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Seed;
 import io.viewq.storage.store.SnapshotCheck;
 import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 
@@ -49,9 +53,21 @@ public record Frozen(
     return sum.getValue();
   }
 
-  /** Returns a check for the chunks that go with this point. */
-  public SnapshotCheck chunkCheck() {
-    return new SnapshotCheck(index, digest);
+  /**
+   * Returns a check for the chunks that go with this point.
+   *
+   * @param cededSites hears of each site to which their rows say that the group has given zones
+   */
+  public SnapshotCheck chunkCheck(Consumer<String> cededSites) {
+    byte[] zonesKey = ZonesRow.KEY.bytes();
+    return new SnapshotCheck(
+        index,
+        digest,
+        (table, key, value) -> {
+          if (table == Table.ROWS && Arrays.equals(key, zonesKey)) {
+            ZonesRow.cededSites(value).forEach(cededSites);
+          }
+        });
   }
 
   /** Returns enough of the checkpoint for a store to recognise its chunks. */

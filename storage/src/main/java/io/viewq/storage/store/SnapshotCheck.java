@@ -1,13 +1,22 @@
 package io.viewq.storage.store;
 
+import io.viewq.dispatch.store.Table;
+
 /** Checks the chunks of one snapshot, in order, as a restore would, and keeps none of them. */
 public final class SnapshotCheck {
+  /** Sees each row of an intact chunk. */
+  public interface RowListener {
+    void accept(Table table, byte[] key, byte[] value);
+  }
+
+  private final RowListener rows;
   private final long checkpointIndex;
   private final long checkpointDigest;
   private long chunks;
   private boolean isWhole;
 
-  public SnapshotCheck(long checkpointIndex, long checkpointDigest) {
+  public SnapshotCheck(long checkpointIndex, long checkpointDigest, RowListener rows) {
+    this.rows = rows;
     this.checkpointIndex = checkpointIndex;
     this.checkpointDigest = checkpointDigest;
   }
@@ -28,6 +37,7 @@ public final class SnapshotCheck {
     }
     chunks++;
     isWhole = chunk.last();
+    chunk.rows().forEach(row -> rows.accept(row.table(), row.key(), row.value()));
   }
 
   /**

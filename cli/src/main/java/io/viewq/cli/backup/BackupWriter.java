@@ -1,0 +1,52 @@
+package io.viewq.cli.backup;
+
+import io.viewq.cli.ClusterOptions;
+import io.viewq.cli.text.Parting;
+import io.viewq.fleet.link.Credentials;
+import io.viewq.protocol.Placements;
+import io.viewq.protocol.wire.ClusterMap;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Writes a backup of all of a cluster's groups. Any map may be old, so the copied groups have the
+ * last word on which others there are: each says what it has given away.
+ */
+public record BackupWriter(Path target, Credentials credentials, Instant began, PrintWriter err) {
+  /** Begins with the groups of that map. */
+  public void write(ClusterMap first) throws IOException, InterruptedException {
+    Optional<ClusterMap> untried = Optional.of(first);
+    while (untried.isPresent()) {
+      untried = tryWith(untried.get());
+    }
+  }
+
+  /**
+   * Writes the backup, or else returns a map with a site that this one lacks. All groups must then
+   * be copied again: one that was frozen before it gave zones up does not say which it has kept.
+   */
+  private Optional<ClusterMap> tryWith(ClusterMap map) throws IOException, InterruptedException {
+    try (Draft draft = new Draft(target);
+        Download download =
+            new Download(map, older -> ClusterOptions.mapAfter(older, credentials), credentials);
+        var _ = new Parting(err, "no backup was written; delete " + draft.directory())) {
+      ClusterMap unsplit = map.toBuilder().clearSplitGroups().build();
+      Contents contents =
+          Contents.copy(
+              List.copyOf(Placements.all(unsplit).keySet()),
+              group -> download.copy(group, draft.directory()),
+              download::firstSplits,
+              download::begunSplits);
+      List<String> otherSites = download.sitesMissingFrom(map);
+      Optional<ClusterMap> newer = download.mapWithAnyOf(otherSites);
+      if (newer.isEmpty()) {
+        draft.publish(Manifest.of(unsplit, began, contents, otherSites));
+      }
+      return newer;
+    }
+  }
+}
