@@ -21,9 +21,6 @@ final class Call {
   /** How long after its wait a call is given up: four seconds, less time for a tick to notice. */
   private static final long PATIENCE_MILLIS = 4_000 - 2 * Dispatcher.TICK_MILLIS;
 
-  /** Ordering and storing this many bytes takes about as long as a small operation. */
-  private static final int BYTES_PER_WORK = 2 << 10;
-
   /** An enqueue of less work than this is a device's, or is little for the replicas. */
   private static final int LEAST_BATCH_WORK = 32;
 
@@ -51,7 +48,7 @@ final class Call {
     this.waitEndMillis = nowMillis + Requests.waitMillis(request());
     this.waitedMillis = caller.waitedMillis();
     this.askedMillis = nowMillis - waitedMillis;
-    this.work = workOf(request());
+    this.work = Requests.work(request());
     admission.take(request());
   }
 
@@ -218,16 +215,6 @@ final class Call {
     stopAwaiting();
     over = true;
     admission.giveBack(request());
-  }
-
-  private static int workOf(Request request) {
-    Write write = request.getWrite();
-    int tasks =
-        write.getEnqueue().getTasksCount()
-            + write.getComplete().getTasksCount()
-            + write.getClaim().getMax()
-            + write.getComplete().getNext().getMax();
-    return Math.max(1, tasks) + request.getSerializedSize() / BYTES_PER_WORK;
   }
 
   private void answer(Reply reply) {

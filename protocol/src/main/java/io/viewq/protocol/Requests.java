@@ -1,7 +1,10 @@
 package io.viewq.protocol;
 
+import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Search;
+import io.viewq.protocol.wire.Sought;
 import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.Write;
 import java.util.Optional;
@@ -9,7 +12,13 @@ import java.util.Optional;
 /** What can be told from a request alone. */
 public final class Requests {
   /** What the objects of one task or queue take of the heap, beside their text. */
-  private static final int PART_BYTES = 192;
+  public static final int PART_BYTES = 192;
+
+  /** The same for one id in a task's {@code after}. */
+  public static final int AWAITED_ID_BYTES = 64;
+
+  /** Ordering and storing this many bytes takes about as long as a small operation. */
+  private static final int BYTES_PER_WORK = 2 << 10;
 
   private Requests() {}
 
@@ -19,12 +28,28 @@ public final class Requests {
    */
   public static int decodedBytes(Request request) {
     Write write = request.getWrite();
-    int parts =
-        write.getEnqueue().getTasksCount()
-            + write.getComplete().getTasksCount()
-            + write.getClaim().getQueuesCount()
-            + write.getComplete().getNext().getQueuesCount();
-    return request.getSerializedSize() + PART_BYTES * parts;
+    int queues = write.getClaim().getQueuesCount() + write.getComplete().getNext().getQueuesCount();
+    return contentBytes(request) + PART_BYTES * (tasksIn(write) + queues);
+  }
+
+  /** Returns how many small operations take about as long as the request. */
+  public static int work(Request request) {
+    Write write = request.getWrite();
+    int claimed = write.getClaim().getMax() + write.getComplete().getNext().getMax();
+    return Math.max(1, tasksIn(write) + claimed) + contentBytes(request) / BYTES_PER_WORK;
+  }
+
+  private static int tasksIn(Write write) {
+    return write.getEnqueue().getTasksCount() + write.getComplete().getTasksCount();
+  }
+
+  private static int contentBytes(Request request) {
+    Enqueue enqueue = request.getWrite().getEnqueue();
+    int awaitedIds = 0;
+    for (int i = 0; i < enqueue.getTasksCount(); i++) {
+      awaitedIds += enqueue.getTasks(i).getAfterCount();
+    }
+    return request.getSerializedSize() + AWAITED_ID_BYTES * awaitedIds;
   }
 
   /**
@@ -65,6 +90,14 @@ public final class Requests {
             ? changed.setWrite(request.getWrite().toBuilder().setWaitMs(millis))
             : changed.setReadEvents(request.getReadEvents().toBuilder().setWaitMs(millis)))
         .build();
+  }
+
+  /**
+   * Returns a read that shows only that the group serves, and that it takes the request's token.
+   */
+  public static Request.Builder smallestReadOf(int group) {
+    return Request.newBuilder()
+        .setSearch(Search.newBuilder().setSought(Sought.ALL_QUEUES).setLimit(1).setGroup(group));
   }
 
   /** Whether the request gets a place in its group's order. All others are reads. */

@@ -9,6 +9,7 @@ import io.viewq.group.Snapshot;
 import io.viewq.group.Status;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.protocol.wire.Request;
 import io.viewq.server.api.Administration;
 import io.viewq.server.api.Backend;
 import io.viewq.server.api.DiskUse;
@@ -43,6 +44,7 @@ final class NodeBackend implements Backend {
   private final Router router;
   private final Rerouter rerouter;
   private final Budget searches;
+  private final GatheringRoom gatherings;
   private final ClusterFeed feed;
   private final @Nullable TokenVerifier tokens;
 
@@ -64,6 +66,7 @@ final class NodeBackend implements Backend {
 
     this.node = node;
     this.searches = new Budget(node.tuning().memory().searchBytes());
+    this.gatherings = new GatheringRoom(node.tuning().memory());
     this.feed =
         new ClusterFeed(
             prefix -> router.zones().groupsWithPrefix(prefix),
@@ -87,16 +90,28 @@ final class NodeBackend implements Backend {
   }
 
   @Override
-  public void submit(ValidRequest request, Caller caller) {
-    if (request.request().hasSearch()) {
-      new Sweep(
-              request.request(), caller, router::zones, router::submit, searches, new SystemClock())
-          .begin();
-    } else if (ClusterFeed.takes(request.request())) {
-      feed.read(request.request(), caller);
+  public void submit(ValidRequest valid, Caller caller) {
+    Request request = valid.request();
+    if (request.hasSearch()) {
+      gatherings.admit(
+          request, /* groups= */ 1, /* relayed= */ 1, caller, it -> search(request, it));
+    } else if (ClusterFeed.takes(request)) {
+      List<Integer> groups =
+          router.zones().groupsWithPrefix(request.getReadEvents().getZonePrefix());
+      int relayed = (int) groups.stream().filter(group -> !router.servesHere(group)).count();
+      gatherings.admit(request, groups.size(), relayed, caller, it -> feed.read(request, it));
     } else {
-      rerouter.submit(request, caller);
+      rerouter.submit(valid, caller);
     }
+  }
+
+  private void search(Request request, Caller caller) {
+    new Sweep(request, caller, router::zones, router::submit, searches, new SystemClock()).begin();
+  }
+
+  @Override
+  public void submitToGroup(ValidRequest search, Caller caller) {
+    router.submit(search, caller);
   }
 
   @Override

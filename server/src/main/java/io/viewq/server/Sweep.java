@@ -45,7 +45,7 @@ final class Sweep implements Caller {
   private long foundBytes;
 
   /** The part of that which is taken from the memory. */
-  private volatile long heldBytes;
+  private long heldBytes;
 
   /**
    * Prepares a page.
@@ -110,7 +110,7 @@ final class Sweep implements Caller {
   /** A request whose caller has gone may get no reply, and the memory would never be freed. */
   @Override
   public boolean isGone() {
-    return heldBytes == 0 && caller.isGone();
+    return false;
   }
 
   private void take(Found part) {
@@ -144,7 +144,7 @@ final class Sweep implements Caller {
   }
 
   private boolean holdFound() {
-    if (foundBytes > heldBytes && (caller.isGone() || !memory.tryTake(foundBytes - heldBytes))) {
+    if (caller.isGone() || (foundBytes > heldBytes && !memory.tryTake(foundBytes - heldBytes))) {
       return false;
     }
     heldBytes = foundBytes;

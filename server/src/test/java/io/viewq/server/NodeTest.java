@@ -16,6 +16,7 @@ import io.viewq.group.NodeId;
 import io.viewq.group.detector.Health;
 import io.viewq.group.log.Mark;
 import io.viewq.protocol.Replies;
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.Zones;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.Enqueue;
@@ -23,6 +24,7 @@ import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.GetQueue;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.OpenSession;
+import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
@@ -70,6 +72,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -132,6 +135,29 @@ class NodeTest {
     start(3, "first");
     awaitReady();
     assertThat(decide(2, countTasks()).getQueue().getReady()).isEqualTo(2);
+  }
+
+  @Test
+  void readersOfAllZonesThatFindNoRoomAreRefusedUntilOthersLeave() throws Exception {
+    cluster = TestClusters.cluster(1, 2, 1);
+    start(1, "first");
+    awaitReady();
+    ReadEvents.Builder read = ReadEvents.newBuilder();
+    List<RecordingCaller> readers = Stream.generate(RecordingCaller::new).limit(2_000).toList();
+    String cursor = decide(1, Request.newBuilder().setReadEvents(read)).getEvents().getNext();
+    ValidRequest waiting =
+        ValidRequest.of(
+            Request.newBuilder().setReadEvents(read.setAfter(cursor).setWaitMs(60_000)).build());
+
+    for (RecordingCaller reader : readers) {
+      nodes.get(1).backend().submit(waiting, reader);
+    }
+
+    assertThat(readers.getLast().await().getFailure().getCode()).isEqualTo(ErrorCode.OVERLOADED);
+    Request brief = Requests.withWait(waiting.request(), 1);
+    assertThat(decide(1, Requests.withWait(brief, 0).toBuilder()).hasEvents()).isTrue();
+    readers.forEach(RecordingCaller::leave);
+    assertThat(decide(1, brief.toBuilder()).hasEvents()).isTrue();
   }
 
   @Test
@@ -924,7 +950,8 @@ class NodeTest {
 
   private Reply send(int node, Request.Builder request) throws Exception {
     RecordingCaller caller = new RecordingCaller();
-    nodes.get(node).backend().submit(ValidRequest.of(request.setZone(ZONE).build()), caller);
+    request.setZone(request.hasReadEvents() ? "" : ZONE);
+    nodes.get(node).backend().submit(ValidRequest.of(request.build()), caller);
     return caller.await();
   }
 

@@ -48,6 +48,11 @@ public interface Backend {
    */
   void submit(ValidRequest request, Caller caller);
 
+  /** Like {@link #submit}, but only the group that a search names answers it. */
+  default void submitToGroup(ValidRequest search, Caller caller) {
+    submit(search, caller);
+  }
+
   /**
    * Whether a request of that size is worth decoding. It is not if {@link #submit} would refuse it
    * for its size, since decoding takes several times as much memory.

@@ -57,6 +57,11 @@ public record MemoryPlan(long heapBytes, long storeBytes) {
     return sixtyFourths(2);
   }
 
+  /** Searches and reads of the feed of many zones. Those that wait have as much again. */
+  public long gatheringBytes() {
+    return sixtyFourths(1);
+  }
+
   /** What searches have found in some groups, while they ask the next. */
   public long searchBytes() {
     return sixtyFourths(1) / 2;

@@ -16,6 +16,7 @@ import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.server.relay.Refusals;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -209,7 +210,8 @@ final class FeedPage {
 
   void tick() {
     if (caller.isGone()) {
-      end(null);
+      end(Refusals.NO_QUORUM); // Any reply frees the request's room.
+
       return;
     }
     long nowMillis = feed.clock.monotonicMillis();
@@ -265,7 +267,7 @@ final class FeedPage {
     return true;
   }
 
-  private void hear(Source source, Reply reply, long heldBytes) {
+  private void hear(Source source, Request asked, Reply reply, long heldBytes) {
     boolean hasFailed = Replies.asksForRetry(reply.getFailure().getCode());
     if (hasFailed || isLate(source)) {
       feed.noteFailed(source.group);
@@ -277,7 +279,7 @@ final class FeedPage {
     }
     if (isOver) {
       gathered.giveBack(heldBytes);
-      feed.lateParts.arrive(requestFor(source), reply.getEvents());
+      feed.lateParts.arrive(asked, reply.getEvents());
       return;
     }
     source.sinceMillis = feed.clock.monotonicMillis();
@@ -427,7 +429,7 @@ final class FeedPage {
     source.sinceMillis = feed.clock.monotonicMillis();
     feed.router.accept(
         new ValidRequest(base.toBuilder().setReadEvents(read).build(), 0),
-        new Part(source, read.getWaitMs() > 0));
+        new Part(source, base, read.getWaitMs() > 0));
   }
 
   /** Returns the request for a group's next events, without what differs from page to page. */
@@ -475,7 +477,7 @@ final class FeedPage {
     return Objects.requireNonNull(EventCursor.parseOne(scope, cursorOfGroup));
   }
 
-  private void end(@Nullable Reply reply) {
+  private void end(Reply reply) {
     isOver = true;
     feed.forget(this);
     gathered.clear();
@@ -485,17 +487,22 @@ final class FeedPage {
         feed.lateParts.expect(requestFor(source));
       }
     }
-    if (reply != null) {
-      caller.reply(reply);
-    }
+    // A part that is still under way keeps this page in memory, which is no longer charged.
+    sources.clear();
+    known.clear();
+    places.clear();
+    pastGone.clear();
+    caller.reply(reply);
   }
 
   /** Waits for one group's answer. Any thread may call it. */
   private final class Part implements Caller {
     private final Source source;
+    private final Request asked;
     private final boolean waits;
 
-    Part(Source source, boolean waits) {
+    Part(Source source, Request asked, boolean waits) {
+      this.asked = asked;
       this.source = source;
       this.waits = waits;
     }
@@ -507,7 +514,7 @@ final class FeedPage {
           heldBytes == Gathered.NO_ROOM && reply.hasEvents()
               ? Reply.newBuilder().setEvents(EventPage.getDefaultInstance()).build()
               : reply;
-      feed.loop.execute(() -> hear(source, kept, heldBytes));
+      feed.loop.execute(() -> hear(source, asked, kept, heldBytes));
     }
 
     /** An answer that comes after the page has ended serves the next one. */

@@ -18,6 +18,8 @@ final class LateParts {
   /** A reader that has not come back by then has gone, or gone to another node. */
   private static final long KEEP_MILLIS = 10_000;
 
+  private static final int REQUEST_BYTES = 512;
+
   /**
    * An answer, or the wait for it.
    *
@@ -37,7 +39,9 @@ final class LateParts {
 
   /** Takes a request that is unanswered as its page ends. */
   void expect(Request request) {
-    byRequest.putIfAbsent(request, new Late(null, 0, clock.monotonicMillis()));
+    if (!byRequest.containsKey(request) && memory.tryTake(REQUEST_BYTES)) {
+      byRequest.put(request, new Late(null, REQUEST_BYTES, clock.monotonicMillis()));
+    }
   }
 
   /** Takes any late answer. It is kept if it was expected, has events, and there is room. */
@@ -46,7 +50,8 @@ final class LateParts {
     if (expected == null || expected.part() != null) {
       return;
     }
-    long bytes = Gathered.heapBytesOf(part);
+    memory.giveBack(expected.heldBytes());
+    long bytes = REQUEST_BYTES + Gathered.heapBytesOf(part);
     if (part.getEventsCount() > 0 && memory.tryTake(bytes)) {
       byRequest.put(request, new Late(part, bytes, clock.monotonicMillis()));
     } else {

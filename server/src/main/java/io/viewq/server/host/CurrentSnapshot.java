@@ -4,23 +4,17 @@ import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Snapshot;
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
-import io.viewq.protocol.wire.Search;
-import io.viewq.protocol.wire.Sought;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Freezes a replica after a read, which shows that it has all that has been acknowledged. */
 public final class CurrentSnapshot implements Caller {
-  /** It names no zone, since the group would refuse one that it does not own. */
-  private static final Request ANY_READ =
-      Request.newBuilder()
-          .setSearch(Search.newBuilder().setSought(Sought.ALL_QUEUES).setLimit(1))
-          .build();
 
   private final HostedGroup group;
   private final CompletableFuture<CompletableFuture<Snapshot>> asked = new CompletableFuture<>();
@@ -31,15 +25,11 @@ public final class CurrentSnapshot implements Caller {
 
   /** Fails with an {@link InvalidRequestException} if the group refuses the token. */
   public static CompletableFuture<Snapshot> of(HostedGroup group, Optional<Bearer> bearer) {
-    Request.Builder read = ANY_READ.toBuilder();
+    Request.Builder read = Requests.smallestReadOf(group.number());
     bearer.ifPresent(read::setBearer);
     CurrentSnapshot caller = new CurrentSnapshot(group);
-    try {
-      if (!group.offer(ValidRequest.of(read.build()), caller)) {
-        caller.fail("This node is overloaded.");
-      }
-    } catch (InvalidRequestException e) {
-      throw new IllegalStateException(e);
+    if (!group.offer(new ValidRequest(read.build(), 0), caller)) {
+      caller.fail("This node is overloaded.");
     }
     return caller.asked.thenCompose(Function.identity());
   }

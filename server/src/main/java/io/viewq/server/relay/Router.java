@@ -121,7 +121,7 @@ public final class Router {
         && !known.showsFounded(group);
   }
 
-  boolean servesHere(int group) {
+  public boolean servesHere(int group) {
     return replicas.serves(group);
   }
 

@@ -8,9 +8,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.protocol.Limits;
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
 import io.viewq.server.api.connection.BulkyRequests;
@@ -28,8 +30,13 @@ final class Frames {
   /** Enough of a frame for {@link #envelopeOf}, with the longest names. */
   static final int ENVELOPE_BYTES = 1 << 10;
 
-  /** Well above the seven that each task of the largest enqueue can have. */
-  private static final int MAX_FIELDS = 16 * Limits.TASKS_PER_REQUEST;
+  /** Well above what a task of the largest enqueue can have, beside its {@code after}. */
+  private static final int FIELDS_PER_TASK = 16;
+
+  private static final int MAX_OBJECT_BYTES =
+      Limits.TASKS_PER_REQUEST
+          * (FIELDS_PER_TASK * Requests.PART_BYTES
+              + Limits.AWAITED_TASKS * Requests.AWAITED_ID_BYTES);
 
   private static final int SMALLEST_FIELD_BYTES = 2;
 
@@ -41,6 +48,7 @@ final class Frames {
     REQUEST,
     WRITE,
     ENQUEUE,
+    NEW_TASK,
     COMPLETE,
     /** A {@code cancel}, {@code update} or {@code release}. */
     CHANGE,
@@ -66,13 +74,13 @@ final class Frames {
                   CHANGE;
               default -> FLAT;
             };
-        case ENQUEUE -> field == Enqueue.TASKS_FIELD_NUMBER ? FLAT : null;
+        case ENQUEUE -> field == Enqueue.TASKS_FIELD_NUMBER ? NEW_TASK : null;
         case COMPLETE ->
             field == Complete.NEXT_FIELD_NUMBER || field == Complete.TASKS_FIELD_NUMBER
                 ? FLAT
                 : null;
         case CHANGE -> field == Cancel.WHERE_FIELD_NUMBER ? FLAT : null;
-        case FLAT -> null;
+        case NEW_TASK, FLAT -> null;
       };
     }
   }
@@ -82,8 +90,8 @@ final class Frames {
   static Request decode(byte[] frame) throws InvalidRequestException {
     try {
       // Two bytes make an object, so one frame could otherwise fill hundreds of megabytes.
-      if (frame.length > MAX_FIELDS * SMALLEST_FIELD_BYTES
-          && countFields(CodedInputStream.newInstance(frame), Nesting.REQUEST) > MAX_FIELDS) {
+      if (frame.length > MAX_OBJECT_BYTES / Requests.PART_BYTES * SMALLEST_FIELD_BYTES
+          && objectBytes(CodedInputStream.newInstance(frame), Nesting.REQUEST) > MAX_OBJECT_BYTES) {
         throw invalid("The request has more tasks, queues or fields than any may have. Split it.");
       }
       return Request.parseFrom(frame);
@@ -177,25 +185,28 @@ final class Frames {
     return tag != 0 && WireFormat.getTagWireType(tag) == wireType;
   }
 
-  private static int countFields(CodedInputStream in, Nesting nesting) throws IOException {
-    int fields = 0;
+  /** Returns at least what {@link Requests#decodedBytes} would add to the frame's size. */
+  private static int objectBytes(CodedInputStream in, Nesting nesting) throws IOException {
+    int bytes = 0;
     for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
       int type = WireFormat.getTagWireType(tag);
-      Nesting inner = nesting.inside(WireFormat.getTagFieldNumber(tag));
-      fields++;
+      int field = WireFormat.getTagFieldNumber(tag);
+      Nesting inner = nesting.inside(field);
+      boolean isAwaitedId = nesting == Nesting.NEW_TASK && field == NewTask.AFTER_FIELD_NUMBER;
+      bytes += isAwaitedId ? Requests.AWAITED_ID_BYTES : Requests.PART_BYTES;
       if (type == WireFormat.WIRETYPE_START_GROUP) {
         throw new IOException("it has a group, and the schema has none.");
       } else if (type == WireFormat.WIRETYPE_LENGTH_DELIMITED && inner != null) {
         int outerLimit = in.pushLimit(in.readRawVarint32());
-        fields += countFields(in, inner);
+        bytes += objectBytes(in, inner);
         in.popLimit(outerLimit);
       } else {
         in.skipField(tag);
       }
-      if (fields > MAX_FIELDS) {
+      if (bytes > MAX_OBJECT_BYTES) {
         break;
       }
     }
-    return fields;
+    return bytes;
   }
 }

@@ -47,7 +47,7 @@ final class BackupPages {
   private static final Shape<AtomicBoolean> READER =
       Shape.<AtomicBoolean>empty().optional("sites", (knows, json) -> knows.set(json.bool()));
 
-  private record Parked(Snapshot snapshot, long sinceMillis) {}
+  private record Parked(int group, Snapshot snapshot, long sinceMillis) {}
 
   private final Backend backend;
   private final Clock clock;
@@ -94,15 +94,24 @@ final class BackupPages {
                 failure == null ? begun(number, snapshot, splits) : failed(failure));
   }
 
-  /** Each cursor works once, so a chunk that is lost or asked for twice cannot go unnoticed. */
-  CompletableFuture<Response> read(String cursor) {
+  /**
+   * Each cursor works once, so a chunk that is lost or asked for twice cannot go unnoticed. The
+   * group judges the token for each chunk, as it would for any other read of its tasks.
+   */
+  CompletableFuture<Response> read(String cursor, Optional<Bearer> bearer) {
     Parked parked = waiting.remove(cursor);
     if (parked == null) {
       return completedFuture(
           Errors.notFound("That cursor was used, or is too old. Begin the group's backup again."));
     }
     Snapshot snapshot = parked.snapshot();
-    return inTime(snapshot.next(), _ -> {})
+    CompletableFuture<Optional<byte[]>> next = snapshot.next();
+    if (bearer.isPresent()) {
+      next =
+          next.thenCombine(
+              TokenCheck.at(parked.group(), bearer.get(), backend, patience), (chunk, _) -> chunk);
+    }
+    return inTime(next, _ -> {})
         .handle(
             (chunk, failure) -> {
               if (failure != null) {
@@ -114,7 +123,7 @@ final class BackupPages {
                 return new Response(HttpResponseStatus.OK, BYTES, new byte[0]);
               }
               return new Response(HttpResponseStatus.OK, BYTES, chunk.get())
-                  .with("Viewq-Next", park(snapshot));
+                  .with("Viewq-Next", park(parked.group(), snapshot));
             });
   }
 
@@ -136,7 +145,7 @@ final class BackupPages {
       return Errors.notReady("The group was split just then. Ask again.");
     }
     Frozen frozen = Frozen.at(group, snapshot.checkpoint(), splits);
-    String next = park(snapshot);
+    String next = park(group, snapshot);
     return Response.ok(
         json ->
             json.put("group", group)
@@ -150,9 +159,9 @@ final class BackupPages {
                 .put("next", next));
   }
 
-  private String park(Snapshot snapshot) {
+  private String park(int group, Snapshot snapshot) {
     String cursor = HexFormat.of().toHexDigits(random.nextLong());
-    waiting.put(cursor, new Parked(snapshot, clock.monotonicMillis()));
+    waiting.put(cursor, new Parked(group, snapshot, clock.monotonicMillis()));
     CompletableFuture.delayedExecutor(LIFE.toSeconds(), SECONDS).execute(() -> expire(cursor));
     return cursor;
   }

@@ -2,20 +2,34 @@ package io.viewq.server.api.http;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.server.security.Gate;
+import io.viewq.server.security.Permission;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What one path leads to. It takes one method, and HEAD along with GET.
  *
+ * @param needed what the token must allow, or null for a path that needs no token
  * @param post for a read that also takes its parameters as the body of a POST
  */
-record Endpoint(HttpMethod method, Handler handler, @Nullable Handler post) {
-  Endpoint(HttpMethod method, Handler handler) {
-    this(method, handler, null);
+record Endpoint(
+    @Nullable Permission needed, HttpMethod method, Handler handler, @Nullable Handler post) {
+  Endpoint(Permission needed, HttpMethod method, Handler handler) {
+    this(needed, method, handler, null);
+  }
+
+  static Endpoint withoutToken(Handler page) {
+    return new Endpoint(null, HttpMethod.GET, page, null);
   }
 
   interface Handler {
     Route handle(Received received, Target target) throws InvalidRequestException;
+  }
+
+  void requireRightsOf(Gate gate) throws InvalidRequestException {
+    if (needed != null) {
+      gate.grant().require(needed);
+    }
   }
 
   Route route(Received received, Target target) throws InvalidRequestException {

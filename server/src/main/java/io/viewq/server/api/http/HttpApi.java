@@ -8,7 +8,6 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.AsciiString;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.viewq.dispatch.validation.InvalidRequestException;
-import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.server.SystemClock;
 import io.viewq.server.api.Backend;
@@ -21,7 +20,6 @@ import io.viewq.server.security.Permission;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -103,6 +101,7 @@ public final class HttpApi {
                   + ", or GET tasks/ID, queues, queues/QUEUE, queues/QUEUE/tasks, locks/LOCK,"
                   + " operations/SESSION:SEQ or workers/WORKER."));
     }
+    endpoint.requireRightsOf(gate);
     if (isCompressed(received)) {
       return new Route.Done(Errors.unsupportedEncoding());
     }
@@ -172,9 +171,9 @@ public final class HttpApi {
   /** Finds the paths that need no token, since load balancers and new browsers have none. */
   private @Nullable Endpoint findPublic(List<String> path) {
     return switch (path.size() == 1 ? path.getFirst() : "") {
-      case "live" -> page(pages::live);
-      case "ready" -> page(pages::ready);
-      case "serving" -> page(pages::serving);
+      case "live" -> Endpoint.withoutToken((_, _) -> new Route.Done(pages.live()));
+      case "ready" -> Endpoint.withoutToken((_, _) -> new Route.Done(pages.ready()));
+      case "serving" -> Endpoint.withoutToken((_, _) -> new Route.Done(pages.serving()));
       default -> StaticFiles.find(path);
     };
   }
@@ -187,81 +186,76 @@ public final class HttpApi {
       grant.requireZone(zone);
       List<String> rest = path.subList(ZONES.size() + 1, path.size());
       return rest.isEmpty()
-          ? new Endpoint(HttpMethod.GET, (_, _) -> new Route.Done(pages.placement(zone)))
+          ? new Endpoint(
+              Permission.READ, HttpMethod.GET, (_, _) -> new Route.Done(pages.placement(zone)))
           : ZoneRoutes.find(zone, rest);
     }
     if (isBelow(GROUPS, path) && path.size() == GROUPS.size() + 1) {
-      grant.require(Permission.MONITOR);
       return new Endpoint(
+          Permission.MONITOR,
           HttpMethod.GET,
           (received, _) ->
               new Route.Pending(reads.bounded(received, () -> pages.group(path.getLast()))));
     }
     if (isBelow(BACKUP, path) && path.size() == BACKUP.size() + 1) {
-      gate.requireRevocations();
-      Optional<Bearer> bearer = gate.bearer();
-      grant.require(Permission.BACK_UP);
       return new Endpoint(
+          Permission.BACK_UP,
           HttpMethod.POST,
           (received, target) -> {
+            gate.requireRevocations();
             target.allowOnly(List.of());
             backups.requireFitReader(received.body());
             return new Route.Pending(
-                actions.bounded(received, () -> backups.begin(path.getLast(), bearer)));
+                actions.bounded(received, () -> backups.begin(path.getLast(), gate.bearer())));
           });
     }
     if (isBelow(CHUNKS, path) && path.size() == CHUNKS.size() + 1) {
-      return action(grant, Permission.BACK_UP, () -> backups.read(path.getLast()));
+      return action(Permission.BACK_UP, () -> backups.read(path.getLast(), gate.bearer()));
     }
     String name = String.join("/", path);
     return switch (name) {
       case "metrics" -> // Only tokens of the same zones share a page, since it names queues.
-          monitoring(
-              grant, name + "?" + grant.zonePrefix(), () -> pages.metrics(grant.zonePrefix()));
+          monitoring(name + "?" + grant.zonePrefix(), () -> pages.metrics(grant.zonePrefix()));
       case "v1/queues" -> ZoneRoutes.allQueues();
       case "v1/tasks" -> ZoneRoutes.allTasks();
       case "v1/events" -> ZoneRoutes.allEvents();
       case "v1/cluster" -> page(pages::cluster);
       case "v1/whoami" -> page(() -> NodePages.bearer(grant));
-      case "v1/node/doubt" -> new Endpoint(HttpMethod.GET, (_, target) -> doubts.poll(target));
-      case "v1/overview" -> monitoring(grant, name, () -> pages.overview(token));
-      case "v1/node/report" -> monitoring(grant, name, pages::report);
-      case "v1/node" -> monitoring(grant, name, pages::node);
-      case "v1/node/disk" -> monitoring(grant, name, pages::disk);
+      case "v1/node/doubt" ->
+          new Endpoint(Permission.READ, HttpMethod.GET, (_, target) -> doubts.poll(target));
+      case "v1/overview" -> monitoring(name, () -> pages.overview(token));
+      case "v1/node/report" -> monitoring(name, pages::report);
+      case "v1/node" -> monitoring(name, pages::node);
+      case "v1/node/disk" -> monitoring(name, pages::disk);
       case "v1/node/zones" ->
-          monitoring(
-              grant, name + "?" + grant.zonePrefix(), () -> pages.zoneLoads(grant.zonePrefix()));
-      case "v1/node/checkup" -> monitoring(grant, name, pages::checkup);
-      case "v1/node/recover" -> {
-        grant.require(Permission.ADMINISTER);
-        yield new Endpoint(HttpMethod.POST, pages::recover);
-      }
+          monitoring(name + "?" + grant.zonePrefix(), () -> pages.zoneLoads(grant.zonePrefix()));
+      case "v1/node/checkup" -> monitoring(name, pages::checkup);
+      case "v1/node/recover" ->
+          new Endpoint(Permission.ADMINISTER, HttpMethod.POST, pages::recover);
 
-      case "v1/node/directory" -> monitoring(grant, name, directory::replica);
-      case "v1/node/directory/recover" -> action(grant, Permission.ADMINISTER, directory::recover);
-      case "v1/node/directory/found" -> action(grant, Permission.ADMINISTER, directory::found);
-      case "v1/cluster/map" -> monitoring(grant, name, directory::map);
-      case "v1/cluster/founder" -> monitoring(grant, name, directory::founder);
-      case "v1/cluster/changes" -> {
-        grant.require(Permission.ADMINISTER);
-        gate.requireRevocations();
-        yield new Endpoint(
-            HttpMethod.POST,
-            (received, target) ->
-                new Route.Pending(
+      case "v1/node/directory" -> monitoring(name, directory::replica);
+      case "v1/node/directory/recover" -> action(Permission.ADMINISTER, directory::recover);
+      case "v1/node/directory/found" -> action(Permission.ADMINISTER, directory::found);
+      case "v1/cluster/map" -> monitoring(name, directory::map);
+      case "v1/cluster/founder" -> monitoring(name, directory::founder);
+      case "v1/cluster/changes" ->
+          new Endpoint(
+              Permission.ADMINISTER,
+              HttpMethod.POST,
+              (received, target) -> {
+                gate.requireRevocations();
+                return new Route.Pending(
                     actions.bounded(
-                        received, () -> directory.change(received, target, grant.id()))));
-      }
+                        received, () -> directory.change(received, target, grant.id())));
+              });
       default -> null;
     };
   }
 
   /** Recovery can lose data, so an option that an action would ignore must stop it. */
-  private Endpoint action(
-      Grant grant, Permission needed, Supplier<CompletableFuture<Response>> action)
-      throws InvalidRequestException {
-    grant.require(needed);
+  private Endpoint action(Permission needed, Supplier<CompletableFuture<Response>> action) {
     return new Endpoint(
+        needed,
         HttpMethod.POST,
         (received, target) -> {
           target.allowOnly(List.of());
@@ -271,13 +265,12 @@ public final class HttpApi {
   }
 
   private static Endpoint page(Supplier<Response> page) {
-    return new Endpoint(HttpMethod.GET, (_, _) -> new Route.Done(page.get()));
+    return new Endpoint(Permission.READ, HttpMethod.GET, (_, _) -> new Route.Done(page.get()));
   }
 
-  private Endpoint monitoring(Grant grant, String name, Supplier<CompletableFuture<Response>> page)
-      throws InvalidRequestException {
-    grant.require(Permission.MONITOR);
-    return new Endpoint(HttpMethod.GET, (_, _) -> new Route.Pending(reads.shared(name, page)));
+  private Endpoint monitoring(String name, Supplier<CompletableFuture<Response>> page) {
+    return new Endpoint(
+        Permission.MONITOR, HttpMethod.GET, (_, _) -> new Route.Pending(reads.shared(name, page)));
   }
 
   static String tokenOf(Received received) {

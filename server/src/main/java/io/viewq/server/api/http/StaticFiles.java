@@ -1,6 +1,5 @@
 package io.viewq.server.api.http;
 
-import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.io.InputStream;
@@ -48,8 +47,7 @@ final class StaticFiles {
   }
 
   private static Endpoint file(String name, String type) {
-    return new Endpoint(
-        HttpMethod.GET,
+    return Endpoint.withoutToken(
         (_, _) ->
             new Route.Pending(
                 NodePages.inTime(CompletableFuture.completedFuture(name), _ -> read(name, type))));

@@ -22,6 +22,8 @@ import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.Sought;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
+import io.viewq.server.security.Gate;
+import io.viewq.server.security.Permission;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -102,7 +104,7 @@ final class ZoneRoutes {
             (to, received, _) ->
                 to.setReadEvents(
                     JsonBody.read(received.body(), Commands.READ_EVENTS, ReadEvents.newBuilder())));
-    return new Endpoint(HttpMethod.GET, inQuery.handler(), inBody.handler());
+    return new Endpoint(inQuery.needed(), HttpMethod.GET, inQuery.handler(), inBody.handler());
   }
 
   private static Endpoint events(String zone, List<String> parameters) {
@@ -247,8 +249,10 @@ final class ZoneRoutes {
     return call(HttpMethod.POST, List.of(), zone, kind);
   }
 
+  /** {@link Gate#permit} judges the request itself, as it does at the native port. */
   private static Endpoint call(HttpMethod method, List<String> parameters, String zone, Kind kind) {
     return new Endpoint(
+        Permission.READ,
         method,
         (received, target) -> {
           target.allowOnly(parameters);

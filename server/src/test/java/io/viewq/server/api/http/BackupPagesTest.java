@@ -3,14 +3,21 @@ package io.viewq.server.api.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.dispatch.Caller;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
 import io.viewq.group.Snapshot;
+import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.Bearer;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Reply;
 import io.viewq.server.api.Backend;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -34,13 +41,22 @@ class BackupPagesTest {
 
   private final AtomicLong nowMillis = new AtomicLong();
   private final AtomicInteger splits = new AtomicInteger();
+  private final Queue<Reply> groupsAnswers = new ConcurrentLinkedQueue<>();
   private Runnable whileFreezing = () -> {};
   private final Backend backend =
       (Backend)
           Proxy.newProxyInstance(
               getClass().getClassLoader(),
               new Class<?>[] {Backend.class},
-              (_, method, _) -> method.getName().equals("splitsOf") ? splits.get() : freeze());
+              (_, method, arguments) ->
+                  switch (method.getName()) {
+                    case "splitsOf" -> splits.get();
+                    case "submitToGroup" -> {
+                      ((Caller) arguments[1]).reply(groupsAnswers.remove());
+                      yield null;
+                    }
+                    default -> freeze();
+                  });
   private final BackupPages pages =
       new BackupPages(backend, Duration.ofMinutes(1), Clock.following(nowMillis::get));
 
@@ -57,8 +73,8 @@ class BackupPagesTest {
     nowMillis.addAndGet(60_000);
     begin();
 
-    assertThat(pages.read(oldest).join().status().code()).isEqualTo(404);
-    assertThat(pages.read(slow).join().status().code()).isEqualTo(200);
+    assertThat(pages.read(oldest, Optional.empty()).join().status().code()).isEqualTo(404);
+    assertThat(pages.read(slow, Optional.empty()).join().status().code()).isEqualTo(200);
   }
 
   @Test
@@ -69,6 +85,17 @@ class BackupPagesTest {
 
     Response again = pages.begin("0", Optional.empty()).join();
     assertThat(JsonMapper.shared().readTree(again.body()).required("splits").asInt()).isOne();
+  }
+
+  @Test
+  void theGroupJudgesTheTokenForEachChunkAlsoThroughAFailover() {
+    Optional<Bearer> admin = Optional.of(Bearer.newBuilder().setToken(7).build());
+    groupsAnswers.add(Replies.failure(ErrorCode.NO_QUORUM, "failing over"));
+    groupsAnswers.add(Reply.getDefaultInstance());
+    groupsAnswers.add(Replies.failure(ErrorCode.UNAUTHENTICATED, "revoked"));
+
+    assertThat(pages.read(begin(), admin).join().status().code()).isEqualTo(200);
+    assertThat(pages.read(begin(), admin).join().status().code()).isEqualTo(401);
   }
 
   private CompletableFuture<Snapshot> freeze() {
