@@ -10,6 +10,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -53,6 +54,14 @@ record Sample(Path root) {
 
   Path backup() {
     return root.resolve("backup");
+  }
+
+  Instant takenAt() {
+    return Instant.parse(
+        JsonMapper.shared()
+            .readTree(backup().resolve("manifest.json"))
+            .path("taken_at")
+            .asString());
   }
 
   Transcript transcript() {

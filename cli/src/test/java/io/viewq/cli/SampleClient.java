@@ -10,6 +10,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -66,7 +67,12 @@ final class SampleClient implements AutoCloseable {
         rest.path("queues").forEach(queue -> ((ObjectNode) queue).remove(List.of("group", "site")));
       }
       // A load is measured by the running process, and never stored.
-      rest.path("queues").forEach(queue -> ((ObjectNode) queue).remove("zone_writes_per_second"));
+      // While no node runs, waits grow, and the ends of delays and leases move on.
+      for (String moving : List.of("oldest_ready_ms", "due_at")) {
+        rest.findParents(moving).forEach(parent -> ((ObjectNode) parent).put(moving, "given"));
+      }
+      rest.findParents("zone_writes_per_second")
+          .forEach(queue -> ((ObjectNode) queue).remove("zone_writes_per_second"));
       // Only a replayed write keeps its first position.
       if (!rest.has("replayed") || rest.has("session")) {
         rest.remove("position");
@@ -86,6 +92,17 @@ final class SampleClient implements AutoCloseable {
     Answer withoutEpisodes() {
       JsonNode rest = body.deepCopy();
       removeEpisodes(rest);
+      return new Answer(status, rest);
+    }
+
+    /** What is done again after the sample was taken has dates of its own. */
+    Answer withoutDatesAfter(Instant taken) {
+      JsonNode rest = body.deepCopy();
+      for (String date : List.of("enqueued_at", "claimed_at", "finished_at")) {
+        rest.findParents(date).stream()
+            .filter(task -> Instant.parse(task.path(date).asString()).isAfter(taken))
+            .forEach(task -> ((ObjectNode) task).put(date, "later"));
+      }
       return new Answer(status, rest);
     }
 

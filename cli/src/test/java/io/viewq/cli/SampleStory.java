@@ -44,6 +44,7 @@ final class SampleStory {
       filled.fill();
       filled.addBacklog();
       filled.addWaves();
+      filled.addSteps("stored");
       filled.addRuns("stored");
       filled.letTasksDie("stored-lapses");
     }
@@ -70,6 +71,7 @@ final class SampleStory {
       filled.office.write("update", "{'task': 'plain', 'priority': 3}");
       filled.workOnRuns("stored", 200);
       filled.addRuns("logged");
+      filled.addSteps("logged");
       filled.letTasksDie("logged-lapses");
       new Zone(zoneIn(Zones.groupOf(filled.zone, GROUPS), "logged")).fill();
     }
@@ -113,6 +115,32 @@ final class SampleStory {
         read("tags/" + tag);
       }
       office.write("cancel", "{'where': {'tag': 'recalled'}}");
+    }
+
+    /** Leaves a step held, one blocked behind it, and one cancelled with its predecessor. */
+    void addSteps(String wave) throws Exception {
+      office.write(
+          "enqueue",
+          """
+          {'queue': 'steps', 'tasks': [
+            {'id': '%1$s-pick', 'payload': 1, 'tag': '%1$s'},
+            {'id': '%1$s-pack', 'payload': 2, 'tag': '%1$s', 'after': ['%1$s-pick']},
+            {'id': '%1$s-ship', 'payload': 3, 'tag': '%1$s', 'after': ['%1$s-pick', '%1$s-pack']},
+            {'id': '%1$s-wrap', 'payload': 4, 'tag': '%1$s'},
+            {'id': '%1$s-label', 'payload': 5, 'after': ['%1$s-wrap']}]}
+          """,
+          wave);
+      claim(wave + "-pick", 86_400_000);
+      finish(wave + "-pick");
+      claim(wave + "-pack", 86_400_000);
+      office.write("cancel", "{'task': '%s-wrap'}", wave);
+      office.write("update", "{'where': {'tag': '%s'}, 'priority': 4}", wave);
+      read("tags/" + wave);
+      read("queues/steps/tasks?state=blocked");
+      for (String step : List.of("pick", "pack", "ship", "label")) {
+        read("tasks/%s-%s".formatted(wave, step));
+        read("tasks/%s-%s/history".formatted(wave, step));
+      }
     }
 
     void fill() throws Exception {

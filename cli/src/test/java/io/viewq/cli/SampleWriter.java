@@ -42,12 +42,14 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("manual")
 @Timeout(180)
 class SampleWriter {
-  /** Results, sessions and finished tasks expire by the wall clock, even while nothing runs. */
+  /**
+   * Results, sessions, events and finished tasks expire by the wall clock, even while nothing runs.
+   */
   private static final String A_CENTURY = "876000h";
 
   private static final String INIT_OPTIONS =
-      "--secure --groups %d --retry-window %s --keep-finished %s"
-          .formatted(GROUPS, A_CENTURY, A_CENTURY);
+      "--secure --groups %d --retry-window %s --keep-finished %s --keep-events %s"
+          .formatted(GROUPS, A_CENTURY, A_CENTURY, A_CENTURY);
 
   private static final String STORE = "n1/data/store";
 

@@ -3,15 +3,8 @@ package io.viewq.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.viewq.dispatch.store.MemoryStore;
-import io.viewq.dispatch.tasks.EntryLimits;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
-import io.viewq.group.Checkpoint;
-import io.viewq.group.Epoch;
-import io.viewq.group.NodeId;
-import io.viewq.group.Roster;
-import io.viewq.group.View;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -31,11 +24,6 @@ class EarlierLogsTest {
   private static final DispatchConfig OF_FIRST_RELEASE =
       new DispatchConfig(42, 7, FakeGroup.RETRY_WINDOW_MILLIS, 86_400_000, 1 << 20);
 
-  /** Its limits are small, so that a short log has deferrals. It also spills all the time. */
-  private static final DispatchConfig OF_SECOND_RELEASE =
-      new DispatchConfig(
-          42, 7, FakeGroup.RETRY_WINDOW_MILLIS, 60_000, new EntryLimits(1, 4, 24), 0, 0, 0);
-
   private record Line(String time, Ordered message, String outcome, long digest) {
     static Line parse(String line) {
       String[] fields = line.split(" ", -1);
@@ -49,12 +37,11 @@ class EarlierLogsTest {
     Reply reply() throws IOException {
       return outcome.equals("-") || outcome.equals("deferred")
           ? null
-          : unworded(Reply.parseFrom(HexFormat.of().parseHex(outcome)));
+          : LogPlayer.unworded(Reply.parseFrom(HexFormat.of().parseHex(outcome)));
     }
   }
 
-  private StateMachine state;
-  private long position;
+  private LogPlayer player;
 
   @Test
   void eachEntryOfTheFirstReleaseGivesItsOriginalResultAndDigest() throws IOException {
@@ -63,7 +50,7 @@ class EarlierLogsTest {
 
   @Test
   void soDoesEachOfTheSecondWhichDefersTheSameOperations() throws IOException {
-    assertThat(replay("6ff92d9", OF_SECOND_RELEASE))
+    assertThat(replay("6ff92d9", LogPlayer.SMALL_LIMITS))
         .hasSize(73)
         .filteredOn(line -> line.outcome().equals("deferred"))
         .hasSize(4);
@@ -72,6 +59,11 @@ class EarlierLogsTest {
   @Test
   void andEachOfTheThirdThoughItsTasksWouldNowHaveTimesAndEvents() throws IOException {
     assertThat(replay("0.2.0", OF_FIRST_RELEASE)).hasSize(19);
+  }
+
+  @Test
+  void andEachOfTheFourthWithItsStepsAndOverlappingWaves() throws IOException {
+    assertThat(replay("0.3.0", LogPlayer.SMALL_LIMITS)).hasSize(1_500);
   }
 
   @Test
@@ -86,7 +78,7 @@ class EarlierLogsTest {
 
   @Test
   void soDoesOneWhosePayloadRepeatsANameThoughItsFingerprintHasChanged() throws Exception {
-    List<Line> log = replay("6ff92d9", OF_SECOND_RELEASE);
+    List<Line> log = replay("6ff92d9", LogPlayer.SMALL_LIMITS);
     NewTask.Builder task =
         Device.task("twice").setPayload(ByteString.copyFromUtf8("{\"a\":1,\"a\":2}"));
     Request retry = new Device("16-7-1").enqueue("q", task).toBuilder().setZone("z").build();
@@ -98,65 +90,31 @@ class EarlierLogsTest {
   }
 
   private List<Line> replay(String release, DispatchConfig config) throws IOException {
-    state = new StateMachine(config, new MemoryStore(), new Waiters());
+    player = new LogPlayer(config);
     List<Line> log =
         Files.readAllLines(Path.of("src/test/resources/logs/" + release + ".txt")).stream()
             .filter(line -> !line.startsWith("#"))
             .map(Line::parse)
             .toList();
     for (Line line : log) {
-      Outcome outcome = deliver(line.message(), line.time());
+      Outcome outcome = player.deliver(line.message(), line.time());
       assertThat(outcome instanceof Outcome.Deferred)
           .as("%s", line)
           .isEqualTo(line.outcome().equals("deferred"));
-      assertThat(unworded(outcome.reply())).as("%s", line).isEqualTo(line.reply());
-      assertThat(state.resultDigest().hash()).as("after %s", line).isEqualTo(line.digest());
+      assertThat(LogPlayer.unworded(outcome.reply())).as("%s", line).isEqualTo(line.reply());
+      assertThat(player.state.resultDigest().hash()).as("after %s", line).isEqualTo(line.digest());
     }
     return log;
   }
 
   private Reply sendAfterUpgrade(Request request, List<Line> log) throws InvalidRequestException {
-    state.writeBack();
-    state.reload();
-    long fingerprint = state.fingerprintOf(ValidRequest.of(request));
+    player.state.writeBack();
+    player.state.reload();
+    long fingerprint = player.state.fingerprintOf(ValidRequest.of(request));
     byte[] message =
         new LogMessage(LogMessage.Kind.REQUEST, 1, Terms.NONE, fingerprint, request).encode();
-    return deliver(LogMessage.decode(ByteBuffer.wrap(message)), log.getLast().time()).reply();
-  }
-
-  private Outcome deliver(Ordered message, String time) {
-    position++;
-    if (!time.equals("+")) {
-      String[] millis = time.split("/", -1);
-      long downtimeMillis = millis.length > 1 ? Long.parseLong(millis[1]) : 0;
-      List<NodeId> members = List.of(new NodeId(1));
-      View view =
-          new View(
-              1,
-              1,
-              Epoch.NONE,
-              members.getFirst(),
-              members,
-              Roster.vacant(members),
-              View.Cause.RESUMED,
-              "a test",
-              true,
-              0,
-              downtimeMillis);
-      state.advanceTo(
-          new Checkpoint(
-              position,
-              position,
-              Long.parseLong(millis[0]),
-              0,
-              List.of(new Checkpoint.DeliveredView(view, 0, 0))));
-    }
-    return state.apply(message, position);
-  }
-
-  private static Reply unworded(Reply reply) {
-    return reply != null && reply.hasFailure()
-        ? reply.toBuilder().setFailure(reply.getFailure().toBuilder().clearMessage()).build()
-        : reply;
+    return player
+        .deliver(LogMessage.decode(ByteBuffer.wrap(message)), log.getLast().time())
+        .reply();
   }
 }
