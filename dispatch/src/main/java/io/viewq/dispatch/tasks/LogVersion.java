@@ -29,10 +29,13 @@ public enum LogVersion {
   V5(5, 0),
 
   /** That of release 0.3.0. Each place that asks for it says what it changes. */
-  V6(6, 1);
+  V6(6, 1),
+
+  /** That of release 0.4.0. Each place that asks for it says what it changes. */
+  V7(7, 2);
 
   /** The newest. A group sends the one {@linkplain #at at its level}. */
-  public static final LogVersion CURRENT = V6;
+  public static final LogVersion CURRENT = V7;
 
   /** A message's first byte. */
   public final int number;
