@@ -170,7 +170,7 @@ public final class SessionTable {
 
   /** Returns the zones with that prefix in which any session is alive. */
   public Set<String> zonesWithSessions(String prefix, long nowMillis) {
-    return sessions.zonesInUse(store, prefix, nowMillis);
+    return sessions.zonesInUse(prefix, nowMillis);
   }
 
   /** Returns a running hash of every result that was ever stored. */

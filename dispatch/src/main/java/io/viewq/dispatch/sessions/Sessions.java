@@ -20,7 +20,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -122,26 +121,20 @@ final class Sessions {
   }
 
   /** Replicas sweep expired sessions at different times, so those do not count. */
-  Set<String> zonesInUse(Store store, String prefix, long nowMillis) {
+  Set<String> zonesInUse(String prefix, long nowMillis) {
     Set<String> zones = new HashSet<>();
-    Consumer<Key> look =
+    // The byte that ends a text is the highest, so the zone with just that name comes last.
+    byte[] last = Key.tagged(Tags.SESSION).text(prefix).build().bytes();
+    byName.forEachKeyIn(
+        Key.wrap(Arrays.copyOf(last, last.length - 1)),
+        key(prefix, ""),
         key -> {
           String zone = key.fields().text();
-          Session session =
-              zone.startsWith(prefix) && !zones.contains(zone) ? byName.peek(key) : null;
+          Session session = zones.contains(zone) ? null : byName.peek(key);
           if (session != null && !hasExpired(session, nowMillis)) {
             zones.add(zone);
           }
-        };
-    byName.cachedKeys().forEach(look);
-    // The byte that ends a text is the highest, so the zone with just that name comes last.
-    byte[] last = Key.tagged(Tags.SESSION).text(prefix).build().bytes();
-    try (Cursor cursor =
-        store.scan(Table.ROWS, Arrays.copyOf(last, last.length - 1), key(prefix, "").bytes())) {
-      while (cursor.next()) {
-        look.accept(Key.wrap(cursor.key()));
-      }
-    }
+        });
     return zones;
   }
 

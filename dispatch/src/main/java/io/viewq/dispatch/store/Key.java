@@ -111,6 +111,11 @@ public final class Key implements Comparable<Key> {
     return length;
   }
 
+  /** Whether it is in {@code [from, to)}. */
+  boolean isIn(Key from, Key to) {
+    return from.compareTo(this) <= 0 && compareTo(to) < 0;
+  }
+
   /** Returns a reader of the fields after the tag. */
   public Reader fields() {
     return new Reader(bytes);

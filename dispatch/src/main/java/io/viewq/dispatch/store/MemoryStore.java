@@ -20,10 +20,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A store on the heap, for simulations and tests. Its futures are complete when returned. */
+/**
+ * A store on the heap, for simulations and tests. Its futures are complete when returned. Like the
+ * real one on a slow disk, it keeps its last writes pending.
+ */
 public final class MemoryStore implements Store {
   /** Few, so that even a small state takes many chunks to transfer. */
   private static final int ROWS_PER_CHUNK = 8;
+
+  private static final int MOST_PENDING = 8;
+
+  private final PendingWrites pending = new PendingWrites();
 
   /** Each key starts with its table's prefix. */
   private NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
@@ -36,7 +43,7 @@ public final class MemoryStore implements Store {
   /** Returns an independent store with the same contents, as a crash could leave this one. */
   public MemoryStore copy() {
     MemoryStore copy = new MemoryStore();
-    copy.rows = new TreeMap<>(rows);
+    copy.rows = new TreeMap<>(settledRows());
     copy.checkpoint = checkpoint;
     return copy;
   }
@@ -47,22 +54,22 @@ public final class MemoryStore implements Store {
    */
   public void forkAt(Checkpoint first, Consumer<Changes> differences, Consumer<MemoryStore> made) {
     MemoryStore child = new MemoryStore();
-    Batch batch = child.new Batch();
+    PendingWrite batch = new PendingWrite();
     differences.accept(batch);
     forks.add(
         new Fork(
             first.position(),
             () -> {
-              child.rows = new TreeMap<>(rows);
+              child.rows = new TreeMap<>(settledRows());
               child.checkpoint = first;
-              batch.steps.forEach(Runnable::run);
+              child.pending.add(batch);
               made.accept(child);
             }));
   }
 
   /** Returns how many rows a table has. */
   public int size(Table table) {
-    return (int) rows.keySet().stream().filter(key -> key[0] == prefix(table)).count();
+    return (int) settledRows().keySet().stream().filter(key -> key[0] == prefix(table)).count();
   }
 
   @Override
@@ -72,19 +79,22 @@ public final class MemoryStore implements Store {
 
   @Override
   public byte @Nullable [] get(Table table, byte[] key) {
-    return rows.get(qualified(table, key));
+    Changes.Row row = pending.get(table, Key.wrap(key));
+    return row != null ? row.value() : rows.get(qualified(table, key));
   }
 
   @Override
   public Cursor scan(Table table, byte[] from, byte[] to) {
-    return new RangeCursor(range(table, from, to).entrySet().iterator());
+    return pending.scan(
+        table, from, to, () -> new RangeCursor(range(table, from, to).entrySet().iterator()));
   }
 
   @Override
   public void write(Checkpoint checkpoint, Consumer<Changes> writer) {
-    Batch batch = new Batch();
-    writer.accept(batch);
-    batch.steps.forEach(Runnable::run);
+    PendingWrite write = new PendingWrite();
+    writer.accept(write);
+    pending.add(write);
+    settleAllBut(MOST_PENDING);
     this.checkpoint = checkpoint;
     while (!forks.isEmpty() && forks.getFirst().position == checkpoint.position()) {
       forks.removeFirst().make.run();
@@ -93,12 +103,23 @@ public final class MemoryStore implements Store {
 
   @Override
   public Snapshot snapshot() {
-    return new Frozen(checkpoint, new TreeMap<>(rows).entrySet().iterator());
+    return new Frozen(checkpoint, new TreeMap<>(settledRows()).entrySet().iterator());
   }
 
   @Override
   public Restore restore(Checkpoint checkpoint) {
     return new Incoming(checkpoint);
+  }
+
+  private NavigableMap<byte[], byte[]> settledRows() {
+    settleAllBut(0);
+    return rows;
+  }
+
+  private void settleAllBut(int writes) {
+    while (pending.count() > writes) {
+      pending.removeOldest().repeatOn(new InPlace());
+    }
   }
 
   private Map<byte[], byte[]> range(Table table, byte[] from, byte[] to) {
@@ -124,23 +145,21 @@ public final class MemoryStore implements Store {
     };
   }
 
-  /** Holds changes back until the writer is done, so that its reads see none of them. */
-  private final class Batch implements Changes {
-    final List<Runnable> steps = new ArrayList<>();
+  private final class InPlace implements Changes {
 
     @Override
     public void put(Table table, byte[] key, byte[] value) {
-      steps.add(() -> rows.put(qualified(table, key), value));
+      rows.put(qualified(table, key), value);
     }
 
     @Override
     public void delete(Table table, byte[] key) {
-      steps.add(() -> rows.remove(qualified(table, key)));
+      rows.remove(qualified(table, key));
     }
 
     @Override
     public void deleteRange(Table table, byte[] from, byte[] to) {
-      steps.add(() -> range(table, from, to).clear());
+      range(table, from, to).clear();
     }
   }
 
@@ -219,6 +238,7 @@ public final class MemoryStore implements Store {
     public CompletableFuture<Void> commit() {
       Invariant.check(!ended, "a restore was committed after it had ended");
       ended = true;
+      settleAllBut(0);
       rows = received;
       checkpoint = target;
       return completedFuture(null);

@@ -2,6 +2,7 @@ package io.viewq.dispatch.store;
 
 import java.util.Arrays;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,16 @@ public final class PackedRows {
         (row, other) -> compare(row, bytes.array(), offsets[2 * other], offsets[2 * other + 1]));
     for (int row : rows) {
       action.accept(part(2 * row), part(2 * row + 1));
+    }
+  }
+
+  /** Gives the keys in {@code [from, to)}, in no order. */
+  void forEachKeyIn(Key from, Key to, Consumer<Key> action) {
+    for (int row = 0; row < count; row++) {
+      if (compare(row, from.bytes(), 0, from.length()) >= 0
+          && compare(row, to.bytes(), 0, to.length()) < 0) {
+        action.accept(Key.wrap(part(2 * row)));
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -201,6 +202,20 @@ public final class Rows<V> {
     Slot<V> slot = find(key);
     if (slot != null && slot.row == null && !slot.stored) {
       drop(slot);
+    }
+  }
+
+  /**
+   * Gives the key of every row in {@code [from, to)}, wherever it is. Their order, their repeats
+   * and the keys of deleted rows among them differ between replicas.
+   */
+  public void forEachKeyIn(Key from, Key to, Consumer<Key> action) {
+    slots.keys().stream().filter(key -> key.isIn(from, to)).forEach(action);
+    packed.forEachKeyIn(from, to, action);
+    try (Cursor cursor = cache.store.scan(table, from.bytes(), to.bytes())) {
+      while (cursor.next()) {
+        action.accept(Key.wrap(cursor.key()));
+      }
     }
   }
 

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One group's ordered key-value store, called from one thread at a time.
  *
+ * <p>Every read shows all earlier writes, however far the disk lags. Replicas would otherwise
+ * differ.
+ *
  * <p>Writes are atomic but not durable at once: after a crash the store is as some earlier write
  * left it, and the group delivers the rest again. Damage is thrown, never returned.
  */
@@ -39,10 +42,7 @@ public interface Store {
     return null;
   }
 
-  /**
-   * Opens a cursor over the keys in {@code [from, to)}. It may not show the latest writes, since
-   * waiting for them would hold up the group. So no answer may depend on it.
-   */
+  /** Opens a cursor over the keys in {@code [from, to)}. */
   Cursor scan(Table table, byte[] from, byte[] to);
 
   /** Applies what the writer adds, which brings the state to that checkpoint, in one step. */

@@ -26,6 +26,7 @@ import io.viewq.simulator.observe.Observation.Wrote;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +101,17 @@ final class SiteScenariosTest {
     story.finish();
 
     assertThat(story.sites().map().keptZones()).containsOnlyKeys("new-a");
+  }
+
+  @Test
+  void zonesAreKeptWhoseSessionsHaveLeftTheCacheBeforeTheDatabaseHasThem() {
+    List<String> zones = IntStream.range(0, 900).mapToObj(number -> "new-" + number).toList();
+    zones.forEach(zone -> assertThat(openOnce(zone, A).hasSessionOpened()).isTrue());
+
+    story.sites().addSite();
+    story.finish();
+
+    assertThat(story.sites().map().keptZones()).containsOnlyKeys(zones);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.viewq.storage.store;
 
+import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.store.Table;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -43,6 +44,26 @@ final class AtomicWrite {
   void deleteRange(Table table, byte[] from, byte[] to) {
     note(table, cache -> cache.forget(from, to));
     add(() -> batch.deleteRange(database.family(table), from, to));
+  }
+
+  /** Returns a view that makes its changes in that key space. */
+  Changes in(KeySpace space) {
+    return new Changes() {
+      @Override
+      public void put(Table table, byte[] key, byte[] value) {
+        AtomicWrite.this.put(table, space.qualify(key), value);
+      }
+
+      @Override
+      public void delete(Table table, byte[] key) {
+        AtomicWrite.this.delete(table, space.qualify(key));
+      }
+
+      @Override
+      public void deleteRange(Table table, byte[] from, byte[] to) {
+        AtomicWrite.this.deleteRange(table, space.qualify(from), space.qualify(to));
+      }
+    };
   }
 
   /** Deletes all of a key space's rows. */

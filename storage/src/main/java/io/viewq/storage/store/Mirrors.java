@@ -2,6 +2,7 @@ package io.viewq.storage.store;
 
 import static java.util.Objects.requireNonNull;
 
+import io.viewq.dispatch.store.PendingWrite;
 import io.viewq.group.Checkpoint;
 import java.time.Duration;
 import java.util.HashMap;
@@ -116,7 +117,7 @@ final class Mirrors {
           database.write(
               write.sizeBytes(),
               batch -> {
-                write.addTo(batch, next.space());
+                write.repeatOn(batch.in(next.space()));
                 Catalog.putHead(batch, next);
                 mirrors
                     .values()
@@ -138,11 +139,11 @@ final class Mirrors {
 
   private static void add(
       AtomicWrite batch, Mirror mirror, PendingWrite write, @Nullable Fork fork) {
-    write.addTo(batch, mirror.space);
+    write.repeatOn(batch.in(mirror.space));
     if (fork == null) {
       Catalog.putRestoring(batch, mirror.space);
     } else {
-      fork.differences.addTo(batch, mirror.space);
+      fork.differences.repeatOn(batch.in(mirror.space));
       Catalog.putHead(batch, new Catalog.Head(mirror.space, fork.first));
       Catalog.deleteRestoring(batch, mirror.space);
     }

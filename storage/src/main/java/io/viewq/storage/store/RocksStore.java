@@ -3,6 +3,8 @@ package io.viewq.storage.store;
 import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.store.Cursor;
 import io.viewq.dispatch.store.Key;
+import io.viewq.dispatch.store.PendingWrite;
+import io.viewq.dispatch.store.PendingWrites;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.store.Table;
 import io.viewq.group.Checkpoint;
@@ -10,10 +12,8 @@ import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -23,8 +23,8 @@ import org.rocksdb.ReadOptions;
 /**
  * One group's share of the node's RocksDB.
  *
- * <p>A write takes RocksDB milliseconds, so it runs in the background while look-ups are answered
- * from its {@link PendingWrite}. Each starts when the one before it has ended, so they keep their
+ * <p>A write takes RocksDB milliseconds, so it runs in the background while reads are answered from
+ * the {@link PendingWrites}. Each starts when the one before it has ended, so they keep their
  * order, and none follows one that failed.
  */
 final class RocksStore implements Store {
@@ -46,8 +46,8 @@ final class RocksStore implements Store {
   private volatile Catalog.Head head;
   private volatile CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
 
-  /** The writes that the database may lack, newest first. {@link Writers} bounds them. */
-  private final Deque<PendingWrite> pending = new ConcurrentLinkedDeque<>();
+  /** {@link Writers} bounds them. */
+  private final PendingWrites pending = new PendingWrites();
 
   private final AtomicInteger lastGeneration;
   private final Mirrors mirrors;
@@ -74,7 +74,7 @@ final class RocksStore implements Store {
 
   @Override
   public byte @Nullable [] get(Table table, byte[] key) {
-    Changes.Row row = pending.isEmpty() ? null : pendingRow(table, Key.wrap(key));
+    Changes.Row row = pending.isEmpty() ? null : pending.get(table, Key.wrap(key));
     if (row != null) {
       return row.value();
     }
@@ -113,7 +113,7 @@ final class RocksStore implements Store {
   public boolean lacksAll(Table table, List<Key> keys) {
     List<byte[]> unknown = new ArrayList<>(keys.size());
     for (Key key : keys) {
-      Changes.Row row = pendingRow(table, key);
+      Changes.Row row = pending.get(table, key);
       if (row == null) {
         unknown.add(head.space().qualify(key.bytes()));
       } else if (row.value() != null) {
@@ -140,21 +140,16 @@ final class RocksStore implements Store {
         .fetch(table, keys.stream().map(key -> space.qualify(key.bytes())).toList());
   }
 
-  private Changes.@Nullable Row pendingRow(Table table, Key key) {
-    for (PendingWrite write : pending) {
-      Changes.Row row = write.get(table, key);
-      if (row != null) {
-        return row;
-      }
-    }
-    return null;
-  }
-
   @Override
   public Cursor scan(Table table, byte[] from, byte[] to) {
     KeySpace space = head.space();
-    return new RocksCursor(
-        database, table, new ReadOptions(), space.qualify(from), space.qualify(to));
+    return pending.scan(
+        table,
+        from,
+        to,
+        () ->
+            new RocksCursor(
+                database, table, new ReadOptions(), space.qualify(from), space.qualify(to)));
   }
 
   @Override
@@ -166,7 +161,7 @@ final class RocksStore implements Store {
     head = next;
     resultBytes.addAndGet(write.resultBytes());
     inTheWay = false; // It has found a way to go on.
-    pending.addFirst(write);
+    pending.add(write);
     lastWrite =
         threads
             .writers()
@@ -175,7 +170,7 @@ final class RocksStore implements Store {
                 write.sizeBytes(),
                 () -> {
                   mirrors.write(next, write);
-                  pending.removeLast();
+                  pending.removeOldest();
                 });
   }
 

@@ -3,6 +3,7 @@ package io.viewq.storage.store;
 import static java.util.stream.Collectors.joining;
 
 import io.viewq.dispatch.store.Changes;
+import io.viewq.dispatch.store.PendingWrite;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.store.Table;
 import io.viewq.group.Checkpoint;

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
@@ -124,7 +125,7 @@ class BackgroundWriteTest {
 
   @Test
   @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  void aScanDoesNotWaitForAWrite() throws IOException {
+  void aScanShowsAWriteWithoutWaitingForIt() throws IOException {
     try (Database database = new Database(root, true, 64 << 20, _ -> {})) {
       RocksStore store = storeOn(database);
       store.write(at(1), changes -> changes.put(Table.ROWS, key(0), OLD));
@@ -134,7 +135,46 @@ class BackgroundWriteTest {
       try (Cursor cursor = store.scan(Table.ROWS, key(0), key(2))) {
         assertThat(cursor.next()).isTrue();
         assertThat(cursor.value()).isEqualTo(OLD);
+        heldBack.removeFirst().run();
+        assertThat(cursor.next()).isTrue();
+        assertThat(cursor.value()).isEqualTo(NEW);
         assertThat(cursor.next()).isFalse();
+      }
+    }
+  }
+
+  @Test
+  void aScanShowsTheSameRowsHoweverFarTheDatabaseLags() throws IOException {
+    Random random = new Random(1);
+    TreeMap<Key, Integer> model = new TreeMap<>();
+    try (Database database = new Database(root, true, 64 << 20, _ -> {})) {
+      RocksStore store = storeOn(database);
+      for (int step = 0; step < 2_000; step++) {
+        int first = random.nextInt(40);
+        Key from = Key.wrap(key(first));
+        Key to = Key.wrap(key(first + random.nextInt(20)));
+        int value = random.nextInt(100);
+        if (value < 5) {
+          store.write(at(1), changes -> changes.deleteRange(Table.ROWS, from.bytes(), to.bytes()));
+          model.subMap(from, to).clear();
+        } else if (value < 25) {
+          store.write(at(1), changes -> changes.delete(Table.ROWS, from.bytes()));
+          model.remove(from);
+        } else {
+          store.write(at(1), changes -> changes.put(Table.ROWS, from.bytes(), new byte[value]));
+          model.put(from, value);
+        }
+        for (int lag = random.nextInt(60); heldBack.size() > lag; ) {
+          heldBack.removeFirst().run();
+        }
+
+        List<Map.Entry<Key, Integer>> scanned = new ArrayList<>();
+        try (Cursor cursor = store.scan(Table.ROWS, from.bytes(), to.bytes())) {
+          while (cursor.next()) {
+            scanned.add(Map.entry(Key.wrap(cursor.key()), cursor.value().length));
+          }
+        }
+        assertThat(scanned).containsExactlyElementsOf(model.subMap(from, to).entrySet());
       }
     }
   }

@@ -1,22 +1,19 @@
-package io.viewq.storage.store;
+package io.viewq.dispatch.store;
 
-import io.viewq.dispatch.store.Changes;
-import io.viewq.dispatch.store.Key;
-import io.viewq.dispatch.store.PackedRows;
-import io.viewq.dispatch.store.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One write, which answers look-ups until RocksDB has it. The group's thread fills it and looks up.
- * Once it is full, another thread may add it to a batch.
+ * One write, which answers look-ups until the database has it. The group's thread fills it and
+ * looks up. Once it is full, another thread may {@linkplain #repeatOn repeat} it.
  */
-final class PendingWrite implements Changes {
+public final class PendingWrite implements Changes {
   /** Changes to one table, which override those of earlier steps. */
   private sealed interface Step {}
 
@@ -31,7 +28,7 @@ final class PendingWrite implements Changes {
 
   private record DeletedRange(Key from, Key to) implements Step {
     boolean contains(Key key) {
-      return from.compareTo(key) <= 0 && key.compareTo(to) < 0;
+      return key.isIn(from, to);
     }
   }
 
@@ -68,12 +65,12 @@ final class PendingWrite implements Changes {
     }
   }
 
-  long sizeBytes() {
+  public long sizeBytes() {
     return sizeBytes;
   }
 
   /** Returns the part of the size that is results. */
-  long resultBytes() {
+  public long resultBytes() {
     return resultBytes;
   }
 
@@ -92,9 +89,21 @@ final class PendingWrite implements Changes {
     return row;
   }
 
-  /** Adds each step's rows in key order, in which the memtable takes them fastest. */
-  void addTo(AtomicWrite batch, KeySpace space) {
-    steps.forEach((table, all) -> all.forEach(step -> add(batch, space, table, step)));
+  /** Gives the keys in {@code [from, to)} that it puts or deletes singly, in no order. */
+  void forEachKeyIn(Table table, Key from, Key to, Consumer<Key> action) {
+    for (Step step : steps.getOrDefault(table, List.of())) {
+      switch (step) {
+        case Rows(Map<Key, Row> byKey) ->
+            byKey.keySet().stream().filter(key -> key.isIn(from, to)).forEach(action);
+        case Packed(PackedRows rows) -> rows.forEachKeyIn(from, to, action);
+        case DeletedRange _ -> {}
+      }
+    }
+  }
+
+  /** Gives each step's rows in key order, in which RocksDB's memtable takes them fastest. */
+  public void repeatOn(Changes target) {
+    steps.forEach((table, all) -> all.forEach(step -> repeat(table, step, target)));
   }
 
   @Override
@@ -116,25 +125,14 @@ final class PendingWrite implements Changes {
     return steps.computeIfAbsent(table, _ -> new ArrayList<>());
   }
 
-  private static void add(AtomicWrite batch, KeySpace space, Table table, Step step) {
+  private static void repeat(Table table, Step step, Changes target) {
     switch (step) {
       case Rows(Map<Key, Row> byKey) ->
           byKey.values().stream()
               .sorted((one, other) -> one.key().compareTo(other.key()))
-              .forEachOrdered(
-                  row -> add(batch, table, space.qualify(row.key().bytes()), row.value()));
-      case Packed(PackedRows rows) ->
-          rows.forEachInKeyOrder((key, value) -> batch.put(table, space.qualify(key), value));
-      case DeletedRange(Key from, Key to) ->
-          batch.deleteRange(table, space.qualify(from.bytes()), space.qualify(to.bytes()));
-    }
-  }
-
-  private static void add(AtomicWrite batch, Table table, byte[] key, byte @Nullable [] value) {
-    if (value == null) {
-      batch.delete(table, key);
-    } else {
-      batch.put(table, key, value);
+              .forEachOrdered(row -> target.add(table, row));
+      case Packed(PackedRows rows) -> target.putAll(table, rows);
+      case DeletedRange(Key from, Key to) -> target.deleteRange(table, from.bytes(), to.bytes());
     }
   }
 }
