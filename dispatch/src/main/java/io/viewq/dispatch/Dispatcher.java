@@ -12,6 +12,7 @@ import io.viewq.group.Clock;
 import io.viewq.group.Delivery;
 import io.viewq.group.Group;
 import io.viewq.group.Invariant;
+import io.viewq.group.KnownFault;
 import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
 import io.viewq.group.Status;
@@ -326,6 +327,11 @@ public final class Dispatcher implements Application {
       state.draft(8 * Math.max(0, state.unwrittenTaskBytes() - unwrittenBefore));
     }
     service.endEntry(hasDeferred, hasTimer);
+  }
+
+  @Override
+  public KnownFault knownFault() {
+    return state.zones().knownFault();
   }
 
   @Override

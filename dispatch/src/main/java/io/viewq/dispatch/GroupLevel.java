@@ -48,6 +48,10 @@ final class GroupLevel {
     return logVersion;
   }
 
+  boolean isFirst() {
+    return level == Program.FIRST_LEVEL;
+  }
+
   /** For the sequencer. */
   void sendIfBehind(Flights flights) {
     int wanted = source.wanted();

@@ -14,15 +14,19 @@ import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.dispatch.zones.ZoneSource;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Invariant;
+import io.viewq.group.KnownFault;
 import io.viewq.protocol.wire.Reply;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,11 +36,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A recovery may lose the entry in which the group gave zones up. So in each later era, the
  * share is in doubt until the directory's map has been added to it.
+ *
+ * <p>Under release 0.3.0, a replica could give a new site zones that the others kept. So at that
+ * release's level a stored share is mended from the directory's list, and no digest covers it.
  */
 final class OwnedZones {
   /** Its tag is clear of those of tasks and of sessions. */
   private static final Key ROW = Key.tagged(0xF1).build();
 
+  private final BooleanSupplier isAtFirstLevel;
+  private Supplier<ZoneSet> listed = () -> ZoneSet.ALL;
   private ZoneSet first = ZoneSet.ALL;
   private ZoneSet share = first;
   private ObjLongConsumer<ZoneSet> listener = (_, _) -> {};
@@ -54,6 +63,20 @@ final class OwnedZones {
   private long confirmedEra;
   private boolean isWritten = true;
 
+  /** The cessions of the last map that this process has seen logged. */
+  private Map<String, Cession> logged = Map.of();
+
+  private volatile KnownFault fault = KnownFault.NONE;
+
+  OwnedZones(BooleanSupplier isAtFirstLevel) {
+    this.isAtFirstLevel = isAtFirstLevel;
+  }
+
+  /** Must come before {@link #begin}. */
+  void mendFrom(Supplier<ZoneSet> map) {
+    listed = map;
+  }
+
   /** Takes the share with which the group was founded. A stored one outranks it. */
   void begin(ZoneSet founded, Store store, ObjLongConsumer<ZoneSet> onChange) {
     first = founded;
@@ -69,7 +92,39 @@ final class OwnedZones {
     lineage = in == null ? Lineage.NONE : Lineage.read(in);
     isPurgeDue = in != null && in.flag();
     isWritten = row != null || !share.involvesSites();
+    fault = isAtFirstLevel.getAsBoolean() ? mend(listed.get()) : KnownFault.NONE;
     listener.accept(share, store.checkpoint().position());
+  }
+
+  private KnownFault mend(ZoneSet wanted) {
+    ZoneSet stored = share;
+    share = stored.withZonesKeptIn(wanted);
+    if (!share.equals(stored)) {
+      isWritten = false;
+      return KnownFault.FOUND;
+    }
+    return share.hasLaterSites() || wanted.hasLaterSites() ? KnownFault.POSSIBLE : KnownFault.NONE;
+  }
+
+  /** Speaks of the state as it was last loaded. For any thread. */
+  KnownFault knownFault() {
+    return fault;
+  }
+
+  /** Whether other replicas may keep other zones than that map lists, until it is logged. */
+  boolean mayDifferFrom(ZoneSet wanted) {
+    return isAtFirstLevel.getAsBoolean()
+        && wanted.hasLaterSites()
+        && !wanted.cessions().equals(logged);
+  }
+
+  long digest() {
+    if (isAtFirstLevel.getAsBoolean() || !share.involvesSites()) {
+      return 0;
+    }
+    CRC32C checksum = new CRC32C();
+    checksum.update(share.write(new RowWriter()).finish());
+    return checksum.getValue();
   }
 
   ZoneSet share() {
@@ -117,6 +172,7 @@ final class OwnedZones {
       Lineage.Point now,
       Function<String, Stream<String>> zonesWithState) {
     ZoneSet before = share;
+    logged = message.wanted().cessions();
     noteRepeatedSplits(message.wanted(), now);
     changeTo(share.following(message.wanted(), zonesWithState), now);
     dueFork = share.forkAskedBy(message.wanted()).orElse(dueFork);

@@ -25,7 +25,7 @@ public final class Revival {
    */
   public static void revive(
       Store store, Checkpoint seed, ZoneSet founded, int splitsMade, long keepFinishedMillis) {
-    OwnedZones zones = new OwnedZones();
+    OwnedZones zones = new OwnedZones(/* isAtFirstLevel= */ () -> false);
     zones.begin(founded, store, (_, _) -> {});
     store.write(seed, SessionTable::dropAll);
     // It adds nothing to the hash indexes, so its salt is never stored, and it drops no event.

@@ -354,7 +354,9 @@ final class Service {
       expireCalls();
     }
     timekeeper.sendIfDueBy(standing.groupMillis());
-    if (standing.isServing() && standing.isSequencer()) {
+    if (standing.isServing()
+        && standing.isSequencer()
+        && (zoneFollower == null || zoneFollower.areReplicasAligned())) {
       state.level().sendIfBehind(flights);
     }
     if (copier != null) {

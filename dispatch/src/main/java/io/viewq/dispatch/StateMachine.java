@@ -74,7 +74,7 @@ final class StateMachine {
   private final DispatchConfig config;
   private final Store store;
   private final Listener listener;
-  private final OwnedZones zones = new OwnedZones();
+  private final OwnedZones zones;
 
   private final GroupLevel level;
   private final RowWriter resultWriter = new RowWriter();
@@ -95,6 +95,7 @@ final class StateMachine {
     this.listener = listener;
 
     this.level = new GroupLevel(config.program());
+    this.zones = new OwnedZones(level::isFirst);
     this.cacheBytes = config.cacheBytes();
     load();
   }
@@ -109,7 +110,8 @@ final class StateMachine {
   }
 
   ResultDigest resultDigest() {
-    return new ResultDigest(checkpoint.position(), sessions.digest() ^ board.eventDigest());
+    return new ResultDigest(
+        checkpoint.position(), sessions.digest() ^ board.eventDigest() ^ zones.digest());
   }
 
   /** Moves on to a checkpoint. The messages up to it must be applied before the next write-back. */
@@ -213,6 +215,7 @@ final class StateMachine {
   }
 
   void beginZones(ZoneSource source) {
+    zones.mendFrom(source::wanted);
     zones.begin(source.first(), store, (owned, position) -> source.owned(position, owned));
     board.noteSplits(zones.splits());
     board.noteSite(zones.share().site());

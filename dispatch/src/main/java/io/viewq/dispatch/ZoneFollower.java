@@ -42,7 +42,9 @@ final class ZoneFollower {
     }
     // After a recovery, this node's map may ask for a child that has long been made.
     boolean forks = state.zones().isConfirmedIn(state.era()) && own.forkAskedBy(wanted).isPresent();
-    if (confirms || forks || own.isBehind(wanted)) {
+    boolean aligns =
+        state.zones().isConfirmedIn(state.era()) && state.zones().mayDifferFrom(wanted);
+    if (confirms || forks || aligns || own.isBehind(wanted)) {
       flights.sendZones(wanted, confirms ? askedEra : 0);
       return;
     }
@@ -52,6 +54,13 @@ final class ZoneFollower {
       agreedWanted = wanted;
       agreedOwn = own;
     }
+  }
+
+  /** Whether the level may rise, and so put the zones under a digest that all replicas share. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean areReplicasAligned() {
+    ZoneSet wanted = source.wanted();
+    return !state.level().isFirst() || wanted == agreedWanted || !wanted.hasLaterSites();
   }
 
   private boolean isAnsweredInThisEra() {

@@ -23,6 +23,11 @@ public interface Application {
     return true;
   }
 
+  /** It is asked on the replica's thread. */
+  default KnownFault knownFault() {
+    return KnownFault.NONE;
+  }
+
   /** Delivers a view. Follow up with {@link Group#applied}. */
   void viewChanged(View view, Checkpoint after);
 

@@ -167,7 +167,7 @@ public final class GroupLog {
 
   public void delivered(Entry entry) {
     deliveredTimeMillis = entry.stamp().timeMillis();
-    undeliveredBytes -= entry.bytes().length;
+    undeliveredBytes = Math.max(0, undeliveredBytes - entry.bytes().length);
   }
 
   /** Returns the entries that are not yet stable. */
@@ -289,6 +289,15 @@ public final class GroupLog {
     views.removeIf(view -> view.index() >= index);
     synced = Math.min(synced, index - 1);
     truncations++;
+  }
+
+  /**
+   * Keeps the log, which holds a snapshot's last entry, and delivers only what follows that. The
+   * size of what is skipped is unknown, so the backlog is counted anew.
+   */
+  public void skipTo(Checkpoint checkpoint) {
+    deliveredTimeMillis = checkpoint.timeMillis();
+    undeliveredBytes = 0;
   }
 
   /** Discards the log, to go on from a snapshot that is already durable. */

@@ -41,6 +41,7 @@ final class Allegiance {
 
   private Phase phase = new Unattached("the replicas restarted");
   private boolean retiring;
+  private boolean hasWrongState;
   private boolean isSeeking;
   private boolean hasSlowLinks;
   private boolean isTryingDisk;
@@ -310,6 +311,14 @@ final class Allegiance {
     retiring = true;
   }
 
+  /** Such a replica only follows. */
+  void setHasWrongState(boolean isWrong) {
+    hasWrongState = isWrong;
+    if (isWrong && (phase instanceof Flushing || phase instanceof Sequencing)) {
+      giveUp(local.self() + " has wrong results");
+    }
+  }
+
   void depart() {
     phase = new Phase.Departed();
   }
@@ -321,6 +330,9 @@ final class Allegiance {
 
   /** Whether this replica would become the sequencer. */
   boolean isWilling() {
-    return !retiring && local.suspicions().trusts(local.self()) && !receiver.isCommitting();
+    return !retiring
+        && !hasWrongState
+        && local.suspicions().trusts(local.self())
+        && !receiver.isCommitting();
   }
 }

@@ -74,6 +74,7 @@ public final class Replica implements Group {
   private final SnapshotReceiver receiver;
   private final CrossCheck crossCheck;
   private final Allegiance allegiance;
+  private final StateRepair repair;
   private final StatusReporter reporter;
   private final QuietWatch quiet;
   private final CatchUp catchUp;
@@ -98,7 +99,7 @@ public final class Replica implements Group {
     local = Local.recover(config, environment, saved);
     this.application = application;
     canTake = application::canTake;
-    crossCheck = new CrossCheck(local);
+    crossCheck = new CrossCheck(local, application::knownFault);
     outbox = new Outbox(local);
     barriers = new Barriers(local, application);
     ownBarrier = barriers::onReply;
@@ -107,7 +108,9 @@ public final class Replica implements Group {
     donor = new SnapshotDonor(local, application);
     receiver = new SnapshotReceiver(local, application, deliverer, this::snapshotInstalled);
     allegiance = new Allegiance(local, search, receiver);
-    reporter = new StatusReporter(local, application, deliverer, search, receiver);
+    repair = new StateRepair(local, crossCheck, allegiance, donor, receiver);
+    repair.tick();
+    reporter = new StatusReporter(local, application, deliverer, search, receiver, repair);
     quiet = new QuietWatch(local);
     catchUp = new CatchUp(local);
     local.log().onStable(this::onStable);
@@ -165,7 +168,7 @@ public final class Replica implements Group {
       case Message.Attestation attestation -> crossCheck.onAttestation(from, attestation);
       case Message.Submit submit when !submit.bundle().allMatch(canTake) -> {}
       case Message.Chunk chunk -> receiver.onChunk(chunk);
-      case Message.ChunkRequest request when !receiver.isCommitting() ->
+      case Message.ChunkRequest request when !receiver.isCommitting() && !repair.isUnderWay() ->
           donor.onRequest(from, request);
       case Message.Promise promise when phase instanceof Flushing(Flush flush) ->
           flush.onPromise(from, promise);
@@ -235,6 +238,7 @@ public final class Replica implements Group {
     local.awake().tick();
     steadyRoute = null;
     crossCheck.tick();
+    repair.tick();
     donor.tick();
     receiver.tick();
     allegiance.tick();
@@ -301,7 +305,7 @@ public final class Replica implements Group {
         case Flushing _, Unattached _, Departed _ -> {}
       }
       local.log().sync();
-      if (foundingRecorded.isDone()) {
+      if (foundingRecorded.isDone() && !repair.holdsDeliveries()) {
         deliverer.deliver();
       }
     } while (barriers.pass(deliverer.delivered().index()) || outbox.canSendMore());
@@ -408,7 +412,12 @@ public final class Replica implements Group {
   }
 
   private void snapshotInstalled(Checkpoint checkpoint) {
-    local.log().restartAt(checkpoint);
+    if (local.log().outline().holds(Mark.of(checkpoint))) {
+      local.log().skipTo(checkpoint);
+    } else {
+      local.log().restartAt(checkpoint);
+    }
+    repair.snapshotInstalled();
     deliverer.restartAt(checkpoint);
     outbox.giveUp();
     noteStableView();

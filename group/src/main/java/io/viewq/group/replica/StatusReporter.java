@@ -34,6 +34,7 @@ final class StatusReporter {
   private final Deliverer deliverer;
   private final Search search;
   private final SnapshotReceiver receiver;
+  private final StateRepair repair;
 
   private Status status = Status.STARTING;
 
@@ -42,12 +43,14 @@ final class StatusReporter {
       Application application,
       Deliverer deliverer,
       Search search,
-      SnapshotReceiver receiver) {
+      SnapshotReceiver receiver,
+      StateRepair repair) {
     this.local = local;
     this.application = application;
     this.deliverer = deliverer;
     this.search = search;
     this.receiver = receiver;
+    this.repair = repair;
   }
 
   Status status() {
@@ -95,6 +98,11 @@ final class StatusReporter {
 
   /** Says what keeps the replica from serving; null if nothing does. */
   private @Nullable String obstacle(Phase phase) {
+    if (repair.isUnderWay()) {
+      return local.outranked().awaitsCopy()
+          ? "its wrong state to be set aside"
+          : "a state on which the other replicas agree, since its own is wrong";
+    }
     if (local.outranked().awaitsCopy()) {
       return "its history, which a recovery has outranked, to be set aside";
     }

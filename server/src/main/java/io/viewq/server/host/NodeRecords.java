@@ -29,11 +29,14 @@ record NodeRecords(Surroundings node, int group) implements HostRecords {
   }
 
   @Override
-  public CompletableFuture<Void> setAside(Snapshot state, List<byte[]> undelivered) {
+  public CompletableFuture<Void> setAside(Snapshot state, List<byte[]> undelivered, Reason why) {
     boolean isBackup = state.checkpoint().view().filter(Split::isBackup).isPresent();
     return node.storage()
         .setAside(group, store -> copy(state, store), undelivered)
-        .whenComplete(isBackup ? this::reportBackup : this::report)
+        .whenComplete(
+            why == Reason.OUTVOTED
+                ? this::reportOutvoted
+                : isBackup ? this::reportBackup : this::report)
         .thenAccept(_ -> {});
   }
 
@@ -54,6 +57,17 @@ record NodeRecords(Surroundings node, int group) implements HostRecords {
       throw e;
     }
     copy.commit().join();
+  }
+
+  private void reportOutvoted(@Nullable String place, @Nullable Throwable failure) {
+    LOG.error(
+        "this node's results in group {} differ from the other replicas', as they can if a site was"
+            + " added under release 0.3.0. It copies their state once its own is set aside, which {}",
+        group,
+        failure == null
+            ? "it now is, in " + place
+            : "has failed and is tried again: "
+                + Objects.requireNonNullElse(failure.getCause(), failure).getMessage());
   }
 
   private void reportBackup(@Nullable String place, @Nullable Throwable failure) {

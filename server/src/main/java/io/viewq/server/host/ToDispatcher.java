@@ -4,6 +4,7 @@ import io.viewq.dispatch.Dispatcher;
 import io.viewq.group.Application;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Delivery;
+import io.viewq.group.KnownFault;
 import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
 import io.viewq.group.Status;
@@ -137,6 +138,11 @@ final class ToDispatcher implements Application {
       views.refusedMessage();
     }
     return known;
+  }
+
+  @Override
+  public KnownFault knownFault() {
+    return dispatcher.knownFault();
   }
 
   @Override

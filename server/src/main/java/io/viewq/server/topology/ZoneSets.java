@@ -17,14 +17,14 @@ public final class ZoneSets {
 
   /**
    * Returns those with which the group was founded. Every map that has the group gives the same,
-   * since a replica that replays the log from its start must begin as the first ones did. A group
-   * that a split has made has no such replica, and this serves one that waits for its snapshot.
+   * since a replica that replays the log from its start must begin as the first ones did. Even a
+   * split's child has such replicas, if a recovery has started it empty.
    */
   public static ZoneSet first(Topology map, int group) {
     Descent descent = Descent.of(map, group);
     List<GroupSplit> inherited = descent.inherited();
     return withSplits(
-        inherited.isEmpty() ? founded(map, group) : beforeSplits(map, descent.line()),
+        founded(map, descent.line().getFirst()),
         descent,
         descent.decided().stream()
             .filter(it -> it.isRestored() || inherited.contains(it))

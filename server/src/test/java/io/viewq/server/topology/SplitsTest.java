@@ -63,6 +63,17 @@ class SplitsTest {
   }
 
   @Test
+  void aChildThatStartsEmptyBeginsWithTheSameZonesUnderEveryMap() {
+    cluster.make(move("b", "a-1"));
+    finishSplits();
+    ZoneSet before = ZoneSets.first(cluster.map, 7);
+
+    addSite("a-1");
+
+    assertThat(ZoneSets.first(cluster.map, 7)).isEqualTo(before);
+  }
+
+  @Test
   void forceNeedsAMajorityOfCopies() {
     Proposal forced = new Proposal(move("", "a-1"), /* dryRun= */ false, /* force= */ true);
 

@@ -3,6 +3,7 @@ package io.viewq.simulator.cluster;
 import io.viewq.group.Application;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Delivery;
+import io.viewq.group.KnownFault;
 import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
 import io.viewq.group.Status;
@@ -63,6 +64,11 @@ final class ObservedApplication implements Application {
   @Override
   public boolean canTake(ByteBuffer labelled) {
     return target.canTake(Labels.strip(labelled));
+  }
+
+  @Override
+  public KnownFault knownFault() {
+    return target.knownFault();
   }
 
   @Override

@@ -135,10 +135,10 @@ final class ObservedReplica implements Group {
     }
 
     @Override
-    public CompletableFuture<Void> setAside(Snapshot state, List<byte[]> undelivered) {
+    public CompletableFuture<Void> setAside(Snapshot state, List<byte[]> undelivered, Reason why) {
       long index = state.checkpoint().index() + undelivered.size();
       return records
-          .setAside(state, undelivered)
+          .setAside(state, undelivered, why)
           .thenRun(() -> world.report(new SetAside(id, index)));
     }
   }

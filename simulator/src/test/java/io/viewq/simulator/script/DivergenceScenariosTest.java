@@ -2,19 +2,14 @@ package io.viewq.simulator.script;
 
 import static io.viewq.simulator.script.Scenario.A;
 import static io.viewq.simulator.script.Scenario.B;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.viewq.dispatch.store.Cursor;
-import io.viewq.dispatch.store.MemoryStore;
-import io.viewq.dispatch.store.Table;
 import io.viewq.group.Invariant;
 import io.viewq.group.NodeId;
 import io.viewq.simulator.clients.Call;
 import io.viewq.simulator.cluster.Node;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,7 +24,7 @@ final class DivergenceScenariosTest extends DeviceStory {
     enqueue(A, "x");
     story.runFor(Duration.ofSeconds(2));
     story.crash(wrong);
-    changeStoredText(node, "payload of x", "payload of X");
+    StoredRows.replace(node, "payload of x", "payload of X");
     story.start(wrong);
     story.runUntil(
         "A is the sequencer",
@@ -55,20 +50,5 @@ final class DivergenceScenariosTest extends DeviceStory {
     assertThatThrownBy(running::run)
         .isInstanceOf(Invariant.Violation.class)
         .hasMessageContaining("the results of %s differ", node);
-  }
-
-  private static void changeStoredText(Node node, String from, String to) {
-    Node.Image image = node.image();
-    MemoryStore saved = image.stores().getFirst();
-    MemoryStore changed = saved.copy();
-    for (Table table : Table.values()) {
-      try (Cursor rows = saved.scan(table, new byte[0], new byte[] {-1})) {
-        while (rows.next()) {
-          byte[] row = new String(rows.value(), ISO_8859_1).replace(from, to).getBytes(ISO_8859_1);
-          changed.write(saved.checkpoint(), changes -> changes.put(table, rows.key(), row));
-        }
-      }
-    }
-    node.rollBack(new Node.Image(image.files(), List.of(changed), image.map()));
   }
 }

@@ -9,6 +9,7 @@ import static io.viewq.simulator.script.Scenario.F;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.NodeId;
+import io.viewq.group.Tuning;
 import io.viewq.group.flush.Consent;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.OpenSession;
@@ -23,6 +24,7 @@ import io.viewq.simulator.observe.Observation.Owns;
 import io.viewq.simulator.observe.Observation.ViewDelivered;
 import io.viewq.simulator.observe.Observation.ViewLogged;
 import io.viewq.simulator.observe.Observation.Wrote;
+import io.viewq.storage.log.LogLimits;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +50,7 @@ final class SiteScenariosTest {
     FOUNDED
   }
 
-  private final Scenario story = Scenario.founded(Setup.plain(3).with(Sites.FIRST_IS_ADDED));
+  private Scenario story = Scenario.founded(Setup.plain(3).with(Sites.FIRST_IS_ADDED));
 
   static Stream<Arguments> eachVictimAtEachStep() {
     List<NodeId> all = List.of(A, B, C, D, E, F);
@@ -105,7 +107,20 @@ final class SiteScenariosTest {
 
   @Test
   void zonesAreKeptWhoseSessionsHaveLeftTheCacheBeforeTheDatabaseHasThem() {
-    List<String> zones = IntStream.range(0, 900).mapToObj(number -> "new-" + number).toList();
+    story =
+        Scenario.founded(
+            new Setup(
+                    3,
+                    1,
+                    Tuning.DEFAULT,
+                    LogLimits.TINY,
+                    600_000,
+                    /* cacheBytes= */ 4 << 10,
+                    /* saveMillis= */ 60_000,
+                    200,
+                    500)
+                .with(Sites.FIRST_IS_ADDED));
+    List<String> zones = IntStream.range(0, 30).mapToObj(number -> "new-" + number).toList();
     zones.forEach(zone -> assertThat(openOnce(zone, A).hasSessionOpened()).isTrue());
 
     story.sites().addSite();

@@ -1,0 +1,13 @@
+package io.viewq.group;
+
+/** Whether a known bug of an earlier release may have changed a replica's state. */
+public enum KnownFault {
+  /** None has, so results that differ from the others' point to the hardware or to a new bug. */
+  NONE,
+
+  /** It may have struck any replica of the group. */
+  POSSIBLE,
+
+  /** It has struck this replica, though perhaps without changing a result. */
+  FOUND
+}

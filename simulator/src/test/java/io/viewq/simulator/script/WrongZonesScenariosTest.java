@@ -1,0 +1,172 @@
+package io.viewq.simulator.script;
+
+import static io.viewq.simulator.script.Scenario.A;
+import static io.viewq.simulator.script.Scenario.B;
+import static io.viewq.simulator.script.Scenario.C;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.viewq.group.NodeId;
+import io.viewq.protocol.wire.GetTask;
+import io.viewq.protocol.wire.Request;
+import io.viewq.simulator.clients.Queues;
+import io.viewq.simulator.cluster.Node;
+import io.viewq.simulator.cluster.Programs;
+import io.viewq.simulator.cluster.Setup;
+import io.viewq.simulator.cluster.Sites;
+import io.viewq.simulator.observe.Observation.Installing;
+import io.viewq.simulator.observe.Observation.Owns;
+import io.viewq.simulator.observe.Observation.SetAside;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A site has been added, and replicas of the shared group are left as release 0.3.0 could. */
+final class WrongZonesScenariosTest {
+  private static final String KEPT = "new-a";
+
+  private final Scenario story = Scenario.founded(Setup.plain(3).with(Sites.FIRST_IS_ADDED));
+  private final Node.Image beforeTheSite = story.node(C).image();
+  private final Session manager = story.openSession("manager");
+
+  WrongZonesScenariosTest() {
+    enqueue("x");
+    story.runUntil("a zone is in use", story.clients().settle(KEPT)::hasEnqueued);
+    story.sites().addSite();
+    story.runUntil("the site opens", story.sites()::isSiteOpen);
+    story.runFor(Duration.ofSeconds(3));
+    story.dismissCheckers();
+  }
+
+  @Test
+  void aReplicaTakesBackAKeptZoneBeforeItReplaysItsLog() {
+    story.crash(A, B);
+    loseKeptZone(C);
+
+    story.start(C);
+
+    assertThat(ownsKeptZone(C)).isTrue();
+  }
+
+  @Test
+  void aReplicaWithAnOldMapLearnsTheKeptZonesFromTheLog() {
+    story.crash(A, B);
+    loseKeptZone(C);
+    Node.Image wrong = story.node(C).image();
+    story.node(C).rollBack(new Node.Image(wrong.files(), wrong.stores(), beforeTheSite.map()));
+    story.node(C).setCutFromRegistry(true);
+    story.start(A, B, C);
+    assertThat(ownsKeptZone(C)).isFalse();
+
+    story.runUntil("C owns the zone", () -> ownsKeptZone(C));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void anOutvotedReplicaSetsItsStateAsideAndCopiesTheOthers(int number) {
+    NodeId wrong = new NodeId(number);
+    changePayload(wrong, "X");
+    claimWithAll(wrong);
+
+    story.runUntil("it is set aside", () -> !story.seen(SetAside.class).isEmpty());
+    enqueue("meanwhile");
+
+    assertAllAreRightAfter(/* copies= */ 1);
+  }
+
+  @Test
+  void aVerdictFromAnEarlierRunStopsNoNodeAndWaitsForRoomToSetAside() {
+    changePayload(C, "X");
+    story.node(C).allowSettingAside(false);
+    claimWithAll(C);
+    story.runUntil("C is outvoted", () -> !story.isReady(C));
+    story.runFor(Duration.ofSeconds(1));
+
+    story.reboot(C);
+    story.start(C);
+    story.runFor(Duration.ofSeconds(15));
+    assertThat(story.node(C).status(0).waitingFor()).isEqualTo("its wrong state to be set aside");
+
+    story.node(C).allowSettingAside(true);
+    assertAllAreRightAfter(/* copies= */ 1);
+  }
+
+  @Test
+  void oneRightReplicaMendsTwoThatHadLostZones() {
+    changePayload(A, "X");
+    changePayload(B, "Y");
+    List.of(A, B).forEach(this::loseKeptZone);
+
+    claimWithAll(A, B);
+
+    assertAllAreRightAfter(/* copies= */ 2);
+  }
+
+  @Test
+  void aboveTheFirstLevelOtherZonesAreOutvotedBeforeAnyWrite() {
+    for (Node node : story.cluster().nodes()) {
+      node.crash();
+      node.install(Programs.NEWER);
+      node.start();
+    }
+    story.runUntil("all serve", story.cluster()::isWhole);
+    story.sites().askForUpgrade(story.cluster().nodes()).run();
+    story.runFor(Duration.ofSeconds(5));
+    loseKeptZone(C);
+    story.start(C);
+
+    assertThatThrownBy(() -> story.runFor(Duration.ofSeconds(10)))
+        .hasMessageContaining("the results of %s differ", C);
+  }
+
+  private void enqueue(String task) {
+    assertThat(
+            story
+                .await(manager.write(B, Verbs.enqueue(Queues.PICK, Verbs.task(task))))
+                .hasEnqueued())
+        .isTrue();
+  }
+
+  private void loseKeptZone(NodeId node) {
+    story.crash(node);
+    StoredRows.renameKeptZone(story.node(node), KEPT, "new-z");
+  }
+
+  private void changePayload(NodeId node, String name) {
+    story.crash(node);
+    StoredRows.replace(story.node(node), "payload of x", "payload of " + name);
+  }
+
+  private void claimWithAll(NodeId... stopped) {
+    story.start(stopped);
+    story.awaitView(A, B, C);
+    story.await(manager.claim(B));
+  }
+
+  private void assertAllAreRightAfter(int copies) {
+    story.runUntil("states are copied", () -> story.seen(Installing.class).size() == copies);
+    story.awaitView(A, B, C);
+    enqueue("y");
+    story.crash(A, B, C);
+    story.start(A, B, C);
+    story.runFor(Duration.ofSeconds(10));
+    for (NodeId node : List.of(A, B, C)) {
+      Request.Builder read = Request.newBuilder().setGetTask(GetTask.newBuilder().setTask("x"));
+      assertThat(story.isReady(node)).isTrue();
+      assertThat(story.await(story.call(node, read)).getTask().getPayload())
+          .isEqualTo(Verbs.task("x").getPayload());
+    }
+    assertThat(story.seen(Installing.class)).hasSize(copies);
+  }
+
+  private boolean ownsKeptZone(NodeId node) {
+    return story.seen(Owns.class).stream()
+        .filter(it -> it.replica().node().equals(node) && it.replica().group() == 0)
+        .toList()
+        .getLast()
+        .zones()
+        .owns(KEPT);
+  }
+}
