@@ -49,6 +49,22 @@ tests:
             exp_annotations:
               summary: "1 group(s) would stop at one more failure."
 
+  - name: a replica fails to apply an entry
+    interval: 1m
+    input_series:
+      - { series: 'viewq_group_stopped{job="viewq", instance="n1", group="0"}', values: 0x9 }
+      - series: 'viewq_group_stopped{job="viewq", instance="n1", group="7", position="12345678", cause="Violation: a row is missing"}'
+        values: _x5 1x4
+    alert_rule_test:
+      - { alertname: ViewqReplicaStopped, eval_time: 4m }
+      - alertname: ViewqReplicaStopped
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels:
+              { job: viewq, instance: n1, group: "7", position: "12345678", cause: "Violation: a row is missing", severity: critical }
+            exp_annotations:
+              summary: "n1 has stopped its replica of group 7 at position 12345678: Violation: a row is missing"
+
   - name: a link breaks in a group of three
     interval: 1m
     input_series:

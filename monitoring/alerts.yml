@@ -42,6 +42,14 @@ groups:
         annotations:
           summary: "{{ $value }} group(s) would stop at one more failure."
 
+      - alert: ViewqReplicaStopped
+        expr: viewq_group_stopped == 1
+        labels: { severity: critical }
+        annotations:
+          summary: >-
+            {{ $labels.instance }} has stopped its replica of group {{ $labels.group }}
+            at position {{ $labels.position }}: {{ $labels.cause }}
+
       - alert: ViewqNodeDown
         expr: up{job=~"viewq.*"} == 0
         for: 2m

@@ -52,6 +52,7 @@ public final class Dispatcher implements Application {
   private final Group group;
   private final Executor thread;
   private final Waiters waiters = new Waiters();
+  private final ApplyGuard guard = new ApplyGuard();
   private final Standing standing;
   private final StateMachine state;
   private final Service service;
@@ -105,6 +106,7 @@ public final class Dispatcher implements Application {
     this.deliveries = new FetchingDeliveries(state, this::drainAgain, this::apply);
     this.attester = new Attester(state, group, clock);
     this.reportedPosition = state.checkpoint().position();
+    guard.notePosition(reportedPosition);
   }
 
   /**
@@ -112,30 +114,30 @@ public final class Dispatcher implements Application {
    * within its {@code wait_ms} and 4 seconds.
    */
   public void submit(ValidRequest request, Caller caller) {
-    service.submit(request, caller);
+    guard.runEvenIfFailed(() -> service.submit(request, caller));
   }
 
   /** Runs the timers. */
   public void tick() {
-    deliveries.applyAll();
-    service.tick();
-    attester.tick();
+    applyAll();
+    guard.runEvenIfFailed(service::tick);
+    guard.run(attester::tick);
   }
 
   /** Acts on the events since the last call, in batches. */
   public void drain() {
-    deliveries.applyFetched();
+    guard.run(deliveries::applyFetched);
     Checkpoint checkpoint = state.checkpoint();
-    if (checkpoint.position() != reportedPosition) {
+    if (checkpoint.position() != reportedPosition && !guard.hasFailed()) {
       reportedPosition = checkpoint.position();
       group.applied(checkpoint);
     }
-    service.drain();
+    guard.runEvenIfFailed(service::drain);
     if (writeBack.isUnderWay()) {
       if (standing.isRestoring() || standing.hasDeparted()) {
         writeBack.end();
       } else {
-        writeBack.step();
+        guard.run(writeBack::step);
       }
     }
     if (service.hasReadsToAnswer() || writeBack.isUnderWay()) {
@@ -165,7 +167,7 @@ public final class Dispatcher implements Application {
 
   /** Gives away the claims that are waiting, unanswered, for a replica that is about to leave. */
   public void passWaitsTo(BiConsumer<ValidRequest, Caller> other) {
-    deliveries.applyAll();
+    applyAll();
     service.passWaitsTo(other);
   }
 
@@ -174,8 +176,20 @@ public final class Dispatcher implements Application {
    * on too, and the store is no longer used.
    */
   public void depart() {
-    deliveries.applyAll();
+    applyAll();
     service.depart();
+  }
+
+  /**
+   * Names who must stop the replica after a failure. By then the dispatcher acts as if it had
+   * {@linkplain #depart departed}, and the store stays as the last write-back left it.
+   */
+  public void onFailure(Consumer<ApplyFailure> host) {
+    guard.setHandler(
+        failure -> {
+          service.depart();
+          host.accept(failure);
+        });
   }
 
   /** For the simulator's checkers. */
@@ -238,7 +252,7 @@ public final class Dispatcher implements Application {
 
   /** Replaces {@link DispatchConfig#cacheBytes}. Unwritten rows beyond it go to the store. */
   public void setCacheBytes(long cacheBytes) {
-    state.setCacheBytes(cacheBytes);
+    guard.run(() -> state.setCacheBytes(cacheBytes));
     if (state.needsWriteBack()) {
       writeBack();
     }
@@ -250,9 +264,9 @@ public final class Dispatcher implements Application {
    * returns the checkpoint that the store had before.
    */
   public Checkpoint writeBack() {
-    deliveries.applyAll();
+    applyAll();
     if (!standing.isRestoring()) {
-      writeBack.finish();
+      guard.run(writeBack::finish);
     }
     return state.writtenBack();
   }
@@ -264,7 +278,7 @@ public final class Dispatcher implements Application {
 
   /** Returns the group's overdue and dead tasks, as far as this replica has applied. */
   public Stranded stranded() {
-    return state.stranded();
+    return guard.hasFailed() ? Stranded.NONE : state.stranded();
   }
 
   /** Returns for how long the oldest requeue has been kept back for holders that may be waiting. */
@@ -286,7 +300,8 @@ public final class Dispatcher implements Application {
 
   @Override
   public void deliver(Delivery delivery) {
-    deliveries.add(delivery);
+    guard.notePosition(delivery.after().position());
+    guard.run(() -> deliveries.add(delivery));
   }
 
   private void apply(Delivery delivery, @Nullable Ordered[] decoded) {
@@ -300,6 +315,7 @@ public final class Dispatcher implements Application {
     boolean hasDeferred = false;
     boolean hasTimer = false;
     for (int i = 0; i < messages.size(); i++) {
+      guard.notePosition(delivery.positionOf(i));
       Ordered message = decoded[i] != null ? decoded[i] : LogMessage.decode(messages.get(i));
       if (message == null) {
         continue; // Every replica skips it, and its position.
@@ -336,10 +352,13 @@ public final class Dispatcher implements Application {
 
   @Override
   public void viewChanged(View view, Checkpoint after) {
-    deliveries.applyAll();
-    advanceTo(after);
-    state.apply(view);
-    service.viewChanged(view);
+    applyAll();
+    guard.run(
+        () -> {
+          advanceTo(after);
+          state.apply(view);
+          service.viewChanged(view);
+        });
   }
 
   @Override
@@ -349,7 +368,7 @@ public final class Dispatcher implements Application {
 
   @Override
   public void statusChanged(Status status) {
-    deliveries.applyAll();
+    applyAll();
     standing.setStatus(status);
   }
 
@@ -364,19 +383,26 @@ public final class Dispatcher implements Application {
   }
 
   private CompletableFuture<Snapshot> freeze(Supplier<Snapshot> frozen) {
-    if (standing.hasDeparted()) {
-      return CompletableFuture.failedFuture(new IllegalStateException("The group has moved away."));
+    if (!standing.hasDeparted()) {
+      // A future would hide a failure of this. After a restore, nothing is unwritten.
+      writeBack();
     }
-    // A future would hide a failure of this, which must stop the node. After a restore, nothing is
-    // unwritten.
-    writeBack();
+    if (standing.hasDeparted()) {
+      return CompletableFuture.failedFuture(
+          new IllegalStateException(
+              guard.hasFailed() ? "The replica has stopped." : "The group has moved away."));
+    }
     return restored.thenApply(_ -> frozen.get());
   }
 
   @Override
   public CompletableFuture<Restore> restore(Checkpoint checkpoint) {
-    deliveries.applyAll();
+    applyAll();
     return restored.thenApply(_ -> new Reloading(store.restore(checkpoint)));
+  }
+
+  private void applyAll() {
+    guard.run(deliveries::applyAll);
   }
 
   /** For any thread. */
@@ -386,6 +412,7 @@ public final class Dispatcher implements Application {
 
   private void advanceTo(Checkpoint next) {
     Invariant.check(!standing.isRestoring(), "a delivery arrived while a restore was committed");
+    guard.notePosition(next.position());
     attester.beforeAdvancingTo(next);
     service.beforeAdvancingTo(next);
     state.advanceTo(next);
@@ -418,7 +445,7 @@ public final class Dispatcher implements Application {
     }
 
     private CompletableFuture<Void> begin(Restore restore) {
-      deliveries.applyAll();
+      applyAll();
       standing.setRestoring(true);
       restored = restore.commit().thenRunAsync(this::end, thread);
       return restored;

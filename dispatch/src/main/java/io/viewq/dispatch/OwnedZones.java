@@ -1,7 +1,6 @@
 package io.viewq.dispatch;
 
 import io.viewq.dispatch.store.Changes;
-import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Store;
@@ -12,6 +11,7 @@ import io.viewq.dispatch.zones.Split;
 import io.viewq.dispatch.zones.SplitHistory;
 import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.dispatch.zones.ZoneSource;
+import io.viewq.dispatch.zones.ZonesRow;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Invariant;
 import io.viewq.group.KnownFault;
@@ -41,8 +41,6 @@ import org.jspecify.annotations.Nullable;
  * release's level a stored share is mended from the directory's list, and no digest covers it.
  */
 final class OwnedZones {
-  /** Its tag is clear of those of tasks and of sessions. */
-  private static final Key ROW = Key.tagged(0xF1).build();
 
   private final BooleanSupplier isAtFirstLevel;
   private Supplier<ZoneSet> listed = () -> ZoneSet.ALL;
@@ -85,7 +83,7 @@ final class OwnedZones {
   }
 
   void load(Store store) {
-    byte[] row = store.get(Table.ROWS, ROW.bytes());
+    byte[] row = store.get(Table.ROWS, ZonesRow.KEY.bytes());
     RowReader in = row == null ? null : new RowReader(row);
     share = in == null ? first : ZoneSet.read(in);
     confirmedEra = in == null ? 0 : in.unsigned();
@@ -230,7 +228,7 @@ final class OwnedZones {
   }
 
   private static Consumer<Changes> putting(byte[] row) {
-    return changes -> changes.put(Table.ROWS, ROW.bytes(), row);
+    return changes -> changes.put(Table.ROWS, ZonesRow.KEY.bytes(), row);
   }
 
   private void changeTo(ZoneSet next, Lineage.Point now) {
@@ -279,7 +277,8 @@ final class OwnedZones {
 
   void writeBack(Changes changes) {
     if (!isWritten) {
-      changes.put(Table.ROWS, ROW.bytes(), encode(share, confirmedEra, lineage, isPurgeDue));
+      changes.put(
+          Table.ROWS, ZonesRow.KEY.bytes(), encode(share, confirmedEra, lineage, isPurgeDue));
       isWritten = true;
     }
   }

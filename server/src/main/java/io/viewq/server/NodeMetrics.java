@@ -35,6 +35,7 @@ final class NodeMetrics {
     NodeMetrics metrics = new NodeMetrics(host);
     metrics.addNode(router);
     metrics.addGroups();
+    metrics.addFailures();
     metrics.addMap(directory);
     metrics.addLevels(Program.CURRENT, directory);
     metrics.addPeers(host.suspicions());
@@ -148,6 +149,25 @@ final class NodeMetrics {
         "Replicas in the roster of the last view delivered.",
         group ->
             group.delivered().view().map(v -> v.roster().lineup().replicas().size()).orElse(0));
+  }
+
+  private void addFailures() {
+    GaugeWithCallback.builder()
+        .name("viewq_group_stopped")
+        .help("1 while the replica here is stopped, since it failed to apply that position.")
+        .labelNames("group", "position", "cause")
+        .callback(
+            sample -> {
+              for (HostedGroup group : host.groups()) {
+                String number = Integer.toString(group.number());
+                group
+                    .failure()
+                    .ifPresentOrElse(
+                        it -> sample.call(1, number, Long.toString(it.position()), it.cause()),
+                        () -> sample.call(0, number, "", ""));
+              }
+            })
+        .register(registry);
   }
 
   private long suspectedMembersOf(View view) {

@@ -24,6 +24,7 @@ import io.viewq.protocol.wire.Site;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.Protection;
+import io.viewq.server.host.HostedGroup;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -32,6 +33,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -135,7 +137,15 @@ public final class FaultRun {
             setup,
             recorder,
             storm(cluster, saboteur, recorder, local));
-        say(recorder, "the nodes installed " + countSnapshots(cluster) + " snapshots");
+        say(
+            recorder,
+            "the nodes installed "
+                + logged(cluster, " installed a snapshot ").size()
+                + " snapshots");
+        // Unlike a node that has halted, such a replica may have been brought back by a later
+        // fault.
+        logged(cluster, HostedGroup.HAS_STOPPED)
+            .forEach(line -> recorder.add(new Trouble(recorder.nowNanos(), line)));
       } finally {
         for (LocalNode node : cluster.nodes()) {
           if (node.isRunning()) {
@@ -177,15 +187,15 @@ public final class FaultRun {
     };
   }
 
-  private static long countSnapshots(LocalCluster cluster) throws IOException {
-    long count = 0;
+  private static List<String> logged(LocalCluster cluster, String words) throws IOException {
+    List<String> found = new ArrayList<>();
     for (LocalNode node : cluster.nodes()) {
       // A kill can cut a character in two, and this encoding minds nothing.
       try (Stream<String> lines = Files.lines(node.log(), ISO_8859_1)) {
-        count += lines.filter(line -> line.contains(" installed a snapshot ")).count();
+        lines.filter(line -> line.contains(words)).forEach(found::add);
       }
     }
-    return count;
+    return found;
   }
 
   private void record(

@@ -233,6 +233,7 @@ public final class Replica implements Group {
   /** Runs the timers. */
   public void tick() {
     if (hasStopped()) {
+      releaseLog();
       return;
     }
     local.awake().tick();
@@ -246,7 +247,7 @@ public final class Replica implements Group {
     if (reporter.status().serving()) {
       search.succeeded();
     }
-    local.environment().journal().release(deliverer.savedIndex(), wantedIndex());
+    releaseLog();
     if (local.whereabouts().hasLeft()
         && !receiver.isCommitting()
         && local.outranked().mayDrop(local.whereabouts().stable())) {
@@ -254,9 +255,15 @@ public final class Replica implements Group {
     }
   }
 
+  private void releaseLog() {
+    local.environment().journal().release(deliverer.savedIndex(), wantedIndex());
+  }
+
   private void depart() {
     donor.closeAll();
-    receiver.abandon();
+    if (!receiver.isCommitting()) {
+      receiver.abandon();
+    }
     allegiance.depart();
     local.memory().close();
     reporter.update(allegiance.phase());
@@ -556,6 +563,17 @@ public final class Replica implements Group {
     return isDispensable;
   }
 
+  /**
+   * Falls silent for the rest of this process, since the application cannot go on. To the group
+   * that is a crash. The replica does not depart, so its host keeps its data.
+   */
+  public void stop(String waitingFor) {
+    if (!hasStopped()) {
+      reporter.stop(waitingFor);
+      depart();
+    }
+  }
+
   /** Prepares for shutdown: hands over if this is the sequencer, and never becomes it again. */
   public void retire() {
     allegiance.retire();
@@ -570,7 +588,7 @@ public final class Replica implements Group {
    *     and it has a seat and reaches a majority and a log that the consent covers
    */
   public boolean recover(Consent consent) {
-    return search.vouch(consent);
+    return !hasStopped() && search.vouch(consent);
   }
 
   /** Returns where the log ends, unless it holds nothing of the group. */

@@ -37,6 +37,7 @@ final class StatusReporter {
   private final StateRepair repair;
 
   private Status status = Status.STARTING;
+  private @Nullable String stoppedFor;
 
   StatusReporter(
       Local local,
@@ -57,6 +58,11 @@ final class StatusReporter {
     return status;
   }
 
+  /** See {@link Replica#stop}. */
+  void stop(String waitingFor) {
+    stoppedFor = waitingFor;
+  }
+
   RosterStatus rosterStatus(Phase phase) {
     Whereabouts whereabouts = local.whereabouts();
     Lineup lineup = whereabouts.stable();
@@ -68,7 +74,8 @@ final class StatusReporter {
               ? sequencer.moveWaitsFor()
               : "the sequencer";
     }
-    return new RosterStatus(lineup, whereabouts.peers(), waitsFor, phase instanceof Departed);
+    return new RosterStatus(
+        lineup, whereabouts.peers(), waitsFor, phase instanceof Departed && stoppedFor == null);
   }
 
   void update(Phase phase) {
@@ -98,6 +105,9 @@ final class StatusReporter {
 
   /** Says what keeps the replica from serving; null if nothing does. */
   private @Nullable String obstacle(Phase phase) {
+    if (stoppedFor != null) {
+      return stoppedFor;
+    }
     if (repair.isUnderWay()) {
       return local.outranked().awaitsCopy()
           ? "its wrong state to be set aside"

@@ -1,5 +1,6 @@
 package io.viewq.server.host;
 
+import io.viewq.dispatch.ApplyFailure;
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.DispatchConfig;
 import io.viewq.dispatch.Dispatcher;
@@ -20,12 +21,23 @@ import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * This node's part in one group: a replica on the ordering thread, a dispatcher on the apply
  * threads, and the ways between them.
  */
 public final class HostedGroup {
+  /** How a replica that has stopped begins to say what it waits for. */
+  public static final String AWAITS_MENDED_PROGRAM = "a restart or a mended program";
+
+  /** How the node's log tells of such a replica. */
+  public static final String HAS_STOPPED = " has stopped at position ";
+
+  private static final Logger LOG = LoggerFactory.getLogger(HostedGroup.class);
+
   /** What a queued request takes of the heap beyond its contents, roughly. */
   private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
 
@@ -47,6 +59,7 @@ public final class HostedGroup {
   private volatile Checkpoint delivered = Checkpoint.ORIGIN;
   private volatile Stranded stranded = Stranded.NONE;
   private volatile long requeueDelayMillis;
+  private volatile @Nullable ApplyFailure failure;
 
   HostedGroup(
       DispatchConfig config,
@@ -83,6 +96,33 @@ public final class HostedGroup {
     node.directory().revocations().ifPresent(dispatcher::setRevocationSource);
     this.toDispatcher = new ToDispatcher(dispatcher, strand, thread, views, flushes, standing);
     this.replica = new ReplicaHost(group, replicaConfig, node, thread, toDispatcher);
+    dispatcher.onFailure(cause -> stop(node, cause));
+  }
+
+  private void stop(Surroundings node, ApplyFailure cause) {
+    node.tap().failed(number(), cause);
+    LOG.error(
+        "the replica of group {}" + HAS_STOPPED + "{}, and keeps its data; see docs/recovery.md",
+        number(),
+        cause.position(),
+        cause.thrown());
+    failure = cause;
+    replica.execute(
+        it -> {
+          it.stop(
+              AWAITS_MENDED_PROGRAM
+                  + ", since it stopped at position "
+                  + cause.position()
+                  + " ("
+                  + cause.cause()
+                  + ")");
+          node.log().noteStopped(number(), node.tuning().unsyncedBytes());
+        });
+  }
+
+  /** Returns what has stopped the replica until the node's next start, if anything has. */
+  public Optional<ApplyFailure> failure() {
+    return Optional.ofNullable(failure);
   }
 
   public int number() {

@@ -1,5 +1,6 @@
 package io.viewq.server.host;
 
+import io.viewq.dispatch.ApplyFailure;
 import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.group.Application;
 import io.viewq.group.Checkpoint;
@@ -32,6 +33,9 @@ public interface ReplicaTap {
 
   /** Says that the group's replica has departed, and that the host has stopped it. */
   default void evicted(int group) {}
+
+  /** Says that the host is about to stop the group's replica. This one is for any thread. */
+  default void failed(int group, ApplyFailure failure) {}
 
   /** See {@link io.viewq.dispatch.levels.LevelSource#reached}. This one is for any thread. */
   default void hasLevel(int group, long position, int level) {}

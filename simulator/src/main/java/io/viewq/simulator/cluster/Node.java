@@ -52,6 +52,7 @@ public final class Node {
   final SimulatedDisk disk;
   final SimulatedWitness witness = new SimulatedWitness();
   final Stores stores;
+  boolean mayFailToApply;
   private final NodeId id;
 
   /** What the node has heard from the registry. It is on the disk, and shares that disk's fate. */
@@ -167,6 +168,11 @@ public final class Node {
   /** Returns where the replica's log ends, as {@code viewq recover} is told. */
   public Optional<Mark> logEnd(int group) {
     return observed(group).flatMap(it -> it.replica().logEnd());
+  }
+
+  /** Has a throw in applying an entry stop its replica, as on a real node, and not the run. */
+  public void expectApplyFailure() {
+    mayFailToApply = true;
   }
 
   /** Sets whether there is room for a copy of what a recovery outranks. */

@@ -2,6 +2,7 @@ package io.viewq.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.viewq.dispatch.ApplyFailure;
 import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.group.Application;
 import io.viewq.group.Checkpoint;
@@ -52,6 +53,16 @@ final class ObservedReplicas implements ReplicaTap {
   @Override
   public void evicted(int group) {
     requireNonNull(running.remove(group)).evicted();
+  }
+
+  /** Unless a story expects it, this ends the run, even if the group could go on. */
+  @Override
+  public void failed(int group, ApplyFailure failure) {
+    if (!process.node.mayFailToApply) {
+      throw failure.thrown() instanceof RuntimeException thrown
+          ? thrown
+          : new IllegalStateException(failure.thrown());
+    }
   }
 
   @Override

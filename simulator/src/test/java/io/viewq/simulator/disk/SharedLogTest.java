@@ -200,6 +200,21 @@ class SharedLogTest {
   }
 
   @Test
+  void aStoppedGroupKeepsMoreThanItsShareOfEntriesWithoutPinningTheLog() throws IOException {
+    for (int group = 2; group < 16; group++) {
+      journal(group).saveState(new byte[1]);
+    }
+    machine.append(QUIET, 30_000);
+    machine.log().noteStopped(QUIET, 0);
+    churn(Long.MAX_VALUE);
+    churn(Long.MAX_VALUE);
+    machine.start();
+
+    assertThat(machine.log().sizeBytes()).isLessThan(2 * LIMITS.hardBytes());
+    assertThat(journal(QUIET).replay(1).next()).hasSize(30_000);
+  }
+
+  @Test
   void aCheckpointIsDueByBytes() {
     machine.append(BUSY, (int) LIMITS.checkpointBytes() / 2);
     assertThat(machine.log().isCheckpointDue()).isFalse();

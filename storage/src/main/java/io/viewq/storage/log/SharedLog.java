@@ -321,6 +321,14 @@ public final class SharedLog {
     trimmer.forgoReprieveIn(groups);
   }
 
+  /**
+   * Says that a group will save none of its entries. Up to that many bytes of them may be held in
+   * memory to be carried forward, so that they do not pin the other groups' entries.
+   */
+  public void noteStopped(int group, long mostCarriedBytes) {
+    trimmer.noteStopped(group, mostCarriedBytes);
+  }
+
   /** Returns whether writes are waiting for disk space. For any thread. */
   public boolean isOutOfSpace() {
     return outOfSpace;

@@ -1,7 +1,9 @@
 package io.viewq.storage.log;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -18,6 +20,7 @@ final class Trimmer {
   private final SegmentChain chain;
   private final Collection<GroupJournal> journals;
   private final LogLimits limits;
+  private final Map<Integer, Long> carriedBytesOfStopped = new HashMap<>();
   private Set<Integer> withoutReprieve = Set.of();
 
   /** The collection is a live view of all the log's groups. */
@@ -44,6 +47,10 @@ final class Trimmer {
       tookWanted |= trimmed && isWanted;
     }
     return tookWanted;
+  }
+
+  void noteStopped(int group, long mostCarriedBytes) {
+    carriedBytesOfStopped.put(group, Math.max(MAX_CARRIED_BYTES, mostCarriedBytes));
   }
 
   void forgoReprieveIn(Set<Integer> groups) {
@@ -91,6 +98,21 @@ final class Trimmer {
       pinning.stream()
           .limit(MAX_CARRIED_BYTES / Math.max(1, maxBytes))
           .forEach(journal -> journal.carryForward(journal.keptIndex(sparingWanted)));
+    } else if (!sparingWanted) {
+      pinning.stream()
+          .filter(journal -> isStoppedAndFits(journal, budgetBytes))
+          .limit(1)
+          .forEach(journal -> journal.carryForward(journal.keptIndex(/* sparingWanted= */ false)));
     }
+  }
+
+  private boolean isStoppedAndFits(GroupJournal journal, long budgetBytes) {
+    Long memoryBytes = carriedBytesOfStopped.get(journal.synced().group());
+    return memoryBytes != null
+        && journal
+            .synced()
+            .fits(
+                journal.keptIndex(/* sparingWanted= */ false),
+                Math.min(memoryBytes, budgetBytes / CARRIED_SHARE / carriedBytesOfStopped.size()));
   }
 }
