@@ -11,10 +11,13 @@ import org.rocksdb.Status;
 
 /** Sorts RocksDB's failures into a full disk, a newer format, damage, and the rest. */
 final class RocksErrors {
-  /** RocksDB reports as corruption what a later RocksDB wrote, in these words. */
+  /**
+   * RocksDB reports as corruption what a later RocksDB wrote, in these words. It says the like of a
+   * damaged table, so {@link StoreFormat} judges those.
+   */
   private static final Pattern NEWER_FORMAT =
       Pattern.compile(
-          "unknown (tag|footer version|compression)|unsupported (format_version|critical|compression)"
+          "unknown (tag|compression)|unsupported (critical|compression)"
               + "|(field|feature|type|version) not supported|future version",
           Pattern.CASE_INSENSITIVE);
 

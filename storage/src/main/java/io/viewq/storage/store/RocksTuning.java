@@ -182,6 +182,7 @@ final class RocksTuning implements AutoCloseable {
   }
 
   ColumnFamilyOptions table(Table table) {
+    CompressionType blobs = StoreFormat.blobCompression(table);
     return switch (table) {
       case ROWS ->
           filtered(blocks(4)).setLevel0FileNumCompactionTrigger(ROW_FLUSHES_PER_COMPACTION);
@@ -194,15 +195,12 @@ final class RocksTuning implements AutoCloseable {
       // Blobs are written once. They expire in the order of their writing, so whole files die
       // together, and compaction only ever moves the keys.
       case RESULTS ->
-          withBlobs(family(blocks(4)), CompressionType.LZ4_COMPRESSION)
+          withBlobs(family(blocks(4)), blobs)
               .setMinBlobSize(MIN_RESULT_BLOB_BYTES)
               .setLevel0FileNumCompactionTrigger(2);
-      // Ids are hexadecimal or decimal, and only entropy coding shrinks those.
-      case RUNS, ARCHIVE -> withLastingBlobs(CompressionType.ZSTD_COMPRESSION);
+      case RUNS, ARCHIVE, HASHES -> withLastingBlobs(blobs);
       // These come in bursts, which would be over before a BlobStart had noticed them.
-      case PAYLOADS ->
-          withLastingBlobs(CompressionType.LZ4_COMPRESSION).setBlobFileStartingLevel(0);
-      case HASHES -> withLastingBlobs(CompressionType.NO_COMPRESSION);
+      case PAYLOADS -> withLastingBlobs(blobs).setBlobFileStartingLevel(0);
     };
   }
 

@@ -10,8 +10,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
@@ -20,6 +24,7 @@ import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SstFileReader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -95,16 +100,23 @@ final class StoreCheck {
                 families)) {
       Catalog catalog = Catalog.read(rocks);
       log.requireReached(group -> catalog.head(group).checkpoint().index());
-      for (String name : rocks.getLiveFiles(/* flushMemtable= */ false).files) {
-        boolean holdsRows = name.endsWith(".sst") || name.endsWith(".blob");
-        if (holdsRows && Files.notExists(Path.of(directory.toString(), name))) {
-          throw new DamageException(
-              "the store's file " + Path.of(name).getFileName() + " is missing");
+      List<Path> files =
+          rocks.getLiveFiles(/* flushMemtable= */ false).files.stream()
+              .map(name -> Path.of(directory.toString(), name))
+              .toList();
+      Map<Integer, Table> tables = byFamilyId(families);
+      for (Path file : files) {
+        boolean isBlob = file.toString().endsWith(".blob");
+        if ((isBlob || isTable(file)) && Files.notExists(file)) {
+          throw new DamageException("the store's file " + file.getFileName() + " is missing");
+        } else if (isBlob) {
+          StoreFormat.checkBlobHeader(file, tables);
         }
       }
       if (Files.exists(directory.resolve(SUSPECT_MARK))) {
         LOG.warn("checking the whole store, since RocksDB reported corruption in the last run");
         readAll(rocks, families);
+        readFilters(files.stream().filter(StoreCheck::isTable).toList());
         Files.delete(directory.resolve(SUSPECT_MARK));
         LOG.warn("the store is intact; the fault may be in this machine's hardware, or in RocksDB");
       }
@@ -113,7 +125,37 @@ final class StoreCheck {
     }
   }
 
-  /** RocksDB's own check covers the tables. A blob is checked as an iterator comes to its key. */
+  private static boolean isTable(Path file) {
+    return file.toString().endsWith(".sst");
+  }
+
+  private static Map<Integer, Table> byFamilyId(List<ColumnFamilyHandle> families)
+      throws RocksDBException {
+    Map<Integer, Table> tables = new HashMap<>();
+    for (ColumnFamilyHandle family : families.subList(1, families.size())) {
+      tables.put(family.getID(), Table.valueOf(new String(family.getName(), UTF_8)));
+    }
+    return tables;
+  }
+
+  /**
+   * RocksDB's own check reads only the index of a partitioned filter. A reader that has a filter
+   * policy checks all the partitions as it opens the table.
+   */
+  private static void readFilters(List<Path> tables) throws RocksDBException {
+    try (BloomFilter filter = new BloomFilter();
+        Options options =
+            new Options()
+                .setTableFormatConfig(new BlockBasedTableConfig().setFilterPolicy(filter))) {
+      for (Path table : tables) {
+        try (SstFileReader reader = new SstFileReader(options)) {
+          reader.open(table.toString());
+        }
+      }
+    }
+  }
+
+  /** A blob is checked as an iterator comes to its key. */
   private static void readAll(RocksDB rocks, List<ColumnFamilyHandle> families)
       throws RocksDBException {
     rocks.verifyChecksum();
