@@ -77,7 +77,9 @@ class FlippedBitTest {
       }
       flip(store.resolve(blob.getFileName()), bit);
 
-      assertThat(halts(store, bit) && halts(store, bit)).as("bit %d halts it twice", bit).isFalse();
+      if (halts(store, bit)) {
+        assertThat(halts(store, bit)).as("bit %d halts it twice", bit).isFalse();
+      }
     }
   }
 
