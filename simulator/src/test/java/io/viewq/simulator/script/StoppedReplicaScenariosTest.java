@@ -18,6 +18,7 @@ import io.viewq.simulator.cluster.Setup;
 import io.viewq.simulator.disk.SimulatedDisk;
 import io.viewq.storage.log.LogLimits;
 import java.time.Duration;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,8 +79,8 @@ final class StoppedReplicaScenariosTest extends DeviceStory {
                 StoredRows.change(
                     node,
                     (table, key, row) ->
-                        row.length == 0 && sound.get(table, key) instanceof byte[] old
-                            ? old
+                        row.length == 0
+                            ? Objects.requireNonNullElse(sound.get(table, key), row)
                             : row));
     story.start(ALL);
     assertThat(story.await(cancel).getReplayed()).isTrue();
