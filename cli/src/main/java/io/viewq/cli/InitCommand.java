@@ -4,6 +4,7 @@ import static io.viewq.cli.CommandException.usage;
 import static io.viewq.server.config.ClusterConfig.DEFAULT_SITE_GROUPS;
 
 import io.viewq.cli.backup.RestoreCommand;
+import io.viewq.dispatch.levels.Program;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ClusterDirectory;
@@ -205,7 +206,8 @@ final class InitCommand implements Runnable {
                 forRestore,
                 Instant.now().getEpochSecond(),
                 /* mayHaveServed= */ false,
-                groupsOf.map(RestoreCommand::groupsOf).orElse(PastGroups.NONE)));
+                groupsOf.map(RestoreCommand::groupsOf).orElse(PastGroups.NONE),
+                Program.CURRENT.highestLevel()));
     if (replicas.isEmpty() && addresses.size() == 2) {
       throw new ConfigException(
           "two nodes would keep only one copy of each task, since a majority of two copies could"

@@ -3,6 +3,9 @@ package io.viewq.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.cli.CommandTest.Outcome;
+import io.viewq.dispatch.levels.Program;
+import io.viewq.server.config.NodeFile;
+import io.viewq.server.topology.Topology;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,6 +69,15 @@ class InitTest {
       })
   void whatCanWorkIsAccepted(String nodes) {
     assertThat(init(nodes + " --insecure").exitCode()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"localhost:7400", "localhost:7400 --for-restore"})
+  void aClusterBeginsAtTheHighestLevel(String nodes) {
+    assertThat(init(nodes).exitCode()).isZero();
+
+    assertThat(Topology.of(NodeFile.read(scratch.resolve("site").resolve("n1")).cluster()).level())
+        .isEqualTo(Program.CURRENT.highestLevel());
   }
 
   @ParameterizedTest

@@ -3,8 +3,10 @@ package io.viewq.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.tasks.Instruction;
 import io.viewq.dispatch.tasks.LogVersion;
+import io.viewq.dispatch.tasks.Novelty;
 import io.viewq.protocol.wire.Request;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -32,25 +34,15 @@ class LogMessageTest {
 
     assertThat(
             HexFormat.of()
-                .formatHex(new LogMessage(LogMessage.Kind.PROBE, 3, terms, -2, claim).encode()))
+                .formatHex(
+                    new LogMessage(LogMessage.Kind.PROBE, 3, terms, -2, claim)
+                        .encode(LogVersion.V6, Novelty.UNKNOWN, new RowWriter())))
         .isEqualTo(hex);
     Instruction take = new Instruction.Take(List.of("pick"), 1, Instruction.QUEUES_LEASE, false);
     assertThat(LogMessage.decode(ByteBuffer.wrap(HexFormat.of().parseHex("ff" + hex)).position(1)))
         .isEqualTo(
             new Ordered.Operation(
-                LogVersion.CURRENT,
-                3,
-                terms,
-                true,
-                -2,
-                "freezer",
-                "",
-                "s",
-                1,
-                0,
-                false,
-                null,
-                take));
+                LogVersion.V6, 3, terms, true, -2, "freezer", "", "s", 1, 0, false, null, take));
   }
 
   static List<Request> requests() {
@@ -76,10 +68,10 @@ class LogMessageTest {
   @Test
   void refusesAnotherVersion() {
     byte[] bytes = LogMessage.encode(new Ordered.Timer(LogVersion.CURRENT, 1, 0, 0, 1, 0, 0, 8));
-    bytes[0] = 7;
+    bytes[0] = 99;
 
     assertThatIllegalArgumentException()
         .isThrownBy(() -> LogMessage.decode(ByteBuffer.wrap(bytes)))
-        .withMessageContaining("version 7");
+        .withMessageContaining("version 99");
   }
 }

@@ -194,7 +194,8 @@ public record ClusterConfig(
 
   /** Returns the node's rack, or nothing if it has none or that is not known here. */
   public String rackOf(NodeId node) {
-    return origin instanceof Origin.Founding(List<String> racks, _, _, _, _, _) && !racks.isEmpty()
+    return origin instanceof Origin.Founding(List<String> racks, _, _, _, _, _, _)
+            && !racks.isEmpty()
         ? racks.get(node.number() - 1)
         : "";
   }
@@ -234,7 +235,7 @@ public record ClusterConfig(
 
   private static void checkOrigin(Origin origin, int nodes) {
     switch (origin) {
-      case Origin.Founding(List<String> racks, _, _, _, _, _) -> {
+      case Origin.Founding(List<String> racks, _, _, _, _, _, _) -> {
         if (!racks.isEmpty() && racks.size() != nodes) {
           throw new ConfigException(
               "racks has %d entries, but needs one for each of the %d nodes"

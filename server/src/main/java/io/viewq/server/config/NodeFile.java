@@ -4,6 +4,7 @@ import static io.viewq.server.config.TomlFile.TOML;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import io.viewq.dispatch.levels.Program;
 import io.viewq.group.NodeId;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -48,6 +49,7 @@ public final class NodeFile {
       boolean insecure,
       boolean restored,
       long created,
+      int firstLevel,
       List<String> nodes,
       List<String> racks,
       List<String> sites,
@@ -69,7 +71,8 @@ public final class NodeFile {
               restored,
               created,
               mayHaveServed,
-              new PastGroups(siteOrder, splits))
+              new PastGroups(siteOrder, splits),
+              firstLevel)
           : new Origin.Added(
               numbers.stream().map(NodeId::new).toList(),
               founder < 1
@@ -168,10 +171,12 @@ public final class NodeFile {
               boolean restored,
               long created,
               _,
-              PastGroups past) ->
+              PastGroups past,
+              int level) ->
           namesSetting("racks", racks)
               + namesSetting("sites", sites.ofNodes())
               + createdSetting(created)
+              + levelSetting(level)
               + (restored ? RESTORED_SETTING : "")
               + (past.equals(PastGroups.NONE) ? "" : TOML.writeValueAsString(past));
       case Origin.Added(List<NodeId> names, Optional<Origin.Founder> founder) ->
@@ -188,6 +193,15 @@ public final class NodeFile {
     created = %s
     """
         .formatted(created);
+  }
+
+  /** Releases that have only the first level refuse the setting. */
+  private static String levelSetting(int level) {
+    return level == Program.FIRST_LEVEL
+        ? ""
+        : "# The level at which the cluster began. Upgrades leave it as it is.\nfirst_level = "
+            + level
+            + "\n";
   }
 
   private static String founderSetting(Origin.Founder founder) {
@@ -218,7 +232,7 @@ public final class NodeFile {
     ObjectNode defaults = TOML.createObjectNode().put("secure", false).put("restored", false);
     defaults.put("created", 0).put("founder", 0).put("founder_address", "");
     defaults.put("site_groups", 0).putArray("sites");
-    defaults.put("keep_events", "");
+    defaults.put("keep_events", "").put("first_level", Program.FIRST_LEVEL);
     defaults.putArray("racks");
     defaults.putArray("splits");
     defaults.putArray("site_order");

@@ -1,5 +1,6 @@
 package io.viewq.server.config;
 
+import io.viewq.dispatch.levels.Program;
 import io.viewq.group.NodeId;
 import java.time.Instant;
 import java.util.List;
@@ -20,6 +21,7 @@ public sealed interface Origin {
    * @param mayHaveServed whether an earlier release made the cluster, whose nodes may then have
    *     founded its groups and kept no record of that
    * @param past those of the backup
+   * @param level at which the cluster began; its map has the present one
    */
   record Founding(
       List<String> racks,
@@ -27,16 +29,24 @@ public sealed interface Origin {
       boolean restored,
       long createdSecond,
       boolean mayHaveServed,
-      PastGroups past)
+      PastGroups past,
+      int level)
       implements Origin {
-    /** Describes one that begins without splits. */
+    /** Describes one that begins without splits, at the first level. */
     public Founding(
         List<String> racks,
         FirstSites sites,
         boolean restored,
         long createdSecond,
         boolean mayHaveServed) {
-      this(racks, sites, restored, createdSecond, mayHaveServed, PastGroups.NONE);
+      this(
+          racks,
+          sites,
+          restored,
+          createdSecond,
+          mayHaveServed,
+          PastGroups.NONE,
+          Program.FIRST_LEVEL);
     }
 
     /** Describes a cluster that is made now. */
@@ -46,7 +56,9 @@ public sealed interface Origin {
           FirstSites.NONE,
           /* restored= */ false,
           Instant.now().getEpochSecond(),
-          /* mayHaveServed= */ false);
+          /* mayHaveServed= */ false,
+          PastGroups.NONE,
+          Program.CURRENT.highestLevel());
     }
 
     public Founding {
@@ -54,6 +66,12 @@ public sealed interface Origin {
       if (!restored && !past.equals(PastGroups.NONE)) {
         throw new ConfigException(
             "splits and site_order are only for a cluster that begins from a backup");
+      }
+      if (level < Program.FIRST_LEVEL) {
+        throw new ConfigException("first_level is %s, but must be 1 or more".formatted(level));
+      }
+      if (level > Program.CURRENT.highestLevel()) {
+        throw new ConfigException(Program.CURRENT.whyTooOldFor(level));
       }
       racks.forEach(Origin::requireRack);
     }

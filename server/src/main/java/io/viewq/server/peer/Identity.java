@@ -126,7 +126,7 @@ public record Identity(
     }
     if (hello.founders() != founders() && hello.founders() != 0 && founders() != 0) {
       throw new BadFrameException(
-          "the nodes, racks or sites that %s lists differ from this node's"
+          "the nodes, racks or sites that %s lists differ from this node's, or its first_level does"
               .formatted(hello.from()));
     }
     if (hello.to().equals(Hello.OUTCAST)) {
@@ -192,7 +192,8 @@ public record Identity(
                 + founding.racks()
                 + founding.sites().ofNodes()
                 + String.join(" ", founding.past().siteOrder())
-                + founding.past().splits().stream().map(Identity::describe).collect(joining()))
+                + founding.past().splits().stream().map(Identity::describe).collect(joining())
+                + (founding.level() == Program.FIRST_LEVEL ? "" : " level " + founding.level()))
         : 0;
   }
 

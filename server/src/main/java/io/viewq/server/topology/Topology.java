@@ -115,7 +115,7 @@ public record Topology(
               node, cluster.addressOf(node), cluster.rackOf(node), site, Member.State.ACTIVE));
     }
     int lastNumber = Collections.max(cluster.names()).number();
-    if (!(cluster.origin() instanceof Origin.Founding)) {
+    if (!(cluster.origin() instanceof Origin.Founding founding)) {
       return new Topology(0, nodes, lastNumber, List.of(), List.of(), List.of());
     }
     Ring shared =
@@ -158,7 +158,7 @@ public record Topology(
         List.of(),
         past.splits().stream().map(GroupSplit::restored).toList(),
         List.of(),
-        Program.FIRST_LEVEL);
+        founding.level());
   }
 
   /** Returns the directory's number, or -1 if the map has not been heard yet. */

@@ -21,7 +21,7 @@ class UpgradesTest {
   private static final Program NEW = new Program("2.0.0", 1, 2);
 
   private final ClusterConfig cluster = TestClusters.cluster(4, 1, 3);
-  private final Topology first = Topology.of(cluster);
+  private final Topology first = Topology.of(cluster).withLevel(Program.FIRST_LEVEL);
 
   @Test
   void theLevelRisesOnceEveryNodeHasItAndNothingElseChanges() {
