@@ -52,11 +52,14 @@ final class GroupLevel {
     return level == Program.FIRST_LEVEL;
   }
 
-  /** For the sequencer. */
+  /** Whether this node has heard of a level that the group has yet to reach. */
+  boolean isBehind() {
+    return source.wanted() > level;
+  }
+
   void sendIfBehind(Flights flights) {
-    int wanted = source.wanted();
-    if (wanted > level) {
-      flights.sendLevel(wanted);
+    if (isBehind()) {
+      flights.sendLevel(source.wanted());
     }
   }
 

@@ -424,6 +424,11 @@ final class Service {
 
   /** A group needs only a moment to hear from the directory, unless that is down. */
   private void routePending(long nowMillis) {
+    if (!pending.isEmpty() && state.level().isBehind()) {
+      // Every group is founded at the first level, whose rules a new cluster must never show.
+      state.level().sendIfBehind(flights);
+      return;
+    }
     for (int left = pending.size(); left > 0; left--) {
       Call call = pending.remove();
       Reply doubt = doubtAbout(call.request());

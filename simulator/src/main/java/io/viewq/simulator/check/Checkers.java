@@ -37,7 +37,7 @@ public final class Checkers implements Observer {
             new OpeningChecker(history),
             new EventChecker(history),
             new OwnerChecker(history, setup.allZones()),
-            new LevelChecker(history),
+            new LevelChecker(history, setup.firstProgram().highestLevel()),
             new ConvergenceChecker(history));
   }
 

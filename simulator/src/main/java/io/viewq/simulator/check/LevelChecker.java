@@ -1,6 +1,5 @@
 package io.viewq.simulator.check;
 
-import io.viewq.dispatch.levels.Program;
 import io.viewq.simulator.observe.Observation;
 import io.viewq.simulator.observe.Observation.HasLevel;
 import io.viewq.simulator.observe.Observation.LevelRose;
@@ -16,10 +15,11 @@ import java.util.TreeMap;
  */
 final class LevelChecker extends Checker {
   private final Map<Integer, NavigableMap<Long, Integer>> levelsByPosition = new TreeMap<>();
-  private int clusterLevel = Program.FIRST_LEVEL;
+  private int clusterLevel;
 
-  LevelChecker(History history) {
+  LevelChecker(History history, int firstLevel) {
     super(history);
+    clusterLevel = firstLevel;
   }
 
   @Override

@@ -65,7 +65,7 @@ public final class Node {
   private @Nullable Image otherPath;
 
   private @Nullable SimulatedProcess process;
-  private Program installed = Programs.OLDER;
+  private Program installed;
   private Runnable onExit = () -> {};
   private Runnable onDiskCrash = this::crash;
   private long runningSinceMillis;
@@ -83,6 +83,7 @@ public final class Node {
   Node(Cluster cluster, NodeId id) {
     this.cluster = cluster;
     this.id = id;
+    installed = cluster.setup().firstProgram();
     world = cluster.world;
     dice = world.newDice();
     clock = new NodeClock(world.scheduler(), dice);

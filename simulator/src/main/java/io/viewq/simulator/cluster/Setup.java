@@ -1,5 +1,6 @@
 package io.viewq.simulator.cluster;
 
+import io.viewq.dispatch.levels.Program;
 import io.viewq.dispatch.tasks.EntryLimits;
 import io.viewq.group.Assignment;
 import io.viewq.group.NodeId;
@@ -33,6 +34,8 @@ import java.util.stream.Stream;
  *     goes to the replica on its node even while that is not serving, which is harder on replicas
  * @param sites if it has any, {@code groups} counts the shared ones, and the directory's rules
  *     place all
+ * @param firstProgram the cluster begins at its highest level. One with sites begins on the older
+ *     release, so that it can be upgraded
  */
 public record Setup(
     int size,
@@ -48,7 +51,8 @@ public record Setup(
     int syncMicros,
     List<List<NodeId>> placement,
     boolean isRelayed,
-    Sites sites) {
+    Sites sites,
+    Program firstProgram) {
 
   private static final long CLUSTER_ID = 0x5EED;
 
@@ -80,7 +84,8 @@ public record Setup(
         syncMicros,
         List.of(),
         /* isRelayed= */ false,
-        Sites.NONE);
+        Sites.NONE,
+        Programs.OLDER);
   }
 
   /** Returns one group on quick, even hardware, with a log that a few hundred writes outgrow. */
@@ -116,7 +121,8 @@ public record Setup(
         dice.spread(100, 10_000),
         List.of(),
         /* isRelayed= */ dice.chance(0.5),
-        Sites.NONE);
+        Sites.NONE,
+        Program.CURRENT);
   }
 
   /** Draws a cluster with sites. Their groups have three replicas, to keep the nodes few. */
@@ -149,7 +155,8 @@ public record Setup(
         syncMicros,
         List.of(),
         /* isRelayed= */ true,
-        newSites);
+        newSites,
+        Programs.OLDER);
   }
 
   public Setup with(Tuning changed) {
@@ -185,7 +192,8 @@ public record Setup(
         syncMicros,
         newPlacement,
         relayed,
-        sites);
+        sites,
+        firstProgram);
   }
 
   public int majority() {

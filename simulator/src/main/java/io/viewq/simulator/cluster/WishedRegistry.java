@@ -31,7 +31,7 @@ public final class WishedRegistry extends Registry {
         setup.nodes().stream()
             .map(node -> new Member(node, config.addressOf(node), "", "", Member.State.ACTIVE))
             .toList();
-    firstMap = mapOf(1, members, assignments);
+    firstMap = mapOf(1, members, assignments).withLevel(setup.firstProgram().highestLevel());
     zones = firstMap.zones();
   }
 
@@ -87,7 +87,7 @@ public final class WishedRegistry extends Registry {
 
   /** Returns the map that follows another, and has these assignments. */
   static Topology mapAfter(Topology last, List<Assignment> assignments) {
-    return mapOf(last.version() + 1, last.nodes(), assignments);
+    return mapOf(last.version() + 1, last.nodes(), assignments).withLevel(last.level());
   }
 
   /** A map's last group is the directory. It is put on a node that does not exist. */
