@@ -20,6 +20,12 @@ public interface Forks {
   void discard(int parent, int child);
 
   /**
+   * Says that other nodes have the child. A fork that is under way may then end with an empty
+   * child, if the rest of its copy would leave the disk low.
+   */
+  void waive(int parent, int child);
+
+  /**
    * Has the parent's next write at the position of {@code first} also create the child, in the same
    * atomic step. So no crash leaves a parent that is past that position without its child. What has
    * not been copied by then is copied first, and the parent's later writes wait for that.

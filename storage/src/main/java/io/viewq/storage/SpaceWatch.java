@@ -46,6 +46,9 @@ public final class SpaceWatch implements DiskSpace, Closeable {
   /** With less, every entry would write the same pages again. */
   private static final long LEAST_UNWRITTEN_BYTES = 1 << 20;
 
+  /** A split's copy stops this far short of a low disk, which is a few of its steps. */
+  private static final long COPY_MARGIN_BYTES = 8 << 20;
+
   /** A store that takes less than this part of a full disk is not what has filled it. */
   private static final int CULPRIT_SHARE = 4;
 
@@ -79,6 +82,7 @@ public final class SpaceWatch implements DiskSpace, Closeable {
     this.reserve = Reserve.ofDisk(disk.totalBytes());
     this.last = measure();
     stores.takeSnapshotsWhile(this::hasRoomForSnapshot, () -> roomBytes() > 2 * reserve.bytes());
+    stores.copyAheadWhile(() -> spareBytes() > COPY_MARGIN_BYTES);
     judge();
   }
 

@@ -4,15 +4,21 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.viewq.dispatch.store.Changes;
 import io.viewq.group.Checkpoint;
+import io.viewq.group.NodeId;
 import io.viewq.group.Split;
 import io.viewq.group.local.Inheritance;
+import io.viewq.group.replica.Replica;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.GroupSplit;
 import io.viewq.server.topology.Topology;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.slf4j.Logger;
@@ -26,13 +32,25 @@ import org.slf4j.LoggerFactory;
 final class Splitter {
   private static final Logger LOG = LoggerFactory.getLogger(Splitter.class);
 
+  /** A node that is back by then still takes its copy before the split. */
+  private static final long ABSENCE_MILLIS = 30_000;
+
   private final Surroundings node;
   private final Tenants tenants;
   private final Set<Integer> writingBack = new HashSet<>();
+  private final Suspicions suspicions;
+
+  /** By child, since when its split has lacked only the copies of suspected nodes. */
+  private final Map<Integer, Long> heldUpSinceMillis = new HashMap<>();
+
+  /** The parent of each child whose fork is being written, but for backups. */
+  private final Map<Integer, Integer> forking = new ConcurrentHashMap<>();
+
   private IntConsumer onForked = _ -> {};
 
-  Splitter(Surroundings node, Tenants tenants) {
+  Splitter(Surroundings node, Tenants tenants, Suspicions suspicions) {
     this.node = node;
+    this.suspicions = suspicions;
     this.tenants = tenants;
   }
 
@@ -44,6 +62,10 @@ final class Splitter {
   /** Keeps a copy for each fork that is still to come here, and reports those that are level. */
   void check(Topology map) {
     for (GroupSplit split : map.splits()) {
+      if (forking.containsKey(split.child()) && hasServed(map, split.child())) {
+        node.storage().forks().waive(split.parent(), split.child());
+      }
+      passOverAbsentNodes(map, split);
       HostedGroup parent = tenants.group(split.parent());
       if (parent == null
           || parent.hasPassed(split)
@@ -57,6 +79,32 @@ final class Splitter {
         writeBack(parent, split);
       }
     }
+  }
+
+  /**
+   * Once a majority have their copies, has the directory go on without nodes that stay away. It
+   * reports their copies too, which unlike a forced command does nothing if it comes late.
+   */
+  private void passOverAbsentNodes(Topology map, GroupSplit split) {
+    if (!split.copied().contains(node.self())) {
+      heldUpSinceMillis.remove(split.child());
+      return;
+    }
+    List<NodeId> seated = map.replicasOf(split.parent());
+    List<NodeId> awaited = seated.stream().filter(it -> !split.copied().contains(it)).toList();
+    long nowMillis = node.clock().monotonicMillis();
+    if (2 * awaited.size() >= seated.size()
+        || !awaited.stream().allMatch(suspicions::isSuspected)) {
+      heldUpSinceMillis.remove(split.child());
+    } else if (nowMillis - heldUpSinceMillis.computeIfAbsent(split.child(), _ -> nowMillis)
+        >= ABSENCE_MILLIS) {
+      awaited.forEach(absent -> node.directory().report(new Change.Copied(split.child(), absent)));
+    }
+  }
+
+  /** Whether a child that is being made has yet to inherit that group's vote. */
+  boolean isForking(int parent) {
+    return forking.containsValue(parent);
   }
 
   /**
@@ -106,7 +154,10 @@ final class Splitter {
           || (map.splitOf(split.parent()).isPresent()
               && map.replicasOf(split.parent()).contains(node.self()));
     }
-    return !parent.hasPassed(split) && (isNew || parent.replica().peek().logEnd().isPresent());
+    // One that has departed is about to be deleted, and the child must inherit its vote first.
+    Replica replica = parent.replica().peek();
+    return !parent.hasPassed(split)
+        && (isNew || (replica.logEnd().isPresent() && !replica.rosterStatus().departed()));
   }
 
   Optional<Inheritance> inheritanceOf(Topology map, int group) {
@@ -154,6 +205,9 @@ final class Splitter {
       tenants.release(child);
       return;
     }
+    if (first.view().filter(Split::isBackup).isEmpty()) {
+      forking.put(child, parent);
+    }
     long beganMillis = node.clock().monotonicMillis();
     then(
         node.storage().forks().fork(parent, child, first, differences),
@@ -168,6 +222,7 @@ final class Splitter {
         parent,
         node.clock().monotonicMillis() - beganMillis);
     tenants.release(child);
+    forking.remove(child);
     onForked.accept(child);
   }
 

@@ -43,7 +43,7 @@ final class Tenants {
     this.node = node;
     this.ordering = ordering;
     this.applying = applying;
-    this.splitter = new Splitter(node, this);
+    this.splitter = new Splitter(node, this, ordering.suspicions());
     this.cacheBytes = node.tuning().rowBytes();
 
     this.shares = new CacheShares(cacheBytes, new long[0]);
@@ -96,9 +96,12 @@ final class Tenants {
     }
   }
 
-  /** Stops a replica that has departed, and deletes its data. */
+  /** Stops a replica that has departed, and deletes its data. It may have to be asked again. */
   void evict(ReplicaHost replica) {
     int number = replica.group();
+    if (splitter.isForking(number)) {
+      return;
+    }
     ordering.remove(replica);
     node.tap().evicted(number);
     if (number == node.cluster().directory()) {

@@ -38,6 +38,10 @@ final class SimulatedForks implements Forks {
     levelAtMillis.remove(child);
   }
 
+  /** These copies take no room. */
+  @Override
+  public void waive(int parent, int child) {}
+
   boolean hasCopyFor(int child) {
     return levelAtMillis.containsKey(child);
   }

@@ -183,6 +183,20 @@ final class SplitScenariosTest extends SplitStory {
   }
 
   @Test
+  void aSplitGoesOnWithoutAReplicaThatStaysDown() {
+    enqueue(A, "x");
+    story.crash(C);
+    move("", zone);
+    story.runFor(ofSeconds(20));
+    assertThat(forkers()).isEmpty();
+
+    story.runUntil("the child serves", () -> story.sites().map().showsFounded(CHILD));
+
+    assertThat(story.stateOf("x", A)).isEqualTo(TaskState.READY);
+    story.finish();
+  }
+
+  @Test
   void aReplicaThatMissedTwoSplitsInARowVotesInTheGrandchild() {
     story.crash(C);
     forceMove(CHILD, zone, "neighbour");
@@ -198,17 +212,6 @@ final class SplitScenariosTest extends SplitStory {
 
     assertThat(story.stateOf("x", C)).isEqualTo(TaskState.READY);
     story.finish();
-  }
-
-  private void forceMove(int child, String... zones) {
-    Change move = new Change.MoveZones(List.of(zones), "");
-    story.sites().split(move, /* force= */ false);
-    story.runUntil(
-        "A and B have copied",
-        () -> story.sites().map().splitOf(child).orElseThrow().copied().size() == 2);
-    story.sites().split(move, /* force= */ true);
-    story.runUntil("the child serves", () -> story.sites().map().showsFounded(child));
-    story.runFor(ofSeconds(2));
   }
 
   @Test

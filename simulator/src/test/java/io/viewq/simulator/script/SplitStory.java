@@ -64,6 +64,17 @@ abstract class SplitStory extends DeviceStory {
     story.sites().split(new Change.MoveZones(List.of(zone), ""), /* force= */ true);
   }
 
+  final void forceMove(int child, String... zones) {
+    Change move = new Change.MoveZones(List.of(zones), "");
+    story.sites().split(move, /* force= */ false);
+    story.runUntil(
+        "A and B have copied",
+        () -> story.sites().map().splitOf(child).orElseThrow().copied().size() == 2);
+    story.sites().split(move, /* force= */ true);
+    story.runUntil("the child serves", () -> story.sites().map().showsFounded(child));
+    story.runFor(ofSeconds(2));
+  }
+
   /** Orders the split, and stops at the first moment of that step. */
   final void splitUpTo(Step last) {
     move("", zone);

@@ -72,6 +72,7 @@ final class Database implements AutoCloseable {
   private final Consumer<Throwable> failed;
   private volatile LongPredicate hasRoomForSnapshot = _ -> true;
   private volatile BooleanSupplier hasAmpleRoom = () -> true;
+  private volatile BooleanSupplier hasSpareRoom = () -> true;
   private volatile boolean closing;
 
   Database(Path directory, boolean create, long memoryBytes, Consumer<Throwable> failed)
@@ -262,6 +263,15 @@ final class Database implements AutoCloseable {
     this.hasAmpleRoom = hasAmpleRoom;
   }
 
+  void copyAheadWhile(BooleanSupplier hasSpareRoom) {
+    this.hasSpareRoom = hasSpareRoom;
+  }
+
+  /** Whether the disk can take a little more, and still take new tasks. */
+  boolean hasSpareRoom() {
+    return hasSpareRoom.getAsBoolean();
+  }
+
   /** Whether the disk could spare what a snapshot has taken so far until compactions free it. */
   boolean hasAmpleRoom() {
     return hasAmpleRoom.getAsBoolean();
@@ -275,11 +285,15 @@ final class Database implements AutoCloseable {
     if (!hasRoomForSnapshot.test(bytesSoFar)) {
       return false;
     }
-    incomingBytes.add(bytes);
+    countIncoming(bytes);
     return true;
   }
 
-  /** Counts all that {@link #takeIncoming} has allowed. */
+  void countIncoming(long bytes) {
+    incomingBytes.add(bytes);
+  }
+
+  /** Counts all that snapshots and copies have brought in. */
   long incomingBytes() {
     return incomingBytes.sum();
   }

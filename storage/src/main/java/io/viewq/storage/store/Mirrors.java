@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +33,18 @@ final class Mirrors {
   /** A copy that found no room is not begun again for this long. */
   private static final Duration REST = Duration.ofMinutes(1);
 
+  /** A fork without room holds up the group's writes this long, in the hope of being waived. */
+  private static final Duration WAIVER_WAIT = Duration.ofSeconds(10);
+
   private record Fork(
-      Checkpoint first, PendingWrite differences, CompletableFuture<Void> written) {}
+      Checkpoint first,
+      PendingWrite differences,
+      CompletableFuture<Void> written,
+      CompletableFuture<Boolean> waived) {
+    boolean awaitWaiver() {
+      return waived.completeOnTimeout(false, WAIVER_WAIT.toMillis(), TimeUnit.MILLISECONDS).join();
+    }
+  }
 
   private final class Mirror {
     final RocksStore child;
@@ -102,9 +113,16 @@ final class Mirrors {
 
   /** Completes once the database has the child. */
   CompletableFuture<Void> fork(RocksStore child, Checkpoint first, PendingWrite differences) {
-    Fork fork = new Fork(first, differences, new CompletableFuture<>());
+    Fork fork = new Fork(first, differences, new CompletableFuture<>(), new CompletableFuture<>());
     forks.put(child, fork);
     return fork.written;
+  }
+
+  void waive(RocksStore child) {
+    Fork fork = forks.get(child);
+    if (fork != null) {
+      fork.waived.complete(true);
+    }
   }
 
   /** Applies one of the group's writes, with the forks that are due at it. */
@@ -113,7 +131,7 @@ final class Mirrors {
         () -> {
           Map<RocksStore, Fork> due = new HashMap<>(forks);
           due.values().removeIf(fork -> fork.first.position() != next.checkpoint().position());
-          due.keySet().forEach(this::copyTheRest);
+          due.entrySet().removeIf(fork -> !copyTheRest(fork.getKey(), fork.getValue()));
           database.write(
               write.sizeBytes(),
               batch -> {
@@ -176,7 +194,7 @@ final class Mirrors {
   private int copyPart(Mirror mirror) {
     List<Chunk.Row> rows = mirror.walk.nextPart();
     int bytes = rows.stream().mapToInt(Chunk.Row::sizeBytes).sum();
-    if (!database.takeIncoming(bytes, mirror.copiedBytes)) {
+    if (!database.hasSpareRoom() || !database.takeIncoming(bytes, mirror.copiedBytes)) {
       giveUp(mirror, "the disk has no room for it");
       return 0;
     }
@@ -201,22 +219,33 @@ final class Mirrors {
   }
 
   private void giveUp(Mirror mirror, String why) {
-    LOG.warn(
-        "group {} cannot be copied for its split, and tries again later: {}",
-        parent.space().group(),
-        why);
+    LOG.warn("group {} cannot be copied for its split just now: {}", parent.space().group(), why);
     restEndNanos = System.nanoTime() + REST.toNanos();
     wanted.remove(mirror.child);
     delete(mirror.child);
+    // Nothing else may be written for long, and RocksDB would keep the rows until then.
+    var _ =
+        threads
+            .flusher()
+            .flush()
+            .thenRunAsync(() -> database.files().free(mirror.space), threads.sender());
   }
 
-  /** Unlike a copy that is made ahead, this one waits out a full disk. */
-  private void copyTheRest(RocksStore child) {
+  /** Returns false if it gave a waived fork up. Any other waits out a full disk. */
+  private boolean copyTheRest(RocksStore child, Fork fork) {
     Mirror mirror = mirrors.computeIfAbsent(child, Mirror::new);
     while (!mirror.walk.hasEnded()) {
+      if (!database.hasSpareRoom() && fork.awaitWaiver()) {
+        giveUp(mirror, "the disk has no room for it");
+        forks.remove(child);
+        fork.written.complete(null);
+        return false;
+      }
       List<Chunk.Row> rows = mirror.walk.nextPart();
+      database.countIncoming(rows.stream().mapToInt(Chunk.Row::sizeBytes).sum());
       database.write(batch -> mirror.add(batch, rows));
     }
+    return true;
   }
 
   private void delete(RocksStore child) {

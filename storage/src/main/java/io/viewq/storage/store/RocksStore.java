@@ -236,10 +236,10 @@ final class RocksStore implements Store {
     return inTheWay;
   }
 
-  /** Estimates its part of the files, but for results. For any thread. */
+  /** Estimates its part of the files, but for results and large payloads. For any thread. */
   long fileBytes() {
     return Arrays.stream(Table.values())
-        .filter(table -> table != Table.RESULTS)
+        .filter(table -> table != Table.RESULTS && table != Table.PAYLOADS)
         .mapToLong(table -> database.files().fileBytes(table, head.space()))
         .sum();
   }

@@ -42,6 +42,7 @@ public final class RocksStores implements Forks, AutoCloseable {
   private final IoThreads pools;
   private final StoreThreads threads;
   private final Reclaimer reclaimer;
+  private final PayloadShares payloads;
   private final Map<Integer, RocksStore> stores = new ConcurrentHashMap<>();
 
   RocksStores(Database database, Catalog catalog, IoThreads pools, StoreThreads threads) {
@@ -49,6 +50,7 @@ public final class RocksStores implements Forks, AutoCloseable {
     this.catalog = catalog;
     this.pools = pools;
     this.threads = threads;
+    this.payloads = new PayloadShares(database, stores.values());
     this.reclaimer =
         new Reclaimer(database.files(), pools.start("store-reclaimer", 1), System::nanoTime);
   }
@@ -142,6 +144,11 @@ public final class RocksStores implements Forks, AutoCloseable {
   }
 
   @Override
+  public void waive(int parent, int child) {
+    rocksStore(parent).mirrors().waive(rocksStore(child));
+  }
+
+  @Override
   public CompletableFuture<Void> fork(
       int parent, int child, Checkpoint first, Consumer<Changes> differences) {
     PendingWrite rows = new PendingWrite();
@@ -225,7 +232,8 @@ public final class RocksStores implements Forks, AutoCloseable {
 
   /** Estimates what erasing a group would free. */
   public long storedBytes(int group) {
-    return rocksStore(group).fileBytes() + rocksStore(group).resultBytes();
+    RocksStore store = rocksStore(group);
+    return store.fileBytes() + store.resultBytes() + payloads.fileBytesOf(store);
   }
 
   /** Frees the space of deleted rows and index pages. It blocks. */
@@ -248,6 +256,11 @@ public final class RocksStores implements Forks, AutoCloseable {
    */
   public void takeSnapshotsWhile(LongPredicate hasRoom, BooleanSupplier hasAmpleRoom) {
     database.takeSnapshotsWhile(hasRoom, hasAmpleRoom);
+  }
+
+  /** Sets what tells the copies for splits whether they would leave the disk low. */
+  public void copyAheadWhile(BooleanSupplier hasSpareRoom) {
+    database.copyAheadWhile(hasSpareRoom);
   }
 
   /**

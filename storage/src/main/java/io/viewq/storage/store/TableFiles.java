@@ -73,7 +73,7 @@ final class TableFiles {
     return keyedBytes + (long) (share * blobs(table).bytes());
   }
 
-  private long keyedBytes(Table table, KeySpace space) {
+  long keyedBytes(Table table, KeySpace space) {
     try (Slice from = new Slice(space.prefix());
         Slice to = new Slice(space.end())) {
       return database.rocks()
@@ -169,6 +169,13 @@ final class TableFiles {
    */
   boolean compact(Table table) {
     return compact(table, null, null, compactOptions);
+  }
+
+  /** Frees the space of a key space's deleted rows, blocking. */
+  void free(KeySpace space) {
+    for (Table table : Table.values()) {
+      compact(table, space.prefix(), space.end(), compactOptions);
+    }
   }
 
   /** Like {@link #compact}, but it rewrites the last level even where nothing comes down to it. */

@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -32,6 +33,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -303,6 +305,65 @@ class RocksStoreTest {
     assertThat(reopenAndCountRows()).isEqualTo(2 * count);
     assertThat(stores.recoveredGroups()).containsExactly(1);
     assertThat(reopenAndCountRows()).isEqualTo(count);
+  }
+
+  @Test
+  @Timeout(120)
+  void aCopyThatWouldLeaveTheDiskLowGivesItsSpaceBack() throws InterruptedException {
+    fill(stores.store(1), 1);
+    stores.flush().join();
+    long before = stores.usage().fileBytes();
+    CountDownLatch parts = new CountDownLatch(6);
+    stores.copyAheadWhile(
+        () -> {
+          stores.flush().join();
+          parts.countDown();
+          return parts.getCount() > 0;
+        });
+
+    assertThat(stores.prepare(1, 2)).isFalse();
+    parts.await();
+
+    while (stores.usage().fileBytes() > before * 9 / 8) {
+      Thread.sleep(10);
+    }
+    assertThat(stores.prepare(1, 2)).isFalse();
+  }
+
+  @Test
+  void aWaivedForkWithoutRoomLeavesItsChildEmpty() throws IOException {
+    fill(stores.store(1), 1);
+    stores.copyAheadWhile(() -> false);
+
+    CompletableFuture<Void> forked = stores.fork(1, 2, at(2), _ -> {});
+    stores.waive(1, 2);
+    fill(stores.store(1), 2);
+    forked.join();
+
+    assertThat(stores.store(2).checkpoint()).isEqualTo(Checkpoint.ORIGIN);
+    assertThat(reopenAndCountRows()).isEqualTo(2 * 1000 * Table.values().length);
+  }
+
+  @Test
+  void aGroupWithFewLargePayloadsIsNotTakenForASmallOne() {
+    putPayloads(1, 600, 100_000);
+    putPayloads(2, 5_000, 1_200);
+    stores.flush().join();
+
+    assertThat(stores.storedBytes(1)).isBetween(50_000_000L, 70_000_000L);
+    assertThat(stores.storedBytes(2)).isBetween(3_000_000L, 12_000_000L);
+  }
+
+  private void putPayloads(int group, int count, int size) {
+    stores
+        .store(group)
+        .write(
+            at(1),
+            changes -> {
+              for (int i = 0; i < count; i++) {
+                changes.put(Table.PAYLOADS, ByteBuffer.allocate(4).putInt(i).array(), bytes(size));
+              }
+            });
   }
 
   @Test
