@@ -1,10 +1,11 @@
 package io.viewq.dispatch;
 
 import io.viewq.dispatch.tasks.EntryLimits;
+import io.viewq.dispatch.tasks.FinishingSpace;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Claim;
-import io.viewq.protocol.wire.Complete;
+import io.viewq.protocol.wire.Completion;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
 
@@ -16,9 +17,6 @@ import io.viewq.protocol.wire.Write;
  * add, until it has been applied and the disk's own figures count it.
  */
 final class DiskGate {
-  /** A completion's result up to this size costs about as much as the finished task's own row. */
-  private static final int SLIGHT_RESULT_BYTES = 128;
-
   /** Names, tokens and links, in the log, the task's rows and the remembered result. */
   private static final int OVERHEAD_BYTES = 512;
 
@@ -127,14 +125,14 @@ final class DiskGate {
 
   /**
    * Whether the request may be sent. It reserves before it asks, so that groups that ask at once
-   * see each other; the caller then sets the reservation right. The retry of a finished operation
-   * stores nothing, and must get its result.
+   * see each other; the caller then sets the reservation right. A request about a settled operation
+   * must get its answer.
    */
   boolean admit(Request request) {
     setReserved(reservedBytes + mostBytesOf(request));
     return room.admits(Growth.LASTING)
         || room.admits(growthOf(request))
-        || (request.hasWrite() && state.isDone(request.getZone(), request.getWrite()));
+        || state.storesNothing(request);
   }
 
   private Growth growthOf(Request request) {
@@ -142,7 +140,7 @@ final class DiskGate {
     if (request.hasOpenSession()) {
       return Growth.SESSION;
     }
-    if (write.hasEnqueue() || hasLargeResult(write.getComplete())) {
+    if (write.hasEnqueue() || longestTextIn(write) > FinishingSpace.SLIGHT_TEXT_BYTES) {
       return Growth.LASTING;
     }
     boolean mayFindTasks =
@@ -155,12 +153,15 @@ final class DiskGate {
     return waitsForItsPages(write) ? Growth.PAGES : Growth.SLIGHT;
   }
 
-  private static boolean hasLargeResult(Complete complete) {
-    int largest = complete.getResult().size();
-    for (int i = 0; i < complete.getTasksCount(); i++) {
-      largest = Math.max(largest, complete.getTasks(i).getResult().size());
+  /** Results and reasons stay in events. */
+  private static int longestTextIn(Write write) {
+    int longest = write.getComplete().getResult().size();
+    for (Completion each : write.getComplete().getTasksList()) {
+      longest = Math.max(longest, each.getResult().size());
     }
-    return largest > SLIGHT_RESULT_BYTES;
+    return longest
+        + write.getRequeue().getReasonBytes().size()
+        + write.getRelease().getReasonBytes().size();
   }
 
   private static Claim claimIn(Write write) {

@@ -727,7 +727,7 @@ final class Service {
   /** A full disk must not keep the result of a finished enqueue from its retry. */
   private boolean addsTasks(Request request) {
     return request.getWrite().hasEnqueue()
-        && (standing.isRestoring() || !state.isDone(request.getZone(), request.getWrite()));
+        && (standing.isRestoring() || !state.storesNothing(request));
   }
 
   private long groupMillis() {

@@ -334,6 +334,20 @@ final class StateMachine {
     return hasBegun(check(zone, write.getSession(), write.getSeq()));
   }
 
+  /**
+   * Whether the request is a write or a {@code resolve} whose ID is settled for good, so that
+   * ordering it stores nothing. A session that is unknown here may only be too new.
+   */
+  boolean storesNothing(Request request) {
+    Write write = request.getWrite();
+    Resolve resolve = request.getResolve();
+    Verdict verdict =
+        request.hasResolve()
+            ? check(request.getZone(), resolve.getSession(), resolve.getSeq())
+            : check(request.getZone(), write.getSession(), write.getSeq());
+    return !(verdict instanceof Verdict.Undecided) && verdict != Verdict.Barred.SESSION_EXPIRED;
+  }
+
   private static boolean hasBegun(Verdict verdict) {
     return verdict instanceof Verdict.Done || verdict instanceof RunningOperation;
   }
@@ -502,7 +516,6 @@ final class StateMachine {
           zones.writeBack(changes);
           sessions.writeBack(changes, checkpoint.elapsedMillis());
         });
-    store.noteTasks(board.taskCount());
     writtenBack = checkpoint;
   }
 
@@ -526,7 +539,6 @@ final class StateMachine {
             config.overrunBytes(),
             config.hashSalt(),
             listener);
-    store.noteTasks(board.taskCount());
     revocations = new RevocationTable(store);
     zones.load(store);
     board.noteSplits(zones.splits());

@@ -85,12 +85,18 @@ class DiskGateTest extends GroupScenario {
   }
 
   @Test
-  void theStoreIsToldHowManyTasksTheDiskMustHaveRoomToFinish() {
-    b.send(manager.enqueue("x", "y", "z"));
-    b.send(complete(b.send(robot.claim()).tasks().getFirst(), 2));
-    b.dispatcher.writeBack();
+  void aLongReasonCountsLikeANewTask() {
+    b.send(manager.enqueue("x"));
+    ClaimedTask held = b.send(robot.claim()).tasks().getFirst();
+    Requeue.Builder requeue = Requeue.newBuilder().setTask("x").setToken(held.getToken());
+    room.refuseUpTo(Growth.LASTING);
 
-    assertThat(b.store.tasks).isEqualTo(2);
+    requeue.setReason("r".repeat(1_000));
+    assertThat(b.send(Device.edit(robot.claim(), it -> it.setRequeue(requeue))).error())
+        .isEqualTo(ErrorCode.OVERLOADED);
+    requeue.setReason("jammed");
+    b.send(Device.edit(robot.claim(), it -> it.setRequeue(requeue)));
+    assertThat(stateOf("x")).isEqualTo(TaskState.READY);
   }
 
   @Test
@@ -113,6 +119,21 @@ class DiskGateTest extends GroupScenario {
     assertThat(b.send(claimOfNothing()).error()).isEqualTo(ErrorCode.OVERLOADED);
     assertThat(b.send(claim).taskIds()).containsExactly("x");
     assertThat(b.send(Device.getTask("x")).result().hasTask()).isTrue();
+  }
+
+  @Test
+  void soIsEveryRequestAboutASettledOperation() {
+    Request done = manager.enqueue("x");
+    Request aborted = manager.enqueue("y");
+    b.send(done);
+    b.send(Device.resolve(aborted));
+    group.open("robot");
+    room.refuseUpTo(Growth.SLIGHT);
+    b.dispatcher.setDiskLow(true);
+
+    assertThat(b.send(Device.resolve(done)).result().getResolved().hasOriginal()).isTrue();
+    assertThat(b.send(aborted).error()).isEqualTo(ErrorCode.OPERATION_ABORTED);
+    assertThat(b.send(robot.claim()).error()).isEqualTo(ErrorCode.SESSION_SUPERSEDED);
   }
 
   @Test

@@ -289,6 +289,10 @@ final class FakeGroup implements Clock {
       return client;
     }
 
+    long storedTasks() {
+      return Upgrade.countTasks(config, store);
+    }
+
     void sendOutbox() {
       sendAllBut(0);
     }

@@ -122,7 +122,7 @@ class SplitTest extends GroupScenario {
     assertThat(child.c.dispatcher.stranded()).isEqualTo(new Stranded(1, 0));
     b.dispatcher.writeBack();
     child.b.dispatcher.writeBack();
-    assertThat(List.of(b.store.tasks, child.b.store.tasks)).containsExactly(2L, 3L);
+    assertThat(List.of(b.storedTasks(), child.b.storedTasks())).containsExactly(2L, 3L);
   }
 
   @Test

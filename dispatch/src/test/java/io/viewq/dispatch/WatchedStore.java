@@ -25,7 +25,7 @@ public final class WatchedStore implements Store {
   CompletableFuture<Void> disk = CompletableFuture.completedFuture(null);
 
   boolean behind;
-  long tasks;
+  long finishingBytes;
   Runnable onWrite = () -> {};
 
   private boolean committing;
@@ -50,8 +50,8 @@ public final class WatchedStore implements Store {
   }
 
   @Override
-  public void noteTasks(long count) {
-    tasks = count;
+  public void noteFinishingBytes(long bytes) {
+    finishingBytes = bytes;
   }
 
   @Override

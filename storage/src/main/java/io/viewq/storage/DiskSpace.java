@@ -7,7 +7,7 @@ public interface DiskSpace {
   /** Returns the free space, less what has been taken on and is still to be written. */
   long roomBytes();
 
-  /** Returns how much more room the disk needs in order not to be low, or 0. */
+  /** Returns how much of the store must go for the disk not to be low, or 0. */
   long lackingBytes();
 
   /** Returns how much more the disk can take before it is low. */

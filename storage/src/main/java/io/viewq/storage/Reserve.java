@@ -7,9 +7,10 @@ import io.viewq.dispatch.Growth;
  * frees any. As it is used up, operations stop in the order of how much they add and for how long,
  * so that the last of it is left to the log, flushes and compactions.
  *
- * @param mostBytes what it may come to with the room for the tasks' results
+ * <p>It is for what passes within minutes. What finished tasks leave for hours has {@linkplain
+ * io.viewq.dispatch.tasks.FinishingSpace room of its own}.
  */
-record Reserve(long bytes, long mostBytes) {
+record Reserve(long bytes) {
   /** The greatest {@linkplain #shortageAt shortage}, which fits in four bits of a heartbeat. */
   private static final int MAX_SHORTAGE = 15;
 
@@ -19,15 +20,6 @@ record Reserve(long bytes, long mostBytes) {
   private static final int LARGE_DISK_SHARE = 16;
   private static final long LARGE_BYTES = 2L << 30;
   private static final long MAX_BYTES = 4L << 30;
-
-  /**
-   * What a claim and a completion store besides the payload: two results, two events and a finished
-   * task.
-   */
-  private static final int DRAIN_BYTES_PER_TASK = 128;
-
-  /** The part of that which outlasts the retry window, if the task has no result. */
-  private static final int FINISHED_BYTES_PER_TASK = 96;
 
   /** A group is held back by this many times its own results, since others may have as many. */
   private static final int GROUP_WEIGHT = 4;
@@ -54,20 +46,7 @@ record Reserve(long bytes, long mostBytes) {
 
   static Reserve ofDisk(long totalBytes) {
     long mostBytes = Math.clamp(totalBytes / LARGE_DISK_SHARE, LARGE_BYTES, MAX_BYTES);
-    return new Reserve(Math.min(totalBytes / DISK_SHARE, mostBytes), mostBytes);
-  }
-
-  /**
-   * Returns the room below which the disk is low, with so many unfinished tasks that take so much.
-   *
-   * <p>A small disk can be drained within one retry window, so it keeps room for the results of all
-   * its tasks. A large one gets the first back long before, and claims wait for that if they must.
-   * But they cannot wait for finished tasks to go, and tiny tasks leave more behind than they took.
-   */
-  long lowBytes(long tasks, long taskBytes) {
-    return Math.max(
-        Math.min(bytes + DRAIN_BYTES_PER_TASK * tasks, mostBytes),
-        bytes + FINISHED_BYTES_PER_TASK * tasks - taskBytes);
+    return new Reserve(Math.min(totalBytes / DISK_SHARE, mostBytes));
   }
 
   /**

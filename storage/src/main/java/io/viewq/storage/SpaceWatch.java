@@ -127,7 +127,7 @@ public final class SpaceWatch implements DiskSpace, Closeable {
         writtenBytes,
         roomBytes < 2 * reserve.bytes() ? stores.unmergedBytes() : 0, // It lists every file.
         store,
-        store.fileBytes() > disk.totalBytes() / CULPRIT_SHARE);
+        store.fileBytes() + store.finishingBytes() > disk.totalBytes() / CULPRIT_SHARE);
   }
 
   private long writtenBytes() {
@@ -136,13 +136,15 @@ public final class SpaceWatch implements DiskSpace, Closeable {
 
   /** It takes more to end a shortage than to begin one, so that the answer does not flicker. */
   private long lowBytes() {
-    StoreUsage store = last.store();
-    return reserve.lowBytes(store.tasks(), store.taskBytes()) + (low ? reserve.bytes() / 4 : 0);
+    return reserve.bytes() + last.store().finishingBytes() + (low ? reserve.bytes() / 4 : 0);
   }
 
   @Override
   public long lackingBytes() {
-    return Math.max(0, lowBytes() - roomBytes());
+    // Tasks that go give back the room for finishing them, too.
+    StoreUsage store = last.store();
+    double gainPerByte = 1 + (double) store.finishingBytes() / Math.max(1, store.fileBytes());
+    return (long) Math.ceil(Math.max(0, lowBytes() - roomBytes()) / gainPerByte);
   }
 
   @Override
@@ -251,7 +253,8 @@ public final class SpaceWatch implements DiskSpace, Closeable {
                 groupResultBytes.getAsLong(),
                 rationedMillis,
                 measured.unmergedBytes() + unmeasuredBytes);
-        return Math.min(measured.roomBytes() - unmeasuredBytes, otherRoomBytes)
+        long promisedBytes = growth == Growth.LASTING ? measured.store().finishingBytes() : 0;
+        return Math.min(measured.roomBytes() - unmeasuredBytes - promisedBytes, otherRoomBytes)
             - reserve.stopBytes(growth, pressure);
       }
     };

@@ -158,6 +158,26 @@ class FullDiskTest {
     }
   }
 
+  /** Has tasks that will need all of a nearly empty disk to finish. Fails by throwing. */
+  static final class Promised {
+    private Promised() {}
+
+    public static void main(String[] args) throws Exception {
+      try (RealNode node =
+          new RealNode(Path.of(args[0], "data"), new Owner(args[1], new NodeId(1)))) {
+        DiskRoom room = node.storage.space().roomOf(0, 0);
+        node.storage.store(0).noteFinishingBytes(DISK_BYTES);
+        node.runUntil(node.storage::isDiskLow);
+        assertThat(room.admits(Growth.LASTING)).isFalse();
+        assertThat(room.admits(Growth.PAYLOADS)).isTrue();
+
+        node.storage.store(0).noteFinishingBytes(0);
+        node.runUntil(() -> !node.storage.isDiskLow());
+        assertThat(room.admits(Growth.LASTING)).isTrue();
+      }
+    }
+  }
+
   /** Drops a group when no byte is free. Fails by throwing. */
   static final class Dropping {
     private Dropping() {}
@@ -402,6 +422,11 @@ class FullDiskTest {
   @Test
   void writesAndSnapshotsStopInTimeDeletedRowsComeBackAndAFullDiskStarts() throws Exception {
     runOnSmallDisk(Outgrown.class);
+  }
+
+  @Test
+  void theRoomForFinishingTasksIsKeptFromNewTasksAndLargeResults() throws Exception {
+    runOnSmallDisk(Promised.class);
   }
 
   @Test

@@ -30,21 +30,7 @@ class ReserveTest {
             Stream.of(Growth.SLIGHT, Growth.SESSION, Growth.PAYLOADS, Growth.LASTING)
                 .map(growth -> reserve.stopBytes(growth, new Pressure(MANY, MANY, 0, 0))))
         .isSorted()
-        .allSatisfy(bytes -> assertThat(bytes).isStrictlyBetween(0L, reserve.lowBytes(0, 0)));
-  }
-
-  @Test
-  void aSmallDiskKeepsRoomForTheResultsOfAllItsTasks() {
-    assertThat(reserve.lowBytes(MIB, 500 * MIB)).isEqualTo(reserve.bytes() + 128 * MIB);
-  }
-
-  @Test
-  void aLargeDiskKeepsMoreThanItsReserveOnlyForTasksThatGrowAsTheyFinish() {
-    Reserve large = Reserve.ofDisk(32_768 * MIB);
-    long tasks = 200_000_000;
-
-    assertThat(large.lowBytes(tasks, 119 * tasks)).isEqualTo(2_048 * MIB);
-    assertThat(large.lowBytes(tasks, 12 * tasks)).isEqualTo(large.bytes() + 84 * tasks);
+        .allSatisfy(bytes -> assertThat(bytes).isStrictlyBetween(0L, reserve.bytes()));
   }
 
   @Test

@@ -48,8 +48,8 @@ public interface Store {
   /** Applies what the writer adds, which brings the state to that checkpoint, in one step. */
   void write(Checkpoint checkpoint, Consumer<Changes> writer);
 
-  /** Tells it how many tasks are unfinished, so that the disk keeps room for finishing them. */
-  default void noteTasks(long count) {}
+  /** Tells it what finishing all tasks will store, so that the disk keeps room for that. */
+  default void noteFinishingBytes(long bytes) {}
 
   /** Whether writes have outrun its upkeep, so that more would slow look-ups and waste disk. */
   default boolean isBehind() {

@@ -18,6 +18,7 @@ final class Keys {
   static final Key JOB_CENSUS = Key.tagged(0x60).build();
 
   static final Key ARCHIVE_HEAD = Key.tagged(0x0C).build();
+  static final Key FINISHING_SPACE = Key.tagged(0x1F).build();
   static final Key BULK_OPERATIONS = Key.tagged(0x64).build();
 
   /** The names under which some kinds of row are carried. */

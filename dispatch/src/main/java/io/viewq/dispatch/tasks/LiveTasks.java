@@ -21,6 +21,7 @@ final class LiveTasks {
   private final Rows<ByteString> payloads;
   private final Rows<ByteString> formerPayloads;
   private final Ledger ledger;
+  private final FinishingSpace finishingSpace;
   private final KeyMaker keys = new KeyMaker(Keys.TASK);
 
   LiveTasks(RowCache cache, Ledger ledger) {
@@ -31,6 +32,11 @@ final class LiveTasks {
             .carriedUnder(Keys.CARRIED_TASKS, (task, _) -> task.freshPlace != FreshClaims.NOWHERE);
     payloads = cache.rows(Table.PAYLOADS, new PayloadCodec());
     formerPayloads = cache.rows(Table.ROWS, new PayloadCodec());
+    finishingSpace = new FinishingSpace(cache.store(), ledger, tasks.count() + ledger.tasksInRuns);
+  }
+
+  FinishingSpace finishingSpace() {
+    return finishingSpace;
   }
 
   /** Like {@link Keys#task}, for an id that one operation looks up several times. */
@@ -80,6 +86,7 @@ final class LiveTasks {
 
   /** Gives a new task its payload. It must have its first ticket. */
   void attach(Task task, ByteString payload) {
+    finishingSpace.add(task);
     if (payload.size() <= INLINE_PAYLOAD_BYTES) {
       task.inlinePayload = payload;
     } else {
@@ -136,6 +143,7 @@ final class LiveTasks {
   }
 
   void delete(Task task) {
+    finishingSpace.remove(task);
     removeRow(task);
     if (task.inlinePayload == null) {
       rowsOfPayload(task).discardLarge(keyOfPayload(task));

@@ -21,6 +21,7 @@ public final class CountingStore implements Store {
   public long rangeDeletes;
   public long bytesPut;
   public long bytesGot;
+  public long finishingBytes;
 
   /** The part of {@link #bytesPut} whose keys begin with each tag. */
   public long[] bytesPutByTag = new long[256];
@@ -71,6 +72,11 @@ public final class CountingStore implements Store {
     byte[] value = rows.get(table, key);
     bytesGot += value == null ? 0 : value.length;
     return value;
+  }
+
+  @Override
+  public void noteFinishingBytes(long bytes) {
+    finishingBytes = bytes;
   }
 
   @Override

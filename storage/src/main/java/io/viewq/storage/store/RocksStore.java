@@ -56,7 +56,7 @@ final class RocksStore implements Store {
   /** The results that it has written, less its part of those that have left the disk since. */
   private final AtomicLong resultBytes = new AtomicLong();
 
-  private volatile long tasks;
+  private volatile long finishingBytes;
   private volatile boolean inTheWay;
 
   RocksStore(Database database, StoreThreads threads, Catalog.Head head) {
@@ -245,12 +245,12 @@ final class RocksStore implements Store {
   }
 
   @Override
-  public void noteTasks(long count) {
-    tasks = count;
+  public void noteFinishingBytes(long bytes) {
+    finishingBytes = bytes;
   }
 
-  long tasks() {
-    return tasks;
+  long finishingBytes() {
+    return finishingBytes;
   }
 
   long resultBytes() {
@@ -289,7 +289,7 @@ final class RocksStore implements Store {
                 }));
     head = new Catalog.Head(space, Checkpoint.ORIGIN);
     resultBytes.set(0);
-    tasks = 0;
+    finishingBytes = 0;
     inTheWay = false;
   }
 }

@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -200,12 +199,8 @@ public final class RocksStores implements Forks, AutoCloseable {
     if (countedBytes > 2 * resultBytes + unflushedBytes) {
       stores.values().forEach(RocksStore::forgetHalfOfResults);
     }
-    long taskBytes = 0;
-    for (Table table : List.of(Table.ROWS, Table.INDEXES, Table.RUNS, Table.PAYLOADS)) {
-      taskBytes += database.files().fileBytes(table) - database.files().blobs(table).deadBytes();
-    }
-    long tasks = stores.values().stream().mapToLong(RocksStore::tasks).sum();
-    return new StoreUsage(fileBytes, unflushedBytes, resultBytes, tasks, taskBytes);
+    long finishingBytes = stores.values().stream().mapToLong(RocksStore::finishingBytes).sum();
+    return new StoreUsage(fileBytes, unflushedBytes, resultBytes, finishingBytes);
   }
 
   /** Returns the size of the rows and pages that have yet to reach their tables' last level. */

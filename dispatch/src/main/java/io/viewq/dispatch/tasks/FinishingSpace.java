@@ -1,0 +1,128 @@
+package io.viewq.dispatch.tasks;
+
+import com.google.protobuf.CodedOutputStream;
+import io.viewq.dispatch.store.Changes;
+import io.viewq.dispatch.store.RowReader;
+import io.viewq.dispatch.store.RowWriter;
+import io.viewq.dispatch.store.Store;
+import io.viewq.dispatch.store.Table;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sums up what the unfinished tasks will leave on the disk: their further events, their records as
+ * finished tasks, and their replies. That stays for hours, so the disk keeps room for all of it.
+ *
+ * <p>No result depends on the sum. Releases before 0.4.0 ignore its row, so the tasks that they
+ * have stored or changed are taken to have names of a usual length.
+ */
+public final class FinishingSpace {
+  /** Each task has room for a result or a reason of this size. */
+  public static final int SLIGHT_TEXT_BYTES = 128;
+
+  /**
+   * Times, numbers, the names that events share and the entry in a hash index, and a slight text in
+   * both an event and the finished task.
+   */
+  private static final int FIXED_BYTES = 128 + 2 * SLIGHT_TEXT_BYTES;
+
+  /**
+   * Two events and the finished task repeat a task's names. The copy that is freed with the task
+   * pays for a third event, such as its unblocking.
+   */
+  private static final int COPIES_OF_NAMES = 3;
+
+  /** A reply is a task too, with a made-up id, one more event, and the result in its payload. */
+  private static final int REPLY_BYTES = FIXED_BYTES + 128 + SLIGHT_TEXT_BYTES;
+
+  /** For a task with UUIDs as its id and its lock. */
+  private static final int USUAL_BYTES = FIXED_BYTES + COPIES_OF_NAMES * 2 * 36;
+
+  private final Store store;
+  private final Ledger ledger;
+
+  /** The tasks that were enqueued from this time on have been measured. */
+  private long measuredSinceMillis = Long.MAX_VALUE;
+
+  private long measuredTasks;
+  private long measuredBytes;
+  private long tasks;
+  private byte @Nullable [] written;
+
+  FinishingSpace(Store store, Ledger ledger, long tasks) {
+    this.store = store;
+    this.ledger = ledger;
+    this.tasks = tasks;
+    written = store.get(Table.ROWS, Keys.FINISHING_SPACE.bytes());
+    if (written != null) {
+      RowReader in = new RowReader(written);
+      boolean isCurrent = in.unsigned() == ledger.lastTicket() && in.signed() == tasks;
+      if (isCurrent) {
+        measuredSinceMillis = in.signed();
+        measuredTasks = in.unsigned();
+        measuredBytes = in.signed();
+      }
+    }
+    report();
+  }
+
+  /** The task must have its time of enqueueing, if it is to get one. */
+  void add(Task task) {
+    if (measuredTasks == 0 && task.enqueuedAtMillis != 0) {
+      measuredSinceMillis = task.enqueuedAtMillis;
+      measuredBytes = 0;
+    }
+    count(task, 1);
+  }
+
+  void remove(Task task) {
+    count(task, -1);
+    if (measuredTasks == 0) {
+      measuredSinceMillis = Long.MAX_VALUE;
+    }
+  }
+
+  void writeBack(Changes changes) {
+    byte[] row =
+        measuredTasks == 0
+            ? null
+            : new RowWriter()
+                .unsigned(ledger.lastTicket())
+                .signed(tasks)
+                .signed(measuredSinceMillis)
+                .unsigned(measuredTasks)
+                .signed(measuredBytes)
+                .finish();
+    if (row == null && written != null) {
+      changes.delete(Table.ROWS, Keys.FINISHING_SPACE.bytes());
+    } else if (row != null && !Arrays.equals(row, written)) {
+      changes.put(Table.ROWS, Keys.FINISHING_SPACE.bytes(), row);
+    }
+    written = row;
+  }
+
+  private void count(Task task, int sign) {
+    tasks += sign;
+    if (task.enqueuedAtMillis >= measuredSinceMillis) {
+      measuredTasks += sign;
+      measuredBytes += sign * bytesOf(task);
+    }
+    report();
+  }
+
+  private void report() {
+    store.noteFinishingBytes(Math.max(0, measuredBytes + USUAL_BYTES * (tasks - measuredTasks)));
+  }
+
+  /** It goes only by what never changes in a task, so that the task takes away what it added. */
+  private static long bytesOf(Task task) {
+    int nameBytes =
+        task.key.length() + bytesOf(task.lock) + bytesOf(task.tag) + bytesOf(task.replyTo);
+    int replyBytes = task.replyTo == null ? 0 : REPLY_BYTES + task.key.length();
+    return FIXED_BYTES + (long) COPIES_OF_NAMES * nameBytes + replyBytes;
+  }
+
+  private static int bytesOf(@Nullable String name) {
+    return name == null ? 0 : CodedOutputStream.computeStringSizeNoTag(name);
+  }
+}
