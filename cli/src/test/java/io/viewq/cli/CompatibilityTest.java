@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What any release has stored must open whole in this version. When this fails, teach the code to
@@ -79,18 +78,8 @@ class CompatibilityTest {
     }
   }
 
-  static List<Path> releasesThatListByLease() {
-    return LISTED_BY_LEASE.stream().map(name -> Sample.SHELF.resolve(name + ".zip")).toList();
-  }
-
-  @Test
-  @ExpectedToFail("A restore lists held tasks by the ends of their leases")
-  void aRestoreKeepsTheOrderOfHeldTasks() throws Exception {
-    aBackupRestores(Sample.SHELF.resolve("0.3.0.zip"));
-  }
-
   @ParameterizedTest
-  @MethodSource("releasesThatListByLease")
+  @MethodSource("releases")
   void aBackupRestores(Path release) throws Exception {
     Sample sample = Sample.unpack(release, scratch.resolve("sample"));
     Path site = scratch.resolve("restored");

@@ -1,6 +1,5 @@
 package io.viewq.dispatch.tasks;
 
-import io.viewq.dispatch.store.Key;
 import io.viewq.protocol.wire.TaskState;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,17 +26,12 @@ final class AwaitedIds {
     }
   }
 
-  private enum Fate {
-    UNKNOWN,
-    UNFINISHED,
-    COMPLETED,
-    CANCELLED
-  }
-
   private final Tables tables;
   private final String zone;
   private final long nowMillis;
-  private final Map<String, Fate> fates = new HashMap<>();
+
+  /** What the ids will stand for once the tasks that have been judged are created. */
+  private final Map<String, IdUse> uses = new HashMap<>();
 
   private AwaitedIds(Tables tables, String zone, long nowMillis) {
     this.tables = tables;
@@ -63,7 +57,8 @@ final class AwaitedIds {
       boolean isCreated = id == null || isFree(id, enqueue);
       Verdict verdict = isCreated ? judge(task.after()) : Verdict.FREE;
       if (isCreated && id != null) {
-        fates.put(id, verdict.cancelled() == null ? Fate.UNFINISHED : Fate.CANCELLED);
+        TaskState state = verdict.cancelled() == null ? TaskState.BLOCKED : TaskState.CANCELLED;
+        uses.put(id, new IdUse(state, null));
       }
       verdicts.add(verdict);
     }
@@ -71,12 +66,10 @@ final class AwaitedIds {
   }
 
   private boolean isFree(String id, Instruction.Add enqueue) {
-    if (!fates.containsKey(id)
-        && tables.recentKeys().isNoneSince(enqueue.freeAtTicket(), Keys.task(zone, id))) {
-      return true;
-    }
-    Fate fate = fateOf(id);
-    return fate == Fate.UNKNOWN || (fate == Fate.CANCELLED && enqueue.reopensCancelled());
+    tables.room().make();
+    IdUse known = uses.get(id);
+    return (known != null ? known : IdUse.ofGiven(Keys.task(zone, id), enqueue, tables, nowMillis))
+        .isFreeFor(enqueue);
   }
 
   private Verdict judge(List<String> after) throws Refusal {
@@ -84,29 +77,21 @@ final class AwaitedIds {
     String cancelled = null;
     for (String id : new LinkedHashSet<>(after)) {
       tables.budget().spendOnTask();
-      switch (fateOf(id)) {
-        case UNKNOWN -> throw Refusal.notFound().about(id);
-        case UNFINISHED -> unfinished.add(id);
+      switch (stateOf(id)) {
+        case null -> throw Refusal.notFound().about(id);
         case CANCELLED -> cancelled = cancelled == null ? id : cancelled;
         case COMPLETED -> {}
+        default -> unfinished.add(id);
       }
     }
     return new Verdict(cancelled == null ? unfinished : List.of(), cancelled);
   }
 
-  private Fate fateOf(String id) {
-    return fates.computeIfAbsent(id, _ -> lookUp(Keys.task(zone, id)));
-  }
-
-  private Fate lookUp(Key key) {
+  private @Nullable TaskState stateOf(String id) {
     tables.room().make();
-    Task live = tables.peek(key);
-    if (live != null) {
-      return tables.states().isCancelledByRecall(live) ? Fate.CANCELLED : Fate.UNFINISHED;
-    }
-    TaskState end = tables.finished().stateOf(key, 0, nowMillis);
-    return end == null
-        ? Fate.UNKNOWN
-        : end == TaskState.COMPLETED ? Fate.COMPLETED : Fate.CANCELLED;
+    // A request can await 100,000 tasks, which are too many to keep.
+    return uses.computeIfAbsent(
+            id, _ -> new IdUse(IdUse.of(Keys.task(zone, id), tables, nowMillis).state(), null))
+        .state();
   }
 }

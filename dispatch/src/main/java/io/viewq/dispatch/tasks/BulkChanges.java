@@ -137,9 +137,13 @@ record BulkChanges(Tables tables, Lifecycle lifecycle, long nowMillis) {
     return false;
   }
 
-  /** {@link Fate} must agree with this. */
   private void changeInOrder(Task task) {
     List<BulkOperation> operations = tables.bulk().newerThan(task);
+    if (task.isHeld() && tables.budget().version().isAtLeast(LogVersion.V7)) {
+      // A recall gives a task the overdue event that it is owed. A release behind that recall would
+      // take this for a sign that the lease had ended when the release began.
+      operations.removeIf(it -> it.command.hasRelease() && !it.foundOverdue(task));
+    }
     String heldIn = task.isHeld() ? task.queue : null;
     for (BulkOperation next : operations) {
       if (heldIn != null
@@ -149,7 +153,7 @@ record BulkChanges(Tables tables, Lifecycle lifecycle, long nowMillis) {
           && next.takesQueue(heldIn)) {
         next.heldTasks--;
       }
-      if (task.state != TaskState.CANCELLED && next.matches(task) && next.concerns(task.state)) {
+      if (tables.states().presentFate(task).isTakenBy(next)) {
         change(next, task);
       }
     }
@@ -157,41 +161,25 @@ record BulkChanges(Tables tables, Lifecycle lifecycle, long nowMillis) {
 
   private void change(BulkOperation operation, Task task) {
     String before = tables.events().actAs(operation.worker);
-    Write command = operation.command;
-    boolean counts =
-        switch (command.getCommandCase()) {
-          case UPDATE -> update(command.getUpdate(), task);
-          case RELEASE -> release(operation, task);
-          default -> cancel(task);
-        };
-    operation.changedTasks += counts ? 1 : 0;
+    switch (operation.command.getCommandCase()) {
+      case UPDATE -> update(operation, task);
+      case RELEASE -> release(operation, task);
+      default -> lifecycle.cancel(task, nowMillis);
+    }
+    operation.changedTasks += task.isHeld() ? 0 : 1;
     tables.events().actAs(before);
   }
 
-  private boolean cancel(Task task) {
-    lifecycle.cancel(task, nowMillis);
-    return !task.isHeld();
+  private void update(BulkOperation operation, Task task) {
+    Update update = operation.command.getUpdate();
+    long priority = update.hasPriority() ? update.getPriority() : task.priority;
+    lifecycle.update(task, operation.queueAfter(task.queue), priority, nowMillis);
   }
 
-  private boolean update(Update update, Task task) {
-    lifecycle.update(
-        task,
-        update.hasQueue() ? update.getQueue() : task.queue,
-        update.hasPriority() ? update.getPriority() : task.priority,
-        nowMillis);
-    return true;
-  }
-
-  private boolean release(BulkOperation operation, Task task) {
+  private void release(BulkOperation operation, Task task) {
     Release release = operation.command.getRelease();
-    boolean isAsAtStart =
-        tables.states().of(task) == release.getState()
-            && (!task.isHeld() || operation.foundOverdue(task));
-    if (isAsAtStart) {
-      lifecycle.release(
-          task, release.hasReason() ? release.getReason() : null, isAlone(operation), nowMillis);
-    }
-    return isAsAtStart;
+    lifecycle.release(
+        task, release.hasReason() ? release.getReason() : null, isAlone(operation), nowMillis);
   }
 
   /** Otherwise another operation, or a command that is catching up, may still need a task's row. */

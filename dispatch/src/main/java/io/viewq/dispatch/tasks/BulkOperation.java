@@ -33,12 +33,14 @@ final class BulkOperation {
   final String zone;
   final String worker;
   final Write command;
-  final Start start;
+
   final @Nullable String tag;
   final @Nullable String queue;
 
   /** The index of the tasks that it {@link #diverts}, but that have come to match only since. */
   final Key spared;
+
+  Start start;
 
   /** See {@link BulkWalk}. */
   Rank cursor = Rank.LOWEST;
@@ -110,8 +112,19 @@ final class BulkOperation {
   }
 
   /**
-   * Whether a pending task that is held was overdue as the operation began. A restore gives it a
-   * new ticket. One that was overdue before 0.3.0 has no event.
+   * Must follow a restore's change of held tasks' tickets. That may put some behind its walk, and
+   * must not make them look claimed since it began.
+   */
+  void noteNewTokens(long lastTicket) {
+    timersUpTo = Rank.LOWEST;
+    if (command.getRelease().getState() == TaskState.OVERDUE) {
+      start = new Start(start.event(), lastTicket, start.millis());
+    }
+  }
+
+  /**
+   * Whether a pending task that is held was overdue as the operation began. One that was overdue
+   * before 0.3.0 has no event.
    */
   boolean foundOverdue(Task held) {
     return held.ticket <= start.ticket()

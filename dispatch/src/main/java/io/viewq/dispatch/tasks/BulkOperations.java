@@ -48,9 +48,8 @@ final class BulkOperations {
     running.remove(operation);
   }
 
-  /** Must follow a change of held tasks' tickets, which may put some behind a walk. */
-  void walkLeasesAgain() {
-    running.forEach(operation -> operation.timersUpTo = Rank.LOWEST);
+  List<BulkOperation> all() {
+    return List.copyOf(running);
   }
 
   BulkOperation numbered(long number) {
@@ -85,13 +84,6 @@ final class BulkOperations {
     List<BulkOperation> newer = new ArrayList<>(running);
     newer.removeIf(it -> !it.isNewerThan(task));
     return newer;
-  }
-
-  /** Whether the task must be seen as cancelled, or as asked to be if it is held. */
-  boolean isRecalled(Task task) {
-    return hasRecallIn(task.zone)
-        && new Fate(task.tag, task.queue, task.state, it -> it.foundOverdue(task))
-            .isRecalledBy(newerThan(task));
   }
 
   /** Each task is in two parts of it: its queue's, and its tag's if it has one. */

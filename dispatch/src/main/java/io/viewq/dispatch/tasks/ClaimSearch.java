@@ -114,8 +114,8 @@ final class ClaimSearch {
    *
    * @param locks those that the completion has freed
    */
-  ClaimSearch afterCompletion(boolean mayHaveUnblocked, Set<String> locks) {
-    mustEnd = mayHaveUnblocked;
+  ClaimSearch afterCompletion(Set<String> locks) {
+    mustEnd = true;
     freedLocks = tables.budget().version().isAtLeast(LogVersion.V6) ? locks : Set.of();
     return this;
   }

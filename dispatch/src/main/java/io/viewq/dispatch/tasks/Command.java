@@ -24,7 +24,6 @@ import io.viewq.protocol.wire.Write;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -37,13 +36,11 @@ record Command(
     String worker,
     LogVersion version,
     long nowMillis) {
-  /** An enqueue of this many tasks is taken for a load, which devices will not keep up with. */
-  private static final int BULK_TASKS = 500;
 
   /** Returns null, having changed no task, if the command must be deferred. */
   @Nullable Result apply(Instruction instruction) throws Refusal {
     return switch (instruction) {
-      case Instruction.Add add -> mayReopenBlocked(add) ? null : enqueue(add);
+      case Instruction.Add add -> new Enqueuing(tables, lifecycle, zone, add, nowMillis).apply();
       case Instruction.Take take -> {
         Instruction.Take cleared = clearWayFor(take, List.of());
         yield cleared == null ? null : claim(cleared, search());
@@ -72,93 +69,6 @@ record Command(
       case ENQUEUE, CLAIM, COMPLETE, COMMAND_NOT_SET ->
           throw new Invariant.Violation("an instruction has the wrong command");
     };
-  }
-
-  /** It would be told that a task exists which is about to be cancelled, and so lose that work. */
-  private boolean mayReopenBlocked(Instruction.Add enqueue) {
-    if (!enqueue.reopensCancelled() || !lifecycle.dependants().haveOutcomesToCome(zone)) {
-      return false;
-    }
-    for (Instruction.Add.Entry given : enqueue.tasks()) {
-      tables.room().make();
-      tables.budget().spendOnTask();
-      Task task = given.id() == null ? null : tables.live().peek(Keys.task(zone, given.id()));
-      if (task != null && task.state == TaskState.BLOCKED && !tables.bulk().isRecalled(task)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private Result enqueue(Instruction.Add enqueue) throws Refusal {
-    List<Result.Added.Entry> added = new ArrayList<>(enqueue.tasks().size());
-    List<AwaitedIds.Verdict> awaited = AwaitedIds.of(enqueue, tables, zone, nowMillis);
-    TaskQueue queue = null;
-    for (Instruction.Add.Entry given : enqueue.tasks()) {
-      tables.room().make(); // The queue is kept only for its names.
-      String id = given.id() != null ? given.id() : TaskIds.madeUp(tables, zone, nowMillis);
-      Key key = Keys.task(zone, id);
-      tables.budget().spendOnTask();
-      boolean isSurelyFree =
-          given.id() == null || tables.recentKeys().isNoneSince(enqueue.freeAtTicket(), key);
-      Result.Added.Entry entry =
-          isSurelyFree ? Result.Added.Entry.created(key) : lookUp(key, given, enqueue);
-      if (entry.isCreated()) {
-        queue = queue != null ? queue : tables.queues().findOrCreate(zone, enqueue.queue());
-        create(
-            new Task(key, queue),
-            given,
-            enqueue,
-            awaited.isEmpty() ? AwaitedIds.Verdict.FREE : awaited.get(added.size()));
-      }
-      added.add(entry);
-    }
-    return new Result.Added(added);
-  }
-
-  /** Returns the answer for a task whose id may be taken. */
-  private Result.Added.Entry lookUp(Key key, Instruction.Add.Entry given, Instruction.Add enqueue) {
-    if (!version.isAtLeast(LogVersion.V4)) {
-      return new Result.Added.Entry(key, !tables.isTaken(key, nowMillis), null, false);
-    }
-    long sinceTicket = tables.recentKeys().trusted(enqueue.freeAtTicket());
-    Task live = tables.peek(key, sinceTicket);
-    if (live != null && tables.states().isCancelledByRecall(live)) {
-      lifecycle.catchUp(Linked.row(tables.find(key), key), nowMillis);
-    } else if (live != null) {
-      tables.budget().spendOnBytes(Likeness.usualBytes(given.payload()));
-      boolean isAlike =
-          Objects.equals(live.lock, given.lock())
-              && new Likeness(tables, version).isLike(live, given.payload());
-      return new Result.Added.Entry(key, false, tables.states().of(live), !isAlike);
-    }
-    TaskState end = tables.finished().stateOf(key, sinceTicket, nowMillis);
-    return end == null || (end == TaskState.CANCELLED && enqueue.reopensCancelled())
-        ? Result.Added.Entry.created(key)
-        : new Result.Added.Entry(key, false, end, false);
-  }
-
-  private void create(
-      Task task, Instruction.Add.Entry given, Instruction.Add enqueue, AwaitedIds.Verdict after) {
-    if (given.id() != null) {
-      TaskIds.noteSupplied(tables.ledger(), given.id());
-    }
-    task.priority = given.priority();
-    task.lock = given.lock();
-    task.replyTo = given.replyTo();
-    task.tag = given.tag();
-    task.payloadHash = Likeness.hashToStore(given.payload(), version);
-    Lifecycle.Arrival arrival =
-        new Lifecycle.Arrival(
-            given.payload(),
-            given.delayMillis(),
-            given.isLockUnused() ? enqueue.freeAtTicket() : 0,
-            enqueue.tasks().size() >= BULK_TASKS);
-    if (after.isFree()) {
-      lifecycle.create(task, arrival, nowMillis);
-    } else {
-      lifecycle.createBlocked(task, arrival, after, nowMillis);
-    }
   }
 
   private Result.@Nullable Claimed claim(Instruction.Take claim, ClaimSearch search) {
@@ -234,15 +144,14 @@ record Command(
       }
     }
     Task task = heldWith(complete.task(), complete.token());
-    boolean hadDependants = task.dependants != 0;
+
     lifecycle.complete(task, complete.result(), nowMillis);
     lifecycle.dependants().settleAfterCommand(nowMillis); // So `next` can take the following step.
     if (next == null) {
       return new Result.Finished(null);
     }
     Set<String> freed = task.lock == null ? Set.of() : Set.of(task.lock);
-    return new Result.Finished(
-        Invariant.present(claim(next, search().afterCompletion(hadDependants, freed))));
+    return new Result.Finished(Invariant.present(claim(next, search().afterCompletion(freed))));
   }
 
   private @Nullable Result complete(Instruction.FinishMany many) throws Refusal {
@@ -266,10 +175,7 @@ record Command(
     if (next != null) {
       tables.locks().reopenLanesOf(zone, locks, next.queues());
       completed.setNext(
-          Invariant.present(
-                  claim(next, search().afterCompletion(/* mayHaveUnblocked= */ true, locks)))
-              .reply()
-              .getClaims());
+          Invariant.present(claim(next, search().afterCompletion(locks))).reply().getClaims());
     }
     return new Result.Other(Reply.newBuilder().setCompleted(completed).build());
   }
@@ -287,6 +193,7 @@ record Command(
         return null;
       }
     }
+    lifecycle.dependants().leaveNotedToJobs();
     return cleared;
   }
 

@@ -26,6 +26,9 @@ final class Dependants {
   /** Empty between messages. It gets at most one for each task that the message finishes. */
   private final Deque<Cascade> noted = new ArrayDeque<>();
 
+  /** A job takes a step for each link that it removes, but a command only for each dependant. */
+  private boolean doLinksTakeSteps = true;
+
   Dependants(Tables tables, Lifecycle lifecycle) {
     this.tables = tables;
     this.lifecycle = lifecycle;
@@ -68,7 +71,9 @@ final class Dependants {
     if (task.prerequisites != null) {
       for (Awaited awaited : task.prerequisites.tasks()) {
         tables.indexes().remove(Keys.dependants(awaited.dependants()), Rank.ofTicket(task.ticket));
-        tables.budget().takeStep();
+        if (doLinksTakeSteps) {
+          tables.budget().takeStep();
+        }
         tables.budget().spendOnTask();
       }
     }
@@ -84,7 +89,17 @@ final class Dependants {
   void settleAfterCommand(long nowMillis) {
     if (!noted.isEmpty()) {
       tables.budget().allowSteps(Integer.MAX_VALUE);
+      doLinksTakeSteps = !tables.budget().version().isAtLeast(LogVersion.V7);
       settle(nowMillis);
+      doLinksTakeSteps = true;
+    }
+  }
+
+  /** Keeps a completion's steps for its own dependants, after it has met recalled tasks. */
+  void leaveNotedToJobs() {
+    if (tables.budget().version().isAtLeast(LogVersion.V7)) {
+      noted.forEach(tables.jobs()::add);
+      noted.clear();
     }
   }
 

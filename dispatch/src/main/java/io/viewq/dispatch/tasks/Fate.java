@@ -6,27 +6,54 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Foretells what {@link BulkChanges} will make of a task with that tag, queue and state of its row.
+ * The rule by which {@linkplain BulkOperation bulk operations} take a task, one after another.
+ * {@link BulkChanges} follows it, and reads and checks foretell by it what that will do.
  *
+ * @param state that of the task's row
+ * @param isCancelRequested whether it is cancelled, or will be as its holder lets it go
  * @param wasOverdueFor whether a release takes the task, if it is held
  */
 record Fate(
-    @Nullable String tag, String queue, TaskState state, Predicate<BulkOperation> wasOverdueFor) {
+    @Nullable String tag,
+    String queue,
+    TaskState state,
+    boolean isCancelRequested,
+    Predicate<BulkOperation> wasOverdueFor) {
+  static Fate ofUnheld(@Nullable String tag, String queue, TaskState state) {
+    return new Fate(tag, queue, state, /* isCancelRequested= */ false, _ -> false);
+  }
+
+  boolean isTakenBy(BulkOperation operation) {
+    return state != TaskState.CANCELLED
+        && operation.takesTag(tag)
+        && operation.takesQueue(queue)
+        && operation.concerns(state)
+        && (!operation.command.hasRelease()
+            || state == TaskState.DEAD
+            || wasOverdueFor.test(operation));
+  }
+
   /** Takes the operations that the task has yet to meet, oldest first. */
-  boolean isRecalledBy(List<BulkOperation> operations) {
-    String inQueue = queue;
-    TaskState inState = state;
+  Fate after(List<BulkOperation> operations) {
+    Fate fate = this;
     for (BulkOperation next : operations) {
-      if (next.takesTag(tag) && next.takesQueue(inQueue) && next.concerns(inState)) {
-        if (next.isRecall()) {
-          return true;
-        } else if (next.command.hasUpdate()) {
-          inQueue = next.queueAfter(inQueue);
-        } else if (inState == TaskState.DEAD || wasOverdueFor.test(next)) {
-          inState = TaskState.READY;
-        }
-      }
+      fate = fate.isTakenBy(next) ? fate.changedBy(next) : fate;
     }
-    return false;
+    return fate;
+  }
+
+  private Fate changedBy(BulkOperation operation) {
+    TaskState next = state;
+    if (operation.isRecall() && state != TaskState.CLAIMED) {
+      next = TaskState.CANCELLED;
+    } else if (operation.command.hasRelease()) {
+      next = isCancelRequested ? TaskState.CANCELLED : TaskState.READY;
+    }
+    return new Fate(
+        tag,
+        operation.queueAfter(queue),
+        next,
+        isCancelRequested || operation.isRecall(),
+        wasOverdueFor);
   }
 }

@@ -40,9 +40,8 @@ final class Filing {
   }
 
   /**
-   * Files a new or revived task in a run, if that suits it, and returns whether it did. It must
-   * then have no row. Otherwise the other tasks of its lock now have rows, so it can join their
-   * lanes.
+   * Files a new task in a run, if that suits it, and returns whether it did. It must then have no
+   * row. Otherwise the other tasks of its lock now have rows, so it can join their lanes.
    *
    * @param lockUnusedAtTicket one at which no task held or waited for its lock, or 0
    */
@@ -59,9 +58,7 @@ final class Filing {
       return true;
     }
     long sinceTicket = tables.recentKeys().trusted(lockUnusedAtTicket);
-    if (!isSurelyUnused
-        && (tables.locks().named(task.zone, task.lock).hasRows()
-            || tables.runs().takeOutLock(task.zone, task.lock, sinceTicket))) {
+    if (!isSurelyUnused && giveRowsToLock(task.zone, task.lock, sinceTicket)) {
       return false;
     }
     if (offerInRun(task, isInBulk)) {
@@ -71,10 +68,31 @@ final class Filing {
     return false;
   }
 
-  /** Like {@link #tryRunForNew}, for a task that has just been let go. */
-  boolean tryRunForLetGo(Task task) {
-    return (task.lock == null || !tables.locks().named(task.zone, task.lock).hasRows())
-        && offerInRun(task, /* isInBulk= */ false);
+  /**
+   * Files a task that waits again, or for the first time since it was blocked.
+   *
+   * @param wasHeld whether it has just let its lock go, which then has no tasks in a run
+   * @param mayJoinRun whether the caller is done with the task's row
+   */
+  void fileReturned(Task task, boolean wasHeld, boolean mayJoinRun, long nowMillis) {
+    boolean sharesLock = false;
+    if (task.lock != null && wasHeld) {
+      sharesLock = tables.locks().named(task.zone, task.lock).hasRows();
+    } else if (task.lock != null) {
+      tables.recentKeys().note(Keys.lanes(task.zone, task.lock));
+      sharesLock = giveRowsToLock(task.zone, task.lock, /* sinceTicket= */ 0);
+    }
+    if (mayJoinRun && !sharesLock && offerInRun(task, /* isInBulk= */ false)) {
+      tables.live().removeRow(task);
+    } else {
+      file(task, nowMillis);
+    }
+  }
+
+  /** Returns whether any task holds the lock or waits for it. All those have rows afterwards. */
+  private boolean giveRowsToLock(String zone, String lock, long sinceTicket) {
+    return tables.locks().named(zone, lock).hasRows()
+        || tables.runs().takeOutLock(zone, lock, sinceTicket);
   }
 
   /** Moves ready tasks that {@link Runs#add} would take out of their rows. */

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +75,10 @@ final class FreshClaims {
       firstDueMillis = Long.MAX_VALUE;
     }
     return true;
+  }
+
+  Stream<Task> stream() {
+    return Arrays.stream(tasks).filter(Objects::nonNull);
   }
 
   int size() {

@@ -64,6 +64,12 @@ final class Ledger {
   /** Not stored: whether the store awaits the {@link HeldIndexUpgrade}. */
   boolean lacksHeldIndex;
 
+  /**
+   * Whether release 0.3.0 was the last to write the store, which then awaits a {@link LockRepair}.
+   * Later releases end this row with a byte that 0.3.0 passes over, and drops when it writes.
+   */
+  boolean needsLockRepair;
+
   /** Not stored here: see {@link TaskBoard#noteSplits}. */
   SplitHistory splits = SplitHistory.NONE;
 
@@ -165,7 +171,7 @@ final class Ledger {
     }
     out.unsigned(downtimeMillis).flag(countsDowntime).unsigned(countedDowntimeMillis);
     wallClock.write(restoredTokens.write(out)).flag(forgetsQueues).flag(purge != null);
-    return (purge == null ? out : purge.write(out)).finish();
+    return (purge == null ? out : purge.write(out)).flag(true).finish(); // See needsLockRepair.
   }
 
   private void decode(RowReader in) {
@@ -206,6 +212,7 @@ final class Ledger {
       wallClock.read(in);
       forgetsQueues = in.flag();
       purge = in.flag() ? Purge.read(in) : null;
+      needsLockRepair = !in.hasMore() || !in.flag();
     }
   }
 

@@ -82,7 +82,7 @@ final class Lifecycle {
   void unblock(Task task, long delayMillis, long nowMillis) {
     task.prerequisites = null;
     events.record(task, Kind.UNBLOCKED, nowMillis);
-    waitAgain(task, delayMillis, nowMillis);
+    waitAgain(task, delayMillis, /* mayJoinRun= */ true, nowMillis);
   }
 
   void cancelBlocked(Task task, String reason, long nowMillis) {
@@ -193,7 +193,8 @@ final class Lifecycle {
       events.record(task, Kind.REQUEUED, comeback.reason(), null, nowMillis);
       long backoffMillis = isCounted ? queue.backoffMillis(task.countedAttempts()) : 0;
       boolean hasDelay = comeback.delayMillis() != Comeback.BACKOFF;
-      waitAgain(task, hasDelay ? comeback.delayMillis() : backoffMillis, nowMillis);
+      long delayMillis = hasDelay ? comeback.delayMillis() : backoffMillis;
+      waitAgain(task, delayMillis, /* mayJoinRun= */ true, nowMillis);
     }
   }
 
@@ -222,13 +223,7 @@ final class Lifecycle {
       task.uncountedAttempts = 0;
     }
     events.record(task, Kind.RELEASED, reason, null, nowMillis);
-    if (mayJoinRun) {
-      waitAgain(task, 0, nowMillis);
-    } else {
-      leave(task);
-      beginWaiting(task, 0, nowMillis);
-      filing.file(task, nowMillis);
-    }
+    waitAgain(task, 0, mayJoinRun, nowMillis);
   }
 
   private void bury(Task task, long nowMillis) {
@@ -286,21 +281,12 @@ final class Lifecycle {
     filing.letGo(task);
   }
 
-  /**
-   * Takes a held, dead or blocked task. Only a held one is sure that its lock has no tasks in a
-   * run.
-   */
-  private void waitAgain(Task task, long delayMillis, long nowMillis) {
+  /** The only way by which a held, dead or blocked task comes to wait. */
+  private void waitAgain(Task task, long delayMillis, boolean mayJoinRun, long nowMillis) {
     boolean wasHeld = task.isHeld();
     leave(task);
     beginWaiting(task, delayMillis, nowMillis);
-    if (wasHeld
-        ? filing.tryRunForLetGo(task)
-        : filing.tryRunForNew(task, 0, /* isInBulk= */ false)) {
-      tables.live().removeRow(task);
-    } else {
-      filing.file(task, nowMillis);
-    }
+    filing.fileReturned(task, wasHeld, mayJoinRun, nowMillis);
   }
 
   /** A ready task goes behind those whose delays have ended, and ahead of the other delayed. */

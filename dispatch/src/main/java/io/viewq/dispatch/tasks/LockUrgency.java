@@ -57,7 +57,10 @@ final class LockUrgency {
 
   /** Whether a ready task of an unpaused queue needs it, and has a lower priority than that. */
   boolean isNeededBefore(Key lanes, long priority) {
-    boolean isRanked = hasRanking(lanes);
+    // Tasks that were unblocked since `prepare` may have begun a ranking, and left it unfilled.
+    // They are few, and so are the lanes then.
+    boolean isRanked =
+        budget.version().isAtLeast(LogVersion.V7) ? hasWholeRanking(lanes) : hasRanking(lanes);
     Key index = isRanked ? Keys.ranking(lanes) : lanes;
     IndexEntry entry = firstReady(index, Rank.LOWEST);
     while (entry != null) {
@@ -77,6 +80,10 @@ final class LockUrgency {
 
   boolean hasRanking(Key lanes) {
     return unrankedFrom.count() > 0 && unrankedFrom.get(Keys.unrankedFrom(lanes)) != null;
+  }
+
+  boolean hasWholeRanking(Key lanes) {
+    return hasRanking(lanes) && progressOf(Keys.unrankedFrom(lanes)).queue() == COMPLETE;
   }
 
   /** Must follow each addition to a lane. Takes the task's rank as in {@link Offers}. */

@@ -223,8 +223,44 @@ final class Locks {
     }
 
     @Nullable IndexEntry offerIn(TaskQueue queue) {
+      Lane.Front front = frontIn(queue);
+      return front == null ? null : front.task();
+    }
+
+    /** Returns what claims see of its lane in the queue, or null if that is parked or empty. */
+    Lane.@Nullable Front frontIn(TaskQueue queue) {
       Lane.Front shown = shown(queue);
-      return shown == null || isParked(queue) ? null : shown.task();
+      return shown == null || isParked(queue) ? null : shown;
+    }
+
+    /** For {@link LockRepair}: puts a waiting task in its lane, and returns whether it was lost. */
+    boolean restoreToLane(TaskQueue queue, IndexEntry task) {
+      boolean isLost = !indexes.contains(lanes, task.rank().inQueue(queue.number));
+      if (isLost) {
+        lane(queue).add(task);
+      }
+      if (isLost || urgency.hasWholeRanking(lanes)) {
+        urgency.noteAdded(lanes, queue, task.rank(), /* isNewLane= */ false);
+      }
+      return isLost;
+    }
+
+    /** For the same: whether a lane is marked as parked, or as having a notice, and is not so. */
+    boolean hasStaleMarks(TaskQueue queue) {
+      Lane.Front front = frontIn(queue);
+      return isMarkedParked(queue) != isParked(queue)
+          || (noticeTimeOf(queue) != null && (front == null || front.notice() == null));
+    }
+
+    /** For the same: shows or parks a lane whose offers and notice have all been withdrawn. */
+    void showAfresh(TaskQueue queue) {
+      if (noticeTimeOf(queue) != null) {
+        noticeTimes.delete(noticeTime(queue));
+      }
+      if (isMarkedParked(queue)) {
+        indexes.remove(parkedLanes(), Rank.ofTicket(queue.number));
+      }
+      parkOrShow(queue);
     }
 
     /** Readies a held lock for the next method. Returns false if the budget runs out first. */
@@ -241,6 +277,10 @@ final class Locks {
     void tidy(TaskQueue queue) {
       budget.spendLane();
       hide(queue, Linked.row(shown(queue), lanes));
+      parkOrShow(queue);
+    }
+
+    private void parkOrShow(TaskQueue queue) {
       if (holder() != null) {
         markParked(queue);
       } else {
@@ -323,8 +363,12 @@ final class Locks {
 
     /** Returns what the lane shows to claims, unless it is parked. */
     private Lane.@Nullable Front shown(TaskQueue queue) {
-      Long millis = noticeTimes.count() == 0 ? null : noticeTimes.get(noticeTime(queue));
+      Long millis = noticeTimeOf(queue);
       return lane(queue).front(millis == null ? Long.MAX_VALUE : millis);
+    }
+
+    private @Nullable Long noticeTimeOf(TaskQueue queue) {
+      return noticeTimes.count() == 0 ? null : noticeTimes.get(noticeTime(queue));
     }
 
     /** Follows a change to the lane that has left the offered task in it. */
@@ -376,7 +420,11 @@ final class Locks {
     private boolean isParked(TaskQueue queue) {
       Holder held = holders.get(holder);
       return (held != null ? held.mayHaveParked() : reopening.contains(zone, name))
-          && indexes.contains(parkedLanes(), Rank.ofTicket(queue.number));
+          && isMarkedParked(queue);
+    }
+
+    private boolean isMarkedParked(TaskQueue queue) {
+      return indexes.contains(parkedLanes(), Rank.ofTicket(queue.number));
     }
 
     private boolean hasFewParkedLanes() {

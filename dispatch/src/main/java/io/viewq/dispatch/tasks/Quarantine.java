@@ -1,11 +1,10 @@
 package io.viewq.dispatch.tasks;
 
 import io.viewq.dispatch.store.Key;
-import io.viewq.protocol.wire.TaskState;
 
 /**
  * Pauses every queue, and gives every held task one of the {@link RestoredTokens}. It keeps its
- * holder and its lock.
+ * holder, its lock and its place in the order of claims.
  */
 final class Quarantine {
   private final Tables tables;
@@ -24,27 +23,35 @@ final class Quarantine {
   void run() {
     tables.ledger().wallClock.forget();
     tables.room().settleClaims();
+    createComingQueues();
     IndexEntry entry = tables.indexes().first(Keys.allQueues());
     while (entry != null) {
       TaskQueue queue = tables.queues().get(entry.target());
       queue.pauseForRestore();
       tables.queues().changed(queue);
-      renewTokens(queue.indexOf(TaskState.CLAIMED));
+      renewTokens(queue.zonesHeldIndex);
       betweenSteps.run();
       entry = tables.indexes().ceiling(Keys.allQueues(), entry.rank().next());
     }
-    tables.bulk().walkLeasesAgain();
+    tables.bulk().all().forEach(it -> it.noteNewTokens(tables.ledger().lastTicket()));
     tables.ledger().restoredTokens =
         new RestoredTokens(firstNewToken, tables.ledger().lastTicket(), 0);
   }
 
-  /** Each task that is done moves on in the index, behind those that are due with it. */
-  private void renewTokens(Key index) {
-    IndexEntry entry = tables.indexes().first(index);
-    for (; entry != null; entry = tables.indexes().ceiling(index, entry.rank().next())) {
-      if (entry.rank().ticket() >= firstNewToken) {
-        continue;
+  /** A running update would otherwise create its queue unpaused, and move tasks there. */
+  private void createComingQueues() {
+    for (BulkOperation operation : tables.bulk().all()) {
+      if (operation.command.getUpdate().hasQueue()) {
+        tables.queues().findOrCreate(operation.zone, operation.command.getUpdate().getQueue());
       }
+    }
+  }
+
+  /** Takes a zone's index of held tasks. Each task that is done moves to its end. */
+  private void renewTokens(Key index) {
+    IndexEntry entry;
+    while ((entry = tables.indexes().first(index)) != null
+        && entry.rank().value() < firstNewToken) {
       Task task = tables.live().get(entry);
       filing.unfile(task);
       task.ticket = tables.ledger().nextTicket();

@@ -97,7 +97,7 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, String zone, long nowM
     Task task = tables.live().get(offer);
     boolean isRecalled =
         tables.bulk().has(it -> it.isRecall() && it.isPending(task))
-            || tables.bulk().isRecalled(task);
+            || tables.states().isCancelledByRecall(task);
     if (isRecalled && tables.budget().takeStep()) {
       tables.budget().spendOnSteps(1);
       lifecycle.catchUp(task, nowMillis);

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,15 @@ final class Runs {
   record Slots(Run run, long bits) {
     private Task first() {
       return run.task(Long.numberOfTrailingZeros(bits));
+    }
+
+    /** Returns copies. */
+    List<Task> tasks() {
+      List<Task> tasks = new ArrayList<>();
+      for (long left = bits; left != 0; left &= left - 1) {
+        tasks.add(run.task(Long.numberOfTrailingZeros(left)));
+      }
+      return tasks;
     }
   }
 
@@ -152,14 +162,7 @@ final class Runs {
   /** Returns copies of the lock's tasks for reading only, if they are in a run. */
   List<Task> peekLock(String zone, String lock) {
     Slots slots = taskCount() == 0 ? null : slotsOfLock(zone, lock, 0);
-    if (slots == null) {
-      return List.of();
-    }
-    List<Task> tasks = new ArrayList<>();
-    for (long left = slots.bits(); left != 0; left &= left - 1) {
-      tasks.add(slots.run().task(Long.numberOfTrailingZeros(left)));
-    }
-    return tasks;
+    return slots == null ? List.of() : slots.tasks();
   }
 
   /** Gives the task a row again, if it is in a run. */
@@ -207,6 +210,29 @@ final class Runs {
       takeOutAndShrink(slots, _ -> false);
     }
     return slots != null;
+  }
+
+  /** Visits the queue's runs in order. The visitor may make room, or take tasks off any run. */
+  void forEachRun(Key queue, Consumer<Slots> visitor) {
+    for (IndexEntry entry = rows.first(queues.get(queue)); entry != null; ) {
+      Run run = rows.peek(entry.target());
+      visitor.accept(new Slots(run, rows.present(run)));
+      entry = rows.after(queues.get(queue), run);
+    }
+  }
+
+  /** Returns the newest run with tasks of the lock. Only {@link LockRepair} can meet several. */
+  @Nullable Run newestWithLock(String zone, String lock) {
+    lastFound = null;
+    Slots slots = slotsOfLock(zone, lock, 0);
+    return slots == null ? null : slots.run();
+  }
+
+  /** Takes the lock's tasks off that run, and leaves their rows, offers and lane to the caller. */
+  List<Task> removeLock(TaskQueue queue, Run run, String lock) {
+    Slots slots = new Slots(run, run.withLock(rows.present(run), lock));
+    rows.remove(queue, run, slots.bits());
+    return slots.tasks();
   }
 
   /**

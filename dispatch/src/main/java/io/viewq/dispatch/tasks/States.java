@@ -38,7 +38,27 @@ record States(Tables tables) {
 
   /** Whether a running recall has cancelled the task, and has yet to reach its row. */
   boolean isCancelledByRecall(Task task) {
-    return !task.isHeld() && tables.bulk().isRecalled(task);
+    return !task.isHeld() && isCancelRequested(task);
+  }
+
+  private boolean isCancelRequested(Task task) {
+    return task.cancelRequested
+        || (tables.bulk().hasRecallIn(task.zone) && comingFate(task).isCancelRequested());
+  }
+
+  /** Returns the task as the next bulk operation finds it. */
+  Fate presentFate(Task task) {
+    return new Fate(
+        task.tag,
+        task.queue,
+        task.state,
+        task.cancelRequested,
+        release -> of(task) == OVERDUE && release.foundOverdue(task));
+  }
+
+  /** Returns the task as it will be once all running operations have reached it. */
+  Fate comingFate(Task task) {
+    return presentFate(task).after(tables.bulk().newerThan(task));
   }
 
   /** Returns what users see of the task, but for its payload. */
@@ -47,7 +67,7 @@ record States(Tables tables) {
     if (isCancelledByRecall(task)) {
       return info.setState(CANCELLED).setCancelRequested(true).clearWaitingFor();
     }
-    info.setCancelRequested(task.cancelRequested || tables.bulk().isRecalled(task));
+    info.setCancelRequested(isCancelRequested(task));
     WallClock clock = tables.ledger().wallClock;
     if (task.hasOverdueEvent) {
       info.setDueAtMs(task.enteredAtMillis); // Unlike group time, this has missed no downtime.

@@ -88,9 +88,10 @@ record Tallies(Tables tables) {
         long count = all.of(state) - spared.of(state) - judged.of(state);
         if (count > 0 && first.diverts(queue.name, state)) {
           judged.add(state, count);
-          Fate fate = new Fate(judgedAs, queue.name, state, _ -> false);
-          recalled.add(
-              state, fate.isRecalledBy(operations.subList(i, operations.size())) ? count : 0);
+          Fate fate =
+              Fate.ofUnheld(judgedAs, queue.name, state)
+                  .after(operations.subList(i, operations.size()));
+          recalled.add(state, fate.isCancelRequested() ? count : 0);
         }
       }
     }

@@ -84,6 +84,11 @@ public final class TaskBoard {
     if (ledger.lacksHeldIndex && new HeldIndexUpgrade(tables.indexes(), tables.room()).run()) {
       store.write(store.checkpoint(), this::writeBack);
     }
+    if (ledger.needsLockRepair) {
+      new LockRepair(tables).run();
+      settleClaims();
+      store.write(store.checkpoint(), this::writeBack);
+    }
   }
 
   /** Begins a log entry, whose commands and timers share the {@link EntryLimits}. */
@@ -195,6 +200,13 @@ public final class TaskBoard {
     cache.trim();
     Task found = tables.peek(Keys.task(zone, task));
     return found == null ? null : found.queue;
+  }
+
+  /** The same, after the moves that running updates owe it. A command that names it makes those. */
+  public @Nullable String comingQueueOf(String zone, String task) {
+    cache.trim();
+    Task found = tables.peek(Keys.task(zone, task));
+    return found == null ? null : tables.states().comingFate(found).queue();
   }
 
   /** Returns about how many tasks claims on the queue could take now; 0 only if there is none. */
@@ -448,6 +460,11 @@ public final class TaskBoard {
     tables.bulk().writeBack(changes);
     tables.ledger().writeBack(changes);
     undo.commit(changes);
+  }
+
+  /** For tests of its structure. */
+  Tables tables() {
+    return tables;
   }
 
   private void beginOperation(String zone, LogVersion version, @Nullable String worker) {

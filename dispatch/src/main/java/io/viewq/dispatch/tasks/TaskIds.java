@@ -1,5 +1,6 @@
 package io.viewq.dispatch.tasks;
 
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Makes up ids for tasks that come without one. A ticket in each keeps them apart. */
@@ -23,10 +24,14 @@ final class TaskIds {
    *
    * <p>Tasks that were copied from another cluster may have taken any number of the coming ids, so
    * trying one after another would have no bound.
+   *
+   * @param reserved further ids that count as taken
    */
-  static String madeUp(Tables tables, String zone, long nowMillis) {
+  static String madeUp(Tables tables, String zone, Set<String> reserved, long nowMillis) {
     Predicate<String> isFree =
-        id -> !tables.ledger().idImitated || !tables.isTaken(Keys.task(zone, id), nowMillis);
+        id ->
+            !reserved.contains(id)
+                && !(tables.ledger().idImitated && tables.isTaken(Keys.task(zone, id), nowMillis));
     String id;
     do {
       id =
@@ -44,6 +49,10 @@ final class TaskIds {
 
   /** Must hear of each id that a client gives to a new task. */
   static void noteSupplied(Ledger ledger, String id) {
-    ledger.idImitated |= id.startsWith(MADE_UP);
+    ledger.idImitated |= looksMadeUp(id);
+  }
+
+  static boolean looksMadeUp(String id) {
+    return id.startsWith(MADE_UP);
   }
 }

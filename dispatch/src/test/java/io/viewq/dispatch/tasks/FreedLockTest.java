@@ -65,6 +65,20 @@ class FreedLockTest {
     assertThat(next(logged.getCompleted().getNext().getTasks(0))).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"V6, 1", "V7, 0"})
+  void nextSeesAnUrgentTaskThoughItsCompletionGivesTheLockANinthQueue(
+      LogVersion version, int taken) {
+    board.version = version;
+    board.enqueue("pick", task("first").setLock("aisle"));
+    ClaimedTask held = board.take("pick");
+    for (int i = 0; i < 24; i++) {
+      board.enqueue("other-" + i / 3, task().setLock("aisle").setPriority(i == 23 ? 0 : 6 + i));
+    }
+    board.enqueue("pick", task().setLock("aisle").setPriority(5).addAfter("first"));
+    assertThat(next(held)).hasSize(taken);
+  }
+
   private ClaimedTask holdAisleNeededInAllQueues(NewTask.Builder other) {
     for (int i = 0; i < 3; i++) {
       board.enqueue("pick", task().setLock("aisle"));

@@ -8,6 +8,7 @@ import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Extend;
+import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Recalled;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Reply;
@@ -16,6 +17,7 @@ import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Where;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -189,6 +191,35 @@ class OverlappingOperationsTest {
     board.pass(0);
     assertThat(board.queue("express").getCancelled()).isEqualTo(20);
     assertThat(board.state("later")).isEqualTo(TaskState.DEAD);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"V6, CANCELLED", "V7, OVERDUE"})
+  void aReleaseBehindARecallSparesALeaseThatEndsLater(LogVersion version, TaskState state) {
+    TestBoard board = boardWithBacklog();
+    board.version = version;
+    claim(board, "t0", 100);
+    board.apply(Cancel.newBuilder().setWhere(in("q")));
+    board.apply(Release.newBuilder().setWhere(in("q")).setState(TaskState.OVERDUE));
+    board.pass(1_000);
+    assertThat(board.state("t0")).isEqualTo(state);
+  }
+
+  @Test
+  void aDeadTaskThatIsReleasedBesideAnotherOperationSharesItsLockWithATaskInARun() {
+    TestBoard board = boardWithBacklog();
+    board.enqueue("pick", task("old").setLock("pallet-1"));
+    board.apply(TestBoard.requeueOf(board.take("pick")).setDead(true));
+    board.enqueue(
+        "move",
+        IntStream.range(0, 500)
+            .mapToObj(i -> task("new-" + i).setLock("pallet-" + i))
+            .toArray(NewTask.Builder[]::new));
+    board.apply(Update.newBuilder().setWhere(in("q")).setPriority(5));
+    board.apply(Release.newBuilder().setWhere(in("pick")).setState(TaskState.DEAD));
+
+    assertThat(Stream.of("pick", "move", "move").map(queue -> board.take(queue).getId()))
+        .containsExactly("old", "new-0", "new-2");
   }
 
   private static TestBoard boardWithBacklog() {

@@ -10,13 +10,21 @@ import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.Release;
+import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.Update;
+import io.viewq.protocol.wire.Where;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class QuarantineTest {
   private static final int QUEUES = 300;
+  private static final int MANY = 2 * EntryLimits.FIRST_STEPS;
+  private static final Where IN_PICK = Where.newBuilder().setQueue("pick").build();
 
   /** The cache is so small that the work must be written back many times on the way. */
   private final TestBoard board = new TestBoard(60_000, 4 << 10);
@@ -98,6 +106,43 @@ class QuarantineTest {
     }
 
     assertThat(tokens).isSorted().doesNotHaveDuplicates();
+  }
+
+  @Test
+  void heldTasksKeepTheOrderOfTheirClaims() {
+    for (int i = 0; i < 6; i++) {
+      board.enqueue("q" + i % 2, task("t" + i));
+      board.apply(claimOf("q" + i % 2).setLeaseMs(1_000 - 100 * i));
+    }
+    quarantine();
+    assertThat(ids(held())).containsExactly("t0", "t1", "t2", "t3", "t4", "t5");
+  }
+
+  @Test
+  void aRunningReleaseOfOverdueTasksGoesOn() {
+    board.enqueue("pick", manyTasks());
+    board.apply(claimOf("pick").setMax(MANY).setLeaseMs(10));
+    board.pass(100);
+    board.apply(Release.newBuilder().setWhere(IN_PICK).setState(TaskState.OVERDUE));
+    quarantine();
+    board.pass(0);
+    assertThat(board.ended).map(Reply::getReleased).containsExactly((long) MANY);
+  }
+
+  @Test
+  void theQueueThatARunningUpdateHasYetToCreateIsPausedToo() {
+    board.enqueue("pick", manyTasks());
+    board.apply(Update.newBuilder().setWhere(IN_PICK).setPriority(1));
+    board.apply(Update.newBuilder().setWhere(IN_PICK).setQueue("rush"));
+    quarantine();
+    board.pass(0);
+    assertThat(board.queue("rush").getReady()).isEqualTo(MANY);
+    assertThat(board.queue("rush").getPausedByRestore()).isTrue();
+    assertThat(board.claim(1, "rush")).isEmpty();
+  }
+
+  private static NewTask.Builder[] manyTasks() {
+    return Stream.generate(TestBoard::task).limit(MANY).toArray(NewTask.Builder[]::new);
   }
 
   private List<ClaimedTask> held() {

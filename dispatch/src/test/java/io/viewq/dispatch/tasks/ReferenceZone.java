@@ -365,10 +365,11 @@ final class ReferenceZone {
 
   private Enqueued.Builder enqueue(Enqueue enqueue) {
     requireAwaitedIds(enqueue);
+    List<String> given = enqueue.getTasksList().stream().map(NewTask::getId).toList();
     Enqueued.Builder enqueued = Enqueued.newBuilder();
     for (NewTask task : enqueue.getTasksList()) {
       String id = task.hasId() ? task.getId() : madeUpId(++ticket);
-      if (!task.hasId() && items.containsKey(id)) {
+      if (!task.hasId() && (items.containsKey(id) || given.contains(id))) {
         id += "-" + Long.toString(nowMillis, 36);
       }
       Item earlier = items.get(id);

@@ -12,6 +12,7 @@ import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Reply;
@@ -47,6 +48,71 @@ class StepsTest {
     assertThat(board.queue("pack").getCancelled()).isEqualTo(cancels ? MANY : 0);
     assertThat(board.queue(cancels ? "outcomes" : "pack").getReady()).isEqualTo(MANY);
     assertThat(board.history(String.valueOf(MANY)).getLast().getBy()).isEqualTo("robot");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "V6, true, CANCELLED",
+    "V6, false, CANCELLED",
+    "V7, true, BLOCKED",
+    "V7, false, CANCELLED"
+  })
+  void anEnqueueMayGiveAndAwaitTheIdThatIsAboutToBeMadeUp(
+      LogVersion version, boolean isFirstCancelled, TaskState ofSteps) {
+    board.version = version;
+    String gone = board.enqueue("pick", task()).getFirst().getId();
+    board.cancel(gone);
+    String coming = gone.replaceAll("1$", "3");
+
+    List<EnqueuedTask> added =
+        board.enqueue(
+            "pick",
+            isFirstCancelled ? task().addAfter(gone) : task(),
+            isFirstCancelled ? task(coming) : task(coming).addAfter(gone),
+            task("pack").addAfter(coming),
+            task("ship").addAfter("pack"));
+
+    assertThat(added.get(0).getId().equals(coming)).isEqualTo(version == LogVersion.V6);
+    assertThat(added.get(1).getCreated()).isEqualTo(version != LogVersion.V6);
+    assertThat(List.of(board.state("pack"), board.state("ship"))).containsOnly(ofSteps);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"V6, 256", "V7, 1000"})
+  void aCancellationCountsItsDependantsAndNotTheirOtherLinks(LogVersion version, long reached) {
+    board.version = version;
+    board.enqueue("pick", task("a"), task("b"), task("c"), task("d"));
+    for (int i = 0; i < 1_000; i++) {
+      board.enqueue("pack", task().addAllAfter(List.of("a", "b", "c", "d")));
+    }
+    board.cancel("a");
+    assertThat(board.queue("pack").getCancelled()).isEqualTo(reached);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"V6, routine", "V7, pack"})
+  void aCompletionReachesItsDependantBeforeThoseOfARecalledTask(LogVersion version, String next) {
+    board.version = version;
+    for (int i = 0; i < 2 * EntryLimits.FIRST_STEPS; i++) {
+      board.enqueue("count", task().setTag("w"));
+    }
+    board.enqueue(
+        "work",
+        task("pick"),
+        task("recalled").setTag("w"),
+        task("pack").addAfter("pick"),
+        task("routine").setPriority(9));
+    for (int i = 0; i < 1_100; i++) {
+      board.enqueue("ship", task().addAfter("recalled"));
+    }
+    ClaimedTask pick = board.take("work");
+    board.apply(Cancel.newBuilder().setWhere(Where.newBuilder().setTag("w")));
+
+    Reply reply = board.apply(completion(pick).setNext(TestBoard.claimOf("work")));
+
+    assertThat(reply.getCompleted().getNext().getTasks(0).getId()).isEqualTo(next);
+    board.pass(0);
+    assertThat(board.queue("ship").getCancelled()).isEqualTo(1_100);
   }
 
   @Test

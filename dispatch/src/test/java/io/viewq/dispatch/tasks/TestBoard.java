@@ -1,5 +1,6 @@
 package io.viewq.dispatch.tasks;
 
+import static io.viewq.dispatch.tasks.TestBoard.WALL_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -57,6 +58,10 @@ final class TestBoard {
 
   /** The replies of those that have ended. */
   final List<Reply> ended = new ArrayList<>();
+
+  // The numbers of the last such operations that began, and that ended.
+  long lastBegun;
+  long lastEnded;
 
   final CountingStore store = new CountingStore();
 
@@ -162,6 +167,7 @@ final class TestBoard {
     board.dropFormerZones(board.firstKeptEvent());
     TaskBoard.Ended last = board.takeEnded();
     if (last != null) {
+      lastEnded = last.number();
       ended.add(last.result().reply().build());
     }
   }
@@ -221,7 +227,8 @@ final class TestBoard {
     Result result = board.apply(zone, worker, instruction, version, nowMillis);
     if (result == null) {
       return null;
-    } else if (result instanceof Result.Running) {
+    } else if (result instanceof Result.Running(long number)) {
+      lastBegun = number;
       return RUNNING;
     }
     byte[] stored = StoredResult.encode(result, ++position, new RowWriter()).finish();
