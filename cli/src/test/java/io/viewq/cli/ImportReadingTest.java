@@ -181,15 +181,35 @@ class ImportReadingTest extends CommandTest {
     "delay,delay_ms",
     "Delay (s),delay_ms",
     "reply queue,reply_to",
-    "paylaod,payload"
+    "paylaod,payload",
+    "Afer,after",
+    "Aftr,after",
+    "Atfer,after",
+    "Afterr,after",
+    "After task ID,after",
+    "Predecessor ID,after",
+    "Predecesor,after",
+    "Depends on ID,after",
+    "Dependencies,after",
+    "Blocked by,after",
+    "after_1,after",
+    "Tags,tag",
+    "Tga,tag",
+    "Tagg,tag"
   })
   void aNearMissOfAFieldsNameIsRefused(String heading, String field) {
     assertRefused(
         headed(heading + ",sku\n1,a\n"), "line 1", "--map '%s=%s'".formatted(heading, field));
   }
 
+  @Test
+  void aHeaderWithoutRowsIsAnEmptyImport() {
+    assertThat(check("id,sku,qty\n").out()).contains("0 tasks were valid");
+  }
+
   static Stream<Arguments> ambiguousTables() {
     return Stream.of(
+        arguments("id,after,after_2\no1,,\no2,,\no3,o1,o2\n", "`after_2` looks like", "--keep"),
         arguments("sku;Weight, kg\na;1,5\n", "line 1 has both", "--delimiter"),
         arguments("\"id,lock\"\n\"o1,p1\"\n", "line 1: The header is one column", "--delimiter"),
         arguments("id,kg\n,(kg)\no1,2\n", "line 2: It looks like units", "--literal"),
@@ -388,6 +408,7 @@ class ImportReadingTest extends CommandTest {
   @ValueSource(
       strings = {
         "sku,bin\nwidget,left\nbolt,right\n",
+        "id,Ship after,Alter,Tax,Tab,Bag,Stage\no1,1,1,1,1,1,1\no2,1,1,1,1,1,1\n",
         "Artikel,Menge\nSchraube,3\nMutter,4\n",
         "block,dock,clock,stock,loc,done,valid,paid,Time zone,Product ID\n1,1,1,1,1,1,1,1,1,1\n1,1,1,1,1,1,1,1,1,1\n",
         "id,lock,Order ID,Door lock\no1,p1,7,y\no2,p1,7,n\n",
@@ -637,7 +658,18 @@ class ImportReadingTest extends CommandTest {
         "Al,ID,3\nBob,WA,4\nCy,OR,5\n",
         "ID,Boise\nWA,Seattle\n",
         "Ayu,id\nBob,en\n",
-        "Al,ID,3\nBob,Passport,4\n"
+        "Al,ID,3\nBob,Passport,4\n",
+        "Al,ID,Boise\nBob,Passport,Salem\nCy,Licence,Reno\n",
+        "ID,Al,3\nPassport,Bob,4\n",
+        "Al,ID,n/a\nBob,Driver's licence,4\n",
+        "Al,ID,Boise\n",
+        "ID\nPassport\nLicence\n",
+        "id,Indonesian,manual.pdf\nfil,Filipino,manual.pdf\npt-BR,Portuguese,manual.pdf\n",
+        "id,Indonesian\npt-BR,Portuguese\nzh-Hans,Chinese\n",
+        "Lock,Tag,K-100\nHasp,Sign,K-101\nChain,Seal,K-102\n",
+        "Lock,Tag,K-100\nM8,Sign,K-101\nM6,Seal,K-102\n",
+        "Lock,Tag,4\nHasp,Sign,5\n",
+        "Lock,Tag\nHasp,Sign\n"
       })
   void aFirstTaskWithTheCellIdIsNotLost(String table) {
     assertRefused(
@@ -651,7 +683,17 @@ class ImportReadingTest extends CommandTest {
         "ID,Item,Qty\n1,Nut,3\n2,Bolt,4\n",
         "Item,ID,Qty\nNut,A1,3\nBolt,A2,4\n",
         "ID,2024,2025\nAB,1,2\nA2,3,4\n",
-        "ID,Lock,Item\nAA,p1,Nut\nAB,p2,Bolt\n"
+        "ID,Lock,Item\nAA,p1,Nut\nAB,p2,Bolt\n",
+        "id\nsweep\nmop\n",
+        "id,note\na,cold\nb,wet\n",
+        "id,item\nfirst,Nut\nsecond,Bolt\n",
+        "ID,Qty\nSweep,1\nMop,2\n",
+        "ID,Lock\nSweep,Hall\nMop,Dock\n",
+        "id,lock,note\nsweep,hall,dry\nmop,dock,wet\n",
+        "id,fragile\no1,fragile\no2,\n",
+        "id,address1,38,40\no1,A1,12,10\no2,B2,11,15\n",
+        "Lock,Tag,Item\npallet-1,morning,Nut\npallet-2,morning,Bolt\n",
+        "payload\n{}\n[]\n"
       })
   void anOrdinaryHeaderNeedsNoOption(String table) {
     Outcome outcome = check(table);

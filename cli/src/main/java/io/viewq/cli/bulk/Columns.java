@@ -197,7 +197,15 @@ final class Columns {
         (name, column) -> {
           List<Field> fields =
               Field.resembledBy(name).stream().filter(not(taskFields::containsKey)).toList();
-          if (!settled.contains(column) && !fields.isEmpty()) {
+          if (settled.contains(column)) {
+            return;
+          }
+          if (taskFields.containsKey(Field.AFTER)
+              && Field.resembledBy(name).contains(Field.AFTER)) {
+            doubts.add(
+                "`%s` looks like a second `after`: if it is, put a row's ids in one cell, as [\"a\", \"b\"]."
+                    .formatted(name));
+          } else if (!fields.isEmpty()) {
             // A lock's or a zone's ID is that lock or zone.
             Field likeliest =
                 fields.stream()

@@ -17,8 +17,8 @@ enum Field {
   PRIORITY("pri|prio|prty|prior[iy].+|.+priority|urgency"),
   DELAY_MS("delay.*|.+delay(ms)?"),
   LOCK("lock(ed|ing|id|key|name|no|nr)|(pallet|bin|task|resource)lock.*|mutex|sperre|verrou"),
-  TAG("(task|wave)tag"),
-  AFTER("after(ids?|tasks?)|dependson|waits?for|predecessors?"),
+  TAG("(task|wave)tags?|t+a+g+s?|tga|atg|tg|tag(id|name)"),
+  AFTER("(run|start|comes?)after|depend|wait(s|ing)?(for|on)|blockedby"),
   REPLY_TO("reply.*|respon(d|se)(to|queue)");
 
   private static final Pattern BETWEEN_WORDS =
@@ -27,9 +27,15 @@ enum Field {
   /** These are close to a field's name, but are known to mean something else. */
   private static final Pattern UNRELATED =
       Pattern.compile(
-          "loc|look|luck|lack|timezone|payload(kg|weight)"
+          "alter|loc|look|luck|lack|timezone|payload(kg|weight)"
               + "|(sku|item|product|article|customer|client|user|supplier|vendor|carrier|store"
               + "|bin|location|pallet|robot|device|warehouse|site)id");
+
+  /** What may follow a word for `after`, as in Predecessor ID and after_2. */
+  private static final Pattern AFTER_SUFFIX = Pattern.compile("(task|step|job|order)?(id)?s?\\d*$");
+
+  private static final List<String> LONG_WORDS_FOR_AFTER =
+      List.of("predecessor", "prerequisite", "dependency", "dependson");
 
   private final String letters = Spelling.letters(name());
   private final Pattern variants;
@@ -49,11 +55,20 @@ enum Field {
     return Stream.of(values()).filter(field -> field.resembles(heading)).toList();
   }
 
+  /** Returns whether a line may be the header if it names no other field. */
+  boolean marksHeader() {
+    return this == ID || this == PAYLOAD;
+  }
+
   /** Returns whether the heading, or a word of it, is this field's name, misspelt or reworded. */
   private boolean resembles(String heading) {
     if (this == AFTER) {
       // It is an ordinary word in a heading, such as Ship after.
-      return variants.matcher(Spelling.letters(heading)).matches();
+      String whole = AFTER_SUFFIX.matcher(Spelling.letters(heading)).replaceFirst("");
+      return !UNRELATED.matcher(whole).matches()
+          && (isMistyped(whole)
+              || variants.matcher(whole).matches()
+              || LONG_WORDS_FOR_AFTER.stream().anyMatch(word -> isWithin(2, whole, word)));
     }
     List<String> words =
         Stream.concat(Stream.of(heading), BETWEEN_WORDS.splitAsStream(Spelling.visible(heading)))

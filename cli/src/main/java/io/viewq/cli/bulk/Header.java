@@ -2,6 +2,7 @@ package io.viewq.cli.bulk;
 
 import static io.viewq.cli.CommandException.usage;
 import static java.util.Comparator.comparingLong;
+import static java.util.stream.Collectors.joining;
 
 import io.viewq.cli.CommandException;
 import io.viewq.cli.bulk.Source.Unparsed;
@@ -14,7 +15,6 @@ import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -32,15 +32,6 @@ final class Header {
 
   /** A comma of running text, or a decimal one. */
   private static final Pattern COMMA_IN_TEXT = Pattern.compile(", \\S|(^|[, ])-?\\d+,\\d");
-
-  /** ID is also Idaho and Indonesia, and id is Indonesian. */
-  private static final List<Predicate<String>> CODES =
-      List.of(
-          Pattern.compile("[A-Z]{2}").asMatchPredicate(),
-          Pattern.compile("[a-z]{2}").asMatchPredicate());
-
-  private static final Predicate<String> NUMBER =
-      Pattern.compile("-?\\d+([.,]\\d+)*").asMatchPredicate();
 
   /** Excel reads the delimiter from such a first line. */
   private static final Pattern SEP = Pattern.compile("(?i)\"?sep=(.)\"?[,;\t ]*");
@@ -81,12 +72,14 @@ final class Header {
     }
     if (mustFind) {
       checkIsTheOnlyOne(rows);
-      checkIsNoTask(rows);
     }
     // Ahead of any complaint about the headings, which would not help.
     rows.stream()
         .filter(row -> row.line() > first.line() && row.delimiter() == first.delimiter())
         .forEach(row -> Csv.checkIsNoRule(row.line(), row.cells()));
+    if (mustFind) {
+      checkIsNoTask(rows);
+    }
     skip(text, first.line() - 1 - skipped);
     bareLines = QUOTED.matcher(peek(text)).replaceAll("\"").lines().limit(SAMPLE_ROWS).toList();
   }
@@ -177,32 +170,20 @@ final class Header {
     }
   }
 
-  /**
-   * One known cell does not make a header of a row that reads as well as a task: one in which that
-   * cell stands above other codes of two letters, or follows a first cell and has a number beside.
-   */
   private void checkIsNoTask(List<Reading> rows) {
-    if (known(first) > 1 || first.cells().stream().anyMatch(options::mentions)) {
-      return;
-    }
-    String name = headings(first).filter(options::isKnown).findFirst().orElse("");
-    int column = first.cells().indexOf(name);
-    if (column < 0) {
-      return;
-    }
-    List<String> below =
+    List<List<String>> below =
         rows.stream()
             .filter(row -> row.line() > first.line() && row.delimiter() == delimiter())
-            .flatMap(row -> row.cells().stream().skip(column).limit(1))
-            .filter(cell -> !cell.isEmpty())
+            .map(Reading::cells)
             .toList();
-    boolean isCode =
-        !below.isEmpty()
-            && CODES.stream().anyMatch(code -> code.test(name) && below.stream().allMatch(code));
-    if (isCode || (column > 0 && first.cells().stream().anyMatch(NUMBER))) {
+    if (known(first) > 0
+        && first.cells().stream().noneMatch(options::mentions)
+        && !new HeaderEvidence(first.cells(), below).showsHeader()) {
       throw usage(
-          "line %1$d may be the header or a task, since only its cell `%2$s` names a field, and it reads like the rows below. Give --header-line %1$d if it is the header. A table without one needs --columns, such as --columns id,lock,sku."
-              .formatted(first.line(), name));
+          "line %1$d may be the header or a task: it has `%2$s`, but reads like a row of values. Give --header-line %1$d if it is the header. A table without one needs --columns, such as --columns id,lock,sku."
+              .formatted(
+                  first.line(),
+                  headings(first).filter(options::isKnown).collect(joining("` and `"))));
     }
   }
 

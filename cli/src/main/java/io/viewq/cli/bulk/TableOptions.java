@@ -5,7 +5,6 @@ import static io.viewq.cli.CommandException.usage;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
@@ -89,8 +88,7 @@ final class TableOptions {
 
   /** Returns whether this heading alone shows its line to be the header. */
   boolean marksHeader(String heading) {
-    return mentions(heading)
-        || Field.namedBy(heading).filter(Set.of(Field.ID, Field.PAYLOAD)::contains).isPresent();
+    return mentions(heading) || Field.namedBy(heading).filter(Field::marksHeader).isPresent();
   }
 
   Optional<Character> delimiter() {
