@@ -106,7 +106,8 @@ final class Flights {
     window.take(flight.work());
     diskBytes += flight.diskBytes();
     LogMessage message =
-        new LogMessage(kind, ++sentTag, terms, state.fingerprintOf(call.valid()), call.request());
+        new LogMessage(
+            kind, ++sentTag, terms, state.fingerprintOf(call.valid()), state.toLog(call.request()));
     Novelty novelty = call.takeNovelty();
     group.multicast(
         message.encode(

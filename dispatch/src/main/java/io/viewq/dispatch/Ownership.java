@@ -3,8 +3,10 @@ package io.viewq.dispatch;
 import io.viewq.dispatch.sessions.SessionTable;
 import io.viewq.dispatch.tasks.Instruction;
 import io.viewq.dispatch.tasks.Instruction.Hold;
+import io.viewq.dispatch.tasks.LogVersion;
 import io.viewq.dispatch.tasks.TaskBoard;
 import io.viewq.protocol.wire.QueueSet;
+import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.Write;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +42,31 @@ public final class Ownership {
   }
 
   /** Is asked as the write is applied, since the task may move to another queue until then. */
-  static boolean usesForeignQueue(String zone, Instruction instruction, TaskBoard board) {
-    if (!(instruction instanceof Instruction.Other(Write write) && write.hasOnlyFrom())) {
+  static boolean usesForeignQueue(Ordered.Operation operation, TaskBoard board) {
+    return operation.instruction() instanceof Instruction.Other(Write write)
+        && usesForeignQueue(operation.zone(), write, operation.version(), board);
+  }
+
+  /**
+   * Returns the request to log. Under {@link LogVersion#V6}, replicas overlook a move that a
+   * running update owes the task. So a sender that sees one takes all the request's queues away,
+   * and every release then refuses it.
+   */
+  static Request toLog(Request request, LogVersion version, TaskBoard board) {
+    Write write = request.getWrite();
+    if (version.isAtLeast(LogVersion.V7)
+        || usesForeignQueue(request.getZone(), write, version, board)
+        || !usesForeignQueue(request.getZone(), write, LogVersion.V7, board)) {
+      return request;
+    }
+    return request.toBuilder()
+        .setWrite(write.toBuilder().setOnlyFrom(QueueSet.getDefaultInstance()))
+        .build();
+  }
+
+  private static boolean usesForeignQueue(
+      String zone, Write write, LogVersion version, TaskBoard board) {
+    if (!write.hasOnlyFrom()) {
       return false;
     }
     if (write.getUpdate().hasWhere()) {
@@ -49,7 +74,10 @@ public final class Ownership {
       return !where.hasQueue() || !covers(write.getOnlyFrom(), where.getQueue());
     }
     String task = write.hasUpdate() ? write.getUpdate().getTask() : write.getClaimTask().getTask();
-    String queue = board.queueOf(zone, task);
+    String queue =
+        version.isAtLeast(LogVersion.V7)
+            ? board.comingQueueOf(zone, task)
+            : board.queueOf(zone, task);
     return queue != null && !covers(write.getOnlyFrom(), queue);
   }
 

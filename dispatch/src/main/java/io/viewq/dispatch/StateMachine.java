@@ -418,6 +418,11 @@ final class StateMachine {
     board.lookFor(zone, task, checkpoint.timeMillis());
   }
 
+  /** See {@link Ownership#toLog}. */
+  Request toLog(Request request) {
+    return Ownership.toLog(request, level.logVersion(), board);
+  }
+
   /** See {@link TaskBoard#checkNovelty}. It knows nothing of any request but an enqueue. */
   Novelty checkNovelty(Request request) {
     Write write = request.getWrite();
@@ -587,7 +592,7 @@ final class StateMachine {
         return () -> Refusals.FOREIGN_CLAIM;
       }
     }
-    if (Ownership.usesForeignQueue(operation.zone(), operation.instruction(), board)) {
+    if (Ownership.usesForeignQueue(operation, board)) {
       return () -> Refusals.FOREIGN_QUEUE;
     }
     boolean isInOrder = isInOrder(session, operation.after(), operation.afterApplied());
