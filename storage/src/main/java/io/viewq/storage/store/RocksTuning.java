@@ -182,7 +182,6 @@ final class RocksTuning implements AutoCloseable {
   }
 
   ColumnFamilyOptions table(Table table) {
-    CompressionType blobs = StoreFormat.blobCompression(table);
     return switch (table) {
       case ROWS ->
           filtered(blocks(4)).setLevel0FileNumCompactionTrigger(ROW_FLUSHES_PER_COMPACTION);
@@ -195,12 +194,15 @@ final class RocksTuning implements AutoCloseable {
       // Blobs are written once. They expire in the order of their writing, so whole files die
       // together, and compaction only ever moves the keys.
       case RESULTS ->
-          withBlobs(family(blocks(4)), blobs)
+          withBlobs(family(blocks(4)), CompressionType.LZ4_COMPRESSION)
               .setMinBlobSize(MIN_RESULT_BLOB_BYTES)
               .setLevel0FileNumCompactionTrigger(2);
-      case RUNS, ARCHIVE, HASHES -> withLastingBlobs(blobs);
+      // Ids are hexadecimal or decimal, and only entropy coding shrinks those.
+      case RUNS, ARCHIVE -> withLastingBlobs(CompressionType.ZSTD_COMPRESSION);
       // These come in bursts, which would be over before a BlobStart had noticed them.
-      case PAYLOADS -> withLastingBlobs(blobs).setBlobFileStartingLevel(0);
+      case PAYLOADS ->
+          withLastingBlobs(CompressionType.LZ4_COMPRESSION).setBlobFileStartingLevel(0);
+      case HASHES -> withLastingBlobs(CompressionType.NO_COMPRESSION);
     };
   }
 

@@ -10,9 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -104,13 +102,11 @@ final class StoreCheck {
           rocks.getLiveFiles(/* flushMemtable= */ false).files.stream()
               .map(name -> Path.of(directory.toString(), name))
               .toList();
-      Map<Integer, Table> tables = byFamilyId(families);
+
       for (Path file : files) {
-        boolean isBlob = file.toString().endsWith(".blob");
-        if ((isBlob || isTable(file)) && Files.notExists(file)) {
+        boolean holdsRows = isTable(file) || file.toString().endsWith(".blob");
+        if (holdsRows && Files.notExists(file)) {
           throw new DamageException("the store's file " + file.getFileName() + " is missing");
-        } else if (isBlob) {
-          StoreFormat.checkBlobHeader(file, tables);
         }
       }
       if (Files.exists(directory.resolve(SUSPECT_MARK))) {
@@ -127,15 +123,6 @@ final class StoreCheck {
 
   private static boolean isTable(Path file) {
     return file.toString().endsWith(".sst");
-  }
-
-  private static Map<Integer, Table> byFamilyId(List<ColumnFamilyHandle> families)
-      throws RocksDBException {
-    Map<Integer, Table> tables = new HashMap<>();
-    for (ColumnFamilyHandle family : families.subList(1, families.size())) {
-      tables.put(family.getID(), Table.valueOf(new String(family.getName(), UTF_8)));
-    }
-    return tables;
   }
 
   /**

@@ -1,7 +1,5 @@
 package io.viewq.storage.store;
 
-import io.viewq.dispatch.store.Table;
-import io.viewq.storage.disk.DamageException;
 import io.viewq.storage.identity.RefusedException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -10,9 +8,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Map;
 import org.rocksdb.ChecksumType;
-import org.rocksdb.CompressionType;
 
 /**
  * The format of the store's files. It is named here so that a newer RocksDB does not change it by
@@ -31,35 +27,7 @@ final class StoreFormat {
    */
   private static final int LAST_PLAUSIBLE_VERSION = 14;
 
-  // Places in a blob file's header.
-  private static final int BLOB_FAMILY_AT = 8;
-  private static final int BLOB_COMPRESSION_AT = 13;
-
   private StoreFormat() {}
-
-  static CompressionType blobCompression(Table table) {
-    return switch (table) {
-      // Ids are hexadecimal or decimal, and only entropy coding shrinks those.
-      case RUNS, ARCHIVE -> CompressionType.ZSTD_COMPRESSION;
-      case RESULTS, PAYLOADS -> CompressionType.LZ4_COMPRESSION;
-      case HASHES, ROWS, INDEXES, FINISHED -> CompressionType.NO_COMPRESSION;
-    };
-  }
-
-  /**
-   * No checksum covers a blob file's header. If that denied the compression, RocksDB would return
-   * the compressed bytes as the row.
-   */
-  static void checkBlobHeader(Path blob, Map<Integer, Table> byFamilyId) throws IOException {
-    ByteBuffer header = ByteBuffer.allocate(BLOB_COMPRESSION_AT + 1).order(ByteOrder.LITTLE_ENDIAN);
-    try (FileChannel file = FileChannel.open(blob)) {
-      file.read(header, 0);
-    }
-    Table table = byFamilyId.get(header.getInt(BLOB_FAMILY_AT));
-    if (table == null || header.get(BLOB_COMPRESSION_AT) != blobCompression(table).getValue()) {
-      throw new DamageException("the store's file " + blob.getFileName() + " has a damaged header");
-    }
-  }
 
   /**
    * Looks at the version of every table file.
