@@ -458,6 +458,7 @@ public final class TaskBoard {
     tables.finished().writeBack(changes);
     tables.events().log().writeBack(changes);
     tables.bulk().writeBack(changes);
+    tables.live().finishingSpace().writeBack(changes);
     tables.ledger().writeBack(changes);
     undo.commit(changes);
   }

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.dispatch.store.Cursor;
 import io.viewq.dispatch.store.Table;
+import io.viewq.group.Checkpoint;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Where;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -45,6 +47,36 @@ class FinishingSpaceTest {
     assertThat(board.board.taskCount()).isZero();
     assertThat(board.store.finishingBytes).isZero();
     assertThat(archivedBytes() - bytesBefore).isBetween(keptBytes / 3, keptBytes);
+  }
+
+  @Test
+  void theSumOutlastsARestart() {
+    board.enqueue("q", named(0, 200));
+    long bytesOfOne = board.store.finishingBytes;
+    board.enqueue("other", named(1, 200));
+
+    board.restart();
+    assertThat(board.store.finishingBytes).isEqualTo(2 * bytesOfOne);
+    drain("other");
+    assertThat(board.store.finishingBytes).isEqualTo(bytesOfOne);
+  }
+
+  @Test
+  void aSumThatAnEarlierReleaseHasOutdatedIsNotBelieved() {
+    board.enqueue("q", named(0, 200), named(1, 200));
+    board.writeBack();
+    byte[] outdated = board.store.get(Table.ROWS, Keys.FINISHING_SPACE.bytes());
+    drain("q");
+    board.enqueue("q", named(2, 20), named(3, 20));
+    long trueBytes = board.store.finishingBytes;
+    board.writeBack();
+    board.store.write(
+        Checkpoint.ORIGIN, it -> it.put(Table.ROWS, Keys.FINISHING_SPACE.bytes(), outdated));
+
+    board.open();
+    assertThat(board.store.finishingBytes).isBetween(trueBytes, trueBytes * 5 / 4);
+    drain("q");
+    assertThat(board.store.finishingBytes).isZero();
   }
 
   private static NewTask.Builder named(int number, int bytes) {
