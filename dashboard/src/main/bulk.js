@@ -3,13 +3,22 @@
 import { guarded } from "./aim.js";
 import { ApiError, messageOf } from "./api.js";
 import { announce, confirm } from "./confirm.js";
-import { byId, el, note } from "./dom.js";
+import { byId, el } from "./dom.js";
 import { counted, number } from "./format.js";
+import { planTakeBack } from "./take-back.js";
 import { nameOf, readCounts } from "./task-set.js";
 import { WriteOnce } from "./write-once.js";
 
 /** @typedef {import("./task-set.js").TaskSet} TaskSet */
+/** @typedef {import("./write-once.js").Outcome} Outcome */
 /** @typedef {{cancelled: number, cancel_requested: number, released: number}} Result */
+
+/**
+ * @typedef {object} Plan what a dialog offers to do
+ * @property {number} size
+ * @property {import("./dom.js").Child[]} consequences
+ * @property {(reason: string) => Promise<Outcome>} write never rejects
+ */
 
 /**
  * @typedef {object} Action
@@ -17,13 +26,18 @@ import { WriteOnce } from "./write-once.js";
  * @property {string} verb
  * @property {string} title
  * @property {string} permission
- * @property {"dead" | "overdue"} [state] that of a release
+ * @property {boolean} takesReason
  * @property {(counts: Counts) => number} size
- * @property {(counts: Counts) => import("./dom.js").Child[]} consequences
- * @property {(result: Result) => string} outcome
+ * @property {(set: TaskSet, counts: Counts) => Plan | Promise<Plan>} plan
  */
 
 const RETRY_MS = 500;
+
+/** @type {Outcome} */
+const MORE_HAVE_COME = {
+  kind: "changed",
+  text: "Nothing was changed, because more such tasks have come since these were counted.",
+};
 
 const unheld = (/** @type {Counts} */ it) => it.ready + it.delayed + (it.blocked ?? 0) + it.dead;
 const held = (/** @type {Counts} */ it) => it.claimed + it.overdue;
@@ -35,62 +49,27 @@ const ACTIONS = [
     verb: "Recall",
     title: "Recall",
     permission: "produce",
+    takesReason: false,
     size: (counts) => unheld(counts) + held(counts),
-    consequences: (counts) => [
-      el(
-        "p",
-        {},
-        el("b", {}, `${counted(unheld(counts), "task")} will be cancelled.`),
-        " That cannot be undone.",
-      ),
-      held(counts) > 0 &&
-        el(
-          "p",
-          {},
-          `Devices hold ${counted(held(counts), "more task")}. They are asked to stop, and may still finish.`,
-        ),
-    ],
-    outcome: ({ cancelled, cancel_requested }) =>
-      `${counted(cancelled, "task")} cancelled, and ${number(cancel_requested)} held and asked to stop.`,
+    plan: planRecall,
   },
   {
     label: "Redrive the dead",
     verb: "Redrive",
     title: "Redrive the dead tasks of",
     permission: "supervise",
-    state: "dead",
+    takesReason: true,
     size: ({ dead }) => dead,
-    consequences: ({ dead }) => [
-      el(
-        "p",
-        {},
-        el("b", {}, `${counted(dead, "dead task")} will become ready again,`),
-        " with attempts reset.",
-      ),
-    ],
-    outcome: ({ released }) => `${counted(released, "dead task")} made ready.`,
+    plan: planRedrive,
   },
   {
     label: "Take back the overdue",
     verb: "Release",
     title: "Release the overdue tasks of",
     permission: "supervise",
-    state: "overdue",
+    takesReason: true,
     size: ({ overdue }) => overdue,
-    consequences: ({ overdue }) => [
-      el(
-        "p",
-        {},
-        el("b", {}, `Devices may still be carrying out ${counted(overdue, "overdue task")}.`),
-        " Make sure that they have all stopped.",
-      ),
-      el(
-        "p",
-        {},
-        "Each task becomes ready for another device, or cancelled if that was requested. Its lock becomes free at once.",
-      ),
-    ],
-    outcome: ({ released }) => `${counted(released, "overdue task")} released.`,
+    plan: planTakeBack,
   },
 ];
 
@@ -106,73 +85,128 @@ export function bulkButtons(bearer, set, counts) {
   );
 }
 
-/** @param {Action} action @param {TaskSet} set @param {import("./write-once.js").Outcome} [failure] */
+/** @param {Action} action @param {TaskSet} set @param {Outcome} [failure] */
 async function ask(action, set, failure, reason = "") {
   const dialog = /** @type {HTMLDialogElement} */ (byId("dialog"));
   const shown = dialog.firstChild;
   /** @type {Counts} */
   let counts;
+  /** @type {Plan} */
+  let plan;
   try {
     counts = await readCounts(set);
+    plan = await action.plan(set, counts);
   } catch (error) {
-    announce(nameOf(set), { kind: "refused", text: `${messageOf(error)} Nothing was changed.` });
+    announce(nameOf(set), unread(error));
     return;
   }
   if (dialog.firstChild !== shown) {
     return; // The user has opened another meanwhile.
   }
+  let hasBegun = false;
+  const countAgain = () =>
+    readCounts(set).then((now) => action.size(now) > action.size(counts) && MORE_HAVE_COME, unread);
   confirm({
     verb: action.title,
     subject: () => nameOf(set),
-    consequences: [
-      ...action.consequences(counts),
-      note("quiet", "It covers those that there are when you confirm."),
-    ],
-    button: `${action.verb} ${counted(action.size(counts), "task")}`,
+    consequences: plan.consequences,
+    button: `${action.verb} ${counted(plan.size, "task")}`,
     progress: "Under way",
-    write: writer(action, set, action.size(counts)),
-    reason: action.state && reason,
+    write: async (typed) => {
+      const obstacle = !hasBegun && (await countAgain());
+      hasBegun = !obstacle;
+      return obstacle || plan.write(typed);
+    },
+    reason: action.takesReason ? reason : undefined,
     failure,
     askAgain: (refusal, typed) => ask(action, set, refusal, typed),
   });
 }
 
-/**
- * @param {Action} action @param {TaskSet} set @param {number} confirmed how many the user was told of
- * @returns {(reason: string) => Promise<import("./write-once.js").Outcome>}
- */
-function writer({ state, size, outcome }, set, confirmed) {
-  const write = new WriteOnce(set.zone, state ? "release" : "cancel");
+/** @param {unknown} error @returns {Outcome} */
+function unread(error) {
+  const mayRetry = error instanceof ApiError && error.isPassing;
+  return { kind: "refused", text: `${messageOf(error)} Nothing was changed.`, mayRetry };
+}
+
+/** @param {TaskSet} set @param {Counts} counts @returns {Plan} */
+function planRecall(set, counts) {
+  const write = new WriteOnce(set.zone, "cancel");
   const where = { [set.kind]: set.name };
-  // A task that has fallen overdue since is held by a device that nobody has checked on.
-  let mustCount = state === "overdue";
-  return async (reason) => {
-    for (;;) {
-      try {
-        if (mustCount && size(await readCounts(set)) > confirmed) {
-          return {
-            kind: "changed",
-            text: "Nothing was changed, because more have become overdue.",
-          };
-        }
-        mustCount = false;
+  return {
+    size: unheld(counts) + held(counts),
+    consequences: [
+      el(
+        "p",
+        {},
+        el("b", {}, `${counted(unheld(counts), "task")} will be cancelled.`),
+        " That cannot be undone.",
+      ),
+      held(counts) > 0 &&
+        el(
+          "p",
+          {},
+          `Devices hold ${counted(held(counts), "more task")}. They are asked to stop, and may still finish.`,
+        ),
+      el(
+        "p",
+        {},
+        el("b", {}, "Any task that waits for one of these will be cancelled too,"),
+        " whatever its wave and its queue. Those are not counted here.",
+      ),
+    ],
+    write: () =>
+      finish(write, async () => {
         /** @type {Result} */
-        const result = await write.send(
-          state ? { where, state, reason: reason || null } : { where },
-          state ? "released" : "cancelled",
-        );
-        return { kind: "done", text: outcome(result) };
-      } catch (error) {
-        // A large one outlasts its request, and goes on.
-        if (!(error instanceof ApiError && error.code === "outcome_unknown")) {
-          return write.failed(
-            error,
-            "It may have begun, and then goes on by itself.",
-            "Nothing was changed.",
-          );
-        }
-        await new Promise((rested) => setTimeout(rested, RETRY_MS));
-      }
-    }
+        const result = await write.send({ where }, "cancelled");
+        return `${counted(result.cancelled, "task")} cancelled, and ${number(result.cancel_requested)} held and asked to stop. Any that waited for those are cancelled too.`;
+      }),
   };
+}
+
+/** @param {TaskSet} set @param {Counts} counts @returns {Plan} */
+function planRedrive(set, counts) {
+  const write = new WriteOnce(set.zone, "release");
+  const where = { [set.kind]: set.name };
+  return {
+    size: counts.dead,
+    consequences: [
+      el(
+        "p",
+        {},
+        el("b", {}, `${counted(counts.dead, "dead task")} will become ready again,`),
+        " with attempts reset.",
+      ),
+    ],
+    write: (reason) =>
+      finish(write, async () => {
+        const body = { where, state: "dead", reason: reason || null };
+        /** @type {Result} */
+        const result = await write.send(body, "released");
+        return `${counted(result.released, "dead task")} made ready.`;
+      }),
+  };
+}
+
+/**
+ * Repeats a write until it has ended. A large one outlasts its request, and goes on.
+ * @param {WriteOnce} write @param {() => Promise<string>} send gives the result in words
+ * @returns {Promise<Outcome>}
+ */
+async function finish(write, send) {
+  for (;;) {
+    try {
+      return { kind: "done", text: await send() };
+    } catch (error) {
+      const code = error instanceof ApiError ? error.code : "";
+      if (code !== "outcome_unknown") {
+        return write.failed(
+          error,
+          "It may have begun, and then goes on by itself.",
+          "Nothing was changed.",
+        );
+      }
+      await new Promise((rested) => setTimeout(rested, RETRY_MS));
+    }
+  }
 }

@@ -60,7 +60,7 @@ export function confirm(question) {
       announce(subject(), outcome);
     } else if (outcome.kind === "changed" && askAgain) {
       askAgain(outcome, reason.value);
-    } else if (outcome.kind === "done") {
+    } else if (outcome.kind === "done" || outcome.kind === "partial") {
       dismiss();
       announce(subject(), outcome);
     } else {

@@ -70,7 +70,7 @@ function consequences({ zone, queue, state, holder, lock, attempt, cancel_reques
           "p",
           {},
           el("b", {}, "The task will be cancelled,"),
-          " because that was requested. No device will be given it again.",
+          " because that was requested. No device will be given it again, nor any task that waits for it.",
         )
       : el("p", {}, "The task becomes ready for another device.", pause),
     lock !== undefined && el("p", {}, "Its lock ", userText(lock), " becomes free at once."),

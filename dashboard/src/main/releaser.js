@@ -27,7 +27,10 @@ export function releaser(task) {
         };
       }
       return code === "task_unavailable" || code === "task_not_found"
-        ? { kind: "refused", text: "The task has changed since it was shown. It was not released." }
+        ? {
+            kind: "outdated",
+            text: "The task has changed since it was shown. It was not released.",
+          }
         : write.failed(error, "It may have been released.", "It was not released.");
     }
   };

@@ -4,8 +4,8 @@ import { ApiError, messageOf, post, zonePath } from "./api.js";
 
 /**
  * @typedef {object} Outcome
- * @property {"done" | "refused" | "unsure" | "changed"} kind the last means that it was refused,
- *   and that the user must be asked again
+ * @property {"done" | "partial" | "refused" | "unsure" | "outdated" | "changed"} kind the last two
+ *   mean that things are no longer as they were shown. After the last, the user is asked again
  * @property {string} text
  * @property {boolean} [mayRetry]
  */

@@ -151,6 +151,73 @@ test("tasks that fall overdue while the dialog is open are asked about", async (
   await sees(page, "#notices", "2 overdue tasks released");
 });
 
+/** Completes an overdue task as its holder. @param {string} zone @param {string} worker */
+function finish(zone, worker) {
+  const [{ id, token }] = cluster.run("worker", zone, worker).held;
+  cluster.run("complete", zone, id, String(token), "--worker", worker);
+}
+
+/** Makes a change after the page's last look, and before its write.
+ * @param {Page} page @param {() => void} change */
+function justBeforeWrite(page, change) {
+  const intervene = (/** @type {import("playwright-core").Route} */ route) => {
+    change();
+    return route.abort();
+  };
+  return page.route(/\/(release|cancel)$/, intervene, { times: 1 });
+}
+
+test("a task that takes the place of the overdue one is not released unseen", async (t) => {
+  cluster.strand("swap", "a", "robot-a", "pallet-a");
+  const page = await open(t, "#zone=swap&queue=pick");
+  await tap(page, "Take back the overdue");
+  await justBeforeWrite(page, () => {
+    finish("swap", "robot-a");
+    cluster.strand("swap", "b", "robot-b", "pallet-b");
+  });
+  await press(page, "Release 1 task");
+  await press(page, "Try again");
+
+  await sees(page, "#notices", "released");
+  assert.equal(cluster.run("task", "swap", "b").holder, "robot-b");
+  await sees(page, "#notices", "0 overdue tasks released. 1 had changed");
+});
+
+test("a wave's overdue tasks are named, and only those are released", async (t) => {
+  for (const [zone, id, tag] of /** @type {const} */ ([
+    ["named", "a", "w"],
+    ["named", "b", "other"],
+    ["named-2", "c", "w"],
+  ])) {
+    enqueue(zone, 1, "--id", id, "--tag", tag);
+    cluster.run("claim", zone, "--task", id, "--worker", `robot-${id}`, "--lease", "1ms");
+  }
+  const page = await open(t, "#zone=named&tag=w", DEVICES.phone);
+  await page.route("**/release", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await tap(page, "Take back the overdue");
+  await sees(page, "dialog ul", /^robot-a holds a$/);
+  await photograph(page, "take-back");
+  await press(page, "Release 1 task");
+  await press(page, "Try again");
+
+  await sees(page, "#notices", "1 overdue task released.");
+  assert.equal(cluster.run("queues", "named", "pick").overdue, 1);
+  assert.equal(cluster.run("queues", "named-2", "pick").overdue, 1);
+});
+
+test("a recall says that it cancels the tasks that wait for its own", async (t) => {
+  enqueue("chain", 1, "--id", "m", "--tag", "M");
+  enqueue("chain", 3, "--after", "m", "--tag", "N");
+  const page = await open(t, "#zone=chain&tag=M");
+
+  await tap(page, "Recall all");
+  await sees(page, "dialog", "waits for one of these will be cancelled too");
+  await press(page, "Recall 1 task");
+
+  await sees(page, "#notices", "Any that waited for those are cancelled too");
+  assert.equal(cluster.run("tag", "chain", "N").cancelled, 3);
+});
+
 test("a search has a link, and says what a blocked task waits for", async (t) => {
   enqueue("steps", 1, "--id", "pack 9/#&");
   const page = await open(t);
@@ -198,6 +265,27 @@ test("a wait's trend and a task's time overdue do not go by the browser's date",
 
   await sees(page, "#stranded tr", /order-t.*\d (s|min) since/);
   await sees(page, "#queues tr", /trendpick.*rising/);
+});
+
+test("a queue that grows as its oldest task is taken is rising", async (t) => {
+  enqueue("grows", 1);
+  let reading = { ready: 1, oldest_ready_ms: 600_000 };
+  const page = await open(t, "", DEVICES.tablet, (tab) =>
+    tab.route("**/v1/queues?*", async (route) => {
+      const answer = await (await route.fetch()).json();
+      for (const queue of answer.queues) {
+        Object.assign(queue, reading);
+      }
+      await route.fulfill({ json: answer });
+    }),
+  );
+  await sees(page, "#queues tr", "growspick");
+
+  reading = { ready: 500, oldest_ready_ms: 1_000 };
+
+  await sees(page, "#queues tr", /growspick 500.*(rising|falling)/);
+  assert.match(await page.locator("#queues tr", { hasText: "growspick" }).innerText(), /rising/);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
 test("a task that crashes its device is listed though its lease runs", async (t) => {
