@@ -311,11 +311,16 @@ class BackgroundWriteTest {
     return restore;
   }
 
-  /** A crash leaves the files of one moment, so no flush or compaction may run during the copy. */
+  /**
+   * A crash leaves the files of one moment, so no flush or compaction may run during the copy. The
+   * store replaces its options file after a flush, which that does not stop. Opening reads none, so
+   * they are left out.
+   */
   private void copyCrashImage(Database database, Path image) throws Exception {
     database.rocks().pauseBackgroundWork();
     try (Stream<Path> files = Files.list(root)) {
-      for (Path file : files.toList()) {
+      for (Path file :
+          files.filter(it -> !it.getFileName().toString().startsWith("OPTIONS-")).toList()) {
         Files.copy(file, image.resolve(file.getFileName()));
       }
     } finally {
