@@ -2,6 +2,7 @@ package io.viewq.protocol;
 
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.OpenSession;
+import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.Sought;
@@ -81,6 +82,12 @@ public final class Requests {
     return request.hasWrite()
         ? request.getWrite().getWaitMs()
         : request.getReadEvents().getWaitMs();
+  }
+
+  /** Whether it is a read of events of which each copy may begin at another place. */
+  public static boolean lacksCursor(Request request) {
+    ReadEvents read = request.getReadEvents();
+    return request.hasReadEvents() && (!read.hasAfter() || read.getAfter().equals("now"));
   }
 
   /** Returns a claim or a read of events with another wait. */

@@ -139,7 +139,22 @@ public final class ZoneTable {
   }
 
   public int groupOf(String zone) {
-    int group = groupBeforeSplits(zone);
+    return afterSplits(zone, groupBeforeSplits(zone));
+  }
+
+  /**
+   * Returns the group that would have the zone if it belonged to that site, if there is such a
+   * site. The empty name stands for the shared groups.
+   */
+  public OptionalInt groupWithin(String site, String zone) {
+    Range range = site.isEmpty() ? shared : sites.get(site);
+    return range == null
+        ? OptionalInt.empty()
+        : OptionalInt.of(afterSplits(zone, range.groupOf(zone)));
+  }
+
+  private int afterSplits(String zone, int first) {
+    int group = first;
     for (Child child = childWith(zone, group);
         child != null && child.isFounded;
         child = childWith(zone, group)) {

@@ -4,6 +4,7 @@ import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.holders.HolderWaits;
 import io.viewq.dispatch.levels.Program;
 import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.group.Snapshot;
 import io.viewq.group.Status;
@@ -19,6 +20,11 @@ import io.viewq.server.api.RecoveryResult;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.directory.Directory;
 import io.viewq.server.feed.ClusterFeed;
+import io.viewq.server.feed.FormerOwnerCheck;
+import io.viewq.server.feed.WaitingRead;
+import io.viewq.server.gather.MapCheck;
+import io.viewq.server.gather.NewestNodeMap;
+import io.viewq.server.gather.NodeMap;
 import io.viewq.server.host.CurrentSnapshot;
 import io.viewq.server.host.Host;
 import io.viewq.server.host.HostedGroup;
@@ -34,6 +40,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +53,8 @@ final class NodeBackend implements Backend {
   private final Rerouter rerouter;
   private final Budget searches;
   private final GatheringRoom gatherings;
+  private final NodeMap nodeMap;
+  private final Scheduler relayLoop;
   private final ClusterFeed feed;
   private final @Nullable TokenVerifier tokens;
 
@@ -67,16 +77,11 @@ final class NodeBackend implements Backend {
     this.node = node;
     this.searches = new Budget(node.tuning().memory().searchBytes());
     this.gatherings = new GatheringRoom(node.tuning().memory());
+    this.nodeMap = new NewestNodeMap(config.cluster().name(), directory, router::zones);
+    this.relayLoop = relayLoop;
     this.feed =
         new ClusterFeed(
-            prefix -> router.zones().groupsWithPrefix(prefix),
-            prefix -> router.zones().presentGroupsWithPrefix(prefix),
-            group -> router.zones().childrenOf(group),
-            router::submit,
-            searches,
-            new SystemClock(),
-            relayLoop,
-            relayLoop::after);
+            nodeMap, router::submit, searches, new SystemClock(), relayLoop, relayLoop::after);
     relayLoop.every(ClusterFeed.TICK_MILLIS, feed::tick);
     this.tokens = tokens;
     this.relaying = relaying;
@@ -99,14 +104,39 @@ final class NodeBackend implements Backend {
       List<Integer> groups =
           router.zones().groupsWithPrefix(request.getReadEvents().getZonePrefix());
       int relayed = (int) groups.stream().filter(group -> !router.servesHere(group)).count();
-      gatherings.admit(request, groups.size(), relayed, caller, it -> feed.read(request, it));
+      gatherings.admit(
+          request, groups.size(), relayed, caller, it -> readEvents(request, it, feed::read));
+    } else if (request.hasReadEvents()) {
+      readEvents(request, caller, this::readZonesEvents);
     } else {
       rerouter.submit(valid, caller);
     }
   }
 
   private void search(Request request, Caller caller) {
-    new Sweep(request, caller, router::zones, router::submit, searches, new SystemClock()).begin();
+    Clock clock = new SystemClock();
+    Executor soon = task -> relayLoop.after(Sweep.POLL_MILLIS, task);
+    new Sweep(
+            request,
+            caller,
+            router::zones,
+            new MapCheck(nodeMap, clock),
+            router::submit,
+            searches,
+            clock,
+            soon)
+        .begin();
+  }
+
+  private void readZonesEvents(Request request, Caller caller) {
+    rerouter.submit(
+        new ValidRequest(request, 0),
+        new FormerOwnerCheck(request, caller, router::zones, router::submit));
+  }
+
+  private void readEvents(Request request, Caller caller, BiConsumer<Request, Caller> source) {
+    new WaitingRead(request, caller, source, node.config().cluster().keepEvents(), node.clock())
+        .begin();
   }
 
   @Override

@@ -12,9 +12,13 @@ import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Search;
+import io.viewq.server.gather.MapCheck;
 import io.viewq.server.loop.Budget;
 import io.viewq.server.relay.Refusals;
+import java.util.LinkedHashSet;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +33,9 @@ final class Sweep implements Caller {
    */
   static final long PAGE_MILLIS = 250;
 
+  /** How often a page that waits for the directory looks again. */
+  static final long POLL_MILLIS = 10;
+
   /** What the objects of one queue or task take of the heap, beside their text. */
   private static final int ENTRY_BYTES = 512;
 
@@ -36,6 +43,8 @@ final class Sweep implements Caller {
   private final Caller caller;
   private final Supplier<ZoneTable> zones;
   private final BiConsumer<ValidRequest, Caller> router;
+  private final MapCheck mapCheck;
+  private final Executor soon;
   private final Budget memory;
   private final Clock clock;
   private final long endMillis;
@@ -51,19 +60,24 @@ final class Sweep implements Caller {
    * Prepares a page.
    *
    * @param memory is for all pages that wait for another group. Without room, one ends early
+   * @param soon runs a task after {@link #POLL_MILLIS}
    */
   Sweep(
       Request request,
       Caller caller,
       Supplier<ZoneTable> zones,
+      MapCheck mapCheck,
       BiConsumer<ValidRequest, Caller> router,
       Budget memory,
-      Clock clock) {
+      Clock clock,
+      Executor soon) {
     Search search = request.getSearch();
     this.request = request;
     this.caller = caller;
     this.zones = zones;
     this.cursor = SweepCursor.first(zones.get(), search.getZonePrefix());
+    this.mapCheck = mapCheck;
+    this.soon = soon;
     this.router = router;
     this.memory = memory;
     this.clock = clock;
@@ -80,7 +94,7 @@ final class Sweep implements Caller {
         search.hasAfter()
             ? SweepCursor.parse(known, search.getZonePrefix(), search.getAfter())
             : cursor;
-    if (given == null && SweepCursor.isAhead(known, search.getAfter())) {
+    if (search.hasAfter() && SweepCursor.isAhead(known, search.getAfter())) {
       caller.reply(Refusals.NO_QUORUM);
     } else if (given == null) {
       caller.reply(
@@ -103,6 +117,7 @@ final class Sweep implements Caller {
     } else if (reply.hasFailure()) {
       end(reply);
     } else {
+      mapCheck.note(cursor.group(), reply);
       take(reply.getFound());
     }
   }
@@ -124,20 +139,23 @@ final class Sweep implements Caller {
             + (long) ENTRY_BYTES * (part.getQueuesCount() + part.getTasksCount());
     int known = zones.get().childrenOf(cursor.group()).size();
     if (part.getChildren() > known) {
-      // Some of its zones are in a group of which this node has yet to hear.
+      // The cursor now passes that child by, so a newer map would not help.
+
       page.addUnavailableGroups(cursor.group());
     }
     moveOn(Math.min(part.getChildren(), known), part.hasNext() ? part.getNext() : null);
   }
 
   private void moveOn(int children, @Nullable String next) {
-    if (!cursor.advance(zones.get(), children, next)) {
-      finish(page);
+    ZoneTable table = zones.get();
+    if (!cursor.advance(table, children, next)) {
+      finish(table);
     } else if (next != null
         || room() == 0
         || clock.monotonicMillis() >= endMillis
         || !holdFound()) {
-      finish(page.setNext(cursor.format(zones.get())));
+      page.setNext(cursor.format(table));
+      finish(table);
     } else {
       ask();
     }
@@ -158,8 +176,7 @@ final class Sweep implements Caller {
   private void ask() {
     ZoneTable table = zones.get();
     int children = table.childrenOf(cursor.group()).size();
-    if (children > 0
-        && !table.presentGroupsWithPrefix(page.getZonePrefix()).contains(cursor.group())) {
+    if (!table.presentGroupsWithPrefix(page.getZonePrefix()).contains(cursor.group())) {
       moveOn(children, null); // It has nothing left, and a site that is cut off could not reach it.
       return;
     }
@@ -169,8 +186,24 @@ final class Sweep implements Caller {
     router.accept(new ValidRequest(request.toBuilder().setSearch(part).build(), 0), this);
   }
 
-  private void finish(Found.Builder found) {
-    end(Reply.newBuilder().setFound(found).build());
+  /** Takes the table by which the cursor last moved. */
+  private void finish(ZoneTable used) {
+    if (mapCheck.isPending()
+        && clock.monotonicMillis() < endMillis + MapCheck.PATIENCE_MILLIS
+        && holdFound()) {
+      soon.execute(() -> finish(used));
+      return;
+    }
+    Set<Integer> unavailable = new LinkedHashSet<>(page.getUnavailableGroupsList());
+    unavailable.addAll(mapCheck.groupsInDoubt());
+    ZoneTable table = zones.get();
+    if (page.hasNext() || cursor.moveToNewSite(used, table)) {
+      page.setNext(cursor.format(table));
+    }
+    end(
+        Reply.newBuilder()
+            .setFound(page.clearUnavailableGroups().addAllUnavailableGroups(unavailable))
+            .build());
   }
 
   private void end(Reply reply) {

@@ -2,6 +2,7 @@ package io.viewq.server;
 
 import io.viewq.protocol.ZoneTable;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -24,6 +25,16 @@ final class SweepCursor {
       Pattern.compile("([0-9]{1,9})(?:_([0-9]{1,9}))?(?:[.](.+))?");
 
   private static final String SEPARATOR = "~";
+
+  /**
+   * In the text, the place in this group is the number of the last group to be searched. A node
+   * with an older map would end too soon. No group has this number, so release 0.3.0 passes it on
+   * unread.
+   */
+  private static final int LAST_GROUP = 60_000;
+
+  private static final Pattern NEWER_GROUP =
+      Pattern.compile("^[0-9]{1,9}(?=_[0-9])|(?<=" + SEPARATOR + LAST_GROUP + "[.])[0-9]{1,9}$");
 
   private final String zonePrefix;
   private int group;
@@ -60,14 +71,18 @@ final class SweepCursor {
       }
       cursor.begun.put(Integer.parseInt(place.group(1)), place.group(3));
     }
-    return zones.groupsWithPrefix(zonePrefix).contains(cursor.group) ? cursor : null;
+    cursor.begun.remove(LAST_GROUP);
+    // A site that has been added since may have taken the prefix from the group.
+    return zones.hasGroup(cursor.group) ? cursor : null;
   }
 
-  /** Whether the text is a cursor in a group that is newer than the table. */
+  /** Whether the text is a cursor that names a group which is newer than the table. */
   static boolean isAhead(ZoneTable zones, String text) {
-    Matcher place = PLACE.matcher(text.split(SEPARATOR, -1)[0]);
-    int named = place.matches() && place.group(2) != null ? Integer.parseInt(place.group(1)) : 0;
-    return named > zones.sharedGroups() && !zones.hasGroup(named);
+    return NEWER_GROUP
+        .matcher(text)
+        .results()
+        .map(found -> Integer.parseInt(found.group()))
+        .anyMatch(named -> named > zones.sharedGroups() && !zones.hasGroup(named));
   }
 
   /** A group that some node may not know always has its count, which a made-up number lacks. */
@@ -76,6 +91,10 @@ final class SweepCursor {
     text.append(children == 0 && group < zones.sharedGroups() ? "" : "_" + children)
         .append(within == null ? "" : "." + within);
     begun.forEach((child, place) -> text.append(SEPARATOR).append(child).append('.').append(place));
+    int last = zones.groupsWithPrefix(zonePrefix).getLast();
+    if (last > zones.sharedGroups()) {
+      text.append(SEPARATOR).append(LAST_GROUP).append('.').append(last);
+    }
     return text.toString();
   }
 
@@ -116,6 +135,16 @@ final class SweepCursor {
     return following.isPresent();
   }
 
+  /** After the last group of an older table, goes on to a site that it lacks, if there is one. */
+  boolean moveToNewSite(ZoneTable older, ZoneTable zones) {
+    Optional<Integer> first =
+        zones.groupsWithPrefix(zonePrefix).stream()
+            .filter(it -> !older.hasGroup(it) && zones.parentOf(it).isEmpty())
+            .findFirst();
+    group = first.orElse(group);
+    return first.isPresent();
+  }
+
   private OptionalInt following(ZoneTable zones, List<Integer> made, List<Integer> wanted) {
     int passed = group;
     List<Integer> unvisited = made;
@@ -125,9 +154,9 @@ final class SweepCursor {
       if (newest.isPresent()) {
         return newest;
       } else if (parent.isEmpty()) {
+        int root = passed;
         return wanted.stream()
-            .skip(wanted.indexOf(passed) + 1L)
-            .filter(it -> zones.parentOf(it).isEmpty())
+            .filter(it -> it > root && zones.parentOf(it).isEmpty())
             .mapToInt(it -> it)
             .findFirst();
       }

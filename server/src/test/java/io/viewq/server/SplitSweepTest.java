@@ -13,6 +13,8 @@ import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Search;
+import io.viewq.server.gather.MapCheck;
+import io.viewq.server.gather.TestMap;
 import io.viewq.server.loop.Budget;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,6 +72,18 @@ class SplitSweepTest {
   }
 
   @Test
+  void aSitesSearchSparesTheOtherHalfOfThatGroupToo() throws Exception {
+    children.add(new ZoneTable.Child(4, 0, new ZoneChoice(List.of("a-kept"), 0), "a", true));
+    children.add(new ZoneTable.Child(5, 0, new ZoneChoice(List.of(), 1), "", true));
+    ZoneTable table =
+        new ZoneTable(2, Map.of("a", new ZoneTable.Range(3, 1)), Map.of("a-kept", 0), children);
+
+    sweep(() -> table, Search.newBuilder().setZonePrefix("a-"));
+
+    assertThat(asked).containsExactly(4, 3);
+  }
+
+  @Test
   void aSitesSearchHasZonesThatMovedBeforeTheSiteWasAdded() throws Exception {
     children.add(new ZoneTable.Child(3, 0, new ZoneChoice(List.of("a-1"), 0), "", true));
     children.add(new ZoneTable.Child(4, 1, new ZoneChoice(List.of("a-2"), 0), "", true));
@@ -112,9 +126,11 @@ class SplitSweepTest {
             Request.newBuilder().setSearch(search).build(),
             caller,
             known,
+            new MapCheck(new TestMap(known), Clock.following(() -> 0)),
             this::answer,
             new Budget(1 << 20),
-            Clock.following(() -> 0))
+            Clock.following(() -> 0),
+            Runnable::run)
         .begin();
     return caller.await();
   }

@@ -17,11 +17,14 @@ import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.Sought;
 import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.server.gather.MapCheck;
+import io.viewq.server.gather.TestMap;
 import io.viewq.server.loop.Budget;
 import io.viewq.server.security.Grant;
 import io.viewq.server.security.Role;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class SweepTest {
@@ -126,13 +129,17 @@ class SweepTest {
   private Reply sweep(Search.Builder search) throws InterruptedException {
     RecordingCaller caller = new RecordingCaller();
     Request request = Request.newBuilder().setSearch(search).build();
+    Supplier<ZoneTable> table = () -> ZoneTable.of(TASKS_BY_GROUP.length);
+    Clock clock = Clock.following(() -> nowMillis);
     new Sweep(
             request,
             caller,
-            () -> ZoneTable.of(TASKS_BY_GROUP.length),
+            table,
+            new MapCheck(new TestMap(table), clock),
             this::answer,
             memory,
-            Clock.following(() -> nowMillis))
+            clock,
+            Runnable::run)
         .begin();
     assertThat(memory.used()).as("memory that is still held").isZero();
     return caller.await();

@@ -8,6 +8,7 @@ import io.viewq.group.Invariant;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.zip.CRC32;
@@ -43,7 +44,7 @@ public final class EventCursor {
    * new site, whose events have numbers of their own. Each such site has a longer name than the
    * last, so the length tells whose numbers a cursor has.
    */
-  static String format(Scope scope, int siteLength, Place place) {
+  public static String format(Scope scope, int siteLength, Place place) {
     return format(scope, new TreeMap<>(Map.of(ANY_GROUP + siteLength, place)));
   }
 
@@ -79,6 +80,14 @@ public final class EventCursor {
       return places.firstEntry().getValue();
     }
     return scope.isPrefix() ? null : given < siteLength ? Place.ORIGIN : Place.OF_LOST_GROUP;
+  }
+
+  /** Returns the length with which a zone's cursor was made, unless the text is no such cursor. */
+  public static OptionalInt siteLengthOf(Scope scope, String cursor) {
+    SortedMap<Integer, Place> places = parse(scope, cursor);
+    return places == null || places.size() != 1
+        ? OptionalInt.empty()
+        : OptionalInt.of(places.firstKey() - ANY_GROUP);
   }
 
   /** Returns null unless {@link #format} made the cursor, for that scope. */

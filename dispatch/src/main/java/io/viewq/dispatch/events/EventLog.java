@@ -55,6 +55,9 @@ public final class EventLog {
   private int siteLength;
   private long digestOfFullBlocks;
 
+  /** No event has been dropped after this time. */
+  private long lastDropMillis;
+
   // What the store has.
   private long writtenFirst;
   private long writtenEnd;
@@ -63,8 +66,10 @@ public final class EventLog {
    * Resumes from the store. All times that it is given are on one clock, which never goes back.
    *
    * @param tag begins all of its keys
+   * @param storedMillis when the store was last written
    */
-  public EventLog(RowCache cache, int tag, long keepMillis) {
+  public EventLog(RowCache cache, int tag, long keepMillis, long storedMillis) {
+    this.lastDropMillis = storedMillis;
     this.blocks = cache.rows(Table.ARCHIVE, new EncodedRows());
     this.tag = tag;
     this.headKey = Key.tagged(tag).build();
@@ -123,7 +128,12 @@ public final class EventLog {
   public void dropExpired(long nowMillis) {
     while (nextDropMillis() <= nowMillis) {
       spans.removeFirst();
+      lastDropMillis = nowMillis;
     }
+  }
+
+  long lastDropMillis() {
+    return lastDropMillis;
   }
 
   /** Returns the time of the oldest event that is kept, or {@link Long#MAX_VALUE}. */

@@ -41,18 +41,29 @@ public record EventReads(EventLog log, Change.LargeResults largeResults) {
    * sides of a split have the events before it. A zone's feed gets those from the zone's owner, and
    * that of a prefix from the parent.
    */
-  public Reply.Builder page(Scope scope, ReadEvents request, SplitHistory splits) {
+  public Reply.Builder page(Scope scope, ReadEvents request, SplitHistory splits, long nowMillis) {
     Place place = placeOf(scope, request);
     if (place == null) {
-      return Reply.newBuilder().setFailure(EventRefusals.BAD_CURSOR);
+      // A node asks a zone's former owner about the zone's own cursor in this way.
+      return scope.isPrefix()
+          ? page(new Scope(scope.name(), /* isPrefix= */ false), request, splits, nowMillis)
+          : Reply.newBuilder().setFailure(EventRefusals.BAD_CURSOR);
     }
     long unread =
         place.equals(Place.OLDEST) ? log.first() : log.stretches().firstUnread(place, log.end());
+    long firstOwn = scope.isPrefix() ? splits.lineage().firstOwnEvent() : 0;
+    boolean isUndone = unread < place.next();
+    if (place.isBegun() && (isUndone ? unread <= firstOwn : unread < firstOwn)) {
+      // The place may be in an earlier child with this number, which a restore has undone. The
+      // reader has then yet to pass this one's split in the parent.
+      return Reply.newBuilder()
+          .setFailure(
+              EventRefusals.LOST.toBuilder().setNext(EventCursor.format(scope, Place.ORIGIN)));
+    }
     // A reader that comes from the parent has seen tasks there that an empty child has lost.
     boolean isLost =
-        unread < place.next()
-            || (scope.isPrefix() && place.equals(Place.ORIGIN) && splits.hasLostInheritance());
-    unread = scope.isPrefix() ? Math.max(unread, splits.lineage().firstOwnEvent()) : unread;
+        isUndone || (scope.isPrefix() && place.equals(Place.ORIGIN) && splits.hasLostInheritance());
+    unread = Math.max(unread, firstOwn);
     if (isLost || unread < log.first()) {
       Failure.Builder failure =
           isLost ? EventRefusals.LOST.toBuilder() : EventRefusals.DROPPED.toBuilder();
@@ -60,6 +71,12 @@ public record EventReads(EventLog log, Change.LargeResults largeResults) {
           .setFailure(failure.setNext(cursorAt(scope, splits, Math.max(unread, log.first()))));
     }
     EventPage.Builder page = EventPage.newBuilder();
+    if (scope.isPrefix() && place.equals(Place.OLDEST)) {
+      page.setStart(cursorAt(scope, splits, unread));
+      if (log.first() > Math.max(firstOwn, EventLog.FIRST)) {
+        page.setDroppedAgoMs(nowMillis - log.lastDropMillis());
+      }
+    }
     long next =
         fill(
             page,
@@ -67,7 +84,7 @@ public record EventReads(EventLog log, Change.LargeResults largeResults) {
             splits,
             unread,
             request.hasLimit() ? request.getLimit() : Limits.DEFAULT_EVENTS_PER_PAGE);
-    page.setChildren(scope.isPrefix() ? splits.lineage().childrenBefore(next) : 0);
+    page.setChildren(scope.isPrefix() ? splits.childrenBefore(next) : 0);
     return Reply.newBuilder()
         .setEvents(page.setNext(cursorAt(scope, splits, next)).setMore(next < log.end()));
   }
@@ -107,7 +124,7 @@ public record EventReads(EventLog log, Change.LargeResults largeResults) {
   private String cursorAt(Scope scope, SplitHistory splits, long number) {
     Place place = log.stretches().placeBefore(number);
     boolean isAfterLoss = place.equals(Place.ORIGIN) && splits.hasLostInheritance();
-    return EventCursor.format(scope, siteLength(scope), isAfterLoss ? Place.AFTER_LOSS : place);
+    return EventCursor.format(scope, siteLength(scope), isAfterLoss ? Place.BEGUN_EMPTY : place);
   }
 
   /** The cursor of a prefix names its groups. */

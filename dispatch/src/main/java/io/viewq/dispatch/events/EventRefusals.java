@@ -11,13 +11,13 @@ public final class EventRefusals {
           "`after` is not a cursor of this feed. Pass `now`, or the whole `next` of an earlier page for"
               + " the same zone or `zone_prefix`.");
 
-  static final Failure DROPPED =
+  public static final Failure DROPPED =
       of(
           ErrorCode.EVENTS_EXPIRED,
           "Events after this cursor are older than `keep_events`, and have been dropped. Read the"
               + " tasks' present state, and go on from this error's `next`.");
 
-  static final Failure LOST =
+  public static final Failure LOST =
       of(
           ErrorCode.EVENTS_EXPIRED,
           "This cursor has passed events that a restore or a recovery has undone, or that another"

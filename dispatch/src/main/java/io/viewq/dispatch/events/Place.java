@@ -13,10 +13,16 @@ public record Place(long mark, long start, long next) {
   /** Before every event that the group has ever had. */
   public static final Place ORIGIN = new Place(0, EventLog.FIRST, EventLog.FIRST);
 
-  /** The same in a child that was started empty, for a reader that has been told of the loss. */
-  static final Place AFTER_LOSS = new Place(1, EventLog.FIRST, EventLog.FIRST);
+  /**
+   * The same, for a reader that has read the group. In a child it has passed the split, and has
+   * been told if the child was started empty.
+   */
+  public static final Place BEGUN_EMPTY = new Place(1, EventLog.FIRST, EventLog.FIRST);
 
-  /** Stands for the oldest event that is kept when the group is first read. */
+  /** The same, in a child that the reader has not read, but whose split it has passed. */
+  public static final Place PAST_SPLIT = new Place(2, EventLog.FIRST, EventLog.FIRST);
+
+  /** Stands for the oldest event that was kept when the reader began, until the group answers. */
   public static final Place OLDEST = new Place(0, 0, 0);
 
   /**
@@ -24,4 +30,9 @@ public record Place(long mark, long start, long next) {
    * history that a restore undid, or in a group that the reader's zones had left when it began.
    */
   public static final Place OF_LOST_GROUP = new Place(0, EventLog.FIRST, Long.MAX_VALUE);
+
+  /** If not, and the group is a child, the reader must first pass the split in the parent. */
+  public boolean isBegun() {
+    return !equals(ORIGIN) && !equals(OLDEST);
+  }
 }

@@ -52,13 +52,24 @@ final class Reads {
           reply.setWorker(worker(zone, request.getGetWorker().getWorker(), nowMillis));
       case GET_TAG -> reply.setTag(tag(zone, request.getGetTag().getTag()));
       case GET_LOCK -> reply.setLock(lock(request, nowMillis));
-      case SEARCH -> reply.setFound(new Searches(tables, request.getSearch(), nowMillis).page());
+      case SEARCH ->
+          reply
+              .setFound(new Searches(tables, request.getSearch(), nowMillis).page())
+              .setGivenAway(tables.ledger().splits.givenAway(request.getSearch().getZonePrefix()));
       case GET_HISTORY ->
           reply.setHistory(history(zone, request.getGetHistory().getTask(), nowMillis));
-      case READ_EVENTS ->
-          events.page(Scope.of(request), request.getReadEvents(), tables.ledger().splits);
+      case READ_EVENTS -> feed(request, nowMillis);
       default -> throw new Invariant.Violation(request.getKindCase() + " is not a read");
     };
+  }
+
+  private Reply.Builder feed(Request request, long nowMillis) {
+    Scope scope = Scope.of(request);
+    Ledger ledger = tables.ledger();
+    Reply.Builder reply =
+        events.page(
+            scope, request.getReadEvents(), ledger.splits, ledger.keepingClockAt(nowMillis));
+    return scope.isPrefix() ? reply.setGivenAway(ledger.splits.givenAway(scope.name())) : reply;
   }
 
   /** Too long a list is cut, not refused, or the worker could not open a session to work it off. */

@@ -34,7 +34,7 @@ final class Searches {
     this.page =
         Found.newBuilder()
             .setSought(search.getSought())
-            .setChildren(tables.ledger().splits.lineage().children().size());
+            .setChildren(tables.ledger().splits.children());
     this.room = search.hasLimit() ? search.getLimit() : Limits.DEFAULT_PAGE_SIZE;
     this.byName =
         search.getSought() == Sought.NAMED_TASKS

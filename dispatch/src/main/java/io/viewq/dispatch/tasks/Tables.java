@@ -48,7 +48,8 @@ record Tables(
     Timetable leases = new Timetable(TaskState.CLAIMED, indexes);
     HeldTasks held = new HeldTasks(live, queues, leases, indexes);
     HeapRoom room = new HeapRoom(cache, overrunBytes, undo, ledger, runs, held.fresh);
-    EventLog log = new EventLog(cache, Keys.EVENTS, keepEventsMillis);
+    long storedMillis = ledger.keepingClockAt(cache.store().checkpoint().timeMillis());
+    EventLog log = new EventLog(cache, Keys.EVENTS, keepEventsMillis, storedMillis);
     FinishedTasks finished = new FinishedTasks(cache, ledger, log, hashSalt);
     return new Tables(
         ledger,

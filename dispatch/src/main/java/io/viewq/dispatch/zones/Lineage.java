@@ -47,9 +47,9 @@ public record Lineage(List<Point> ancestors, List<Point> children) {
     return ancestors.isEmpty() ? 0 : ancestors.getLast().eventsEnd();
   }
 
-  /** Counts the children that were split off before the event with that number. */
-  public int childrenBefore(long event) {
-    return (int) children.stream().filter(split -> split.eventsEnd() <= event).count();
+  /** Counts the children that were split off after the event with that number. */
+  public int childrenAfter(long event) {
+    return (int) children.stream().filter(split -> split.eventsEnd() > event).count();
   }
 
   public RowWriter write(RowWriter out) {

@@ -1,5 +1,7 @@
 package io.viewq.dispatch.zones;
 
+import io.viewq.protocol.Zones;
+import io.viewq.protocol.wire.GivenAway;
 import java.util.List;
 
 /**
@@ -20,13 +22,49 @@ public record SplitHistory(ZoneSet zones, Lineage lineage) {
     return lineage.ancestors().isEmpty() && zones.splits().stream().anyMatch(Split::isChild);
   }
 
+  /** Counts the group's own splits. One that was started empty has no lineage of its first ones. */
+  public int children() {
+    List<Split> splits = zones.splits();
+    return (int) splits.reversed().stream().takeWhile(split -> !split.isChild()).count();
+  }
+
+  /** Counts the children that were split off before the event with that number. */
+  public int childrenBefore(long event) {
+    return children() - lineage.childrenAfter(event);
+  }
+
+  /** Says where else there may be zones with that prefix. */
+  public GivenAway givenAway(String prefix) {
+    GivenAway.Builder given = GivenAway.newBuilder().setChildren(children());
+    zones
+        .cessions()
+        .forEach(
+            (site, cession) -> {
+              if (cession.state() == Cession.State.MADE
+                  && (site.startsWith(prefix) || Zones.isWithin(prefix, site))) {
+                given.addSites(site);
+              }
+            });
+    if (prefix.startsWith(zones.site() + "-")) {
+      // The map lists a zone with the longest site that it belongs to.
+      List<String> kept =
+          zones.keptByOthers().stream()
+              .filter(zone -> Zones.ofLongestSite(zone, zones.cessions()::get) == null)
+              .toList();
+      if (kept.stream().anyMatch(zone -> zone.startsWith(prefix))) {
+        given.setOwnSite(zones.site()).setKeptOutside(kept.size());
+      }
+    }
+    return given.build();
+  }
+
   /** Whether the zone had been split off by the time of the event with that number. */
   public boolean wasSplitOff(String zone, long event) {
     if (!isSplitOff(zone)) {
       return false;
     }
     List<Split> splits = zones.splits();
-    int later = lineage.children().size() - lineage.childrenBefore(event);
+    int later = lineage.childrenAfter(event);
     return !splits.subList(0, splits.size() - later).stream().allMatch(it -> it.keeps(zone));
   }
 }

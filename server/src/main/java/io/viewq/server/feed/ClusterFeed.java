@@ -1,9 +1,13 @@
 package io.viewq.server.feed;
 
 import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.events.EventRefusals;
+import io.viewq.dispatch.events.Scope;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Clock;
+import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.server.gather.NodeMap;
 import io.viewq.server.loop.Budget;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -12,8 +16,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
-import java.util.function.IntFunction;
 
 /**
  * Answers reads of the events of all zones with a prefix, each with a {@link FeedPage}. All but
@@ -45,10 +47,8 @@ public final class ClusterFeed {
   final Executor loop;
   final Timer timer;
   final LateParts lateParts;
-  final IntFunction<List<Integer>> childrenOf;
-  final Function<String, List<Integer>> presentGroups;
+  final NodeMap map;
 
-  private final Function<String, List<Integer>> groupsWithPrefix;
   private final Set<FeedPage> pages = new LinkedHashSet<>();
   private final Map<Integer, Long> failedAtMillis = new HashMap<>();
   private final Map<Integer, Integer> lastCounts = new HashMap<>();
@@ -58,23 +58,16 @@ public final class ClusterFeed {
   /**
    * Takes what it shares with the rest of the node.
    *
-   * @param groupsWithPrefix returns the groups that may have zones with a prefix
-   * @param presentGroups returns those of them that such zones have not all left
-   * @param childrenOf returns the groups that have been split off one, oldest first
    * @param memory for the events of all pages that wait for another group
    */
   public ClusterFeed(
-      Function<String, List<Integer>> groupsWithPrefix,
-      Function<String, List<Integer>> presentGroups,
-      IntFunction<List<Integer>> childrenOf,
+      NodeMap map,
       BiConsumer<ValidRequest, Caller> router,
       Budget memory,
       Clock clock,
       Executor loop,
       Timer timer) {
-    this.groupsWithPrefix = groupsWithPrefix;
-    this.presentGroups = presentGroups;
-    this.childrenOf = childrenOf;
+    this.map = map;
     this.router = router;
     this.memory = memory;
     this.clock = clock;
@@ -92,9 +85,15 @@ public final class ClusterFeed {
   public void read(Request request, Caller caller) {
     loop.execute(
         () -> {
-          FeedPage page = new FeedPage(this, request, caller);
+          ReaderPlaces places =
+              ReaderPlaces.of(Scope.of(request), request.getReadEvents(), clock.wallMillis());
+          if (places == null) {
+            caller.reply(Reply.newBuilder().setFailure(EventRefusals.BAD_CURSOR).build());
+            return;
+          }
+          FeedPage page = new FeedPage(this, request, places, caller);
           pages.add(page);
-          page.begin(groupsWithPrefix.apply(request.getReadEvents().getZonePrefix()));
+          page.begin();
         });
   }
 
@@ -135,10 +134,10 @@ public final class ClusterFeed {
 
   /** Runs the pages' timers. */
   public void tick() {
-    int groups = pages.isEmpty() ? knownGroups : groupsWithPrefix.apply("").size();
+    int groups = pages.isEmpty() ? knownGroups : map.groupsWithPrefix("").size();
     if (groups != knownGroups) {
       knownGroups = groups;
-      pages.forEach(page -> page.addNewGroups(groupsWithPrefix));
+      pages.forEach(FeedPage::addNewGroups);
     }
     List.copyOf(pages).forEach(FeedPage::tick);
     lateParts.dropOld();

@@ -3,28 +3,28 @@ package io.viewq.server.feed;
 import static java.util.stream.Collectors.toSet;
 
 import io.viewq.dispatch.Caller;
-import io.viewq.dispatch.events.EventCursor;
 import io.viewq.dispatch.events.EventRefusals;
 import io.viewq.dispatch.events.Place;
 import io.viewq.dispatch.events.Scope;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.Replies;
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.server.gather.MapCheck;
 import io.viewq.server.relay.Refusals;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +52,9 @@ final class FeedPage {
   /** While the page waits, a group that has failed is asked again after this long. */
   static final long RETRY_MILLIS = 250;
 
+  /** A wait ends once a group has been unavailable for so long. Another node may reach it. */
+  static final long UNAVAILABLE_MILLIS = 5_000;
+
   /** A further round would fill the page more evenly, but take more time than a further page. */
   private static final int MOST_ROUNDS = 3;
 
@@ -70,11 +73,28 @@ final class FeedPage {
     PASSED_OVER
   }
 
+  /** What the groups have said of the reader's token during this page. */
+  private enum Token {
+    UNJUDGED,
+    AWAITED,
+    TAKEN
+  }
+
   private static final class Source {
     final int group;
     State state = State.BEHIND;
     long sinceMillis;
     int events;
+
+    /** When it last answered, or was last known to be waiting. */
+    long wellMillis;
+
+    boolean hasSaidWhatItGaveAway;
+
+    /**
+     * Whether the reader has had all its zones' events there, so that none can have been dropped.
+     */
+    boolean isReadToItsEnd;
 
     /** How many of its own splits the reader has passed, as of its last answer. */
     int childrenPassed;
@@ -82,7 +102,8 @@ final class FeedPage {
     /** The group behind whose events on this page its own must come, or else itself. */
     int mergedWith;
 
-    Source(int group) {
+    Source(int group, long nowMillis) {
+      this.wellMillis = nowMillis;
       this.group = group;
       this.mergedWith = group;
     }
@@ -93,23 +114,25 @@ final class FeedPage {
   private final Caller caller;
   private final Scope scope;
   private final int limit;
+  private final long beganMillis;
   private final long waitEndMillis;
   private final List<Source> sources = new ArrayList<>();
   private final Set<Integer> known = new HashSet<>();
   private final Gathered gathered;
 
-  /** For the cursor. With {@code after=now}, a group has none until it has answered. */
-  private final SortedMap<Integer, Place> places = new TreeMap<>();
+  private final ReaderPlaces places;
+  private final MapCheck mapCheck;
 
-  /** The places at which the page began, but past the events that have turned out to be gone. */
-  private final SortedMap<Integer, Place> pastGone = new TreeMap<>();
+  /** The groups that the map lacks, and of which the reader has passed events. */
+  private final List<Integer> unmapped = new ArrayList<>();
 
   private @Nullable Failure expiry;
+  private Token token = Token.UNJUDGED;
   private int rounds;
   private boolean isImpatient;
   private volatile boolean isOver;
 
-  FeedPage(ClusterFeed feed, Request request, Caller caller) {
+  FeedPage(ClusterFeed feed, Request request, ReaderPlaces places, Caller caller) {
     ReadEvents read = request.getReadEvents();
     this.feed = feed;
     this.request = request;
@@ -117,46 +140,78 @@ final class FeedPage {
     this.scope = Scope.of(request);
     // A page costs a few round trips in every group, however few events it has.
     this.limit = read.hasLimit() ? read.getLimit() : Limits.EVENTS_PER_PAGE;
-    this.waitEndMillis = feed.clock.monotonicMillis() + read.getWaitMs();
+    this.beganMillis = feed.clock.monotonicMillis();
+    this.waitEndMillis = beganMillis + read.getWaitMs();
     this.gathered = new Gathered(feed.memory);
+    this.places = places;
+    this.mapCheck = new MapCheck(feed.map, feed.clock);
   }
 
-  void begin(List<Integer> groups) {
-    ReadEvents read = request.getReadEvents();
-    if (!read.hasAfter()) {
-      groups.forEach(group -> places.put(group, Place.OLDEST));
-    } else if (!read.getAfter().equals(EventCursor.NOW)) {
-      SortedMap<Integer, Place> given = EventCursor.parse(scope, read.getAfter());
-      if (given == null) {
-        end(Reply.newBuilder().setFailure(EventRefusals.BAD_CURSOR).build());
-        return;
-      }
-      // A group that the cursor lacks has been made since, so all its events are to come.
-      groups.forEach(group -> places.put(group, Place.ORIGIN));
-      places.putAll(given);
+  void begin() {
+    List<Integer> groups = feed.map.groupsWithPrefix(scope.name());
+    known.addAll(groups);
+    if (places.dropGroupsOfOtherCluster(feed.map)) {
+      expiry = EventRefusals.LOST;
     }
-    pastGone.putAll(places);
-    Set<Integer> present = Set.copyOf(feed.presentGroups.apply(scope.name()));
+    places.groups().stream()
+        .filter(group -> !feed.map.hasGroup(group) && places.hasPassedEvents(group))
+        .forEach(unmapped::add);
+    if (!Requests.lacksCursor(request) && meetsNewSite(groups)) {
+      places.raise(ReaderPlaces.Doubt.UNDONE_OR_DROPPED);
+    } else if (!unmapped.isEmpty()) {
+      places.raise(ReaderPlaces.Doubt.UNDONE);
+    }
+    groups.forEach(places::include);
+    Set<Integer> present = Set.copyOf(feed.map.presentGroupsWithPrefix(scope.name()));
     groups.stream()
         .filter(group -> present.contains(group) || leadsToUnbegun(group, present))
-        .forEach(group -> sources.add(new Source(group)));
-    known.addAll(groups);
+        .forEach(this::addSource);
     holdBackChildrenAmong(sources);
+    addFormerOwners();
     sources.stream().filter(source -> source.state == State.BEHIND).forEach(this::takeLatePart);
-    if (read.getWaitMs() > 0 && sources.size() >= MANY_GROUPS) {
+    if (waitEndMillis > beganMillis && sources.size() >= MANY_GROUPS) {
       feed.timer.after(PROMPT_PATIENCE_MILLIS, this::losePatience);
     }
+    beginRound();
     advance();
   }
 
+  private boolean meetsNewSite(List<Integer> groups) {
+    Set<Integer> children = childrenOfAll(groups.stream());
+    return groups.stream().anyMatch(group -> !places.has(group) && !children.contains(group));
+  }
+
+  private void addFormerOwners() {
+    if (places.doubt() == ReaderPlaces.Doubt.NONE) {
+      return;
+    }
+    Set<Integer> needed = sources.stream().map(source -> source.group).collect(toSet());
+    for (int group : places.groups()) {
+      if (!needed.contains(group) && feed.map.hasGroup(group) && !places.isPassedOver(group)) {
+        addSource(group);
+        sources.getLast().isReadToItsEnd = places.doubt() == ReaderPlaces.Doubt.UNDONE;
+      }
+    }
+    // By a newer map, any of them may be a former owner.
+    sources.forEach(source -> places.awaitJudgement(source.group));
+  }
+
+  private Set<Integer> childrenOfAll(Stream<Integer> groups) {
+    return groups.flatMap(group -> feed.map.childrenOf(group).stream()).collect(toSet());
+  }
+
+  private void addSource(int group) {
+    known.add(group);
+    sources.add(new Source(group, feed.clock.monotonicMillis()));
+  }
+
   /** A page that is waiting must not miss the first events of a site that has just been added. */
-  void addNewGroups(Function<String, List<Integer>> groupsWithPrefix) {
+  void addNewGroups() {
     int before = sources.size();
-    for (int group : groupsWithPrefix.apply(scope.name())) {
-      if (known.add(group)) {
-        places.putIfAbsent(group, Place.ORIGIN);
-        pastGone.putIfAbsent(group, Place.ORIGIN);
-        sources.add(new Source(group));
+    for (int group : feed.map.groupsWithPrefix(scope.name())) {
+      if (!known.contains(group)) {
+        places.include(group);
+        addSource(group);
       }
     }
     holdBackChildrenAmong(sources.subList(before, sources.size()));
@@ -165,30 +220,25 @@ final class FeedPage {
 
   /** A group that all the zones have left has no more events for a reader of all its children. */
   private boolean leadsToUnbegun(int group, Set<Integer> present) {
-    return !Place.OF_LOST_GROUP.equals(places.get(group))
-        && feed.childrenOf.apply(group).stream()
+    return !places.isPassedOver(group)
+        && feed.map.childrenOf(group).stream()
             .anyMatch(
                 child ->
-                    !isBegun(child) && (present.contains(child) || leadsToUnbegun(child, present)));
-  }
-
-  private boolean isBegun(int group) {
-    Place place = places.getOrDefault(group, Place.ORIGIN);
-    return !place.equals(Place.ORIGIN) && !place.equals(Place.OLDEST);
+                    !places.isBegun(child)
+                        && (present.contains(child) || leadsToUnbegun(child, present)));
   }
 
   private void holdBackChildrenAmong(List<Source> added) {
-    Set<Integer> children =
-        sources.stream().flatMap(it -> feed.childrenOf.apply(it.group).stream()).collect(toSet());
+    Set<Integer> children = childrenOfAll(sources.stream().map(source -> source.group));
     for (Source source : added) {
-      if (children.contains(source.group) && !isBegun(source.group)) {
+      if (children.contains(source.group) && !places.isBegun(source.group)) {
         source.state = State.BEHIND_PARENT;
       }
     }
   }
 
   private void beginChildrenOf(Source parent) {
-    List<Integer> children = feed.childrenOf.apply(parent.group);
+    List<Integer> children = feed.map.childrenOf(parent.group);
     for (Source child : children.isEmpty() ? List.<Source>of() : sources) {
       int index = children.indexOf(child.group);
       if (index < 0 || child.state != State.BEHIND_PARENT) {
@@ -202,7 +252,7 @@ final class FeedPage {
       }
       child.mergedWith = parent.mergedWith;
       child.state = State.BEHIND;
-      if (!places.containsKey(child.group)) {
+      if (!places.has(child.group)) {
         ask(child, share(), 0);
       }
     }
@@ -215,7 +265,13 @@ final class FeedPage {
       return;
     }
     long nowMillis = feed.clock.monotonicMillis();
+    boolean isLongUnavailable =
+        nowMillis >= beganMillis + UNAVAILABLE_MILLIS && !groupsInDoubt().isEmpty();
     for (Source source : sources) {
+      if (source.state != State.FAILED && source.state != State.ASKED) {
+        source.wellMillis = nowMillis;
+      }
+      isLongUnavailable |= nowMillis >= source.wellMillis + UNAVAILABLE_MILLIS;
       if (source.state == State.FAILED
           && mayWait()
           && nowMillis >= source.sinceMillis + RETRY_MILLIS) {
@@ -225,7 +281,11 @@ final class FeedPage {
         passOverIfLeft(source);
       }
     }
-    advance();
+    if (isLongUnavailable && mayWait()) {
+      end(page(groupsInDoubt()));
+    } else {
+      advance();
+    }
   }
 
   /**
@@ -233,12 +293,11 @@ final class FeedPage {
    * after all, the reader is told that it has lost its place.
    */
   private void passOverIfLeft(Source source) {
-    if (!places.containsKey(source.group)
-        && !feed.presentGroups.apply(scope.name()).contains(source.group)) {
+    if (!places.has(source.group)
+        && !feed.map.presentGroupsWithPrefix(scope.name()).contains(source.group)) {
       source.state = State.PASSED_OVER;
-      places.put(source.group, Place.OF_LOST_GROUP);
-      pastGone.put(source.group, Place.OF_LOST_GROUP);
-      source.childrenPassed = feed.childrenOf.apply(source.group).size();
+      places.putIfAbsent(source.group, Place.OF_LOST_GROUP);
+      source.childrenPassed = feed.map.childrenOf(source.group).size();
       beginChildrenOf(source);
     }
   }
@@ -262,9 +321,31 @@ final class FeedPage {
       gathered.giveBack(late.heldBytes());
       return false;
     } else {
+      confirmToken(source.group);
       take(source, late.part().toBuilder().setMore(true).build(), late.heldBytes());
     }
     return true;
+  }
+
+  /**
+   * The token may have been revoked since a late part was read, and this node may not know. A
+   * revocation that has succeeded is in every group, so any group's answer will do.
+   */
+  private void confirmToken(int group) {
+    if (request.hasBearer() && token == Token.UNJUDGED) {
+      token = Token.AWAITED;
+      Request read = Requests.smallestReadOf(group).setBearer(request.getBearer()).build();
+      feed.router.accept(new ValidRequest(read, 0), new TokenVerdict());
+    }
+  }
+
+  private void hearOfToken(Reply reply) {
+    if (!reply.hasFailure()) {
+      token = Token.TAKEN;
+      advance();
+    } else if (!isOver && token == Token.AWAITED) {
+      end(reply);
+    }
   }
 
   private void hear(Source source, Request asked, Reply reply, long heldBytes) {
@@ -285,6 +366,10 @@ final class FeedPage {
     source.sinceMillis = feed.clock.monotonicMillis();
     if (hasFailed) {
       passOverIfLeft(source);
+    } else {
+      token = Token.TAKEN; // If it was refused, the page ends here.
+      mapCheck.note(source.group, reply);
+      source.hasSaidWhatItGaveAway |= reply.hasGivenAway();
     }
     if (source.state == State.PASSED_OVER) {
       gathered.giveBack(heldBytes);
@@ -292,10 +377,10 @@ final class FeedPage {
       take(source, reply.getEvents(), heldBytes);
     } else if (reply.getFailure().getCode() == ErrorCode.EVENTS_EXPIRED) {
       noteGone(source, reply.getFailure());
-    } else if (hasFailed && places.containsKey(source.group)) {
+    } else if (hasFailed && places.has(source.group)) {
       source.state = State.FAILED;
     } else {
-      end(reply);
+      end(reply.toBuilder().clearGivenAway().build());
       return;
     }
     advance();
@@ -307,18 +392,29 @@ final class FeedPage {
    * reader gets the page, and the expiry with the next.
    */
   private void noteGone(Source source, Failure gone) {
-    if (source.mergedWith != source.group && gathered.count() > 0) {
-      places.put(source.group, Place.OF_LOST_GROUP);
+    if (source.isReadToItsEnd && gone.getMessage().equals(EventRefusals.DROPPED.getMessage())) {
+      places.moveTo(source.group, gone.getNext());
+      source.state = State.LEVEL;
+    } else if (source.mergedWith != source.group && gathered.count() > 0) {
+      places.passSplitOf(source.group);
       source.state = State.BEHIND;
       rounds = MOST_ROUNDS;
     } else {
       expiry = gone;
-      pastGone.put(source.group, placeIn(gone.getNext()));
+      places.noteGone(source.group, gone.getNext());
       source.state = State.LEVEL;
     }
   }
 
   private void take(Source source, EventPage part, long heldBytes) {
+    if (places.missesEventsIn(part, feed.clock.wallMillis())) {
+      gathered.giveBack(heldBytes);
+      noteGone(source, EventRefusals.DROPPED.toBuilder().setNext(part.getStart()).build());
+      return;
+    }
+    if (!part.getStart().isEmpty()) {
+      places.moveTo(source.group, part.getStart());
+    }
     if (heldBytes == Gathered.NO_ROOM || gathered.count() + part.getEventsCount() > limit) {
       gathered.giveBack(heldBytes);
       source.state = State.BEHIND;
@@ -327,31 +423,64 @@ final class FeedPage {
     }
     source.events += part.getEventsCount();
     gathered.add(source.mergedWith, part.getEventsList(), heldBytes);
-    places.put(source.group, placeIn(part.getNext()));
-    pastGone.putIfAbsent(source.group, placeIn(part.getNext()));
+    places.moveTo(source.group, part.getNext());
     source.state = part.getMore() ? State.BEHIND : State.LEVEL;
     source.childrenPassed = part.getChildren();
     beginChildrenOf(source);
   }
 
   private void advance() {
-    if (isOver) {
+    if (isOver || token == Token.AWAITED) {
       return;
     }
+    judgeUnmapped();
     boolean isRoundOver = sources.stream().noneMatch(this::isAwaited);
-    if (mayWait() && rounds > 0) {
+    if (mayWait()) {
       for (Source source : sources) {
         if (source.state == State.LEVEL || source.state == State.BEHIND) {
           ask(source, share(), waitEndMillis - feed.clock.monotonicMillis());
         }
       }
     } else if (isRoundOver) {
-      if (!beginRound()) {
-        end(expiry != null ? expired(expiry) : page());
-      }
-    } else if (isImpatient && gathered.count() > 0 && expiry == null) {
+      endRound();
+    } else if (isImpatient && gathered.count() > 0 && expiry == null && unmapped.isEmpty()) {
       endWithoutSlowGroups();
     }
+  }
+
+  private void endRound() {
+    if (expiry != null) {
+      end(expired(expiry));
+      return;
+    }
+    boolean awaitsMap = mapCheck.isPending();
+    SortedSet<Integer> inDoubt = groupsInDoubt();
+    addNewGroups();
+    if (!beginRound() && !awaitsMap) {
+      end(page(inDoubt));
+    }
+  }
+
+  /** Once all groups have said that the map lacks nothing, the unmapped ones do not exist. */
+  private void judgeUnmapped() {
+    if (unmapped.isEmpty()) {
+      return;
+    }
+    boolean isMapWhole =
+        sources.stream().allMatch(source -> source.hasSaidWhatItGaveAway)
+            && mapCheck.groupsInDoubt().isEmpty();
+    unmapped.removeIf(feed.map::hasGroup);
+    if (isMapWhole && !unmapped.isEmpty()) {
+      expiry = EventRefusals.LOST;
+      unmapped.forEach(places::noteUndone);
+      unmapped.clear();
+    }
+  }
+
+  private SortedSet<Integer> groupsInDoubt() {
+    SortedSet<Integer> groups = mapCheck.groupsInDoubt();
+    groups.addAll(unmapped);
+    return groups;
   }
 
   /**
@@ -360,10 +489,10 @@ final class FeedPage {
    */
   private void endWithoutSlowGroups() {
     List<Source> slow = sources.stream().filter(this::isAwaited).toList();
-    if (slow.stream()
-        .allMatch(it -> places.containsKey(it.group) && feed.isUsuallyPrompt(it.group))) {
+    if (!mapCheck.isPending()
+        && slow.stream().allMatch(it -> places.has(it.group) && feed.isUsuallyPrompt(it.group))) {
       slow.forEach(source -> source.state = State.BEHIND);
-      end(page());
+      end(page(groupsInDoubt()));
     }
   }
 
@@ -376,7 +505,7 @@ final class FeedPage {
   private boolean mayWait() {
     return gathered.count() == 0
         && expiry == null
-        && sources.stream().allMatch(source -> places.containsKey(source.group))
+        && sources.stream().allMatch(source -> places.has(source.group))
         && feed.clock.monotonicMillis() < waitEndMillis;
   }
 
@@ -386,7 +515,7 @@ final class FeedPage {
       return gathered.count() == 0 && expiry == null && !isLate(source);
     }
     return source.state == State.ASKED
-        && (!places.containsKey(source.group)
+        && (!places.has(source.group)
             || !(isLate(source) || (gathered.count() > 0 && feed.isLaggard(source.group))));
   }
 
@@ -402,7 +531,7 @@ final class FeedPage {
     int room = limit - gathered.count();
     boolean isWorthIt =
         rounds == 0 || (rounds < MOST_ROUNDS && room >= behind.size() && 8 * room > limit);
-    if (behind.isEmpty() || expiry != null || !isWorthIt) {
+    if (behind.isEmpty() || !isWorthIt) {
       return false;
     }
     rounds++;
@@ -434,47 +563,31 @@ final class FeedPage {
 
   /** Returns the request for a group's next events, without what differs from page to page. */
   private Request requestFor(Source source) {
-    Place place = places.get(source.group);
     ReadEvents.Builder read =
         ReadEvents.newBuilder()
             .setZonePrefix(scope.name())
             .setGroup(source.group)
-            .setAfter(place == null ? EventCursor.NOW : EventCursor.format(scope, place));
+            .setAfter(places.cursorFor(source.group));
     return request.toBuilder().clearId().setReadEvents(read).build();
   }
 
-  private Reply page() {
+  private Reply page(Set<Integer> inDoubt) {
+    SortedSet<Integer> unavailable = new TreeSet<>(inDoubt);
     EventPage.Builder page =
-        EventPage.newBuilder()
-            .addAllEvents(gathered.inOrderOfTime())
-            .setNext(EventCursor.format(scope, places));
+        EventPage.newBuilder().addAllEvents(gathered.inOrderOfTime()).setNext(places.next());
     for (Source source : sources) {
       if (source.state == State.BEHIND) {
         page.setMore(true);
-      } else if (source.state == State.FAILED
-          || source.state == State.ASKED
-          || isLate(source)
-          || hasUnknownChild(source)) {
-        page.addUnavailableGroups(source.group);
+      } else if (source.state == State.FAILED || source.state == State.ASKED || isLate(source)) {
+        unavailable.add(source.group);
       }
     }
-    return Reply.newBuilder().setEvents(page).build();
+    return Reply.newBuilder().setEvents(page.addAllUnavailableGroups(unavailable)).build();
   }
 
-  /** Whether some of its zones' events are in a group of which this node has yet to hear. */
-  private boolean hasUnknownChild(Source source) {
-    return source.childrenPassed > feed.childrenOf.apply(source.group).size();
-  }
-
-  /** The events that have been gathered come again after this cursor. */
   private Reply expired(Failure ofGroup) {
-    return Reply.newBuilder()
-        .setFailure(ofGroup.toBuilder().setNext(EventCursor.format(scope, pastGone)))
-        .build();
-  }
-
-  private Place placeIn(String cursorOfGroup) {
-    return Objects.requireNonNull(EventCursor.parseOne(scope, cursorOfGroup));
+    String next = places.nextAfterExpiry(feed.clock.wallMillis());
+    return Reply.newBuilder().setFailure(ofGroup.toBuilder().setNext(next)).build();
   }
 
   private void end(Reply reply) {
@@ -483,7 +596,7 @@ final class FeedPage {
     gathered.clear();
     for (Source source : sources) {
       feed.noteCount(source.group, source.events);
-      if (source.state == State.ASKED && places.containsKey(source.group)) {
+      if (source.state == State.ASKED && places.has(source.group)) {
         feed.lateParts.expect(requestFor(source));
       }
     }
@@ -491,8 +604,20 @@ final class FeedPage {
     sources.clear();
     known.clear();
     places.clear();
-    pastGone.clear();
+    unmapped.clear();
     caller.reply(reply);
+  }
+
+  private final class TokenVerdict implements Caller {
+    @Override
+    public void reply(Reply reply) {
+      feed.loop.execute(() -> hearOfToken(reply));
+    }
+
+    @Override
+    public boolean isGone() {
+      return isOver;
+    }
   }
 
   /** Waits for one group's answer. Any thread may call it. */
@@ -512,7 +637,7 @@ final class FeedPage {
       long heldBytes = isOver ? 0 : gathered.reserve(reply.getEvents());
       Reply kept =
           heldBytes == Gathered.NO_ROOM && reply.hasEvents()
-              ? Reply.newBuilder().setEvents(EventPage.getDefaultInstance()).build()
+              ? reply.toBuilder().setEvents(reply.getEvents().toBuilder().clearEvents()).build()
               : reply;
       feed.loop.execute(() -> hear(source, asked, kept, heldBytes));
     }

@@ -45,7 +45,7 @@ public record GroupSplit(
   }
 
   /** Whether both sides begin from a backup, so that neither is made from the other. */
-  boolean isRestored() {
+  public boolean isRestored() {
     return version == 0;
   }
 

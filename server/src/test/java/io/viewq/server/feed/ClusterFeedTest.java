@@ -10,6 +10,8 @@ import io.viewq.dispatch.events.Place;
 import io.viewq.dispatch.events.Scope;
 import io.viewq.group.Clock;
 import io.viewq.protocol.Replies;
+import io.viewq.protocol.ZoneTable;
+import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.EventPage;
@@ -17,6 +19,7 @@ import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.server.gather.TestMap;
 import io.viewq.server.loop.Budget;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -90,6 +93,32 @@ class ClusterFeedTest {
     }
   }
 
+  private final class MadeUpMap extends TestMap {
+    MadeUpMap() {
+      super(() -> ZoneTable.of(1));
+    }
+
+    @Override
+    public List<Integer> groupsWithPrefix(String prefix) {
+      return List.copyOf(groups.keySet());
+    }
+
+    @Override
+    public List<Integer> presentGroupsWithPrefix(String prefix) {
+      return groups.keySet().stream().filter(group -> groups.get(group).hasZones).toList();
+    }
+
+    @Override
+    public boolean hasGroup(int group) {
+      return groups.containsKey(group);
+    }
+
+    @Override
+    public List<Integer> childrenOf(int group) {
+      return groups.get(group).children;
+    }
+  }
+
   private record Asked(ReadEvents read, Caller caller, long atMillis) {}
 
   private static final class Reader implements Caller {
@@ -117,14 +146,18 @@ class ClusterFeedTest {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Queue<Map.Entry<Long, Runnable>> timers = new ArrayDeque<>();
   private final Budget memory = new Budget(MEMORY_BYTES);
+  private Reply tokenVerdict = Reply.getDefaultInstance();
   private long nowMillis;
   private final ClusterFeed feed =
       new ClusterFeed(
-          _ -> List.copyOf(groups.keySet()),
-          _ -> groups.keySet().stream().filter(group -> groups.get(group).hasZones).toList(),
-          group -> groups.get(group).children,
-          (request, caller) ->
-              asked.add(new Asked(request.request().getReadEvents(), caller, nowMillis)),
+          new MadeUpMap(),
+          (request, caller) -> {
+            if (request.request().hasSearch()) {
+              caller.reply(tokenVerdict);
+            } else {
+              asked.add(new Asked(request.request().getReadEvents(), caller, nowMillis));
+            }
+          },
           memory,
           Clock.following(() -> nowMillis),
           tasks::add,
@@ -443,6 +476,41 @@ class ClusterFeedTest {
   }
 
   @Test
+  void aLateAnswerIsNotHandedToATokenThatHasBeenRevokedSince() {
+    String start = page(after("now")).getNext();
+    c.add(1, 0);
+    c.delayMillis = 2 * FeedPage.PATIENCE_MILLIS;
+    String cursor = page(after(start)).getNext();
+    pass(c.delayMillis);
+
+    groups.values().forEach(group -> group.refuses = true);
+    tokenVerdict = Replies.failure(ErrorCode.NO_QUORUM, "this node is cut off");
+
+    assertThat(answer(after(cursor))).isEqualTo(tokenVerdict);
+  }
+
+  @Test
+  void aReaderWaitsAlsoWhileAllGroupsAreSlow() {
+    String cursor = page(after("now")).getNext();
+    groups.values().forEach(group -> group.delayMillis = 4_000);
+    page(after(cursor).setWaitMs(1_000));
+
+    long askedMillis = nowMillis;
+    page(after(cursor).setWaitMs(1_000));
+
+    assertThat(nowMillis - askedMillis).isGreaterThanOrEqualTo(1_000);
+  }
+
+  @Test
+  void aWaitEndsOnceAGroupHasLongBeenUnavailable() {
+    String cursor = page(after("now")).getNext();
+    b.refuses = true;
+
+    assertThat(page(after(cursor).setWaitMs(50_000)).getUnavailableGroupsList()).containsExactly(1);
+    assertThat(nowMillis).isBetween(FeedPage.UNAVAILABLE_MILLIS, FeedPage.UNAVAILABLE_MILLIS + 500);
+  }
+
+  @Test
   void aCursorOfAnotherPrefixIsRefused() {
     String start = page(after("now")).getNext();
 
@@ -470,7 +538,9 @@ class ClusterFeedTest {
 
   private Reader submit(ReadEvents.Builder read) {
     Reader reader = new Reader();
-    feed.read(Request.newBuilder().setReadEvents(read).build(), reader);
+    feed.read(
+        Request.newBuilder().setReadEvents(read).setBearer(Bearer.getDefaultInstance()).build(),
+        reader);
     return reader;
   }
 

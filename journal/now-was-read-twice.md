@@ -1,0 +1,28 @@
+# A waiting read from `now` skipped events
+
+Found by models testing feeds and clients.
+
+## How it showed
+
+A read with `after=now` and a wait lost its replica, its node or its network. It was sent again, and the events in between were never delivered.
+
+With `keep_events` under 50 s, a follower of a quiet zone also got `events_expired`, though it had missed nothing.
+
+## Cause
+
+Every copy of the read had the word `now`, which each replica took for its own present. And a waiting read's cursor stood still while other zones' events expired.
+
+## Fix
+
+Nothing waits without a cursor. The node that takes the request first reads without a wait (`WaitingRead`). If the wait then fails, it answers with that empty page, since a retry would say `now` again.
+It also renews the cursor after each quarter of `keep_events`.
+
+Answering `after=now` at once would have been simpler, but breaks a program that waits for one event with one request.
+
+## Cost
+
+One more round trip for a waiting read without a cursor.
+
+## Tests
+
+`WaitingReadTest`.
