@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Copies of requests that are held up until their clients have gone on to something else. */
 class LateCopiesTest extends GroupScenario {
@@ -165,6 +166,17 @@ class LateCopiesTest extends GroupScenario {
       assertThat(b.send(opening).result().getReplayed()).isTrue();
     }
     assertIsLive(scanner);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "without a generation, it looks just like one that its client has given up",
+      withExceptions = AssertionError.class)
+  void aBareOpeningThatIsHeldUpSupersedesOneThatWasAnsweredJustBeforeIt() {
+    open(Device.open("scanner", "first"));
+
+    assertThat(arriveSoonAndBeHeldUp(Device.open("scanner", "second")).answer().hasSessionOpened())
+        .isTrue();
   }
 
   private Client arriveSoonAndBeHeldUp(Request opening) {

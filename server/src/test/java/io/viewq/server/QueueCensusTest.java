@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class QueueCensusTest {
   private static final int SILENT = -1;
@@ -63,6 +64,16 @@ class QueueCensusTest {
     assertThat(census()).isEqualTo(new Backend.Queues(List.of(), true));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "it reports the first queues of each group, whatever they hold",
+      withExceptions = AssertionError.class)
+  void theDeepestOfTooManyQueuesIsReported() {
+    assertThat(census(QueueCensus.MAX_QUEUES + 1).queues())
+        .extracting(QueueInfo::getReady)
+        .contains((long) QueueCensus.MAX_QUEUES);
+  }
+
   private Backend.Queues census(int... queuesByGroup) {
     List<Integer> groups = IntStream.range(0, queuesByGroup.length).boxed().toList();
     return QueueCensus.of(
@@ -87,7 +98,8 @@ class QueueCensusTest {
       page.addQueues(
           QueueInfo.newBuilder()
               .setZone(Integer.toString(search.getGroup()))
-              .setQueue("q" + queue));
+              .setQueue("q" + queue)
+              .setReady(queue));
     }
     if (to < count) {
       page.setNext(Integer.toString(to));

@@ -313,7 +313,7 @@ class BackgroundWriteTest {
 
   /**
    * A crash leaves the files of one moment, so no flush or compaction may run during the copy. The
-   * store replaces its options file after a flush, which that does not stop. Opening reads none, so
+   * store replaces its options file as it flushes, which that does not stop. Opening reads none, so
    * they are left out.
    */
   private void copyCrashImage(Database database, Path image) throws Exception {

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BulkyRequestsTest {
   private static final int FLOOD = 10_000;
@@ -71,6 +72,23 @@ class BulkyRequestsTest {
     }
 
     assertThat(served.size()).isEqualTo(FLOOD);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it waits for a turn behind each of the flood's sessions",
+      withExceptions = AssertionError.class)
+  void aFloodOfSessionsLeavesAnotherProducerATurnWithinTenSeconds() {
+    boolean isServed = false;
+    while (nowNanos < 20 * LONG_PASS_NANOS) {
+      for (int session = 0; session < FLOOD; session++) {
+        take(batch("busy", "s" + session), LONG_PASS_NANOS / 500);
+      }
+      isServed |= bulky.admit(batch("busy", "other"));
+      afterPass.remove().run();
+    }
+
+    assertThat(isServed).isTrue();
   }
 
   private static Envelope batch(String zone, String session) {
