@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Once {@code viewq revoke} has succeeded, no group takes the token. */
 @Timeout(120)
@@ -213,8 +214,7 @@ class RevokedTokensTest {
   void aTokenThatIsRevokedBeforeAnyNodeHasItsKeyOutlastsTheOldKey() throws Exception {
     foundTwoHalves();
     List<String> zones = List.of(zoneOn(keeper), zoneOn(other));
-    Path fresh = scratch.resolve("fresh");
-    succeed(run("init", fresh.toString(), "--secure", "--nodes=" + cluster.address(1)));
+    Path fresh = initOtherCluster();
     Grant grant = Grant.of(Role.ADMIN, "stolen");
     Path stolen = Files.writeString(scratch.resolve("stolen"), TokenIssuer.of(fresh).issue(grant));
     succeed(revoke(LongStream.of(HexFormat.fromHexDigitsToLong(grant.id()))));
@@ -223,16 +223,7 @@ class RevokedTokensTest {
     Random ids = new Random(1);
     succeed(revoke(ids.longs(19_999)));
 
-    for (String file : List.of("keys/token.key", "admin.token")) {
-      Files.copy(fresh.resolve(file), cluster.files().resolve(file), REPLACE_EXISTING);
-    }
-    for (int node : List.of(keeper, other)) {
-      cluster.crash(node);
-      Files.copy(
-          fresh.resolve("n1/token.pub"), cluster.home(node).resolve("token.pub"), REPLACE_EXISTING);
-      cluster.start(node);
-    }
-    cluster.awaitReady();
+    takeSigningKeyOf(fresh);
     for (int batch = 0; batch < 4; batch++) {
       succeed(revoke(ids.longs(20_000)));
     }
@@ -245,6 +236,39 @@ class RevokedTokensTest {
       }
       assertThat(cluster.get(keeper, zone + "/queues").has("queues")).isTrue();
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an id does not say which key signed its token, so none is ever dropped",
+      withExceptions = AssertionError.class)
+  void aNewSigningKeyMakesRoomForRevocations() throws Exception {
+    foundTwoHalves();
+    revoke(LongStream.range(0, 100_000));
+    await(() -> cluster.mapAt(keeper).revoked().size() == 100_000);
+    takeSigningKeyOf(initOtherCluster());
+    token("stolen");
+
+    succeed(cluster.viewq("revoke --name=stolen"));
+  }
+
+  private Path initOtherCluster() {
+    Path fresh = scratch.resolve("fresh");
+    succeed(run("init", fresh.toString(), "--secure", "--nodes=" + cluster.address(1)));
+    return fresh;
+  }
+
+  private void takeSigningKeyOf(Path fresh) throws Exception {
+    for (String file : List.of("keys/token.key", "admin.token")) {
+      Files.copy(fresh.resolve(file), cluster.files().resolve(file), REPLACE_EXISTING);
+    }
+    for (int node : List.of(keeper, other)) {
+      cluster.crash(node);
+      Files.copy(
+          fresh.resolve("n1/token.pub"), cluster.home(node).resolve("token.pub"), REPLACE_EXISTING);
+      cluster.start(node);
+    }
+    cluster.awaitReady();
   }
 
   private void foundTwoHalves() throws Exception {

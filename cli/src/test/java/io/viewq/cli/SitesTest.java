@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Clusters with sites. The shared groups and the directory have their majority in wh01. */
@@ -51,6 +52,18 @@ class SitesTest extends InProcessClusterScenario {
     assertThat(outcome.exitCode()).isEqualTo(ExitCode.USAGE.number());
     assertThat(outcome.err()).contains(cause);
     assertThat(cluster.files()).doesNotExist();
+  }
+
+  @Test
+  @Tag("slow")
+  @ExpectedToFail(
+      value = "a backup is of the whole cluster, and none can be made of some sites",
+      withExceptions = AssertionError.class)
+  void theOtherSitesCanBeBackedUpWhileOneIsAway() throws Exception {
+    serve(2, "--replicas=1", "--groups=1", "--site-groups=1", "--sites=-,wh01");
+    cluster.crash(2);
+
+    succeed(cluster.viewq("backup " + scratch.resolve("backup")));
   }
 
   @Test

@@ -82,7 +82,7 @@ record NodeAdministration(ClusterConfig cluster, Directory directory, Host host,
       return CompletableFuture.completedFuture(verdict);
     }
     List<Integer> groups = map.dataGroups().boxed().toList();
-    return RevocationProbe.groupsLacking(ids, groups, router::submit)
+    return RevocationProbe.groupsLacking(ids, map.revoked(), groups, router::submit)
         .thenApply(lacking -> lacking.isEmpty() ? verdict : new Verdict.Unconfirmed(lacking));
   }
 

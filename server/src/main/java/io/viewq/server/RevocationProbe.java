@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Asks each data group about the revocations in its log, until it answers. */
@@ -24,16 +24,20 @@ final class RevocationProbe {
   /** With the directory's answer, this fits into one request. */
   private static final int PATIENCE_MILLIS = 2_000;
 
+  /** To send more to each of many groups would use the patience up, at every try. */
+  private static final int MOST_IDS_SENT = 100;
+
   private static final Executor SOON = CompletableFuture.delayedExecutor(100, MILLISECONDS);
 
   private final Search search;
   private final BiConsumer<ValidRequest, Caller> router;
-  private final Consumer<Reply> answers;
+  private final Predicate<Reply> answers;
   private final Set<Integer> lacking = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<@Nullable Void> over = new CompletableFuture<>();
 
+  /** {@code answers} takes a reply, and says whether its group need not be asked again. */
   private RevocationProbe(
-      Search.Builder search, BiConsumer<ValidRequest, Caller> router, Consumer<Reply> answers) {
+      Search.Builder search, BiConsumer<ValidRequest, Caller> router, Predicate<Reply> answers) {
     this.router = router;
     this.search = search.setSought(Sought.ALL_QUEUES).setLimit(1).build();
     this.answers = answers;
@@ -41,13 +45,26 @@ final class RevocationProbe {
 
   /**
    * Returns, within a few seconds, those of the groups that have not shown that they have the ids.
+   *
+   * @param listed all that the map has revoked
    */
   static CompletableFuture<List<Integer>> groupsLacking(
-      List<String> ids, List<Integer> groups, BiConsumer<ValidRequest, Caller> router) {
-    Search.Builder search =
-        Search.newBuilder()
-            .addAllRevokedTokens(ids.stream().map(TokenVerifier::digestOfEntry).toList());
-    return new RevocationProbe(search, router, _ -> {}).ask(groups);
+      List<String> ids,
+      List<String> listed,
+      List<Integer> groups,
+      BiConsumer<ValidRequest, Caller> router) {
+    RevokedTokens awaited = digestsOf(ids);
+    Search.Builder search = Search.newBuilder();
+    awaited.digests().limit(MOST_IDS_SENT).forEach(search::addRevokedTokens);
+    if (ids.size() > MOST_IDS_SENT) {
+      search.setKnownRevocations(digestsOf(listed).digests().sum());
+    }
+    // A group that lacks one of those sent refuses. One with another sum gives its whole list.
+    Predicate<Reply> hasAll =
+        reply ->
+            reply.getFound().getRevokedTokensCount() == 0
+                || listIn(reply).changeTo(awaited).isEmpty();
+    return new RevocationProbe(search, router, hasAll).ask(groups);
   }
 
   /** Returns, within a few seconds, those of the groups that have answered no read. */
@@ -55,7 +72,7 @@ final class RevocationProbe {
       List<Integer> groups, BiConsumer<ValidRequest, Caller> router) {
     return groups.isEmpty()
         ? CompletableFuture.completedFuture(groups)
-        : groupsLacking(List.of(), groups, router);
+        : groupsLacking(List.of(), List.of(), groups, router);
   }
 
   /** Has the node refuse all that the groups do. Returns those that did not answer in time. */
@@ -63,12 +80,20 @@ final class RevocationProbe {
       TokenVerifier tokens, List<Integer> groups, BiConsumer<ValidRequest, Caller> router) {
     Search.Builder search =
         Search.newBuilder().setKnownRevocations(tokens.revoked().digests().sum());
-    Consumer<Reply> answers =
-        reply ->
-            tokens.revoke(
-                RevokedTokens.of(
-                    reply.getFound().getRevokedTokensList().stream().mapToLong(it -> it)));
+    Predicate<Reply> answers =
+        reply -> {
+          tokens.revoke(listIn(reply));
+          return true;
+        };
     return new RevocationProbe(search, router, answers).ask(groups);
+  }
+
+  private static RevokedTokens digestsOf(List<String> entries) {
+    return RevokedTokens.of(entries.stream().mapToLong(TokenVerifier::digestOfEntry));
+  }
+
+  private static RevokedTokens listIn(Reply reply) {
+    return RevokedTokens.of(reply.getFound().getRevokedTokensList().stream().mapToLong(it -> it));
   }
 
   private CompletableFuture<List<Integer>> ask(List<Integer> groups) {
@@ -96,12 +121,9 @@ final class RevocationProbe {
 
     @Override
     public void reply(Reply reply) {
-      if (reply.hasFailure()) {
+      if (reply.hasFailure() || !answers.test(reply)) {
         SOON.execute(this::send);
-        return;
-      }
-      answers.accept(reply);
-      if (lacking.remove(group) && lacking.isEmpty()) {
+      } else if (lacking.remove(group) && lacking.isEmpty()) {
         over.complete(null);
       }
     }

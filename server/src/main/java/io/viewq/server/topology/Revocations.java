@@ -2,6 +2,7 @@ package io.viewq.server.topology;
 
 import io.viewq.dispatch.access.RevokedTokens;
 import io.viewq.server.config.ConfigException;
+import io.viewq.server.security.TokenVerifier;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -26,7 +27,9 @@ final class Revocations {
           "a token's id is the 16 hexadecimal digits that 'viewq token' printed with it");
     }
     List<String> all = Stream.concat(revoked.stream(), tokens.stream()).distinct().toList();
-    if (all.size() > MAX_IDS) {
+    // One that a recovery has lost may come back both as an id and as a digest.
+    if (all.size() > MAX_IDS
+        && all.stream().mapToLong(TokenVerifier::digestOfEntry).distinct().count() > MAX_IDS) {
       throw new ConfigException(
           "at most %d tokens can be revoked. To void this one, replace the signing key"
               .formatted(MAX_IDS));

@@ -6,9 +6,11 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.viewq.dispatch.access.RevokedTokens;
 import io.viewq.group.NodeId;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ConfigException;
+import io.viewq.server.security.TokenVerifier;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
@@ -167,6 +169,19 @@ class EditorTest {
     assertRefused(cluster, lastOfARack, "one rack would then hold a majority");
     cluster.make(new Proposal(lastOfARack, /* dryRun= */ false, /* force= */ true)).settle();
     assertThat(Rehearsal.crowding(cluster.map)).isEqualTo(3);
+  }
+
+  /** After a recovery, groups give revocations back as digests, and nodes as ids. */
+  @Test
+  void aRevocationThatComesBackInBothFormsTakesRoomOnce() {
+    List<String> ids =
+        LongStream.range(0, Revocations.MAX_IDS).mapToObj(HexFormat.of()::toHexDigits).toList();
+    String digest = RevokedTokens.entryFor(TokenVerifier.digestOf(ids.getFirst()));
+    Rehearsal cluster = new Rehearsal("...", 1, 3).make(new Change.Revoke(List.of(digest)));
+
+    cluster.make(new Change.Revoke(ids));
+
+    assertThat(cluster.map.revoked()).contains(ids.getLast());
   }
 
   @Test
