@@ -1204,6 +1204,7 @@ paths:
         | `move_zones` | `zones: [NAME]`, `site?`. Refused if a disk lacks room for the copy or, without `force`, if a node that needs one is silent |
         | `split` | `group`; `earlier?`, how often it has been halved before; `salt?`, which picks the half. Likewise |
         | `revoke` | `tokens: [ID]` |
+        | `remind` | `map`, an older one with nodes, sites, splits or revocations that a recovery has lost |
       requestBody:
         required: true
         content:
@@ -1733,6 +1734,7 @@ components:
                   rack: { type: string }
                   site: { type: string }
                   state: { enum: [joining, active, draining, leaving] }
+                  unheard: { type: boolean, description: Since the directory was recovered. }
             last_number: { type: integer, description: No node's number is used twice. }
             ring: { $ref: "#/components/schemas/Nodes" }
             sites:

@@ -115,9 +115,6 @@ class ZoneMoveTest extends InProcessClusterScenario {
     cluster.awaitReady();
   }
 
-  @ExpectedToFail(
-      value = "a recovered directory does not learn of a split from the nodes that return later",
-      withExceptions = AssertionError.class)
   @Test
   void aDirectoryThatIsRecoveredFromBeforeAMoveRoutesToTheNewGroup() throws Exception {
     serve(4, "--replicas=1", "--groups=1", "--site-groups=1", "--sites=s1,s2,s3,s4");

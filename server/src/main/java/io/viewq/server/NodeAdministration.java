@@ -1,5 +1,7 @@
 package io.viewq.server;
 
+import io.viewq.dispatch.levels.Program;
+import io.viewq.server.topology.UnheardNodes;
 import io.viewq.server.api.Administration;
 import io.viewq.server.api.Backend;
 import io.viewq.server.config.ClusterConfig;
@@ -45,6 +47,12 @@ record NodeAdministration(ClusterConfig cluster, Directory directory, Host host,
           .thenApply(it -> new Proposal(it, proposal.dryRun(), proposal.force(), proposal.token()))
           .thenCompose(directory::propose);
     }
+    if (proposal.change() instanceof Change.Remind(Topology older)) {
+      // Only a node's own map shows that all nodes could work at its level.
+      Change reminder = new Change.Remind(older.withLevel(Program.FIRST_LEVEL));
+      return directory.propose(
+          new Proposal(reminder, proposal.dryRun(), proposal.force(), proposal.token()));
+    }
     CompletableFuture<Verdict> made = directory.propose(proposal);
     return proposal.change() instanceof Change.Revoke(var ids) && !proposal.dryRun()
         ? made.thenCompose(verdict -> confirm(ids, verdict))
@@ -83,7 +91,7 @@ record NodeAdministration(ClusterConfig cluster, Directory directory, Host host,
     }
     List<Integer> groups = map.dataGroups().boxed().toList();
     return RevocationProbe.groupsLacking(ids, map.revoked(), groups, router::submit)
-        .thenApply(lacking -> lacking.isEmpty() ? verdict : new Verdict.Unconfirmed(lacking));
+        .thenApply(lacking -> lacking.isEmpty() && !UnheardNodes.mayServeAGroup(map) ? verdict : new Verdict.Unconfirmed(lacking));
   }
 
   @Override

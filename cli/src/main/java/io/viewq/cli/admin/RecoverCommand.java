@@ -1,5 +1,9 @@
 package io.viewq.cli.admin;
 
+import io.viewq.server.topology.Topology;
+import io.viewq.fleet.FleetException;
+import io.viewq.fleet.cluster.DirectoryClient;
+import java.time.Duration;
 import static io.viewq.cli.CommandException.usage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
@@ -35,6 +39,7 @@ public final class RecoverCommand implements Callable<Integer> {
       Recovering makes them go on from the newest log that they can reach, and from none older than
       is listed. If a newer one is on a missing node, its operations are lost for good: completed
       tasks can come back, and a task that a device is carrying out can be given to a second one.
+      A revocation that only the missing nodes know holds again once one of them is back.
       Make sure first that the missing nodes are stopped, and not just cut off.
       """;
   private static final String NO_MAJORITY =
@@ -50,11 +55,14 @@ public final class RecoverCommand implements Callable<Integer> {
       "If the group that was split has been recovered to before that, its nodes keep those tasks in"
           + " set-aside/, and their logs say where. docs/moving-zones.md says how to go on from them.";
 
+  private static final Duration DIRECTORY_PATIENCE = Duration.ofSeconds(20);
+
   private final BufferedReader answers =
       new BufferedReader(new InputStreamReader(System.in, UTF_8));
 
   @Mixin private ClusterOptions cluster;
   @Mixin private Output output;
+  @Mixin private AbsentGroups absentGroups;
 
   @Option(names = "--yes", description = "Accept the risk without being asked.")
   private boolean confirmed;
@@ -67,8 +75,15 @@ public final class RecoverCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    ClusterOptions.Reached reached = cluster.reach(output);
+    planAndRecover(reached, FiledMaps.of(cluster, reached.map().getClusterId(), output::warn));
+    return ExitCode.OK.number();
+  }
+
+  private void planAndRecover(ClusterOptions.Reached reached, FiledMaps filed)
+      throws IOException, InterruptedException {
     PrintWriter out = output.progress();
-    try (Nodes nodes = Nodes.of(cluster.reach(output))) {
+    try (Nodes nodes = Nodes.of(reached)) {
       RecoveryPlan plan = nodes.planRecovery();
       Health health = plan.health();
       // A recovery would go on without the logs of a node that runs.
@@ -90,7 +105,7 @@ public final class RecoverCommand implements Callable<Integer> {
             health,
             words ->
                 words.println("Every zone's group serves, so there is nothing to recover." + hint));
-        return ExitCode.OK.number();
+        return;
       }
       HealthText.likeGroups(out, health, health.waiting());
       if (plan.steps().isEmpty()) {
@@ -102,11 +117,42 @@ public final class RecoverCommand implements Callable<Integer> {
 
       out.println(RISK);
       requireConsentToStartEmpty(plan, out);
-      if (!isConfirmed(out)) {
-        throw usage("not confirmed, so nothing was changed");
+      if ((plan.recoversDirectory() || health.directory().serves())
+          && filed.knowMoreThan(plan.map())) {
+        out.println("The maps under --cluster know more than the nodes, so the directory comes first.");
+        requireConfirmation(out);
+        recoverDirectory(nodes, plan.forDirectoryAlone(), out);
+        remindDirectory(reached, filed, plan.map());
+        out.printf("%nThe directory has that back.%n%n");
+        planAndRecover(cluster.reach(output), new FiledMaps(List.of()));
+        return;
       }
+      absentGroups.requireConsent(plan, out);
+      requireConfirmation(out);
       recover(nodes, plan, out);
-      return ExitCode.OK.number();
+    }
+  }
+
+  private static void recoverDirectory(Nodes nodes, RecoveryPlan plan, PrintWriter out)
+      throws InterruptedException {
+    Recovery recovery = new Recovery(nodes, plan, out);
+    Health now = recovery.run();
+    if (!plan.isDone(now)) {
+      throw new CommandException(
+          ExitCode.UNAVAILABLE, whyUnfinished(nodes, plan, now, recovery.refusals()));
+    }
+  }
+
+  private static void remindDirectory(ClusterOptions.Reached reached, FiledMaps filed, Topology map)
+      throws IOException, InterruptedException {
+    try (DirectoryClient directory =
+        new DirectoryClient(List.of(reached.contact()), reached.credentials(), DIRECTORY_PATIENCE)) {
+      var _ = MapSpread.nodesWithout(filed.remind(directory, map).version(), reached);
+    } catch (DirectoryClient.Refusal | FleetException e) {
+      throw new CommandException(
+          ExitCode.FAILED,
+          "the directory has not taken the maps under --cluster, so no zone's group was recovered: "
+              + e.getMessage());
     }
   }
 
@@ -159,7 +205,7 @@ public final class RecoverCommand implements Callable<Integer> {
   }
 
   private static String whyLeftOut(RecoveryPlan present) {
-    if (present.lacksAMajority()) {
+    if (!present.withoutMajority().isEmpty()) {
       return noMajority(present);
     }
     if (!present.postponed().isEmpty()) {
@@ -220,10 +266,16 @@ public final class RecoverCommand implements Callable<Integer> {
   }
 
   private static String hintAtSetAside(RecoveryPlan plan, List<Integer> emptied) {
-    List<Integer> children = emptied.stream().filter(plan.splitOff()::contains).toList();
+    List<Integer> children = emptied.stream().filter(plan::isSplitOff).toList();
     return children.isEmpty()
         ? ""
         : " A split made %s. %s".formatted(plan.describe(children), SET_ASIDE);
+  }
+
+  private void requireConfirmation(PrintWriter out) throws IOException {
+    if (!isConfirmed(out)) {
+      throw usage("not confirmed, so nothing was changed");
+    }
   }
 
   private boolean isConfirmed(PrintWriter out) throws IOException {

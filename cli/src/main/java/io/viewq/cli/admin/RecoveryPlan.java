@@ -26,17 +26,14 @@ import java.util.stream.Stream;
  * What an operator is shown before a recovery, and all that the nodes may then do.
  *
  * @param steps one for each waiting group of which a majority has answered
- * @param displaced the leaving nodes whose addresses other nodes have taken
  * @param postponed the groups that may yet get their data, or a majority of replicas, from those
  *     that they were split off
- * @param splitOff the groups that splits have made
  */
 record RecoveryPlan(
     Health health,
+    Topology map,
     List<Step> steps,
-    List<NodeId> displaced,
-    List<Integer> postponed,
-    List<Integer> splitOff) {
+    List<Integer> postponed) {
   /** A replica that has answered, and where its log ends: at the origin, if it has no data. */
   record Source(NodeReport node, Mark end) {
     boolean hasData() {
@@ -106,8 +103,7 @@ record RecoveryPlan(
     }
     List<Integer> postponed = awaitingParents(health, steps, whole, reports);
     steps.removeIf(step -> postponed.contains(step.group()));
-    List<Integer> splitOff = whole.decidedSplits().stream().map(GroupSplit::child).toList();
-    return new RecoveryPlan(health, steps, whole.displaced(), postponed, splitOff);
+    return new RecoveryPlan(health, whole, steps, postponed);
   }
 
   /**
@@ -204,20 +200,36 @@ record RecoveryPlan(
             .filter(step -> hasDataOnOwnNode(step) && !step.prefersBackupToHistory())
             .toList();
     List<Integer> later = postponed.stream().filter(earlier.postponed::contains).toList();
-    return new RecoveryPlan(health, due, displaced, later, splitOff);
+    return new RecoveryPlan(health, map, due, later);
   }
 
-  /** Whether a waiting group is left out because too few of its nodes have answered. */
-  boolean lacksAMajority() {
+  boolean recoversDirectory() {
+    return !forDirectoryAlone().steps.isEmpty();
+  }
+
+  RecoveryPlan forDirectoryAlone() {
+    List<Step> own = steps.stream().filter(step -> step.group() == directory()).toList();
+    return new RecoveryPlan(health, map, own, List.of());
+  }
+
+  /** Whether a split has made the group. */
+  boolean isSplitOff(int group) {
+    return map.splitOf(group).isPresent();
+  }
+
+  /** Returns the waiting groups that are left out because too few of their nodes have answered. */
+  List<Integer> withoutMajority() {
     return health.waiting().stream()
         .filter(group -> !group.awaitsDirectory() && !postponed.contains(group.group()))
-        .anyMatch(group -> steps.stream().noneMatch(step -> step.group() == group.group()));
+        .map(Health.Group::group)
+        .filter(group -> steps.stream().noneMatch(step -> step.group() == group))
+        .toList();
   }
 
   /** Returns the groups that splits have made, and of which their own nodes have no data. */
   List<Integer> lostChildren() {
     return steps.stream()
-        .filter(step -> splitOff.contains(step.group()) && !hasDataOnOwnNode(step))
+        .filter(step -> isSplitOff(step.group()) && !hasDataOnOwnNode(step))
         .map(Step::group)
         .toList();
   }
@@ -244,7 +256,7 @@ record RecoveryPlan(
 
   /** Returns the displaced nodes that have a seat in a group that still waits. */
   List<NodeId> displacedFrom(Health now) {
-    return displaced.stream()
+    return map.displaced().stream()
         .filter(node -> now.waiting().stream().anyMatch(group -> group.isOn(node.toString())))
         .toList();
   }

@@ -1,5 +1,8 @@
 package io.viewq.cli.cluster;
 
+import picocli.CommandLine.Mixin;
+import io.viewq.cli.admin.FiledMaps;
+import io.viewq.cli.admin.AbsentGroups;
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
 import io.viewq.cli.admin.ZoneLoad;
@@ -89,19 +92,23 @@ final class MapCommands {
       name = "recover",
       description = "Restarts a directory that has lost most of its disks. It touches no task.")
   static final class RecoverCommand extends DirectoryCommand {
+    @Mixin private final AbsentGroups absentGroups = new AbsentGroups();
+
     @Override
     void run(DirectoryClient directory) throws IOException, InterruptedException {
       reached.requireNoTunnel("A recovery must ask each of the directory's nodes");
+      absentGroups.requireConsent(reached, output.progress());
+      FiledMaps filed = FiledMaps.of(cluster, reached.map().getClusterId(), output::warn);
       String refusal = "";
       for (Member member : keepers(directory.map(0).map())) {
         DirectoryClient.Recovery answer = directory.recoverAt(member.address());
         if (answer.hasBegun()) {
           noteChange();
           output.progress().println(member.node() + " is recovering the directory.");
-          Topology map = newest(directory);
+          Topology map = filed.remind(directory, newest(directory));
           conclude(
               map,
-              "It serves again, with version %d of the map. If some nodes are not running, repeat any change or revocation that was made just before the failure."
+              "It serves again, with version %d of the map. If some nodes are not running, repeat any drain, removal or revocation that was made just before the failure."
                   .formatted(map.version()));
           return;
         }

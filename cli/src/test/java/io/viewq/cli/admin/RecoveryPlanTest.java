@@ -67,12 +67,12 @@ class RecoveryPlanTest {
 
     assertThat(plan.steps()).map(RecoveryPlan.Step::group).containsExactly(0);
     assertThat(plan.postponed()).containsExactly(2);
-    assertThat(plan.lacksAMajority()).isFalse();
+    assertThat(plan.withoutMajority()).isEmpty();
   }
 
   @Test
   void aSplitDoesNotHideThatTooFewNodesRun() {
-    assertThat(planSplit(holding(1, DATA, 0), silent(2), silent(3)).lacksAMajority()).isTrue();
+    assertThat(planSplit(holding(1, DATA, 0), silent(2), silent(3)).withoutMajority()).isNotEmpty();
   }
 
   @Test

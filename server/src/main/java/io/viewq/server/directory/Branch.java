@@ -1,5 +1,6 @@
 package io.viewq.server.directory;
 
+import io.viewq.server.topology.Change;
 import io.viewq.group.NodeId;
 import io.viewq.server.peer.BadFrameException;
 import io.viewq.server.peer.Connection;
@@ -57,6 +58,7 @@ final class Branch implements Link.Listener {
 
   private final End end;
   private final Link link;
+  private final int theirLevel;
   // Bounded by the directory, which gives up on each after a few seconds.
   private final Map<Long, CompletableFuture<Verdict>> asked = new HashMap<>();
   private long theirVersion = UNKNOWN;
@@ -68,6 +70,7 @@ final class Branch implements Link.Listener {
 
   Branch(Connection connection, End end) {
     this.end = end;
+    this.theirLevel = connection.program().highestLevel();
     this.link = connection.open(this);
     new DirectoryFrame.Has(end.newest().version()).sendOn(link);
   }
@@ -122,6 +125,10 @@ final class Branch implements Link.Listener {
   }
 
   void ask(Proposal proposal, int hops, CompletableFuture<Verdict> verdict) {
+    if (proposal.change() instanceof Change.Remind && theirLevel < Change.Remind.LEVEL) {
+      verdict.complete(new Verdict.Unavailable());
+      return;
+    }
     long id = ++lastId;
     asked.put(id, verdict);
     var _ = verdict.whenComplete((_, _) -> asked.remove(id));

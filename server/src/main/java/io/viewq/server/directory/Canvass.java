@@ -49,7 +49,7 @@ final class Canvass {
     return absent.stream().limit(CALLS_AT_ONCE).toList();
   }
 
-  private List<NodeId> absentFrom(Topology map) {
+  List<NodeId> absentFrom(Topology map) {
     return map.nodes().stream().map(Member::node).filter(node -> !heard.contains(node)).toList();
   }
 }

@@ -1,5 +1,6 @@
 package io.viewq.server.directory;
 
+import io.viewq.server.topology.UnheardNodes;
 import io.viewq.dispatch.access.RevocationSource;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
@@ -71,6 +72,7 @@ public final class Directory implements MapSource, AutoCloseable {
   private final FoundingGuard founding;
   private final Inquiries inquiries;
   private final ProgramPoll programs;
+  private final Reminder reminder;
   private final MapQuestions questions = new MapQuestions();
   private final Branch.End end = new ThisEnd();
   private final Set<Branch> branches = new LinkedHashSet<>();
@@ -81,7 +83,6 @@ public final class Directory implements MapSource, AutoCloseable {
   private Optional<RevocationSource> revocations = Optional.empty();
   private Tree tree;
   private int proposals;
-  private boolean isRevokingAgain;
   private volatile boolean isInTouch;
   private volatile boolean isReady;
 
@@ -100,9 +101,10 @@ public final class Directory implements MapSource, AutoCloseable {
     this.pauses = new Pauses(clock);
     this.loop = new IoLoop("directory", failed);
     this.uplink = new Uplink(identity, loop, clock, this::open);
-    this.tree = Tree.of(cache.get(), cluster.directory());
+    this.tree = treeOf(cache, cluster);
     this.visitor = new Visitor(identity, loop, this::open);
     this.programs = new ProgramPoll(identity, loop);
+    this.reminder = new Reminder(cache, this::pass);
     this.permit = permit;
     this.founding = new FoundingGuard(identity.config(), cache, permit);
     this.inquiries = new Inquiries(self, clock, cache.get());
@@ -156,7 +158,7 @@ public final class Directory implements MapSource, AutoCloseable {
     loop.every(TICK_MILLIS, () -> tick(saved));
     loop.every(REPORT_MILLIS, this::reportStart);
     loop.every(TICK_MILLIS / 2, this::askIfDue);
-    loop.every(REPORT_MILLIS, this::revokeAgain);
+    loop.every(REPORT_MILLIS, reminder::tick);
     loop.every(MapCache.RETRY_MILLIS, cache::renewSeed);
     loop.start();
   }
@@ -315,33 +317,22 @@ public final class Directory implements MapSource, AutoCloseable {
   }
 
   private void reportStart() {
-    if (map().find(self).filter(member -> member.state() == Member.State.JOINING).isPresent()) {
+    boolean isAwaited =
+        map().find(self).filter(it -> it.state() == Member.State.JOINING || it.unheard()).isPresent();
+    if (isAwaited && cache.isAllKnown()) {
       report(new Change.Started(self));
     }
+  }
+
+  /** A node that keeps to its own map must still find the directory where that is now. */
+  private static Tree treeOf(MapCache cache, ClusterConfig cluster) {
+    return Tree.of(cache.get().withGroups(cache.newest().groups()), cluster.directory());
   }
 
   private Topology mapWithAllRevocations() {
     return map()
         .withRevoked(
-            Stream.concat(map().revoked().stream(), cache.lostRevocations().stream()).toList());
-  }
-
-  /** A revocation is for good, so one that a recovery has lost comes back from any node. */
-  private void revokeAgain() {
-    List<String> lost = cache.lostRevocations();
-    if (!lost.isEmpty() && !isRevokingAgain) {
-      isRevokingAgain = true;
-      var _ =
-          pass(Proposal.of(new Change.Revoke(lost)))
-              .thenAccept(
-                  verdict -> {
-                    isRevokingAgain = false;
-                    if (verdict instanceof Verdict.Refused(String reason)) {
-                      LOG.error("cannot revoke the tokens {} again: {}", lost, reason);
-                      cache.forgetLostRevocations();
-                    }
-                  });
-    }
+            Stream.concat(cache.newest().revoked().stream(), cache.lostRevocations().stream()).toList());
   }
 
   private final class ThisEnd implements Branch.End {
@@ -364,9 +355,10 @@ public final class Directory implements MapSource, AutoCloseable {
       Topology before = map();
       if (cache.offer(content)) {
         MapLog.changed(self, before, map());
-        tree = Tree.of(map(), cluster.directory());
+        tree = treeOf(cache, cluster);
         branches.forEach(Branch::update);
         watchers.forEach(watcher -> watcher.accept(mapWithAllRevocations()));
+        loop.execute(reminder::tick);
       }
     }
 
@@ -380,7 +372,7 @@ public final class Directory implements MapSource, AutoCloseable {
       CompletableFuture<Verdict> verdict = new CompletableFuture<>();
       proposals++;
       loop.after(PATIENCE_MILLIS, () -> verdict.complete(new Verdict.Unavailable()));
-      if (office != null && office.isServing) {
+      if (office != null && office.isServing && !office.isOutranked()) {
         office.steward.take(proposal, verdict);
       } else {
         uplink.ask(proposal, hops, verdict);
@@ -444,28 +436,37 @@ public final class Directory implements MapSource, AutoCloseable {
     }
 
     void step() {
-      if (map().version() < firstVersionOfEra && !hasNewestMap()) {
+      Topology newest = cache.newest();
+      if (newest.version() < firstVersionOfEra) {
+        beginEra(newest);
         return;
       }
       if (isServing && founding.isClusterNew()) {
         steward.publishFirst(map());
       }
-      steward.step(map());
+      steward.step(newest);
+    }
+
+    /** Whether the directory has been recovered without this replica. */
+    boolean isOutranked() {
+      return cache.newest().isPublished()
+          && cache.newest().group(cluster.directory()).assignment().lineup().era() * VERSIONS_PER_ERA
+              > firstVersionOfEra;
     }
 
     /**
      * After a recovery, the next version outranks all others, so it must be made from the newest.
      */
-    private boolean hasNewestMap() {
+    private void beginEra(Topology newest) {
       if (canvass == null) {
         Stream<NodeId> compared = branches.stream().filter(Branch::isCompared).map(Branch::peer);
         canvass = new Canvass(Stream.concat(Stream.of(self), compared).toList(), clock);
       }
-      if (canvass.isOver(map())) {
-        return true;
+      if (!canvass.isOver(newest)) {
+        visitor.visitAbsent(canvass.nextToCall(newest), branches);
+      } else if (isServing) {
+        steward.publishFirst(Relearning.afterRecovery(newest, canvass.absentFrom(newest)));
       }
-      visitor.visitAbsent(canvass.nextToCall(map()), branches);
-      return false;
     }
 
     /** Absent nodes may hold versions that a recovery has lost, so none of those is used again. */

@@ -1,5 +1,6 @@
 package io.viewq.server.directory;
 
+import io.viewq.server.topology.Relearning;
 import io.viewq.dispatch.levels.LevelException;
 import io.viewq.dispatch.levels.Program;
 import io.viewq.group.NodeId;
@@ -27,6 +28,9 @@ import org.slf4j.LoggerFactory;
 /**
  * The newest map that this node has heard of, and its copy in the data directory, from which the
  * node starts whether or not the directory group is up. Any thread may {@link #get} it.
+ *
+ * <p>A recovered directory may have forgotten what can never be undone. The node then goes by its
+ * own map until the directory has {@linkplain Relearning learned that back}.
  */
 public final class MapCache implements Supplier<Topology> {
   /** How often to call {@link #renewSeed}, which tries a write that has failed again. */
@@ -44,7 +48,12 @@ public final class MapCache implements Supplier<Topology> {
 
   private Topology seeded;
   private volatile Topology map;
+  private Topology newest;
+
+  /** The newest map, packed. */
   private Register.Content packed;
+
+  private Optional<Topology> forgotten = Optional.empty();
   private long savedVersion;
   private boolean hasComplained;
   private boolean hasSeedFailed;
@@ -60,12 +69,14 @@ public final class MapCache implements Supplier<Topology> {
     this.seeded = seed.read().filter(this::isRecentEnough).orElse(implied);
     Optional<Topology> saved = read(file);
     Topology copy = saved.orElse(seeded);
-    this.map = copy.version() > seeded.version() ? copy : seeded;
+    this.map = copy;
+    this.newest = copy.version() > seeded.version() ? copy : seeded;
+    this.packed = new Register.Content(newest.version(), TopologyJson.pack(newest));
+    followNewest();
 
     requireSettingsOf(node.cluster());
     keepRevocationsOf(copy);
     keepRevocationsOf(seeded);
-    this.packed = new Register.Content(map.version(), TopologyJson.pack(map));
     this.savedVersion = saved.map(Topology::version).orElse(map.isPublished() ? 0 : map.version());
     this.isFromData = saved.isPresent();
   }
@@ -107,9 +118,14 @@ public final class MapCache implements Supplier<Topology> {
 
   /** Notes that some data directory has the map of that version. */
   void foundInData(long version) {
-    if (version > 0 && version <= map.version()) {
+    if (version > 0 && version <= newest.version()) {
       isFromData = true;
     }
+  }
+
+  /** Returns the directory's latest map, which the node passes on even if it keeps to its own. */
+  Topology newest() {
+    return newest;
   }
 
   Register.Content packed() {
@@ -118,19 +134,30 @@ public final class MapCache implements Supplier<Topology> {
 
   /** Takes a map if it is newer, and returns whether it did. */
   boolean offer(Register.Content content) throws IOException {
-    if (content.version() <= map.version()) {
+    if (content.version() <= newest.version()) {
       return false;
     }
     Topology offered = unpack(content.map());
     program.requireKnown(offered.level());
-    if (losesOwnSite(offered) || losesOwnSplit(offered) || !isRecentEnough(offered)) {
+    if (!map.isPublished() && !isRecentEnough(offered)) {
       return false;
     }
-    Topology before = map;
-    map = offered;
+    Topology before = newest;
+    newest = offered;
     packed = content;
     keepRevocationsOf(before);
+    followNewest();
     return true;
+  }
+
+  /** Returns a map of this node that has something which the directory must learn back. */
+  Optional<Topology> forgottenMap() {
+    return forgotten;
+  }
+
+  /** Whether the newest map has all that this node knows. */
+  boolean isAllKnown() {
+    return forgotten.isEmpty() && !mustKeepOlderMaps();
   }
 
   /** Returns the revocations that this node knows of, and that the directory must be told again. */
@@ -170,7 +197,7 @@ public final class MapCache implements Supplier<Topology> {
 
   /** Brings the seed up to date if it can, blocking. */
   void renewSeed() {
-    if (!mustKeepOlderMaps() && isSeedBehind()) {
+    if (isAllKnown() && isSeedBehind()) {
       writeSeed(map);
     }
   }
@@ -204,14 +231,24 @@ public final class MapCache implements Supplier<Topology> {
     }
   }
 
-  /** They may be the only record of the lost revocations. */
+  private void followNewest() {
+    boolean mustWait = Relearning.isDue(newest, map);
+    forgotten =
+        mustWait ? Optional.of(map) : Optional.of(seeded).filter(it -> Relearning.isDue(newest, it));
+    if (!mustWait && !losesOwnSite(newest) && !losesOwnSplit(newest)) {
+      map = newest;
+    }
+  }
+
+  /** They may be the only record of what the directory has forgotten. */
   private boolean mustKeepOlderMaps() {
-    return !lostRevocations.isEmpty() && map.find(self).isPresent();
+    return map.version() < newest.version()
+        || (!lostRevocations.isEmpty() && map.find(self).isPresent());
   }
 
   private void keepRevocationsOf(Topology older) {
     lostRevocations.addAll(older.revoked());
-    map.revoked().forEach(lostRevocations::remove);
+    newest.revoked().forEach(lostRevocations::remove);
   }
 
   private void requireSettingsOf(ClusterConfig cluster) {
@@ -260,7 +297,7 @@ public final class MapCache implements Supplier<Topology> {
     }
   }
 
-  /** A recovered directory may lack a split, whose parent would never take the zones back. */
+  /** A recovered directory may have given the child's number to another group. */
   private boolean losesOwnSplit(Topology offered) {
     List<Integer> lost =
         map.decidedSplits().stream()
@@ -275,14 +312,14 @@ public final class MapCache implements Supplier<Topology> {
             .toList();
     if (!lost.isEmpty()) {
       LOG.error(
-          "version {} of the cluster's map lacks this node's groups {}, so the node keeps its own. See \"Limits\" in docs/moving-zones.md",
+          "version {} of the cluster's map has no place for this node's groups {}, so the node keeps its own. See \"Recovering the directory\" in docs/recovery.md",
           offered.version(),
           lost);
     }
     return !lost.isEmpty();
   }
 
-  /** A directory that was recovered from old maps may lack a site that serves. That goes on. */
+  /** The same for the numbers of a site's groups or nodes. The site goes on serving. */
   private boolean losesOwnSite(Topology offered) {
     Site own = map.find(self).flatMap(member -> map.site(member.site())).orElse(null);
     boolean isLost =

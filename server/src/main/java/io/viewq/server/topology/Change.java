@@ -76,6 +76,13 @@ public sealed interface Change {
   @JsonTypeName("revoke")
   record Revoke(List<String> tokens) implements Change {}
 
+  /** Shows a recovered directory an older map, and revokes what that lists. See {@link Relearning}. */
+  @JsonTypeName("remind")
+  record Remind(Topology map) implements Change {
+    /** Programs without this level take it for a malformed frame. */
+    public static final int LEVEL = 2;
+  }
+
   /** What a node runs. */
   record NodeProgram(NodeId node, Program program) {}
 
@@ -97,7 +104,7 @@ public sealed interface Change {
   @JsonTypeName("ask")
   record Ask() implements Report {}
 
-  /** A node that was added is running. */
+  /** A node is running, and the directory has all that it knows. */
   @JsonTypeName("started")
   record Started(NodeId node) implements Report {}
 

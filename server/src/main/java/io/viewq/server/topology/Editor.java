@@ -45,6 +45,7 @@ public final class Editor {
           case Change.Rebalance() ->
               each(map, Pool.allOf(map), (m, pool) -> replan(m, pool, Double.POSITIVE_INFINITY));
           case Change.Revoke(var tokens) -> revoke(map, tokens);
+          case Change.Remind(var older) -> relearn(map, older);
           case Change.Upgrade(var programs) -> Upgrades.raise(map, programs);
           case Change.MoveZones move -> new Splits(cluster).move(map, move, proposal.force());
           case Change.Halve halve -> new Splits(cluster).halve(map, halve, proposal.force());
@@ -56,6 +57,14 @@ public final class Editor {
           case Change.Stalled(int group, long wish) -> callOff(map, group, wish);
           case Change.Ceded report -> recordCession(map, report);
         };
+    if (!(proposal.change() instanceof Change.Remind)) {
+      requireSafe(proposal, map, next);
+    }
+    return Splits.advance(newSites.advance(next));
+  }
+
+  private void requireSafe(Proposal proposal, Topology map, Topology next) {
+    UnheardNodes.requireNoNewGroups(map, next);
     if (!next.nodes().equals(map.nodes())) {
       requireMajoritiesCanRun(map, next);
     }
@@ -64,7 +73,12 @@ public final class Editor {
         requireRacksAsSafe(pool, map, next);
       }
     }
-    return Splits.advance(newSites.advance(next));
+  }
+
+  private Topology relearn(Topology map, Topology older) {
+    MapShape.require(older, cluster);
+    Topology merged = Relearning.merge(map, older);
+    return older.revoked().isEmpty() ? merged : revoke(merged, older.revoked());
   }
 
   /** Returns the next version of the map, in which the moves that there is room for have begun. */
@@ -143,10 +157,15 @@ public final class Editor {
         address, map.nodes().stream().filter(m -> !m.equals(old) || old.state() != State.JOINING));
     Topology without = map.with(old.in(State.LEAVING));
     Member heir = admit(without, address, old.rack(), old.site());
+    return passPlaceOn(without.with(heir), old, heir.node());
+  }
+
+  /** Gives the heir the old node's place on the rings, and its replicas. */
+  static Topology passPlaceOn(Topology map, Member old, NodeId heir) {
     UnaryOperator<List<NodeId>> inherit =
-        nodes -> nodes.stream().map(each -> each.equals(node) ? heir.node() : each).toList();
+        nodes -> nodes.stream().map(each -> each.equals(old.node()) ? heir : each).toList();
     return each(
-            without.with(heir),
+            map,
             Pool.of(map, old),
             (m, pool) -> pool.withRing(m, inherit.apply(pool.names(m))))
         .withGroups(map.groups().stream().map(g -> g.towards(inherit.apply(g.target()))).toList());
@@ -257,8 +276,8 @@ public final class Editor {
 
   private static Topology start(Topology map, NodeId node) {
     return map.find(node)
-        .filter(member -> member.state() == State.JOINING)
-        .map(member -> map.with(member.in(State.ACTIVE)))
+        .map(member -> member.state() == State.JOINING ? member.in(State.ACTIVE) : member)
+        .map(member -> map.with(member.withUnheard(false)))
         .orElse(map);
   }
 

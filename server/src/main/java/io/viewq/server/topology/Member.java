@@ -11,13 +11,15 @@ import io.viewq.server.config.Address;
  *
  * @param rack names what fails together; empty in a cluster without racks
  * @param site empty in a cluster without sites
+ * @param unheard see {@link UnheardNodes}
  */
 public record Member(
     NodeId node,
     Address address,
     String rack,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) String site,
-    State state) {
+    State state,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unheard) {
   /** A node cannot see for itself that its groups serve elsewhere, so the operator must look. */
   public static final String ADVICE_IF_REMOVED =
       "Keep it stopped, and its directory and data until 'viewq status' shows that every group serves";
@@ -33,12 +35,21 @@ public record Member(
     LEAVING
   }
 
+  /** Makes one that the directory has heard. */
+  public Member(NodeId node, Address address, String rack, String site, State state) {
+    this(node, address, rack, site, state, /* unheard= */ false);
+  }
+
   /** Whether replicas are to be placed on it. */
   public boolean takesReplicas() {
     return state == State.JOINING || state == State.ACTIVE;
   }
 
   Member in(State next) {
-    return new Member(node, address, rack, site, next);
+    return new Member(node, address, rack, site, next, unheard);
+  }
+
+  Member withUnheard(boolean isUnheard) {
+    return new Member(node, address, rack, site, state, isUnheard);
   }
 }

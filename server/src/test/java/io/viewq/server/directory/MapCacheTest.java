@@ -77,8 +77,19 @@ class MapCacheTest {
         disk,
         cache -> {
           assertThat(cache.offer(packed(split))).isTrue();
-          assertThat(cache.offer(packed(before.withVersion(1_000)))).isFalse();
-          assertThat(cache.offer(packed(founding(2, split)))).isTrue();
+          Topology recovered = before.withVersion(1_000);
+          cache.offer(packed(recovered));
+          assertThat(cache.get()).isEqualTo(split);
+          assertThat(cache.forgottenMap()).contains(split);
+
+          Topology otherSplit = after(recovered, new Change.Halve(0, 0, 7));
+          cache.offer(packed(otherSplit));
+          assertThat(cache.get()).isEqualTo(split);
+
+          Topology reminded = after(recovered.withVersion(2_000), new Change.Remind(split));
+          cache.offer(packed(reminded));
+          assertThat(cache.get()).isEqualTo(reminded);
+          assertThat(cache.isAllKnown()).isTrue();
         });
   }
 

@@ -1,5 +1,6 @@
 package io.viewq.server.api.http;
 
+import io.viewq.server.topology.UnheardNodes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -133,6 +134,10 @@ final class DirectoryPages {
 
   private String describe(List<Integer> groups) {
     Topology map = backend.administration().map().map();
+    if (groups.isEmpty()) {
+      return "The revocation holds in all known groups. But %s. Then revoke it again."
+          .formatted(UnheardNodes.describe(map));
+    }
     ZoneTable zones = map.zones();
     List<String> sites =
         groups.stream().flatMap(it -> zones.siteOf(it).stream()).distinct().toList();

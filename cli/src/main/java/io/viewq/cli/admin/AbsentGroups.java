@@ -1,0 +1,63 @@
+package io.viewq.cli.admin;
+
+import static io.viewq.cli.CommandException.usage;
+
+import io.viewq.cli.ClusterOptions;
+import io.viewq.server.topology.Topology;
+import io.viewq.server.topology.UnheardNodes;
+import java.io.PrintWriter;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/**
+ * The consent to let groups serve on a recovered directory's word while other groups cannot be
+ * asked. Those may be the only ones to know that a token is revoked, or that a zone has moved.
+ */
+public final class AbsentGroups {
+  private static final String RISK =
+      "%s cannot be asked, and may know what the recovered directory has forgotten. Until one of"
+          + " their nodes is back, a revoked token can work again, and a zone that has moved there"
+          + " can be served here too. What is written to such a zone here is then given up.";
+
+  @Option(
+      names = "--without-absent-groups",
+      description =
+          "Go on though groups that cannot be asked may know of revocations, sites or moves that the directory has lost.")
+  private boolean hasConsent;
+
+  /** For a recovery of the directory alone. */
+  public void requireConsent(ClusterOptions.Reached cluster, PrintWriter out) {
+    try (Nodes nodes = Nodes.of(cluster)) {
+      requireConsent(nodes.planRecovery(), /* recoversGroups= */ false, out);
+    }
+  }
+
+  void requireConsent(RecoveryPlan plan, PrintWriter out) {
+    requireConsent(plan, plan.steps().stream().anyMatch(it -> it.group() != plan.directory()), out);
+  }
+
+  private void requireConsent(RecoveryPlan plan, boolean recoversGroups, PrintWriter out) {
+    List<Integer> absent =
+        plan.withoutMajority().stream().filter(group -> mayKnowMore(plan, group)).toList();
+    // Any other group goes by its own log.
+    boolean isWordAwaited =
+        recoversGroups || plan.health().groups().stream().anyMatch(Health.Group::awaitsDirectory);
+    if (absent.isEmpty() || !isWordAwaited) {
+      return;
+    }
+    String risk = RISK.formatted(plan.describe(absent));
+    if (!hasConsent) {
+      throw usage(
+          risk
+              + " So no zone's group was recovered. Start those nodes or mend the link to them, or"
+              + " add --without-absent-groups.");
+    }
+    out.printf("Note that %s%n%n", risk);
+  }
+
+  private static boolean mayKnowMore(RecoveryPlan plan, int group) {
+    Topology map = plan.map();
+    return plan.recoversDirectory()
+        || map.replicasOf(group).stream().anyMatch(node -> UnheardNodes.mayInclude(map, node));
+  }
+}

@@ -1,0 +1,74 @@
+package io.viewq.cli.admin;
+
+import io.viewq.cli.ClusterOptions;
+import io.viewq.dispatch.levels.Program;
+import io.viewq.fleet.cluster.DirectoryClient;
+import io.viewq.group.NodeId;
+import io.viewq.server.config.ClusterDirectory;
+import io.viewq.server.directory.MapSeed;
+import io.viewq.server.topology.Change;
+import io.viewq.server.topology.Proposal;
+import io.viewq.server.topology.Relearning;
+import io.viewq.server.topology.Topology;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import io.viewq.server.config.ConfigException;
+
+/**
+ * The maps under {@code --cluster}. Commands record each revocation, site and split there, so these
+ * may know what all the nodes that take part in a recovery have forgotten.
+ */
+public record FiledMaps(List<Topology> maps) {
+  /** Reads them, and warns of those that cannot be read. */
+  public static FiledMaps of(ClusterOptions cluster, String clusterId, Consumer<String> warn)
+      throws IOException {
+    Map<Long, Topology> byVersion = new TreeMap<>();
+    for (Path files : cluster.directory().stream().toList()) {
+      for (NodeId node : ClusterDirectory.nodesIn(files)) {
+        try {
+          new MapSeed(files.resolve(node.toString()), clusterId)
+              .read()
+              .ifPresent(map -> byVersion.put(map.version(), map));
+        } catch (ConfigException e) {
+          warn.accept(String.valueOf(e.getMessage()));
+        }
+      }
+    }
+    return new FiledMaps(List.copyOf(byVersion.values()));
+  }
+
+  boolean knowMoreThan(Topology present) {
+    return maps.stream().anyMatch(filed -> knowsMore(filed, present));
+  }
+
+  /** Gives the directory what that map of it lacks, and returns the map that has it. */
+  public Topology remind(DirectoryClient directory, Topology present)
+      throws IOException, InterruptedException {
+    Topology map = present;
+    for (Topology filed : maps.reversed()) {
+      if (knowsMore(filed, map)) {
+        Change reminder = new Change.Remind(filed.withRevoked(lostRevocations(filed, map)));
+        map = directory.propose(Proposal.of(reminder)).map();
+      }
+    }
+    return map;
+  }
+
+  /** The directory takes a level only from a node. */
+  private static boolean knowsMore(Topology filed, Topology present) {
+    return Relearning.isDue(present, filed.withLevel(Program.FIRST_LEVEL))
+        || !lostRevocations(filed, present).isEmpty();
+  }
+
+  private static List<String> lostRevocations(Topology filed, Topology present) {
+    Set<String> known = Set.copyOf(present.revoked());
+    return filed.revoked().stream().filter(id -> !known.contains(id)).toList();
+  }
+}

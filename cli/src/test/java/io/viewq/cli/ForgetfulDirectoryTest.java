@@ -1,0 +1,181 @@
+package io.viewq.cli;
+
+import io.viewq.group.NodeId;
+import static java.util.stream.Collectors.joining;
+import java.util.stream.IntStream;
+import static io.viewq.cli.CommandTest.run;
+import static io.viewq.cli.InProcessCluster.await;
+import static io.viewq.cli.InProcessCluster.succeed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.cli.CommandTest.Outcome;
+import io.viewq.server.topology.Placement;
+import io.viewq.server.topology.UnheardNodes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The directory is recovered while all nodes that know of its last changes are away. */
+@Tag("slow")
+@Timeout(180)
+class ForgetfulDirectoryTest extends InProcessClusterScenario {
+  private static final String QUEUES = "/v1/zones/office/queues";
+  private static final int[] SITE = {4, 5, 6};
+
+  /** The operator's files from before those changes. */
+  private Path oldFiles;
+
+  private Path oldDisk;
+  private String stolen;
+
+  @Test
+  void aSiteThatCannotBeAskedTakesAConsentAndGivesItsZoneAndRevocationBack() throws Exception {
+    serve(6, "--replicas=3", "--groups=1", "--site-groups=1", "--sites=-,-,-,west,west,west");
+    cluster.enqueue("dock");
+    keepOldCopies();
+    succeed(cluster.viewq("zone move dock --site=west"));
+    cluster.enqueue("dock");
+    succeed(cluster.viewq("revoke --name=stolen"));
+    goBackWithoutTheSite();
+
+    Outcome refused = withOldFiles("recover --yes");
+
+    assertThat(refused.exitCode()).isEqualTo(ExitCode.USAGE.number());
+    assertThat(refused.err()).contains("group 2 cannot be asked", "--without-absent-groups");
+    succeed(withOldFiles("cluster recover"));
+    assertThat(withOldFiles("recover --yes").err()).contains("group 2 cannot be asked");
+
+    assertThat(withOldFiles("recover --yes --without-absent-groups").out()).contains("is recovering group 0");
+    assertThat(withOldFiles("zone move office").err()).contains("has not heard from [n4, n5, n6]");
+    cluster.start(SITE);
+
+    await(() -> cluster.statusOf(1, QUEUES, stolen) == 401);
+    await(() -> cluster.readyIn("dock", 1) == 2);
+    await(() -> UnheardNodes.in(cluster.mapAt(1)).isEmpty());
+    succeed(withOldFiles("zone move office"));
+  }
+
+  @Test
+  void aSiteThatNoRunningNodeKnewOfComesBackWithItsNodes() throws Exception {
+    loseANewSite();
+    succeed(withOldFiles("recover --yes"));
+
+    cluster.start(SITE);
+
+    await(() -> !cluster.mapAt(1).sites().isEmpty());
+    succeed(withOldFiles("enqueue west-dock pick 1"));
+    assertThat(cluster.readyIn("west-dock", 1)).isEqualTo(2);
+    assertThat(cluster.readyIn("west-dock", 4)).isEqualTo(2);
+    await(() -> cluster.statusOf(1, QUEUES, stolen) == 401);
+  }
+
+  @Test
+  void whatTheOperatorsFilesKnowIsNeverForgotten() throws Exception {
+    loseANewSite();
+
+    assertThat(cluster.viewq("recover --yes --without-absent-groups").out()).contains("is recovering group 0");
+
+    assertThat(cluster.statusOf(1, QUEUES, "")).isEqualTo(200);
+    assertThat(cluster.statusOf(1, QUEUES, stolen)).isEqualTo(401);
+    assertThat(cluster.statusOf(1, "/v1/zones/west-dock/queues", "")).isEqualTo(503);
+  }
+
+  @Test
+  void aMinorityThatReturnsGivesItsRevocationBackAndUndoesNoLaterWrite() throws Exception {
+    serve(3, "--groups=1");
+    List<String> zones = List.of("dock", "yard", "gate");
+    zones.forEach(cluster::enqueue);
+    assertThat(cluster.readyIn("gate", 1)).isOne();
+    keepOldCopies();
+    for (String moved : List.of("dock yard", "gate", "yard")) {
+      succeed(cluster.viewq("zone move " + moved));
+    }
+    succeed(cluster.viewq("revoke --name=stolen"));
+    cluster.crash(1, 2, 3);
+    cluster.install(1, oldDisk);
+    cluster.install(2, oldFiles);
+    cluster.start(1, 2);
+    await(() -> withOldFiles("recover --yes").exitCode() == 0);
+    zones.forEach(cluster::enqueue);
+
+    cluster.start(3);
+
+    await(() -> cluster.statusOf(1, QUEUES, stolen) == 401);
+    await(() -> cluster.mapAt(1).splits().size() == 3 && cluster.mapAt(1).isSettled());
+    await(() -> cluster.mapAt(3).version() == cluster.mapAt(1).version());
+    cluster.awaitReady();
+    for (String zone : zones) {
+      assertThat(cluster.readyIn(zone, 1)).as(zone).isEqualTo(2);
+      assertThat(cluster.readyIn(zone, 3)).as(zone).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void revokeFailsWhileUnheardNodesMayServeAGroupThatTheDirectoryHasForgotten() throws Exception {
+    serve(3, "--replicas=1", "--groups=1");
+    int keeper = cluster.mapAt(1).directoryReplicas().getFirst().number();
+    int idle = cluster.mapAt(1).groupsOf(new NodeId(2)).isEmpty() ? 2 : 3;
+    keepOldCopies();
+    cluster.crash(keeper, idle);
+    cluster.install(keeper, oldFiles);
+    cluster.start(keeper);
+    await(() -> cluster.viewq("cluster recover").exitCode() == 0);
+    await(() -> cluster.viewq("recover --yes --start-empty").exitCode() == 0);
+
+    Outcome unconfirmed = cluster.viewq("revoke --name=stolen");
+
+    assertThat(unconfirmed.exitCode()).isEqualTo(ExitCode.UNAVAILABLE.number());
+    assertThat(unconfirmed.err()).contains("has not heard from [n%d]".formatted(idle));
+    cluster.start(idle);
+    await(() -> cluster.viewq("revoke --name=stolen").exitCode() == 0);
+  }
+
+  private void loseANewSite() throws Exception {
+    serve(3, "--groups=1");
+    keepOldCopies();
+    String addresses = IntStream.of(SITE).mapToObj(cluster::address).collect(joining(","));
+    succeed(cluster.viewq("cluster add %s --site=west".formatted(addresses)));
+    for (int node : SITE) {
+      cluster.install(node, cluster.files());
+    }
+    cluster.start(SITE);
+    succeed(cluster.viewq("cluster wait"));
+    cluster.enqueue("west-dock");
+    succeed(cluster.viewq("revoke --name=stolen"));
+    goBackWithoutTheSite();
+  }
+
+  /** Issues the stolen token, and copies n1's disk and the operator's files. */
+  private void keepOldCopies() throws Exception {
+    cluster.viewq("cluster upgrade --yes"); cluster.viewq("cluster upgrade"); Thread.sleep(1000); // TEMP
+    Path token = scratch.resolve("stolen.token");
+    succeed(
+        run("token", cluster.files().toString(), "--role=admin", "--name=stolen", "--out=" + token));
+    stolen = Files.readString(token);
+    oldFiles = cluster.archive("old");
+    await(() -> Files.exists(cluster.data(1).resolve("map")));
+    cluster.crash(1);
+    oldDisk = cluster.image(1);
+    cluster.start(1);
+    awaitFounded();
+  }
+
+  private void goBackWithoutTheSite() throws Exception {
+    cluster.crash(1, 2, 3);
+    cluster.crash(SITE);
+    for (int node : List.of(1, 2, 3)) {
+      cluster.install(node, node == 1 ? oldDisk : oldFiles);
+      cluster.start(node);
+      await(() -> cluster.get(node, "/v1/node/directory").has("role"));
+      await(() -> cluster.get(node, "/v1/node/groups/0").has("role"));
+    }
+  }
+
+  private Outcome withOldFiles(String line) {
+    return run((line + " --cluster=" + oldFiles).split(" ", -1));
+  }
+}

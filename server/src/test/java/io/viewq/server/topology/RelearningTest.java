@@ -1,0 +1,179 @@
+package io.viewq.server.topology;
+
+import static io.viewq.server.topology.Rehearsal.nodes;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.viewq.dispatch.zones.Cession;
+import io.viewq.group.NodeId;
+import io.viewq.server.config.ConfigException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class RelearningTest {
+  /** {@code -Dseeds=N} tries more. */
+  private static final int SEEDS = Integer.getInteger("seeds", 100);
+
+  private static final List<String> SITES = List.of("", "a", "a-b", "c");
+  private static final List<String> ZONES = List.of("x", "y", "z", "a-1", "a-2", "a-b-1", "c-1");
+
+  private final Random random = new Random();
+  private final Set<Class<?>> kindsMade = new HashSet<>();
+  private Rehearsal cluster = new Rehearsal("....", 2, 3);
+
+  @Test
+  void anyEarlierMapLearnsEveryZonesOwnerBackAndNoLaterOneHasAnythingToLearn() {
+    forEachSeed(
+        () -> {
+          List<Topology> history = changeAtRandom(40);
+          Topology last = history.getLast();
+          assertThat(history).noneMatch(older -> Relearning.isDue(last, older));
+
+          cluster.map = pick(history).withVersion(1_000_000);
+          int known = cluster.make(new Change.Remind(pick(history))).map.lastNumber();
+          cluster.make(new Change.Remind(last));
+
+          assertThat(ZONES)
+              .allMatch(zone -> cluster.map.zones().groupOf(zone) == last.zones().groupOf(zone));
+          assertThat(last.dataGroups().filter(last::showsFounded))
+              .allMatch(cluster.map::showsFounded);
+          assertThat(last.nodes())
+              .filteredOn(it -> !last.displaced().contains(it.node()))
+              .filteredOn(it -> it.takesReplicas() || it.node().number() > known)
+              .allMatch(it -> cluster.map.find(it.node()).isPresent());
+        });
+    assertThat(kindsMade).as("the kinds of change that have succeeded").hasSize(9);
+  }
+
+  /** A refusal would keep the node that returns from ever taking the directory's map. */
+  @Test
+  void aDirectoryThatHasGoneAnotherWayTakesWhatFitsAndStaysUsable() {
+    forEachSeed(
+        () -> {
+          List<Topology> history = changeAtRandom(30);
+          cluster.map = pick(history).withVersion(1_000_000);
+          changeAtRandom(random.nextInt(10));
+
+          cluster.make(new Change.Remind(history.getLast()));
+
+          assertThat(Relearning.isDue(cluster.map, history.getLast())).isFalse();
+          changeAtRandom(10);
+          cluster.make(new Change.Remind(cluster.map));
+        });
+  }
+
+  @Test
+  void theLevelComesBack() {
+    Topology raised = cluster.map.withVersion(2).withLevel(2);
+    cluster.map = raised.withVersion(1_000).withLevel(1);
+
+    assertThat(cluster.make(new Change.Remind(raised)).map.level()).isEqualTo(2);
+  }
+
+  @Test
+  void aMapWithAGroupOfNoOriginIsRefused() {
+    List<Placement> groups = new ArrayList<>(cluster.map.groups());
+    groups.add(groups.getFirst());
+    Change reminder = new Change.Remind(cluster.map.withVersion(2).withGroups(groups));
+
+    assertThatThrownBy(() -> cluster.make(reminder)).hasMessageContaining("does not fit");
+  }
+
+  @Test
+  void noGroupIsMadeUntilEachUnheardNodeHasStartedOrIsGivenUp() {
+    cluster.map = UnheardNodes.marking(cluster.map.withLevel(2), nodes(3, 4));
+    Change move = new Change.MoveZones(List.of("x"), "");
+
+    for (Change change : List.of(move, new Change.Halve(0, 0, 0), addNodes("a", 3))) {
+      assertThatThrownBy(() -> cluster.make(change)).hasMessageContaining("[n3, n4]");
+    }
+
+    cluster.make(new Change.Started(new NodeId(3))).make(new Change.Remove(nodes(4))).settle();
+    assertThat(cluster.make(move).map.splits()).hasSize(1);
+  }
+
+  @Test
+  void aMapOfTheFirstLevelGetsNoFieldThatItsReleaseWouldRefuse() {
+    Topology marked = UnheardNodes.marking(cluster.map.withLevel(1), nodes(3));
+
+    assertThat(TopologyJson.MAPPER.writeValueAsString(marked)).doesNotContain("unheard");
+  }
+
+  private void forEachSeed(Runnable check) {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      random.setSeed(seed);
+      cluster = new Rehearsal("....", 2, seed % 2 == 0 ? 1 : 3);
+      cluster.startNodes();
+      try {
+        check.run();
+      } catch (RuntimeException | AssertionError e) {
+        throw new AssertionError("seed " + seed, e);
+      }
+    }
+  }
+
+  /** Returns every map on the way. */
+  private List<Topology> changeAtRandom(int rounds) {
+    List<Topology> history = new ArrayList<>(List.of(cluster.map));
+    for (int round = 0; round < rounds; round++) {
+      for (Change change : random.nextBoolean() ? List.of(operatorsChange()) : someReports()) {
+        try {
+          history.add(cluster.make(change).map);
+          kindsMade.add(change.getClass());
+        } catch (ConfigException refused) {
+          assertThat(change).isNotInstanceOf(Change.Report.class);
+        }
+      }
+      cluster.grantWish(random.nextInt(cluster.map.groups().size()));
+    }
+    return history;
+  }
+
+  private Change operatorsChange() {
+    Member member = pick(cluster.map.nodes());
+    return switch (random.nextInt(6)) {
+      case 0 -> addNodes(pick(SITES), pick(List.of(1, 3)));
+      case 1 -> new Change.Remove(List.of(member.node()));
+      case 2 ->
+          new Change.Replace(member.node(), pick(List.of(member.address(), cluster.newAddress())));
+      case 3 -> new Change.Halve(random.nextInt(cluster.map.groups().size()), 0, 0);
+      default -> new Change.MoveZones(List.of(pick(ZONES)), pick(SITES));
+    };
+  }
+
+  private List<Change> someReports() {
+    Topology map = cluster.map;
+    List<Change> due = new ArrayList<>();
+    map.nodes().stream()
+        .filter(member -> member.state() == Member.State.JOINING)
+        .forEach(member -> due.add(new Change.Started(member.node())));
+    for (PlannedSite site : map.sitesUnderWay()) {
+      Cession made = new Cession(site.version(), Cession.State.MADE);
+      site.awaited().forEach(group -> due.add(new Change.Ceded(group, site.name(), made)));
+    }
+    for (GroupSplit split : map.splitsUnderWay()) {
+      map.replicasOf(split.parent()).forEach(it -> due.add(new Change.Copied(split.child(), it)));
+    }
+    map.dataGroups()
+        .filter(group -> !map.showsFounded(group))
+        .forEach(it -> due.add(new Change.Moved(it, map.group(it).assignment().lineup())));
+    due.removeIf(_ -> random.nextInt(5) == 0);
+    return due;
+  }
+
+  private Change addNodes(String site, int count) {
+    return new Change.Add(
+        Stream.generate(() -> new Change.Newcomer(cluster.newAddress(), "", site))
+            .limit(count)
+            .toList());
+  }
+
+  private <T> T pick(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}
