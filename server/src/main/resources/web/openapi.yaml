@@ -1043,6 +1043,32 @@ paths:
                         bytes: { type: integer, description: An estimate. }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/node/set-aside:
+    get:
+      tags: [Inspection]
+      operationId: getSetAside
+      summary: List the copies of moved zones that a recovery has set aside here
+      responses:
+        "200":
+          description: The latest for each group.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [node, groups]
+                properties:
+                  node: { type: string }
+                  groups:
+                    type: array
+                    items:
+                      type: object
+                      required: [group, time_ms, log_end]
+                      properties:
+                        group: { type: integer }
+                        time_ms: { type: integer, description: When it was made. }
+                        log_end: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/node/report:
     get:
       tags: [Inspection]
@@ -1077,6 +1103,9 @@ paths:
                       group: { type: integer }
                       log_end:
                         description: A replica's. The group goes on from no log that ends before it.
+                        type: [string, "null"]
+                      set_aside_at:
+                        description: The node that has set that log aside. Repeat the order there and at the group's nodes until the group serves.
                         type: [string, "null"]
                 start_empty:
                   description: Whether a group of which no replica has any data may lose all its tasks.

@@ -1,20 +1,18 @@
 package io.viewq.cli;
 
-import io.viewq.group.NodeId;
-import static java.util.stream.Collectors.joining;
-import java.util.stream.IntStream;
 import static io.viewq.cli.CommandTest.run;
 import static io.viewq.cli.InProcessCluster.await;
 import static io.viewq.cli.InProcessCluster.succeed;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.cli.CommandTest.Outcome;
-import io.viewq.server.topology.Placement;
+import io.viewq.group.NodeId;
 import io.viewq.server.topology.UnheardNodes;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -49,7 +47,8 @@ class ForgetfulDirectoryTest extends InProcessClusterScenario {
     succeed(withOldFiles("cluster recover"));
     assertThat(withOldFiles("recover --yes").err()).contains("group 2 cannot be asked");
 
-    assertThat(withOldFiles("recover --yes --without-absent-groups").out()).contains("is recovering group 0");
+    assertThat(withOldFiles("recover --yes --without-absent-groups").out())
+        .contains("is recovering group 0");
     assertThat(withOldFiles("zone move office").err()).contains("has not heard from [n4, n5, n6]");
     cluster.start(SITE);
 
@@ -77,7 +76,8 @@ class ForgetfulDirectoryTest extends InProcessClusterScenario {
   void whatTheOperatorsFilesKnowIsNeverForgotten() throws Exception {
     loseANewSite();
 
-    assertThat(cluster.viewq("recover --yes --without-absent-groups").out()).contains("is recovering group 0");
+    assertThat(cluster.viewq("recover --yes --without-absent-groups").out())
+        .contains("is recovering group 0");
 
     assertThat(cluster.statusOf(1, QUEUES, "")).isEqualTo(200);
     assertThat(cluster.statusOf(1, QUEUES, stolen)).isEqualTo(401);
@@ -151,10 +151,14 @@ class ForgetfulDirectoryTest extends InProcessClusterScenario {
 
   /** Issues the stolen token, and copies n1's disk and the operator's files. */
   private void keepOldCopies() throws Exception {
-    cluster.viewq("cluster upgrade --yes"); cluster.viewq("cluster upgrade"); Thread.sleep(1000); // TEMP
     Path token = scratch.resolve("stolen.token");
     succeed(
-        run("token", cluster.files().toString(), "--role=admin", "--name=stolen", "--out=" + token));
+        run(
+            "token",
+            cluster.files().toString(),
+            "--role=admin",
+            "--name=stolen",
+            "--out=" + token));
     stolen = Files.readString(token);
     oldFiles = cluster.archive("old");
     await(() -> Files.exists(cluster.data(1).resolve("map")));

@@ -16,7 +16,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Zones get new groups in a running cluster. */
@@ -194,23 +193,20 @@ class ZoneMoveTest extends InProcessClusterScenario {
     for (int lost : List.of(1, 2, 4, 5, 6)) {
       cluster.install(lost, cluster.files());
     }
-    cluster.start(1, 2, 3, 4, 5, 6);
-    await(() -> cluster.viewq("recover --yes --start-empty").err().contains("a split made"));
-    Path copy = cluster.data(3).resolve("set-aside/1");
-    await(() -> Files.exists(copy));
-    // It says this only once n3 has finished the copy, and dropped its replica.
-    await(() -> cluster.viewq("recover").err().contains("keep those tasks in set-aside/"));
-
-    cluster.crash(4);
-    cluster.reboot(4);
-    Files.delete(cluster.data(4).resolve("synced"));
-    Files.deleteIfExists(cluster.home(4).resolve("synced"));
-    for (String part : List.of("log", "store")) {
-      Files.move(cluster.data(4).resolve(part), cluster.home(4).resolve("old-" + part));
-      Files.move(copy.resolve(part), cluster.data(4).resolve(part));
+    cluster.start(1, 2, 3);
+    Path setAside = cluster.data(3).resolve("set-aside");
+    while (Files.notExists(setAside)) {
+      cluster.viewq("recover --yes --start-empty --without-absent-groups");
+      Thread.sleep(100);
     }
-    cluster.start(4);
-    await(() -> cluster.viewq("recover --yes").exitCode() == 0);
+    await(() -> !cluster.get(3, "/v1/node/groups/" + child).has("role"));
+    cluster.crash(1, 2, 3);
+    cluster.start(1, 2, 3, 4, 5, 6);
+
+    await(
+        () ->
+            cluster.viewq("recover").out().matches("(?s).*\ngroup %d +n[123] .*".formatted(child)));
+    await(() -> cluster.viewq("recover --yes --start-empty").exitCode() == 0);
 
     assertThat(cluster.readyIn("e-dock", 5)).isOne();
   }

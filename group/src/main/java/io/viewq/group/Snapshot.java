@@ -13,6 +13,19 @@ public interface Snapshot extends AutoCloseable {
    */
   CompletableFuture<Optional<byte[]>> next();
 
+  /** Writes all chunks to a restore and commits it, or abandons it and throws. It blocks. */
+  default void copyTo(Restore copy) {
+    try {
+      for (Optional<byte[]> chunk = next().join(); chunk.isPresent(); chunk = next().join()) {
+        copy.write(chunk.get()).join();
+      }
+    } catch (RuntimeException e) {
+      copy.abandon();
+      throw e;
+    }
+    copy.commit().join();
+  }
+
   /** Frees the snapshot, possibly while a read is under way. */
   @Override
   void close();

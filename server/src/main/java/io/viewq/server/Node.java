@@ -22,6 +22,7 @@ import io.viewq.server.directory.FoundingPermit;
 import io.viewq.server.directory.FoundingRecord;
 import io.viewq.server.directory.MapCache;
 import io.viewq.server.directory.MapSeed;
+import io.viewq.server.directory.ReportedFoundings;
 import io.viewq.server.host.Host;
 import io.viewq.server.host.HostTuning;
 import io.viewq.server.host.HostedReplicas;
@@ -166,7 +167,9 @@ public final class Node implements AutoCloseable {
     RevocationCheck revocations = security == null ? null : followRevocations(security.tokens());
     SavedAddresses addresses = new SavedAddresses(AddressBook.SHARED, storage.addressFile(), cache);
     directory.every(SavedAddresses.PERIOD_MILLIS, addresses::update);
-    FoundingRecord founded = readFounded(seed.home(), storage, data);
+    ReportedFoundings founded =
+        new ReportedFoundings(config.self(), readFounded(seed.home(), storage, data), cache);
+    directory.watch(_ -> founded.check());
     runtime = new HostRuntime(identity, ordering, sizing, failed);
     closers.push(runtime::close);
     Surroundings surroundings =

@@ -1,7 +1,7 @@
 package io.viewq.server;
 
 import io.viewq.dispatch.levels.Program;
-import io.viewq.server.topology.UnheardNodes;
+import io.viewq.group.Checkpoint;
 import io.viewq.server.api.Administration;
 import io.viewq.server.api.Backend;
 import io.viewq.server.config.ClusterConfig;
@@ -14,8 +14,10 @@ import io.viewq.server.topology.Change;
 import io.viewq.server.topology.MapPage;
 import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Topology;
+import io.viewq.server.topology.UnheardNodes;
 import io.viewq.server.topology.Verdict;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -91,12 +93,21 @@ record NodeAdministration(ClusterConfig cluster, Directory directory, Host host,
     }
     List<Integer> groups = map.dataGroups().boxed().toList();
     return RevocationProbe.groupsLacking(ids, map.revoked(), groups, router::submit)
-        .thenApply(lacking -> lacking.isEmpty() && !UnheardNodes.mayServeAGroup(map) ? verdict : new Verdict.Unconfirmed(lacking));
+        .thenApply(
+            lacking ->
+                lacking.isEmpty() && !UnheardNodes.mayServeAGroup(map)
+                    ? verdict
+                    : new Verdict.Unconfirmed(lacking));
   }
 
   @Override
   public CompletableFuture<Optional<Backend.ReplicaState>> replica() {
     return host.directoryReplica();
+  }
+
+  @Override
+  public CompletableFuture<Map<Integer, Checkpoint>> backupsSetAside() {
+    return host.backupsSetAside();
   }
 
   @Override

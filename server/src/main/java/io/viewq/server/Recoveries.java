@@ -29,6 +29,20 @@ record Recoveries(Host host, Directory directory, int directoryGroup) {
           + " init', and restore a backup";
 
   CompletableFuture<RecoveryResult> carryOut(RecoveryOrder order) {
+    return host.lendBackups(order.backupHolders())
+        .thenCompose(lent -> vouch(order).thenApply(vouched -> join(vouched, lent)));
+  }
+
+  /** A holder has no seat, so its refusal to lead says nothing, unlike a failure to load. */
+  private static RecoveryResult join(RecoveryResult vouched, RecoveryResult lent) {
+    Map<Integer, String> refusals = new TreeMap<>(vouched.refusals());
+    refusals.putAll(lent.refusals());
+    return new RecoveryResult(
+        Stream.concat(vouched.groups().stream(), lent.groups().stream()).sorted().toList(),
+        refusals);
+  }
+
+  private CompletableFuture<RecoveryResult> vouch(RecoveryOrder order) {
     return host.recover(group -> order.consentFor(group).map(it -> withoutInquiry(group, it)))
         .thenCompose(
             taken -> host.replicas().thenCompose(replicas -> beginAgain(order, taken, replicas)))

@@ -677,6 +677,28 @@ class NodeTest {
     assertThat(decide(1, countTasks()).getQueue().getReady()).isOne();
   }
 
+  /** If it did, and its host were then installed anew, it would be founded again, empty. */
+  @Test
+  void aNewGroupAnswersNobodyUntilTheDirectoryKnowsOfItsFounding() throws Exception {
+    cluster = TestClusters.cluster(2, 2, 1);
+    int keeper = Topology.of(cluster).directoryReplicas().getFirst().number();
+    int other = 3 - keeper;
+    // This holds the founding back until the directory has allowed it, and is down.
+    Path obstacle =
+        Files.createDirectories(disks.resolve("first-home" + other, FoundingRecord.NAME + ".new"));
+    start(keeper, "first");
+    start(other, "first");
+    await("the keeper's group", () -> map(other).dataGroups().anyMatch(map(other)::showsFounded));
+    nodes.remove(keeper).close();
+
+    Files.delete(obstacle);
+    Thread.sleep(AMPLE_MILLIS);
+
+    assertThat(nodes.get(other).backend().isServing()).isFalse();
+    start(keeper, "first");
+    awaitReady();
+  }
+
   @Test
   void aNodeThatCannotKeepItsRecordFoundsNothingButServesWhatIsFounded() throws Exception {
     cluster = TestClusters.cluster(1, 1, 1);

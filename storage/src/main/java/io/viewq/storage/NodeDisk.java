@@ -1,7 +1,9 @@
 package io.viewq.storage;
 
 import io.viewq.dispatch.store.Store;
+import io.viewq.group.Checkpoint;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 
@@ -41,6 +43,19 @@ public interface NodeDisk {
    */
   CompletableFuture<String> setAside(
       int group, OutrankedCopies.Filler state, List<byte[]> undelivered);
+
+  /**
+   * Returns the latest {@linkplain io.viewq.group.Split#isBackup backup} of each group that has
+   * been set aside here.
+   */
+  default CompletableFuture<Map<Integer, Checkpoint>> backupsSetAside() {
+    return CompletableFuture.completedFuture(Map.of());
+  }
+
+  /** Copies that backup into the group's store, which must not be in use. */
+  default CompletableFuture<Void> loadBackupSetAside(int group) {
+    return CompletableFuture.failedFuture(new IllegalStateException("it keeps no copies"));
+  }
 
   /**
    * Rises while the disk completes writes, the log's or the store's. A sync that waits behind the

@@ -1,6 +1,9 @@
 package io.viewq.storage;
 
+import static java.util.stream.Collectors.toMap;
+
 import io.viewq.dispatch.store.Store;
+import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
 import io.viewq.storage.disk.Disk;
 import io.viewq.storage.disk.IoThreads;
@@ -20,6 +23,7 @@ import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -158,6 +162,28 @@ public final class NodeStorage implements NodeDisk, AutoCloseable {
   public CompletableFuture<String> setAside(
       int group, OutrankedCopies.Filler state, List<byte[]> undelivered) {
     return outranked.add(group, state, undelivered).thenApply(Path::toString);
+  }
+
+  @Override
+  public CompletableFuture<Map<Integer, Checkpoint>> backupsSetAside() {
+    // Not on the thread that makes the copies, which one may hold for minutes.
+    return CompletableFuture.supplyAsync(this::findBackupsSetAside);
+  }
+
+  private Map<Integer, Checkpoint> findBackupsSetAside() {
+    try {
+      return SetAsideBackups.in(disk).entrySet().stream()
+          .collect(toMap(Map.Entry::getKey, found -> found.getValue().checkpoint()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> loadBackupSetAside(int group) {
+    return outranked
+        .readBackup(group, state -> state.copyTo(store(group).restore(state.checkpoint())))
+        .thenAccept(_ -> {});
   }
 
   public WholeFile mapFile() {

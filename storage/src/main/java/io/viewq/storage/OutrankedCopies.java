@@ -3,6 +3,8 @@ package io.viewq.storage;
 import io.viewq.dispatch.store.Store;
 import io.viewq.group.Clock;
 import io.viewq.group.Journal;
+import io.viewq.group.Snapshot;
+import io.viewq.group.Split;
 import io.viewq.storage.disk.DiskFullException;
 import io.viewq.storage.disk.RealDisk;
 import io.viewq.storage.identity.Witness;
@@ -83,10 +85,41 @@ public final class OutrankedCopies implements Closeable {
    * @param undelivered the log's entries that follow the state
    */
   public CompletableFuture<Path> add(int group, Filler state, List<byte[]> undelivered) {
+    return onThread(() -> copy(group, state, undelivered));
+  }
+
+  /** Gives a reader the latest of the group's {@link SetAsideBackups}, which stays where it is. */
+  CompletableFuture<Path> readBackup(int group, Consumer<Snapshot> reader) {
+    return onThread(
+        () -> {
+          SetAsideBackups.Found found = SetAsideBackups.in(home).get(group);
+          if (found == null) {
+            throw new IOException("it has none of group " + group);
+          }
+          Path directory = config.directory().resolve(found.place());
+          // A failure reaches the reader through the snapshot.
+          try (RocksStores stores = RocksStores.open(storeIn(directory, _ -> {}));
+              Snapshot state = stores.store(group).snapshot()) {
+            reader.accept(state);
+          }
+          return directory;
+        });
+  }
+
+  private RocksStores.Setup storeIn(Path directory, Consumer<Throwable> failed) {
+    return new RocksStores.Setup(
+        directory.resolve(Layout.STORE), MEMORY_BYTES, config.transferBytesPerSecond(), failed);
+  }
+
+  private interface Work {
+    Path run() throws IOException;
+  }
+
+  private CompletableFuture<Path> onThread(Work work) {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            return copy(group, state, undelivered);
+            return work.run();
           } catch (IOException e) {
             throw new UncheckedIOException(e.getMessage(), e);
           }
@@ -107,13 +140,7 @@ public final class OutrankedCopies implements Closeable {
     CompletableFuture<Void> done = new CompletableFuture<>();
     Consumer<Throwable> failed = done::completeExceptionally;
     try (RealDisk disk = new RealDisk(directory);
-        RocksState stores =
-            new RocksState(
-                new RocksStores.Setup(
-                    directory.resolve(Layout.STORE),
-                    MEMORY_BYTES,
-                    config.transferBytesPerSecond(),
-                    failed))) {
+        RocksState stores = new RocksState(storeIn(directory, failed))) {
       LogHost host =
           new LogHost(logTasks::add, logTasks::add, logTasks::add, logTasks::add, clock, failed);
       SharedLog log =
@@ -141,6 +168,9 @@ public final class OutrankedCopies implements Closeable {
         Optional.ofNullable(logTasks.poll()).ifPresent(Runnable::run);
       }
       done.join();
+      if (store.checkpoint().view().filter(Split::isBackup).isPresent()) {
+        SetAsideBackups.label(disk, group, store.checkpoint());
+      }
     }
     groupsInPlace.add(group);
     return directory;

@@ -4,6 +4,7 @@ import io.viewq.storage.disk.Disk;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * The contents that start-up did not trust, or that a recovery outranked, in one numbered directory
@@ -39,14 +40,21 @@ final class SetAside {
     return disk.exists(DIRECTORY) && !disk.list(DIRECTORY).isEmpty();
   }
 
+  static List<String> places(Disk disk) throws IOException {
+    return disk.exists(DIRECTORY)
+        ? numbersIn(disk).sorted().mapToObj(number -> DIRECTORY + "/" + number).toList()
+        : List.of();
+  }
+
+  private static LongStream numbersIn(Disk disk) throws IOException {
+    return disk.list(DIRECTORY).stream()
+        .filter(name -> name.matches("[1-9][0-9]{0,17}"))
+        .mapToLong(Long::parseLong);
+  }
+
   /** The newest directory is used again if it has none of the names, as an interrupted move's. */
   private static String placeFor(Disk disk, List<String> names) throws IOException {
-    long newest =
-        disk.list(DIRECTORY).stream()
-            .filter(name -> name.matches("[1-9][0-9]{0,17}"))
-            .mapToLong(Long::parseLong)
-            .max()
-            .orElse(0);
+    long newest = numbersIn(disk).max().orElse(0);
     boolean isUnfinished =
         newest > 0 && Collections.disjoint(disk.list(DIRECTORY + "/" + newest), names);
     return DIRECTORY + "/" + (isUnfinished ? newest : newest + 1);

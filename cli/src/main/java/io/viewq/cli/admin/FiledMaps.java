@@ -5,6 +5,7 @@ import io.viewq.dispatch.levels.Program;
 import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.group.NodeId;
 import io.viewq.server.config.ClusterDirectory;
+import io.viewq.server.config.ConfigException;
 import io.viewq.server.directory.MapSeed;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Proposal;
@@ -12,14 +13,11 @@ import io.viewq.server.topology.Relearning;
 import io.viewq.server.topology.Topology;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
-import io.viewq.server.config.ConfigException;
 
 /**
  * The maps under {@code --cluster}. Commands record each revocation, site and split there, so these

@@ -2,15 +2,16 @@ package io.viewq.cli.admin;
 
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
 import io.viewq.cli.text.Json;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.group.NodeId;
-import io.viewq.group.log.Mark;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.server.api.LogEnds;
@@ -68,6 +69,10 @@ final class Nodes implements AutoCloseable {
     }
   }
 
+  private record SetAsidePage(String node, List<Copy> groups) {
+    record Copy(int group, long timeMs, String logEnd) {}
+  }
+
   private record VitalsPage(String node, Overview.Vitals vitals) {}
 
   /** A node's answer that it has no such page, as one of an earlier release may give. */
@@ -80,7 +85,8 @@ final class Nodes implements AutoCloseable {
   }
 
   private record RecoverBody(List<RecoverBody.Group> groups, boolean startEmpty) {
-    record Group(int group, String logEnd) {}
+    record Group(
+        int group, String logEnd, @JsonInclude(JsonInclude.Include.NON_EMPTY) String setAsideAt) {}
   }
 
   /**
@@ -144,7 +150,25 @@ final class Nodes implements AutoCloseable {
   RecoveryPlan planRecovery() {
     List<NodeReport> reports = await(askAll());
     Topology whole = MapPage.read(mapPage()).map();
-    return RecoveryPlan.of(map, whole, reports, await(askDirectory(whole, reports)));
+    RecoveryPlan plan = RecoveryPlan.of(map, whole, reports, await(askDirectory(whole, reports)));
+    return plan.lostChildren().isEmpty() ? plan : plan.withSetAside(findSetAside(reports));
+  }
+
+  /** Returns the latest copy of each group that any node has set aside. */
+  private Map<Integer, RecoveryPlan.Source> findSetAside(List<NodeReport> reports) {
+    Map<String, NodeReport> byName = reports.stream().collect(toMap(NodeReport::name, it -> it));
+    Map<Integer, Long> latestMillis = new HashMap<>();
+    Map<Integer, RecoveryPlan.Source> found = new HashMap<>();
+    for (SetAsidePage page : askEach("/v1/node/set-aside", SetAsidePage.class)) {
+      NodeReport holder = byName.get(page.node());
+      for (SetAsidePage.Copy copy : page.groups()) {
+        if (holder != null
+            && latestMillis.merge(copy.group(), copy.timeMs(), Math::max) == copy.timeMs()) {
+          found.put(copy.group(), new RecoveryPlan.Source(holder, LogEnds.parse(copy.logEnd())));
+        }
+      }
+    }
+    return found;
   }
 
   private List<CompletableFuture<NodeReport>> askAll() {
@@ -317,12 +341,15 @@ final class Nodes implements AutoCloseable {
     return answers;
   }
 
-  /** Vouches at a node for those groups, each from a log that reaches that end. */
+  /** Vouches at a node for those groups, each from no older log than the plan has shown. */
   CompletableFuture<RecoverPage> recover(
-      NodeAddress node, Map<Integer, Mark> leastEnds, boolean mayStartEmpty) {
+      NodeAddress node, List<RecoveryPlan.Step> steps, RecoveryPlan plan) {
     List<RecoverBody.Group> groups = new ArrayList<>();
-    leastEnds.forEach(
-        (group, end) -> groups.add(new RecoverBody.Group(group, LogEnds.format(end))));
+    for (RecoveryPlan.Step step : steps) {
+      String holder = plan.goesOnFromSetAside(step) ? step.newest().node().name() : "";
+      groups.add(new RecoverBody.Group(step.group(), LogEnds.format(step.newest().end()), holder));
+    }
+    boolean mayStartEmpty = !plan.withoutData().isEmpty();
     String body = Json.MAPPER.writeValueAsString(new RecoverBody(groups, mayStartEmpty));
     HttpRequest.Builder post =
         request(node, "/v1/node/recover")

@@ -1,9 +1,5 @@
 package io.viewq.cli.admin;
 
-import io.viewq.server.topology.Topology;
-import io.viewq.fleet.FleetException;
-import io.viewq.fleet.cluster.DirectoryClient;
-import java.time.Duration;
 import static io.viewq.cli.CommandException.usage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
@@ -12,11 +8,15 @@ import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
 import io.viewq.cli.text.Output;
+import io.viewq.fleet.FleetException;
+import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.group.NodeId;
+import io.viewq.server.topology.Topology;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -53,7 +53,7 @@ public final class RecoverCommand implements Callable<Integer> {
           + " again.";
   private static final String SET_ASIDE =
       "If the group that was split has been recovered to before that, its nodes keep those tasks in"
-          + " set-aside/, and their logs say where. docs/moving-zones.md says how to go on from them.";
+          + " set-aside/, but none that answers lists them. Start those nodes, or see docs/moving-zones.md.";
 
   private static final Duration DIRECTORY_PATIENCE = Duration.ofSeconds(20);
 
@@ -119,7 +119,8 @@ public final class RecoverCommand implements Callable<Integer> {
       requireConsentToStartEmpty(plan, out);
       if ((plan.recoversDirectory() || health.directory().serves())
           && filed.knowMoreThan(plan.map())) {
-        out.println("The maps under --cluster know more than the nodes, so the directory comes first.");
+        out.println(
+            "The maps under --cluster know more than the nodes, so the directory comes first.");
         requireConfirmation(out);
         recoverDirectory(nodes, plan.forDirectoryAlone(), out);
         remindDirectory(reached, filed, plan.map());
@@ -146,7 +147,8 @@ public final class RecoverCommand implements Callable<Integer> {
   private static void remindDirectory(ClusterOptions.Reached reached, FiledMaps filed, Topology map)
       throws IOException, InterruptedException {
     try (DirectoryClient directory =
-        new DirectoryClient(List.of(reached.contact()), reached.credentials(), DIRECTORY_PATIENCE)) {
+        new DirectoryClient(
+            List.of(reached.contact()), reached.credentials(), DIRECTORY_PATIENCE)) {
       var _ = MapSpread.nodesWithout(filed.remind(directory, map).version(), reached);
     } catch (DirectoryClient.Refusal | FleetException e) {
       throw new CommandException(

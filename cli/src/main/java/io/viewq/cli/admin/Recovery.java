@@ -2,13 +2,11 @@ package io.viewq.cli.admin;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
-import static java.util.stream.Collectors.toMap;
 
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
 import io.viewq.cli.admin.RecoveryPlan.Step;
 import io.viewq.group.NodeId;
-import io.viewq.group.log.Mark;
 import io.viewq.protocol.wire.NodeAddress;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -156,9 +154,8 @@ final class Recovery {
   }
 
   private List<Integer> vouchAt(NodeAddress node, List<Step> steps) {
-    Map<Integer, Mark> shown = steps.stream().collect(toMap(Step::group, it -> it.newest().end()));
     try {
-      Nodes.RecoverPage page = nodes.recover(node, shown, !plan.withoutData().isEmpty()).join();
+      Nodes.RecoverPage page = nodes.recover(node, steps, plan).join();
       List<Integer> taken = page.groups();
       if (page.refusals() != null) {
         page.refusals().forEach(refusal -> refusals.put(refusal.group(), refusal.reason()));

@@ -19,6 +19,7 @@ import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -29,11 +30,7 @@ import java.util.stream.Stream;
  * @param postponed the groups that may yet get their data, or a majority of replicas, from those
  *     that they were split off
  */
-record RecoveryPlan(
-    Health health,
-    Topology map,
-    List<Step> steps,
-    List<Integer> postponed) {
+record RecoveryPlan(Health health, Topology map, List<Step> steps, List<Integer> postponed) {
   /** A replica that has answered, and where its log ends: at the origin, if it has no data. */
   record Source(NodeReport node, Mark end) {
     boolean hasData() {
@@ -75,7 +72,12 @@ record RecoveryPlan(
     }
 
     private boolean isAsRestored(Source source) {
-      return source.node().replicaOf(group).filter(NodeReport.Replica::isAsRestored).isPresent();
+      // A source that runs no replica is a backup that was set aside.
+      return source.node().replicaOf(group).map(NodeReport.Replica::isAsRestored).orElse(true);
+    }
+
+    private Step goingOnFrom(Source first) {
+      return new Step(group, Stream.concat(Stream.of(first), sources.stream()).toList(), absent);
     }
 
     private List<String> cells() {
@@ -197,7 +199,7 @@ record RecoveryPlan(
     List<Step> due =
         steps.stream()
             .filter(step -> earlier.postponed.contains(step.group()))
-            .filter(step -> hasDataOnOwnNode(step) && !step.prefersBackupToHistory())
+            .filter(step -> step.newest().hasData() && !step.prefersBackupToHistory())
             .toList();
     List<Integer> later = postponed.stream().filter(earlier.postponed::contains).toList();
     return new RecoveryPlan(health, map, due, later);
@@ -226,18 +228,30 @@ record RecoveryPlan(
         .toList();
   }
 
-  /** Returns the groups that splits have made, and of which their own nodes have no data. */
+  /** Returns the groups that splits have made, and of which no data has been found. */
   List<Integer> lostChildren() {
     return steps.stream()
-        .filter(step -> isSplitOff(step.group()) && !hasDataOnOwnNode(step))
+        .filter(step -> isSplitOff(step.group()) && !step.newest().hasData())
         .map(Step::group)
         .toList();
   }
 
-  /** Another node runs a child only until it has set the parent's copy aside. */
-  private boolean hasDataOnOwnNode(Step step) {
-    Health.Group group = health.groupNumbered(step.group());
-    return step.sources().stream().anyMatch(it -> it.hasData() && group.isOn(it.node().name()));
+  /** Has the {@link #lostChildren} go on from those copies, which are by group. */
+  RecoveryPlan withSetAside(Map<Integer, Source> copies) {
+    List<Step> all = new ArrayList<>();
+    for (Step step : steps) {
+      Source copy = copies.get(step.group());
+      all.add(copy == null || step.newest().hasData() ? step : step.goingOnFrom(copy));
+    }
+    return new RecoveryPlan(health, map, all, postponed);
+  }
+
+  /** Whether the copy is on a node outside the group, which has set it aside or is doing so. */
+  boolean goesOnFromSetAside(Step step) {
+    NodeId holder = new NodeId(step.newest().node().address().getNumber());
+    return isSplitOff(step.group())
+        && step.isBackup(step.newest())
+        && !map.group(step.group()).assignment().names(holder);
   }
 
   /** Returns the number of the directory group. */

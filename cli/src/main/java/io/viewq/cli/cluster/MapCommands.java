@@ -1,10 +1,9 @@
 package io.viewq.cli.cluster;
 
-import picocli.CommandLine.Mixin;
-import io.viewq.cli.admin.FiledMaps;
-import io.viewq.cli.admin.AbsentGroups;
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
+import io.viewq.cli.admin.AbsentGroups;
+import io.viewq.cli.admin.FiledMaps;
 import io.viewq.cli.admin.ZoneLoad;
 import io.viewq.cli.text.Table;
 import io.viewq.fleet.cluster.DirectoryClient;
@@ -18,6 +17,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The commands that look after the map without changing it. */

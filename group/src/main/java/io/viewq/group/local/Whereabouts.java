@@ -24,6 +24,7 @@ public final class Whereabouts {
 
   private Assignment assignment;
   private Optional<String> foundingAwaits = Optional.empty();
+  private Optional<NodeId> backupHolder = Optional.empty();
   private boolean isKnownFounded;
   private boolean isDismissed;
   private @Nullable KnownPeers known;
@@ -40,6 +41,19 @@ public final class Whereabouts {
 
   public void assign(Assignment told) {
     assignment = assignment.merge(told);
+  }
+
+  /** See {@link io.viewq.group.replica.Replica#reassign}. */
+  public void reassign(Assignment told) {
+    assignment = told;
+  }
+
+  /** See {@link io.viewq.group.replica.Replica#setBackupHolder}. */
+  public void setBackupHolder(Optional<NodeId> holder) {
+    if (!holder.equals(backupHolder)) {
+      backupHolder = holder;
+      known = null;
+    }
   }
 
   public void dismiss() {
@@ -96,6 +110,7 @@ public final class Whereabouts {
         nodes.addAll(view.lineup().nodes());
       }
     }
+    backupHolder.ifPresent(nodes::add);
     nodes.remove(self);
     return List.copyOf(nodes);
   }
@@ -111,7 +126,7 @@ public final class Whereabouts {
    * is the last record of a node that is dismissed, but no group can want that one again.
    */
   public boolean hasLeft() {
-    if (assignment.names(self)) {
+    if (assignment.names(self) || backupHolder.equals(Optional.of(self))) {
       return false;
     }
     if (isDismissed) {

@@ -444,6 +444,22 @@ public final class Replica implements Group {
     local.whereabouts().assign(assignment);
   }
 
+  /**
+   * Like {@link #assign}, for a group that is not on record as founded. Its record may have begun
+   * afresh, so this replaces all earlier ones, as a restart would.
+   */
+  public void reassign(Assignment assignment) {
+    local.whereabouts().reassign(assignment);
+  }
+
+  /**
+   * Names a node outside the group that runs a replica on a backup, for a recovery to go on from.
+   * The others count it among their peers, and it does not depart meanwhile.
+   */
+  public void setBackupHolder(Optional<NodeId> holder) {
+    local.whereabouts().setBackupHolder(holder);
+  }
+
   /** Returns what goes into the {@link GroupConfig} of a group that was split off this one. */
   public Inheritance inheritanceOf(int child) {
     return new Inheritance(local, child);

@@ -142,7 +142,7 @@ final class StatusReporter {
     }
     View delivered = deliverer.delivered().view().orElse(null);
     if (delivered == null || !delivered.founded()) {
-      return "every replica to take part in founding the group";
+      return "every replica to take part in founding the group, and the directory to record that";
     }
     return local.groupClock().hasServedLately() ? null : "a majority to acknowledge the sequencer";
   }

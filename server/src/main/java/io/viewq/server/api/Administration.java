@@ -1,9 +1,11 @@
 package io.viewq.server.api;
 
+import io.viewq.group.Checkpoint;
 import io.viewq.server.config.Origin;
 import io.viewq.server.topology.MapPage;
 import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Verdict;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -20,6 +22,11 @@ public interface Administration {
 
   /** Returns this node's replica of the directory, if it has one. */
   CompletableFuture<Optional<Backend.ReplicaState>> replica();
+
+  /** Returns, by group, the backups that splits have left in this node's {@code set-aside/}. */
+  default CompletableFuture<Map<Integer, Checkpoint>> backupsSetAside() {
+    return CompletableFuture.completedFuture(Map.of());
+  }
 
   /**
    * Takes an operator's word that the cluster has never served. Any sign that it has still wins.

@@ -1,10 +1,10 @@
 package io.viewq.server.directory;
 
-import io.viewq.server.topology.Change;
 import io.viewq.group.NodeId;
 import io.viewq.server.peer.BadFrameException;
 import io.viewq.server.peer.Connection;
 import io.viewq.server.peer.Link;
+import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Verdict;
 import java.io.IOException;

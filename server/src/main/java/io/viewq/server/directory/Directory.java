@@ -1,6 +1,5 @@
 package io.viewq.server.directory;
 
-import io.viewq.server.topology.UnheardNodes;
 import io.viewq.dispatch.access.RevocationSource;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
@@ -17,6 +16,7 @@ import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Editor;
 import io.viewq.server.topology.Member;
 import io.viewq.server.topology.Proposal;
+import io.viewq.server.topology.Relearning;
 import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.Verdict;
 import io.viewq.storage.NodeStorage;
@@ -318,7 +318,10 @@ public final class Directory implements MapSource, AutoCloseable {
 
   private void reportStart() {
     boolean isAwaited =
-        map().find(self).filter(it -> it.state() == Member.State.JOINING || it.unheard()).isPresent();
+        map()
+            .find(self)
+            .filter(it -> it.state() == Member.State.JOINING || it.unheard())
+            .isPresent();
     if (isAwaited && cache.isAllKnown()) {
       report(new Change.Started(self));
     }
@@ -332,7 +335,8 @@ public final class Directory implements MapSource, AutoCloseable {
   private Topology mapWithAllRevocations() {
     return map()
         .withRevoked(
-            Stream.concat(cache.newest().revoked().stream(), cache.lostRevocations().stream()).toList());
+            Stream.concat(cache.newest().revoked().stream(), cache.lostRevocations().stream())
+                .toList());
   }
 
   private final class ThisEnd implements Branch.End {
@@ -450,7 +454,8 @@ public final class Directory implements MapSource, AutoCloseable {
     /** Whether the directory has been recovered without this replica. */
     boolean isOutranked() {
       return cache.newest().isPublished()
-          && cache.newest().group(cluster.directory()).assignment().lineup().era() * VERSIONS_PER_ERA
+          && cache.newest().group(cluster.directory()).assignment().lineup().era()
+                  * VERSIONS_PER_ERA
               > firstVersionOfEra;
     }
 

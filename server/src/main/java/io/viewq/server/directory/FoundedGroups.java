@@ -17,6 +17,11 @@ public interface FoundedGroups {
    */
   Optional<String> obstacle();
 
+  /** Whether {@link #add} waits for the group's founding to be in the map. */
+  default boolean awaitsDirectory(int group) {
+    return false;
+  }
+
   /** Adds a group. The future is complete once that is durable, or there is an obstacle. */
   CompletableFuture<Void> add(int group);
 }

@@ -1,6 +1,5 @@
 package io.viewq.server.directory;
 
-import io.viewq.server.topology.Relearning;
 import io.viewq.dispatch.levels.LevelException;
 import io.viewq.dispatch.levels.Program;
 import io.viewq.group.NodeId;
@@ -9,6 +8,7 @@ import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.topology.GroupSplit;
 import io.viewq.server.topology.Member;
+import io.viewq.server.topology.Relearning;
 import io.viewq.server.topology.Site;
 import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.TopologyJson;
@@ -234,7 +234,9 @@ public final class MapCache implements Supplier<Topology> {
   private void followNewest() {
     boolean mustWait = Relearning.isDue(newest, map);
     forgotten =
-        mustWait ? Optional.of(map) : Optional.of(seeded).filter(it -> Relearning.isDue(newest, it));
+        mustWait
+            ? Optional.of(map)
+            : Optional.of(seeded).filter(it -> Relearning.isDue(newest, it));
     if (!mustWait && !losesOwnSite(newest) && !losesOwnSplit(newest)) {
       map = newest;
     }

@@ -5,11 +5,14 @@ import io.viewq.dispatch.Dispatcher;
 import io.viewq.dispatch.Unconfirmed;
 import io.viewq.dispatch.holders.HolderWaits;
 import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.Checkpoint;
+import io.viewq.group.NodeId;
 import io.viewq.group.Status;
 import io.viewq.group.detector.StallWatch;
 import io.viewq.group.flush.Consent;
 import io.viewq.group.replica.Replica;
 import io.viewq.server.api.Backend.ReplicaState;
+import io.viewq.server.api.RecoveryResult;
 import io.viewq.server.loop.QuickTimers;
 import io.viewq.server.loop.Scheduler;
 import io.viewq.server.loop.Workers;
@@ -19,7 +22,9 @@ import io.viewq.storage.NodeDisk;
 import io.viewq.storage.log.SharedLog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -192,6 +197,21 @@ public final class Host {
           }
           return recovering.stream().sorted().toList();
         });
+  }
+
+  /** See {@link NodeDisk#backupsSetAside}. */
+  public CompletableFuture<Map<Integer, Checkpoint>> backupsSetAside() {
+    return node.storage().backupsSetAside();
+  }
+
+  /** See {@link BackupLoans#ask}. Anything but a split's child on a known node is passed over. */
+  public CompletableFuture<RecoveryResult> lendBackups(Map<Integer, NodeId> holders) {
+    Topology map = node.directory().map();
+    Map<Integer, NodeId> known = new TreeMap<>(holders);
+    known
+        .entrySet()
+        .removeIf(it -> map.splitOf(it.getKey()).isEmpty() || map.find(it.getValue()).isEmpty());
+    return ask(() -> mover.loans().ask(known));
   }
 
   /**

@@ -45,6 +45,7 @@ final class Mover {
   private final Set<Integer> stored;
   private final Map<NodeId, Long> lastNeededMillis = new TreeMap<>();
   private final ArrivalWatch arrivals;
+  private final BackupLoans loans;
   private Topology map;
   private long ticks;
   private volatile Optional<String> arrivalObstacle = Optional.empty();
@@ -61,14 +62,18 @@ final class Mover {
     this.stored = node.storage().recoveredGroups();
     this.arrivals = new ArrivalWatch(node.self(), this::trusts);
     this.map = node.directory().map();
-    tenants
-        .splitter()
-        .onForked(
-            child -> {
-              stored.add(child);
-              check();
-            });
+    this.loans = new BackupLoans(node, tenants, this::startStored);
+    tenants.splitter().onForked(this::startStored);
     follow(map);
+  }
+
+  BackupLoans loans() {
+    return loans;
+  }
+
+  private void startStored(int group) {
+    stored.add(group);
+    check();
   }
 
   /** Takes a map that is on this node's disk. */
@@ -76,7 +81,11 @@ final class Mover {
     map = saved;
     assigned = map.groupsOf(node.self());
     start(this::seatsThisNode);
-    ordering.replicas().forEach(host -> host.assign(map.group(host.group()).assignment()));
+    ordering
+        .replicas()
+        .forEach(
+            host ->
+                host.assign(map.group(host.group()).assignment(), map.showsFounded(host.group())));
     if (map.find(node.self()).isEmpty()) {
       // A removed node hears of no later map, so a replica must not wait for one.
       ordering.replicas().forEach(host -> host.touch().dismiss());
@@ -96,8 +105,10 @@ final class Mover {
       start(_ -> true);
     }
     tenants.splitter().check(map);
+    loans.endUnasked();
     Set<NodeId> peers = new TreeSet<>();
     for (ReplicaHost host : List.copyOf(ordering.replicas())) {
+      host.peek().setBackupHolder(loans.holderFor(host.group()));
       RosterStatus status = host.peek().rosterStatus();
       if (status.departed()) {
         tenants.evict(host);
@@ -237,7 +248,10 @@ final class Mover {
     boolean isNews =
         lineup.generation() > recorded.assignment().lineup().generation()
             || (status.ready() && hasOwnView && !recorded.founded());
-    if (isNews && status.role() == Status.Role.SEQUENCER) {
+    // Such a group has delivered no view yet, so its sequencer does not have that role.
+    boolean leadsFounding =
+        node.founded().awaitsDirectory(host.group()) && node.self().equals(status.sequencer());
+    if (leadsFounding || (isNews && status.role() == Status.Role.SEQUENCER)) {
       node.directory().report(new Change.Moved(host.group(), lineup));
     }
   }

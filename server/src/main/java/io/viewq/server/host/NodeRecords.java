@@ -1,15 +1,14 @@
 package io.viewq.server.host;
 
 import io.viewq.dispatch.store.Store;
-import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
 import io.viewq.group.Split;
 import io.viewq.group.local.HostRecords;
 import io.viewq.server.directory.Register;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,33 +29,34 @@ record NodeRecords(Surroundings node, int group) implements HostRecords {
 
   @Override
   public CompletableFuture<Void> setAside(Snapshot state, List<byte[]> undelivered, Reason why) {
-    boolean isBackup = state.checkpoint().view().filter(Split::isBackup).isPresent();
+    if (state.checkpoint().view().filter(Split::isBackup).isEmpty()) {
+      return copyAside(
+          state, undelivered, why == Reason.OUTVOTED ? this::reportOutvoted : this::report);
+    }
+    // One that was loaded for a recovery is there already.
+    return node.storage()
+        .backupsSetAside()
+        .thenCompose(
+            there ->
+                state.checkpoint().equals(there.get(group))
+                    ? CompletableFuture.completedFuture(null)
+                    : copyAside(state, undelivered, this::reportBackup));
+  }
+
+  private CompletableFuture<Void> copyAside(
+      Snapshot state, List<byte[]> undelivered, BiConsumer<String, Throwable> report) {
     return node.storage()
         .setAside(group, store -> copy(state, store), undelivered)
-        .whenComplete(
-            why == Reason.OUTVOTED
-                ? this::reportOutvoted
-                : isBackup ? this::reportBackup : this::report)
+        .whenComplete(report)
         .thenAccept(_ -> {});
   }
 
   private void copy(Snapshot state, Store store) {
     if (group == node.cluster().directory()) {
       Register.copy(state, store);
-      return;
+    } else {
+      state.copyTo(store.restore(state.checkpoint()));
     }
-    Restore copy = store.restore(state.checkpoint());
-    try {
-      for (Optional<byte[]> chunk = state.next().join();
-          chunk.isPresent();
-          chunk = state.next().join()) {
-        copy.write(chunk.get()).join();
-      }
-    } catch (RuntimeException e) {
-      copy.abandon();
-      throw e;
-    }
-    copy.commit().join();
   }
 
   private void reportOutvoted(@Nullable String place, @Nullable Throwable failure) {

@@ -100,9 +100,13 @@ final class ReplicaHost {
     isLeaving = !newest.wish().wants(self);
   }
 
-  void assign(Assignment newest) {
+  void assign(Assignment newest, boolean isFounded) {
     setAssignment(newest);
-    touch().assign(newest);
+    if (isFounded) {
+      touch().assign(newest);
+    } else {
+      touch().reassign(newest);
+    }
   }
 
   /** Returns the replica's state, with those views as its recent ones. */

@@ -76,7 +76,9 @@ public sealed interface Change {
   @JsonTypeName("revoke")
   record Revoke(List<String> tokens) implements Change {}
 
-  /** Shows a recovered directory an older map, and revokes what that lists. See {@link Relearning}. */
+  /**
+   * Shows a recovered directory an older map, and revokes what that lists. See {@link Relearning}.
+   */
   @JsonTypeName("remind")
   record Remind(Topology map) implements Change {
     /** Programs without this level take it for a malformed frame. */

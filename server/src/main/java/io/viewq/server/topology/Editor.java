@@ -164,10 +164,7 @@ public final class Editor {
   static Topology passPlaceOn(Topology map, Member old, NodeId heir) {
     UnaryOperator<List<NodeId>> inherit =
         nodes -> nodes.stream().map(each -> each.equals(old.node()) ? heir : each).toList();
-    return each(
-            map,
-            Pool.of(map, old),
-            (m, pool) -> pool.withRing(m, inherit.apply(pool.names(m))))
+    return each(map, Pool.of(map, old), (m, pool) -> pool.withRing(m, inherit.apply(pool.names(m))))
         .withGroups(map.groups().stream().map(g -> g.towards(inherit.apply(g.target()))).toList());
   }
 

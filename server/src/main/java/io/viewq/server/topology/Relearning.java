@@ -222,7 +222,8 @@ public final class Relearning {
 
   /** Whether the map has all the nodes that take that site's replicas in the older one. */
   private boolean hasNodesOf(Topology map, String site) {
-    List<NodeId> known = map.membersOf(site).stream().filter(Member::takesReplicas).map(Member::node).toList();
+    List<NodeId> known =
+        map.membersOf(site).stream().filter(Member::takesReplicas).map(Member::node).toList();
     return older.membersOf(site).stream()
         .filter(Member::takesReplicas)
         .allMatch(member -> known.contains(member.node()));

@@ -6,9 +6,9 @@ import java.util.Collection;
 import java.util.List;
 
 /**
- * The nodes that have not been heard since the directory was recovered. They may know of groups that
- * it has forgotten, so it makes no new ones meanwhile: a number that was used twice could never be
- * {@linkplain Relearning learned back}.
+ * The nodes that have not been heard since the directory was recovered. They may know of groups
+ * that it has forgotten, so it makes no new ones meanwhile: a number that was used twice could
+ * never be {@linkplain Relearning learned back}.
  */
 public final class UnheardNodes {
   /** Maps of a lower level cannot hold the mark. */

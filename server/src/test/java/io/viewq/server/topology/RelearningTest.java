@@ -68,6 +68,19 @@ class RelearningTest {
   }
 
   @Test
+  void aRecoveredDirectoryLetsNoGroupBeFounded() {
+    cluster.make(addNodes("a", 3)).startNodes();
+    while (cluster.map.sites().isEmpty()) {
+      someReports().forEach(cluster::make);
+    }
+    assertThat(cluster.map.groups()).anyMatch(group -> !group.founded());
+
+    Topology recovered = Relearning.afterRecovery(cluster.map, List.of());
+
+    assertThat(recovered.groups()).allMatch(Placement::founded);
+  }
+
+  @Test
   void theLevelComesBack() {
     Topology raised = cluster.map.withVersion(2).withLevel(2);
     cluster.map = raised.withVersion(1_000).withLevel(1);

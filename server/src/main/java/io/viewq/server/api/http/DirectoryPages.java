@@ -1,6 +1,5 @@
 package io.viewq.server.api.http;
 
-import io.viewq.server.topology.UnheardNodes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -22,6 +21,7 @@ import io.viewq.server.topology.MapPage;
 import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.TopologyJson;
+import io.viewq.server.topology.UnheardNodes;
 import io.viewq.server.topology.Verdict;
 import java.util.List;
 import java.util.Map;

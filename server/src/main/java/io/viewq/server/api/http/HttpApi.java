@@ -227,6 +227,7 @@ public final class HttpApi {
       case "v1/node/report" -> monitoring(name, pages::report);
       case "v1/node" -> monitoring(name, pages::node);
       case "v1/node/disk" -> monitoring(name, pages::disk);
+      case "v1/node/set-aside" -> monitoring(name, pages::setAside);
       case "v1/node/zones" ->
           monitoring(name + "?" + grant.zonePrefix(), () -> pages.zoneLoads(grant.zonePrefix()));
       case "v1/node/checkup" -> monitoring(name, pages::checkup);

@@ -10,6 +10,7 @@ import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.group.Checkpoint.DeliveredView;
 import io.viewq.group.NodeId;
 import io.viewq.group.View;
+import io.viewq.group.log.Mark;
 import io.viewq.protocol.Placements;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.ClusterMap;
@@ -167,6 +168,22 @@ final class NodePages {
                             List.copyOf(use.groupBytes().entrySet()),
                             (out, it) ->
                                 out.put("group", it.getKey()).put("bytes", it.getValue()))));
+  }
+
+  CompletableFuture<Response> setAside() {
+    return inTime(
+        backend.administration().backupsSetAside(),
+        backups ->
+            Response.ok(
+                json ->
+                    ownName(json)
+                        .objects(
+                            "groups",
+                            List.copyOf(backups.entrySet()),
+                            (out, it) ->
+                                out.put("group", it.getKey())
+                                    .put("time_ms", it.getValue().timeMillis())
+                                    .put("log_end", LogEnds.format(Mark.of(it.getValue()))))));
   }
 
   CompletableFuture<Response> checkup() {

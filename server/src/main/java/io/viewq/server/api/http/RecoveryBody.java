@@ -3,10 +3,13 @@ package io.viewq.server.api.http;
 import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
 
 import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.group.NodeId;
 import io.viewq.group.log.Mark;
 import io.viewq.server.api.LogEnds;
 import io.viewq.server.api.RecoveryOrder;
 import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.ConfigException;
+import io.viewq.server.topology.TopologyJson;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -16,12 +19,14 @@ final class RecoveryBody {
   private static final class Named {
     int group;
     Mark leastEnd = Mark.ORIGIN;
+    Optional<NodeId> holder = Optional.empty();
   }
 
   private static final Shape<Named> NAMED =
       Shape.<Named>empty()
           .required("group", (to, json) -> to.group = json.int32())
-          .optional("log_end", (to, json) -> to.leastEnd = logEnd(json.string()));
+          .optional("log_end", (to, json) -> to.leastEnd = logEnd(json.string()))
+          .optional("set_aside_at", (to, json) -> to.holder = Optional.of(node(json.string())));
 
   private static final Shape<RecoveryBody> BODY =
       Shape.<RecoveryBody>empty()
@@ -30,12 +35,13 @@ final class RecoveryBody {
 
   private Optional<Map<Integer, Mark>> leastEnds = Optional.empty();
   private boolean mayStartEmpty;
+  private final Map<Integer, NodeId> holders = new HashMap<>();
 
   private RecoveryBody() {}
 
   static RecoveryOrder read(byte[] body) throws InvalidRequestException {
     RecoveryBody read = JsonBody.read(body, BODY, new RecoveryBody());
-    return new RecoveryOrder(read.leastEnds, read.mayStartEmpty);
+    return new RecoveryOrder(read.leastEnds, read.mayStartEmpty, read.holders);
   }
 
   private void readGroups(JsonBody json) throws InvalidRequestException {
@@ -47,8 +53,17 @@ final class RecoveryBody {
           if (ends.put(named.group, named.leastEnd) != null) {
             throw invalid("`groups` names group " + named.group + " twice. Name it once.");
           }
+          named.holder.ifPresent(node -> holders.put(named.group, node));
         });
     leastEnds = Optional.of(ends);
+  }
+
+  private static NodeId node(String name) throws InvalidRequestException {
+    try {
+      return TopologyJson.node(name);
+    } catch (ConfigException _) {
+      throw invalid("`set_aside_at` is not a node's name. Give one such as n3.");
+    }
   }
 
   private static Mark logEnd(String text) throws InvalidRequestException {
