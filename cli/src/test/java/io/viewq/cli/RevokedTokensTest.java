@@ -150,7 +150,7 @@ class RevokedTokensTest {
     Files.deleteIfExists(cluster.home(other).resolve(MapSeed.NAME));
   }
 
-  /** Commands of release 0.2.0 refuse a map with any other field. */
+  /** Commands of earlier releases refuse a map with any other field. */
   @Test
   void aRevocationAddsNoFieldToTheMap() throws Exception {
     foundTwoHalves();
@@ -165,7 +165,8 @@ class RevokedTokensTest {
         .allSatisfy(
             page ->
                 assertThat(page.required("map").propertyNames())
-                    .containsOnly("version", "nodes", "last_number", "ring", "groups", "revoked"));
+                    .containsOnly(
+                        "version", "nodes", "last_number", "ring", "groups", "revoked", "level"));
   }
 
   @Test

@@ -10,12 +10,12 @@ import io.viewq.server.directory.MapSeed;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Relearning;
+import io.viewq.server.topology.Revocations;
 import io.viewq.server.topology.Topology;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -66,7 +66,6 @@ public record FiledMaps(List<Topology> maps) {
   }
 
   private static List<String> lostRevocations(Topology filed, Topology present) {
-    Set<String> known = Set.copyOf(present.revoked());
-    return filed.revoked().stream().filter(id -> !known.contains(id)).toList();
+    return Revocations.missingFrom(present.revoked(), filed.revoked());
   }
 }

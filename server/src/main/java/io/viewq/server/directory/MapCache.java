@@ -9,6 +9,7 @@ import io.viewq.server.config.NodeConfig;
 import io.viewq.server.topology.GroupSplit;
 import io.viewq.server.topology.Member;
 import io.viewq.server.topology.Relearning;
+import io.viewq.server.topology.Revocations;
 import io.viewq.server.topology.Site;
 import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.TopologyJson;
@@ -17,11 +18,10 @@ import io.viewq.storage.disk.RealDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,7 +44,7 @@ public final class MapCache implements Supplier<Topology> {
   private final WholeFile file;
 
   /** What an older map had revoked and the newest has not, since a recovery lost it. */
-  private final Set<String> lostRevocations = new HashSet<>();
+  private List<String> lostRevocations = List.of();
 
   private Topology seeded;
   private volatile Topology map;
@@ -162,12 +162,12 @@ public final class MapCache implements Supplier<Topology> {
 
   /** Returns the revocations that this node knows of, and that the directory must be told again. */
   List<String> lostRevocations() {
-    return List.copyOf(lostRevocations);
+    return lostRevocations;
   }
 
   /** Gives them up, since the directory has no room for them. */
   void forgetLostRevocations() {
-    lostRevocations.clear();
+    lostRevocations = List.of();
   }
 
   /**
@@ -249,8 +249,10 @@ public final class MapCache implements Supplier<Topology> {
   }
 
   private void keepRevocationsOf(Topology older) {
-    lostRevocations.addAll(older.revoked());
-    newest.revoked().forEach(lostRevocations::remove);
+    lostRevocations =
+        Revocations.missingFrom(
+            newest.revoked(),
+            Stream.concat(lostRevocations.stream(), older.revoked().stream()).toList());
   }
 
   private void requireSettingsOf(ClusterConfig cluster) {
