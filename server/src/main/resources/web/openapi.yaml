@@ -1765,6 +1765,7 @@ components:
                   state: { enum: [joining, active, draining, leaving] }
                   unheard: { type: boolean, description: Since the directory was recovered. }
             last_number: { type: integer, description: No node's number is used twice. }
+            level: { type: integer, description: Absent at level 1. }
             ring: { $ref: "#/components/schemas/Nodes" }
             sites:
               type: array

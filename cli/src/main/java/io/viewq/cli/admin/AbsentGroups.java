@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
  */
 public final class AbsentGroups {
   private static final String RISK =
-      "%s cannot be asked, and may know what the recovered directory has forgotten. Until one of"
+      " cannot be asked, and may know what the recovered directory has forgotten. Until one of"
           + " their nodes is back, a revoked token can work again, and a zone that has moved there"
           + " can be served here too. What is written to such a zone here is then given up.";
 
@@ -45,7 +45,7 @@ public final class AbsentGroups {
     if (absent.isEmpty() || !isWordAwaited) {
       return;
     }
-    String risk = RISK.formatted(plan.describe(absent));
+    String risk = plan.describe(absent) + RISK;
     if (!hasConsent) {
       throw usage(
           risk

@@ -35,8 +35,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * This node's dealings with the directory group, on a thread of their own: it keeps the map
@@ -56,8 +54,6 @@ public final class Directory implements MapSource, AutoCloseable {
 
   /** An era lasts at least a second, in which far fewer versions can be made. */
   private static final long VERSIONS_PER_ERA = 1_000;
-
-  private static final Logger LOG = LoggerFactory.getLogger(Directory.class);
 
   private final NodeId self;
   private final ClusterConfig cluster;
