@@ -45,6 +45,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /** A node's real client ports, in front of answers that a test sets. */
@@ -74,6 +75,7 @@ final class ScriptedNode implements Backend, AutoCloseable {
   volatile List<Change> changesUnderWay = List.of();
   volatile List<SeenView> recentViews = List.of();
   volatile Request lastRequest;
+  final AtomicLong highestSeq = new AtomicLong();
 
   /** The answer to all but the opening of a session; null for none. */
   volatile Reply reply;
@@ -100,6 +102,7 @@ final class ScriptedNode implements Backend, AutoCloseable {
 
   @Override
   public void submit(ValidRequest request, Caller caller) {
+    highestSeq.accumulateAndGet(request.request().getWrite().getSeq(), Math::max);
     Reply first = firstReplies.poll();
     if (first != null) {
       caller.reply(first);

@@ -1,6 +1,7 @@
 package io.viewq.cli.bulk;
 
 import static io.viewq.cli.CommandException.usage;
+import static io.viewq.cli.bulk.TallyText.tasks;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.viewq.cli.ClusterOptions;
@@ -8,11 +9,13 @@ import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
 import io.viewq.cli.FileErrors;
 import io.viewq.cli.NotEmpty;
+import io.viewq.cli.TaskReader;
 import io.viewq.cli.text.Output;
 import io.viewq.cli.text.Parting;
 import io.viewq.cli.text.ProgressBar;
 import io.viewq.cli.text.Terminal;
 import io.viewq.client.AccessException;
+import io.viewq.client.TaskException;
 import io.viewq.client.ViewqClient;
 import io.viewq.client.ViewqException;
 import java.io.IOException;
@@ -21,7 +24,6 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -85,7 +87,8 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Mixin private Output output;
 
-  private final AfterCheck after = new AfterCheck();
+  /** A file whose rows are all good, as far as the file itself can show. */
+  private record Checked(Summary.Counts counts, AfterCheck after) {}
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -93,19 +96,19 @@ public final class ImportCommand implements Callable<Integer> {
     try (InputStream bytes = input.open();
         Spool spool = openSpool()) {
       if (dryRun) {
-        Summary.Counts counts = check(bytes, ids, spool);
+        Summary.Counts counts = check(bytes, ids, spool).counts();
         print(counts, "%s valid. Nothing was sent.".formatted(tasks(counts.valid())));
         return ExitCode.OK.number();
       }
       List<ViewqClient> clients = Stream.generate(cluster::client).limit(CLIENTS).toList();
       try {
-        Summary.Counts counts = check(bytes, ids, spool);
-        BadRows unknown = new BadRows();
-        after.checkOutside(clients.getFirst(), timeout, unknown);
-        refuse(unknown);
-        Tally.Totals totals = send(clients, ids, spool, counts.valid());
-        print(new Result(totals, counts), describe(totals));
-        return reportLeftOut(totals).number();
+        Checked file = check(bytes, ids, spool);
+        checkAgainstCluster(clients.getFirst(), file);
+        Tally.Totals totals = send(clients, ids, spool, file);
+        print(new Result(totals, file.counts()), TallyText.summary(totals));
+        totals.leftOut().stream().map(TallyText::describe).forEach(this::note);
+        TallyText.remedies(totals).forEach(output::warn);
+        return (totals.leftOut().isEmpty() ? ExitCode.OK : ExitCode.REFUSED).number();
       } finally {
         clients.forEach(ViewqClient::close);
       }
@@ -120,7 +123,7 @@ public final class ImportCommand implements Callable<Integer> {
     }
   }
 
-  private Summary.Counts check(InputStream bytes, MadeUpIds ids, Spool spool)
+  private Checked check(InputStream bytes, MadeUpIds ids, Spool spool)
       throws IOException, InterruptedException {
     Source source = input.rowsOf(bytes, values, /* needsIds= */ !ids.hasLabel());
     Intake.Contents contents;
@@ -129,15 +132,30 @@ public final class ImportCommand implements Callable<Integer> {
           new Intake(source, values, input.defaults(), ids, spool)
               .readAll(rows -> bar.show(rows, InputOptions.shareRead(bytes)));
     }
-    if (spool.hasSteps()) {
-      after.checkOrder(spool, contents.bad());
-    }
+    AfterCheck after = new AfterCheck(spool, ids);
+    after.checkOrder(contents.bad());
     refuse(contents.bad());
     source.checkDestinations(contents.named());
     source.notes().forEach(this::note);
     values.changes().forEach(this::note);
     contents.counts().print(output.progress());
-    return contents.counts();
+    return new Checked(contents.counts(), after);
+  }
+
+  private void checkAgainstCluster(ViewqClient client, Checked file)
+      throws IOException, InterruptedException {
+    BadRows bad = new BadRows();
+    try {
+      file.after().checkOutside(new TaskReader(client::zone, timeout), reopensCancelled, bad);
+    } catch (AccessException e) {
+      throw new CommandException(ExitCode.DENIED, "nothing was imported. " + e.getMessage());
+    } catch (ViewqException e) {
+      throw new CommandException(
+          ExitCode.UNAVAILABLE,
+          "nothing was imported, since a zone did not answer (%s). See 'viewq status'."
+              .formatted(e.getMessage()));
+    }
+    refuse(bad);
   }
 
   private void refuse(BadRows rows) {
@@ -149,24 +167,40 @@ public final class ImportCommand implements Callable<Integer> {
     }
   }
 
-  private Tally.Totals send(List<ViewqClient> clients, MadeUpIds ids, Spool spool, long rows)
+  private Tally.Totals send(List<ViewqClient> clients, MadeUpIds ids, Spool spool, Checked file)
       throws IOException, InterruptedException {
+    long rows = file.counts().valid();
     try (ProgressBar bar = new ProgressBar(err(), "Sending");
         Parting _ = new Parting(() -> onInterrupt(bar))) {
       Upload upload =
           new Upload(
               clients,
               ids,
+              file.after(),
               reopensCancelled,
               timeout,
               tasks -> bar.show(tasks, (double) tasks / (double) rows));
       try {
         spool.forEach(upload::send);
         upload.finish();
+        TaskReader reader = new TaskReader(clients.getFirst()::zone, timeout);
+        upload.tally().findCalledOff(reader);
+        file.after().findStalled(reader, upload.tally());
         return upload.tally().totals();
+      } catch (TaskException e) {
+        throw new CommandException(
+            ExitCode.REFUSED,
+            "the import stopped before a row that waits for '%s', which has finished and been forgotten meanwhile. At least %d of %d tasks are in. If that task was completed, take it out of `after`. %s"
+                .formatted(
+                    e.reply().getFailure().getTask(), upload.tally().present(), rows, RERUN));
+      } catch (AccessException e) {
+        throw new CommandException(
+            ExitCode.DENIED,
+            "%s At least %d of %d tasks are in. With another token, the same command adds what is missing."
+                .formatted(e.getMessage(), upload.tally().present(), rows));
       } catch (ViewqException | CommandException e) {
         throw new CommandException(
-            e instanceof AccessException ? ExitCode.DENIED : ExitCode.OUTCOME_UNKNOWN,
+            ExitCode.OUTCOME_UNKNOWN,
             "%s At least %d of %d tasks are in. %s"
                 .formatted(e.getMessage(), upload.tally().present(), rows, RERUN));
       }
@@ -176,49 +210,6 @@ public final class ImportCommand implements Callable<Integer> {
   private void onInterrupt(ProgressBar bar) {
     bar.close();
     Terminal.complain(err(), "interrupted. " + RERUN);
-  }
-
-  private static String describe(Tally.Totals totals) {
-    StringBuilder words = new StringBuilder(tasks(totals.created()) + " added.");
-    if (totals.existing() > 0) {
-      words.append(
-          " %s there already, the first on line %d. An id names one task in its zone, whichever queue that is in."
-              .formatted(tasks(totals.existing()), totals.firstExistingLine()));
-    }
-    if (totals.completed() + totals.dead() > 0) {
-      words.append(
-          " Of those, these will not be picked again: %d completed, %d dead."
-              .formatted(totals.completed(), totals.dead()));
-    }
-    return words.toString();
-  }
-
-  private ExitCode reportLeftOut(Tally.Totals totals) {
-    for (Tally.LeftOut row : totals.leftOut()) {
-      note(
-          "line %d: The id '%s' in %s is that of a %s task%s."
-              .formatted(
-                  row.line(),
-                  row.id(),
-                  row.zone(),
-                  row.state(),
-                  row.conflict() ? " with another payload or lock" : ""));
-    }
-    if (totals.cancelled() > 0) {
-      output.warn(
-          "%s not added, because a cancelled task has the id. To add such rows, run this again with --reopen-cancelled."
-              .formatted(tasks(totals.cancelled())));
-    }
-    if (totals.conflicting() > 0) {
-      output.warn(
-          "%s not added, because a different, unfinished task has the id. Cancel those tasks and give --reopen-cancelled, or give those rows other ids."
-              .formatted(tasks(totals.conflicting())));
-    }
-    return totals.leftOut().isEmpty() ? ExitCode.OK : ExitCode.REFUSED;
-  }
-
-  private static String tasks(long count) {
-    return count == 1 ? "1 task was" : String.format(Locale.ROOT, "%,d tasks were", count);
   }
 
   private void print(Object facts, String words) {

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -140,6 +141,11 @@ final class Spool implements Closeable {
       visitor.visit(new Batch(destination, in.readUInt32(), in.readByteArray()));
       in.resetSizeCounter(); // Or reading would end at 2 GiB.
     }
+  }
+
+  void forEachRow(BiConsumer<Destination, Batch.Row> visitor)
+      throws IOException, InterruptedException {
+    forEach(batch -> batch.rows().forEach(row -> visitor.accept(batch.destination(), row)));
   }
 
   @Override

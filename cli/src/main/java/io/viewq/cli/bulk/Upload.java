@@ -11,8 +11,10 @@ import io.viewq.protocol.wire.Write;
 import io.viewq.server.config.Durations;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.LongConsumer;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends batches, many at once. Each zone has one session, which applies them in order through any
  * failover. No batch has a deadline of its own, since giving one up would let the next overtake it.
+ * So would a refusal, so a batch that may be refused for its {@code after} has none behind it.
  */
 final class Upload {
   // What a batch and a task count for beside their bytes, since small ones are work too.
@@ -42,18 +45,22 @@ final class Upload {
   /** Each completes once its zone's batches so far have been started. */
   private final Map<String, CompletableFuture<Session>> turns = new HashMap<>();
 
-  private final Tally tally = new Tally();
+  private final AfterCheck after;
+  private final Tally tally;
   private volatile long lastAnswerNanos = System.nanoTime();
   private volatile @Nullable Throwable failure;
 
   Upload(
       List<ViewqClient> clients,
       MadeUpIds ids,
+      AfterCheck after,
       boolean reopensCancelled,
       Duration patience,
       LongConsumer onTasks) {
     this.clients = clients;
     this.ids = ids;
+    this.after = after;
+    this.tally = new Tally(after::noteStalled);
     this.reopensCancelled = reopensCancelled;
     this.patience = patience;
     this.onTasks = onTasks;
@@ -69,12 +76,11 @@ final class Upload {
         BATCH_WEIGHT_BYTES + batch.count() * TASK_WEIGHT_BYTES + batch.encodedRows().length;
     reserve(weight);
     String zone = batch.destination().zone();
+    CompletableFuture<Prepared> prepared = CompletableFuture.supplyAsync(() -> prepare(batch));
     CompletableFuture<Session> turn =
         turns
             .computeIfAbsent(zone, this::open)
-            .thenCombine(
-                CompletableFuture.supplyAsync(() -> prepare(batch)),
-                (session, prepared) -> start(session, prepared, weight));
+            .thenCompose(session -> prepared.thenCompose(it -> start(session, it, weight)));
     var _ = turn.whenComplete((_, refusal) -> noteFailure(refusal));
     turns.put(zone, turn);
   }
@@ -94,21 +100,32 @@ final class Upload {
         Enqueue.newBuilder()
             .setQueue(batch.destination().queue())
             .setReopenCancelled(reopensCancelled);
-    rows.forEach(row -> enqueue.addTasks(ids.named(batch.destination(), row)));
-    return new Prepared(
-        batch.destination().zone(), Write.newBuilder().setEnqueue(enqueue).build(), rows);
+    Destination to = batch.destination();
+    rows.forEach(row -> enqueue.addTasks(after.withoutCompleted(to.zone(), ids.named(to, row))));
+    return new Prepared(to.zone(), Write.newBuilder().setEnqueue(enqueue).build(), rows);
   }
 
-  private Session start(Session session, Prepared batch, int weight) {
+  /** The result completes once the zone's next batch may be started. */
+  private CompletableFuture<Session> start(Session session, Prepared batch, int weight) {
     long sentNanos = System.nanoTime();
-    var _ =
+    CompletableFuture<Void> answered =
         session
             .write(batch.enqueue())
             .start()
             .thenAccept(reply -> count(batch, reply.getEnqueued().getTasksList()))
             .thenRun(() -> window.answered(weight, Duration.ofNanos(System.nanoTime() - sentNanos)))
             .whenComplete((_, refusal) -> noteFailure(refusal));
-    return session;
+    return awaitsOthers(batch.enqueue().getEnqueue())
+        ? answered.thenApply(_ -> session)
+        : CompletableFuture.completedFuture(session);
+  }
+
+  /** Whether a row waits for a task outside the batch, which the zone may have forgotten. */
+  private static boolean awaitsOthers(Enqueue batch) {
+    Set<String> awaited = new HashSet<>();
+    batch.getTasksList().forEach(task -> awaited.addAll(task.getAfterList()));
+    batch.getTasksList().forEach(task -> awaited.remove(task.getId()));
+    return !awaited.isEmpty();
   }
 
   private void reserve(int bytes) throws InterruptedException {

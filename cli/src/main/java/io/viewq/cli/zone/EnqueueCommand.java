@@ -5,11 +5,16 @@ import static io.viewq.cli.CommandException.usage;
 import com.google.protobuf.ByteString;
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
+import io.viewq.cli.TaskReader;
+import io.viewq.cli.text.Terminal;
+import io.viewq.client.ViewqException;
+import io.viewq.client.Zone;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
 import java.io.IOException;
@@ -18,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -26,6 +32,9 @@ import picocli.CommandLine.Parameters;
 @Command(name = "enqueue", description = "Adds tasks to a queue, all in one step.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class EnqueueCommand extends WriteCommand {
+  private static final Set<TaskState> UNSETTLED =
+      Set.of(TaskState.CLAIMED, TaskState.OVERDUE, TaskState.BLOCKED);
+
   @Parameters(index = "1", paramLabel = "QUEUE")
   private String queue;
 
@@ -71,6 +80,9 @@ public final class EnqueueCommand extends WriteCommand {
       description = "Stay blocked until that task is completed. May be repeated.")
   private List<String> after = new ArrayList<>();
 
+  /** The task itself, or one that it waits for, if that is cancelled or about to be. */
+  private Optional<TaskInfo> calledOff = Optional.empty();
+
   @Override
   Write.Builder write() {
     List<String> texts = payloads.equals(List.of("-")) ? linesOfInput() : payloads;
@@ -89,6 +101,36 @@ public final class EnqueueCommand extends WriteCommand {
     return Write.newBuilder().setEnqueue(enqueue);
   }
 
+  /** The answer does not say whether a task is being cancelled. All have the same {@code after}. */
+  @Override
+  Reply replyFrom(Zone zone) {
+    Reply reply = super.replyFrom(zone);
+    reply.getEnqueued().getTasksList().stream()
+        .findFirst()
+        .filter(task -> task.getCreated() ? !after.isEmpty() : UNSETTLED.contains(task.getState()))
+        .ifPresent(task -> lookForCancellation(zone, task.getId()));
+    return reply;
+  }
+
+  private void lookForCancellation(Zone zone, String id) {
+    List<TaskInfo> tasks = new ArrayList<>();
+    TaskReader reader = new TaskReader(_ -> zone, timeout);
+    try {
+      reader.read(
+          zone.name(),
+          id,
+          own -> own.ifPresent(task -> reader.withPredecessors(zone.name(), task, tasks::add)));
+      reader.finish();
+    } catch (ViewqException e) {
+      // A failure's exit code would have a script add the tasks again.
+      Terminal.complain(
+          spec.commandLine().getErr(),
+          "the enqueue happened, but whether '%s' is being cancelled could not be read: %s"
+              .formatted(id, e.getMessage()));
+    }
+    calledOff = tasks.stream().filter(TaskReader::isCalledOff).findFirst();
+  }
+
   /** A script must not go on as if a task would be picked when it never will be. */
   @Override
   void afterPrinting(Reply reply) {
@@ -104,6 +146,17 @@ public final class EnqueueCommand extends WriteCommand {
             task,
             "is that of a cancelled task. To make a new task under it, add --reopen-cancelled.");
       }
+    }
+    if (calledOff.isPresent()) {
+      TaskInfo task = calledOff.get();
+      String state =
+          task.getState() == TaskState.CANCELLED
+              ? ("is cancelled. " + task.getReason()).strip()
+              : "is to be cancelled once its holder has stopped.";
+      throw new CommandException(
+          ExitCode.REFUSED,
+          "this will not be done, since the task '%s' %s Enqueue each cancelled task again, in order, with --reopen-cancelled."
+              .formatted(task.getId(), state));
     }
   }
 

@@ -1,0 +1,99 @@
+package io.viewq.cli;
+
+import static io.viewq.cli.InProcessCluster.succeed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.cli.CommandTest.Outcome;
+import io.viewq.cli.text.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An import succeeds only if each row is one task that will be done, or was. */
+@Timeout(120)
+class ImportOutcomeTest {
+  @TempDir private static Path scratch;
+  private static InProcessCluster cluster;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = new InProcessCluster(scratch);
+    cluster.init(1, "--groups=2");
+    cluster.start(1);
+    cluster.awaitReady();
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void rowsThatWaitForACancelledTaskAreNamed() throws IOException {
+    String steps = "id,after\npack-1,pick-1\nship-1,pack-1\nfree-1,\n";
+    succeed(load("born", "id\npick-1\n"));
+    succeed(cluster.viewq("cancel born pick-1"));
+
+    for (String options : new String[] {"born", "born", "born --reopen-cancelled"}) {
+      assertRefused(
+          load(options, steps),
+          "line 2: The task 'pack-1' in born is cancelled, because its `after` names 'pick-1'",
+          "line 3: The task 'ship-1'",
+          "2 tasks were cancelled or held up");
+    }
+    assertRefused(cluster.viewq("enqueue born q 1 --after pick-1"), "'pick-1'", "cancelled");
+
+    succeed(load("born --reopen-cancelled", "id\npick-1\n"));
+    succeed(load("born --reopen-cancelled", steps));
+    succeed(cluster.viewq("enqueue born q 1 --after ship-1"));
+  }
+
+  @Test
+  void rowsWhoseHoldersWereAskedToStopAreNamed() throws IOException {
+    String wave = "id,tag,after\npick-1,w,\npack-1,w,pick-1\npick-2,w,\n";
+    succeed(load("held", wave));
+    long token = claim("held");
+    succeed(load("held", wave));
+    succeed(cluster.viewq("cancel held --tag w"));
+
+    assertRefused(
+        load("held --reopen-cancelled", wave),
+        "line 2: The id 'pick-1' in held is that of a held task whose cancellation",
+        "line 3: The task 'pack-1' in held is blocked",
+        "Once the holders have stopped");
+    assertRefused(load("held", "id,after\nship-1,pack-1\n"), "line 2: The task 'ship-1'");
+    assertRefused(cluster.viewq("enqueue held q {} --id pick-1"), "'pick-1'");
+    assertRefused(cluster.viewq("enqueue held q {} --after pack-1"), "'pick-1'");
+
+    succeed(cluster.viewq("requeue held pick-1 " + token));
+    assertThat(succeed(load("held --reopen-cancelled", wave)).out()).contains("2 tasks were added");
+  }
+
+  @Test
+  void aDeadRowIsNamed() throws IOException {
+    succeed(load("dead", "id\npick-1\n"));
+    succeed(cluster.viewq("requeue dead pick-1 %d --dead".formatted(claim("dead"))));
+
+    assertRefused(load("dead", "id\npick-1\n"), "line 2:", "a dead task", "viewq release");
+  }
+
+  private static long claim(String zone) {
+    String claims = succeed(cluster.viewq("claim %s q --json".formatted(zone))).out();
+    return Json.MAPPER.readTree(claims).at("/tasks/0/token").longValue();
+  }
+
+  private static void assertRefused(Outcome outcome, String... words) {
+    assertThat(outcome.err()).contains(words);
+    assertThat(outcome.exitCode()).isEqualTo(ExitCode.REFUSED.number());
+  }
+
+  private static Outcome load(String zoneAndOptions, String table) throws IOException {
+    Path file = Files.writeString(scratch.resolve("rows.csv"), table);
+    return cluster.viewq("import %s --queue q --zone %s".formatted(file, zoneAndOptions));
+  }
+}
