@@ -33,6 +33,7 @@ class Step:
     headers: str = ""  # More whole lines.
     cut_at: int | None = None  # The connection closes after so many bytes of the answer.
     blocks: int = 1  # The body comes in so many, over `delay_s`.
+    stall: tuple[int, Callable[[], object]] | None = None  # After so many bytes, this is called.
 
 
 @dataclass(frozen=True)
@@ -61,6 +62,24 @@ def refusal(status: int, code: str, **details: str) -> Step:
 def mismatch(generation: int) -> Step:
     error = {"code": "generation_mismatch", "message": "No.", "generation": generation}
     return Step(409, {"error": error})
+
+
+class JumpingClock:
+    """Lets a stall take seconds without a wait."""
+
+    def __init__(self) -> None:
+        self._lead_s = 0.0
+
+    def now(self) -> float:
+        return time.monotonic() + self._lead_s
+
+    def stalls_at_each_byte(self, body: object) -> Iterator[Step]:
+        most_head_bytes = 80
+        for at in range(most_head_bytes + len(json.dumps(body))):
+            yield Step(body=body, stall=(at, self._jump))
+
+    def _jump(self) -> None:
+        self._lead_s += 8
 
 
 class Script:
@@ -135,16 +154,27 @@ class Handler(http.server.BaseHTTPRequestHandler):
         echo = f"Idempotency-Key: {key}\r\n" if key else ""
         head = f"HTTP/1.1 {step.status} -\r\nRetry-After: 1\r\n{echo}{step.headers}"
         whole = f"{head}Content-Length: {len(data)}\r\n\r\n{data}".encode()[: step.cut_at]
+        if step.stall:
+            at, meanwhile = min(step.stall[0], len(whole) - 1), step.stall[1]
+            self.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            self.wfile.write(whole[:at])
+            time.sleep(0.002)  # Mostly enough for the client to read so far.
+            meanwhile()
+            whole = whole[at:]
         size = -(-len(whole) // step.blocks)
         for at in range(0, len(whole), size):
             time.sleep(step.delay_s / step.blocks)
             self.wfile.write(whole[at : at + size])
 
 
+class Server(http.server.ThreadingHTTPServer):
+    request_queue_size = 256
+
+
 def serve(
     script: Script, at: tuple[str, int] = ("127.0.0.1", 0), handler: type[Handler] = Handler
 ) -> http.server.ThreadingHTTPServer:
-    server = http.server.ThreadingHTTPServer(at, type("Scripted", (handler,), {"script": script}))
+    server = Server(at, type("Scripted", (handler,), {"script": script}))
     threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
     return server
 

@@ -4,7 +4,7 @@ import unittest.mock
 from collections.abc import Callable
 
 import viewq
-from scripted import CLAIM, LOST, ScriptedTest, Step
+from scripted import CLAIM, LOST, JumpingClock, ScriptedTest, Step
 
 TASK = viewq.Claim.of(CLAIM)
 EXTENDED = {"state": "claimed"}
@@ -76,6 +76,27 @@ class LateAnswersTest(ScriptedTest):
         self.play(Step(body={"tasks": [CLAIM]}, delay_s=1, blocks=20), Step(body=REVOKED))
 
         self.assertEqual(self.session.claim("q"), [])
+
+    def test_an_answer_that_stalls_at_any_byte_is_checked(self) -> None:
+        clock = JumpingClock()
+        self.enterContext(unittest.mock.patch("viewq.progress.now", clock.now))
+        for stalled in clock.stalls_at_each_byte({"tasks": [CLAIM]}):
+            self.play(stalled, Step(body=REVOKED))
+            self.assertEqual(self.session.claim("q"), [], stalled)
+        for stalled in clock.stalls_at_each_byte({"worker": "w", "held": [CLAIM]}):
+            self.play(stalled, Step(body={"held": []}))
+            self.assertEqual(self.zone.held_by("w"), [], stalled)
+
+    def test_a_late_list_is_read_again_if_its_worker_has_claimed_since(self) -> None:
+        following = CLAIM | {"id": "b", "token": 6, "payload": "large"}
+        for still_held in [], [CLAIM]:
+            current = Step(body={"worker": "w", "held": [*still_held, following]})
+            seen = self.play(late({"worker": "w", "held": [CLAIM]}), current)
+
+            held = self.zone.held_by("w")
+
+            self.assertEqual(held, [viewq.Claim.of(it) for it in [*still_held, following]])
+            self.assertEqual([sent.payloads for sent in seen[:3]], ["", "omit", ""])
 
     def test_a_link_that_is_always_slow_still_gives_tasks(self) -> None:
         self.play(late({"tasks": [CLAIM]}))

@@ -3,20 +3,34 @@
 import re
 import socket
 import time
+import types
 import unittest.mock
 from pathlib import Path
 from typing import Any
 
-from scripted import CLAIM, LOST, OPENED, Handler, ScriptedTest, Step, mismatch, refusal
+from scripted import (
+    CLAIM,
+    LOST,
+    OPENED,
+    Handler,
+    JumpingClock,
+    ScriptedTest,
+    Step,
+    mismatch,
+    refusal,
+)
 
 PAGE = Path(__file__).resolve().parents[2] / "docs/api.md"
 REVOKED = {"replayed": True, "revoked": ["a"]}
 
 
 class RecipeTest(ScriptedTest):
+    clocks: object = time
+
     def write(self, verb: str, **body: object) -> tuple[int, Any]:
         names: dict[str, Any] = {}
         exec(re.findall(r"```python\n(.*?)\nnodes = ", PAGE.read_text(), re.DOTALL)[0], names)
+        names["time"] = self.clocks
         status, answer = names["write"](self.nodes, f"/v1/zones/z/{verb}", "s:1", body)
         return status, answer.get("error", {}).get("code", answer)
 
@@ -59,6 +73,33 @@ class RecipeTest(ScriptedTest):
         claimed = {"tasks": [CLAIM]}
         self.play(Step(body=claimed, delay_s=1.2), Step(body=claimed | REVOKED))
         self.assertEqual(self.write("claim", wait_ms=30_000)[1]["tasks"], [])
+
+    def test_an_answer_that_stalls_at_any_byte_is_checked_again(self) -> None:
+        clock, claimed = JumpingClock(), {"tasks": [CLAIM]}
+        self.clocks = types.SimpleNamespace(time=clock.now, monotonic=clock.now, sleep=time.sleep)
+        resolved = {"outcome": "done", "result": claimed}
+        cases: list[tuple[str, object, object, object]] = [
+            ("claim", claimed, claimed | REVOKED, {"tasks": []} | REVOKED),
+            (
+                "resolve",
+                resolved,
+                resolved | REVOKED,
+                resolved | {"result": {"tasks": []}} | REVOKED,
+            ),
+            ("extend", {}, REVOKED, "stale_token"),
+            ("sessions", {"held": [CLAIM]}, {"held": []}, {"held": []}),
+        ]
+        for verb, stale, current, expected in cases:
+            for stalled in clock.stalls_at_each_byte(stale):
+                self.play(stalled, Step(body=current))
+                self.assertEqual(self.write(verb, wait_ms=30_000)[1], expected, stalled)
+
+    def test_the_check_leaves_payloads_out_and_the_result_has_them(self) -> None:
+        lean = {"tasks": [CLAIM | {"payload": None}]}
+        seen = self.play(Step(body={"tasks": [CLAIM]}, delay_s=1.2), Step(body=lean))
+
+        self.assertEqual(self.write("claim", wait_ms=30_000)[1]["tasks"], [CLAIM])
+        self.assertEqual([sent.payloads for sent in seen[:2]], ["", "omit"])
 
     def test_a_replayed_extension_of_a_lost_task_fails(self) -> None:
         self.play(LOST, Step(body={"state": "claimed"} | REVOKED))

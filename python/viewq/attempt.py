@@ -77,6 +77,10 @@ class Attempt:
         return self._connection.place
 
     @property
+    def authorization(self) -> str | None:
+        return self._message.headers.get("Authorization")
+
+    @property
     def is_astray(self) -> bool:
         """Whether an address from the cluster's map leads, from this machine, to something else."""
         return self.answer is not None and self._cluster_id not in ("", self.answer.map.cluster_id)
@@ -123,6 +127,7 @@ class Attempt:
         connected.settimeout(message.wait_s + message.transit_s + _NODE_ANSWERS_WITHIN_S)
         headers = {"Viewq-Cluster": self._cluster_id} if self._cluster_id else {}
         headers |= {**message.headers, "Content-Length": str(len(message.body))}
+        self.progress = Progress()  # The time to connect says nothing of the answer's age.
         try:
             connection.request(message.method, message.path, self._blocks(), headers)
         except (ConnectionError, ssl.SSLEOFError) as failure:
@@ -170,7 +175,6 @@ class Attempt:
     def _blocks(self) -> Iterator[bytes]:
         """The socket's timeout is for each write, so a large body may take longer in all."""
         body, begun = self._message.body, time.monotonic()
-        self.progress = Progress()  # The time to connect says nothing of the answer's age.
         for at in range(0, len(body), BLOCK_BYTES):
             self.progress.note_sent()
             yield (block := body[at : at + BLOCK_BYTES])

@@ -22,6 +22,8 @@ from viewq.rota import MAX_BACKOFF_S, Rota
 from viewq.waits import Inbox
 
 _MAX_OPEN_COPIES = 3  # As many again may be connecting. One more closes the second oldest.
+# Enough for every open copy, and yet an end for a function that makes a new, bad token each time.
+_MAX_TOKEN_CHANGES = 2 * _MAX_OPEN_COPIES
 _PING_INTERVAL_S = 0.4  # With a hedge, a claim that waits finds a new address in half a second.
 _MAX_PINGS_PER_S = 50  # Of all a client's calls.
 _RENEWAL_INTERVAL_S = 5.0
@@ -70,6 +72,7 @@ class Exchange:
         self._fresh_s = _FRESH_S
         self._slow_downs = 0
         self._slow_uploads = 0
+        self._token_changes = 0
         self._odd_place: Place | None = None
         self._has_met_others = False
         self._fate = Fate(request.operation_id, is_change=request.is_change)
@@ -234,7 +237,7 @@ class Exchange:
         self._copies.remove(attempt)
         self._fate.note(attempt)
         self._has_met_others |= answer is not None and attempt.place != self._odd_place
-        if answer is None or answer.status in _TRY_ELSEWHERE + _SLOW_DOWN:
+        if answer is None or self._calls_for_another_copy(attempt, answer):
             self._failed(attempt, answer)
             return None
         if self._wants_second_opinion(attempt.place, answer):
@@ -257,11 +260,24 @@ class Exchange:
     def _if_fresh(self, attempt: Attempt, answer: Answer) -> Answer | None:
         assert answer.body is not None
         body = grants.updated(self._late, answer.body) if self._late else answer.body
+        if body is None:
+            self._late = self._check = None
+            self._ask_again(attempt.place)
+            return None
         if attempt.progress.age_s() <= self._fresh_s or not self._request.gives_tasks(body):
             return dataclasses.replace(answer, body=body)
         self._late, self._check = body, grants.check_of(self._request, body)
         self._ask_again(attempt.place)
         return None
+
+    def _calls_for_another_copy(self, attempt: Attempt, answer: Answer) -> bool:
+        if (
+            answer.status == 401
+            and self._credentials().get("Authorization") != attempt.authorization
+        ):
+            self._token_changes += 1
+            return self._token_changes <= _MAX_TOKEN_CHANGES
+        return answer.status in _TRY_ELSEWHERE + _SLOW_DOWN
 
     def _wants_second_opinion(self, place: Place, answer: Answer) -> bool:
         """One node's clock or key may be wrong, and one address may lead to something else.

@@ -22,12 +22,19 @@ def check_of(request: Request, late: Mapping[str, Any]) -> Request:
     return Request(f"{zone_path}/{subject}", wants_payloads=False)
 
 
-def updated(late: Mapping[str, Any], current: Mapping[str, Any]) -> dict[str, Any]:
-    """Takes the answer to the check."""
+def updated(late: Mapping[str, Any], current: Mapping[str, Any]) -> dict[str, Any] | None:
+    """Takes the answer to the check. None means that the request itself must be sent again."""
     if "held" in late:
         payloads = {task["token"]: task["payload"] for task in late["held"]}
         kept = [task for task in current["held"] if task["token"] in payloads]
-        return {**late, "held": [task | {"payload": payloads[task["token"]]} for task in kept]}
+        held = [task | {"payload": payloads[task["token"]]} for task in kept]
+        if "session" in late:  # What has been claimed since is a later session's.
+            return {**late, "held": held}
+        if len(kept) == len(current["held"]):
+            return {**current, "held": held}
+        # A list without the newer claims was never true, unless it is cut before them anyway.
+        is_same_start = late.get("held_truncated") and len(kept) == len(payloads)
+        return {**current, "held": held, "held_truncated": True} if is_same_start else None
     if current.get("outcome", "done") != "done":  # A recovery has lost the operation.
         return {**late, "revoked": [task["id"] for task in late.get("result", late)["tasks"]]}
     return {**late, "revoked": current.get("revoked", [])}

@@ -233,6 +233,37 @@ class LateAnswerTest extends ScriptedTest {
     assertThat(session.get().held()).containsExactly(held("kept", 1));
   }
 
+  @Test
+  void aLateListIsReadAgainIfItsWorkerHasClaimedSince() throws Exception {
+    cluster.upgrade();
+    cluster.placeOn(1);
+    var list = session().zone().heldBy("robot").start();
+    Received first = cluster.next();
+    Thread.sleep(LATE);
+    Reply now =
+        Reply.newBuilder().setWorker(WorkerInfo.newBuilder().addHeld(held("next", 2))).build();
+    cluster.script =
+        copy ->
+            copy.answer(
+                (copy.request().getWithoutPayloads() ? Payloads.leftOutOf(now) : now).toBuilder());
+
+    first.answer(Reply.newBuilder().setWorker(WorkerInfo.newBuilder().addHeld(held("done", 1))));
+
+    assertThat(list.get()).containsExactly(held("next", 2));
+  }
+
+  @Test
+  void anAnswerThatBeginsInTimeAndThenStallsIsChecked() throws Exception {
+    cluster.placeOn(1);
+    var claim = session().claim("pick").start();
+    Received first = nextCopies(1).getFirst();
+    cluster.script = copy -> copy.answer(claimed("t").addRevoked("t"));
+
+    first.trickle(claimed("t"), 2, LATE);
+
+    assertThat(claim.get()).isEmpty();
+  }
+
   private static ClaimedTask held(String id, long token) {
     ByteString payload = ByteString.copyFromUtf8("1".repeat(100_000));
     return ClaimedTask.newBuilder().setId(id).setToken(token).setPayload(payload).build();

@@ -3,12 +3,16 @@ package io.viewq.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.viewq.client.FakeNode.Received;
+import io.viewq.protocol.wire.ErrorCode;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When nodes that turn the client away fail its calls, and when they must not. */
 class RejectionTest extends ScriptedTest {
@@ -50,6 +54,25 @@ class RejectionTest extends ScriptedTest {
 
       assertThat(second).succeedsWithin(Duration.ofSeconds(30)).isEqualTo("served again");
     }
+  }
+
+  /** A node answers a waiting read at a revocation, and a group refuses in its own time. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLateRefusalSaysNothingOfTheWritesBehindIt(boolean isOfWrite) throws Exception {
+    ViewqClient client = cluster.client().build();
+    Session office = client.zone("dock").openSession("office").run();
+    Session robot = client.zone("dock").openSession("robot").run();
+    var refused = (isOfWrite ? office.cancel("a") : office.zone().queues()).start();
+    Received early = cluster.next();
+    var applied = robot.cancel("b").start();
+    assertThat(cluster.next().socket()).isSameAs(early.socket());
+
+    cluster.refusesTokens = true;
+    early.refuse(ErrorCode.UNAUTHENTICATED);
+
+    assertThatThrownBy(applied::get).hasCauseInstanceOf(OutcomeUnknownException.class);
+    assertThatThrownBy(refused::get).hasCauseInstanceOf(AccessException.class);
   }
 
   @Test

@@ -63,11 +63,6 @@ final class Copy {
     return connection.mayDeliver(number);
   }
 
-  /** Notes that its node refused its token, and so took nothing more from its connection. */
-  void markUnauthenticated() {
-    connection.markRefusedFrom(number);
-  }
-
   /** Ends the copy's wait for a task, if it is waiting. */
   void abandon() {
     if (waitMillis() > 0) {

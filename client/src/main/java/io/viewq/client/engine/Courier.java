@@ -155,13 +155,8 @@ final class Courier implements Link.Listener {
   @Override
   public void onUnauthenticated(Reply refusal) {
     Exchange exchange = pending.get(Exchange.numberOf(refusal));
-    Copy latest = exchange == null ? null : exchange.copy;
-    if (exchange == null || latest == null) {
-      return;
-    }
-    exchange.fate.onReply(refusal);
-    if (latest.id == refusal.getId()) {
-      latest.markUnauthenticated();
+    if (exchange != null) {
+      exchange.fate.onReply(refusal);
     }
   }
 
@@ -259,7 +254,10 @@ final class Courier implements Link.Listener {
     long ageMillis = EventLoop.now() - askedAt;
     Reply reply = exchange.answerFrom(received);
     boolean isCheckSmall = exchange.hasSmallCheck(router.abilities());
-    if (!exchange.isReported()
+    if (reply == null) {
+      exchange.askAgain();
+      sender.send(exchange);
+    } else if (!exchange.isReported()
         && exchange.lateGrants.needsCheck(
             exchange.request(), reply, ageMillis, hedgeDelay.millis(), isCheckSmall)) {
       exchange.beginCheck(reply, router.abilities());

@@ -220,17 +220,22 @@ public final class Exchange {
   }
 
   /** From now on, only a later copy's answer is recent enough. */
-  void beginCheck(Reply late, Abilities nodes) {
+  void askAgain() {
     outdatedCopies = copies;
     askedAt = EventLoop.now();
     hedges = 0;
+    check = null;
+  }
+
+  void beginCheck(Reply late, Abilities nodes) {
+    askAgain();
     if (hasSmallCheck(nodes)) {
       check = new GrantCheck(request, late);
     }
   }
 
-  /** Returns the answer for the caller, given that to a copy which is not outdated. */
-  Reply answerFrom(Reply reply) {
+  /** Returns the caller's answer, given that to a copy which is not outdated, if that is enough. */
+  @Nullable Reply answerFrom(Reply reply) {
     return check == null ? reply : check.update(reply);
   }
 

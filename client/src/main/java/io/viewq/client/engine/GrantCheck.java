@@ -5,11 +5,13 @@ import io.viewq.protocol.wire.GetOperation;
 import io.viewq.protocol.wire.GetWorker;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.WorkerInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings an answer that {@link LateGrants} finds too old up to date, by a read without payloads. A
@@ -42,8 +44,8 @@ final class GrantCheck {
     return question;
   }
 
-  /** Takes the answer to the question. */
-  Reply update(Reply current) {
+  /** Takes the answer to the question. Null means that the request itself must be sent again. */
+  @Nullable Reply update(Reply current) {
     if (current.hasFailure()) {
       return current;
     }
@@ -52,14 +54,27 @@ final class GrantCheck {
       List<ClaimedTask> held = stillHeld(late.getSessionOpened().getHeldList(), current);
       updated.setSessionOpened(late.getSessionOpened().toBuilder().clearHeld().addAllHeld(held));
     } else if (late.hasWorker()) {
-      List<ClaimedTask> held = stillHeld(late.getWorker().getHeldList(), current);
-      updated.setWorker(late.getWorker().toBuilder().clearHeld().addAllHeld(held));
+      return withLatePayloads(current);
     } else {
       updated.clearRevoked().addAllRevoked(revokedBy(current));
       // Only a replay has `revoked`.
       updated.setReplayed(late.getReplayed() || !late.hasResolved());
     }
     return updated.build();
+  }
+
+  /** A list without the newer claims was never true, unless it is cut before them anyway. */
+  private @Nullable Reply withLatePayloads(Reply current) {
+    WorkerInfo before = late.getWorker();
+    List<ClaimedTask> held = stillHeld(before.getHeldList(), current);
+    WorkerInfo.Builder worker = current.getWorker().toBuilder().clearHeld().addAllHeld(held);
+    if (held.size() == current.getWorker().getHeldCount()) {
+      return current.toBuilder().setWorker(worker).build();
+    }
+    boolean isSameStart = before.getHeldTruncated() && held.size() == before.getHeldCount();
+    return isSameStart
+        ? current.toBuilder().setWorker(worker.setHeldTruncated(true)).build()
+        : null;
   }
 
   /** An operation that a recovery has lost holds nothing. */

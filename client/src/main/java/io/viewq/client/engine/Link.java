@@ -554,9 +554,11 @@ final class Link implements Connection.Listener {
    */
   private void onUnauthenticated(Reply refusal) {
     if (connection != null) {
+      // A node refuses a token or a ping as it reads it, and then reads no more. Any other request
+      // may be refused long after the node has taken those behind it.
       if (!greeted) {
         connection.markRefusedFrom(1);
-      } else if (refusal.getId() == PING_ID) {
+      } else if (pinging && refusal.getId() == PING_ID) {
         connection.markRefusedFrom(pingNumber);
       }
       listener.onUnauthenticated(refusal);
