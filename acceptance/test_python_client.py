@@ -261,7 +261,7 @@ class PythonClientTest(unittest.TestCase):
         faulthandler.dump_traceback_later(4 * PATIENCE_S)
         self.addCleanup(faulthandler.cancel_dump_traceback_later)
         self.office.enqueue("pick", *[NewTask(n, id=f"t{n}") for n in range(6)])
-        self.zone.open_session("robot").claim("pick", max=2)  # Before its reboot.
+        self.zone.open_session("robot").claim("pick", max=2, lease_ms=3000)  # Before its reboot.
         self.office.cancel("t0")
         environment = os.environ | {
             "VIEWQ_NODES": self.cluster.nodes,

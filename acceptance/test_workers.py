@@ -3,6 +3,7 @@
 import collections
 import itertools
 import random
+import shutil
 import signal
 import subprocess
 import sys
@@ -16,6 +17,7 @@ from typing import ClassVar
 
 import viewq
 from cluster import ROOT, Cluster, eventually, java
+from cluster import viewq as command
 
 KINDS = ("python", "aio", "java")
 ENDLESS = "work 600000"
@@ -40,6 +42,10 @@ class Robot:
 
     def count(self, start: str) -> int:
         return sum(line.startswith(start) for line in self.said)
+
+    def first_move_s(self) -> float:
+        self.await_line("move ")
+        return next(int(line.split()[-1]) for line in self.said if line.startswith("move ")) / 1000
 
     def stop(self, grace_ms: int) -> bool:
         print(grace_ms, file=self.process.stdin, flush=True)
@@ -80,8 +86,11 @@ class FloorTest(unittest.TestCase):
         self.zone = self.enterContext(viewq.Client(self.cluster.nodes)).zone(str(uuid.uuid4()))
         self.office = self.zone.open_session()
 
-    def start(self, name: str = "robot", concurrency: int = 1, kind: str = "") -> Robot:
-        robot = Robot(kind or self.kind, self.cluster.nodes, self.zone.name, name, str(concurrency))
+    def start(
+        self, name: str = "robot", concurrency: int = 1, kind: str = "", heartbeat: str = "quick"
+    ) -> Robot:
+        settings = name, str(concurrency), heartbeat
+        robot = Robot(kind or self.kind, self.cluster.nodes, self.zone.name, *settings)
         self.addCleanup(robot.kill)
         return robot
 
@@ -183,6 +192,7 @@ class PythonWorkerTest(FloorTest):
         self.assertEqual([self.zone.task(name).state for name in "ab"], ["ready", "claimed"])
 
     def test_a_successor_resumes_a_task_once_the_first_of_its_name_has_stopped(self) -> None:
+        self.office.configure("q", lease_ms=10_000)
         self.enqueue(a=ENDLESS)
         first = self.start()
         first.await_line("start a false")
@@ -195,8 +205,86 @@ class PythonWorkerTest(FloorTest):
         self.assertIn("start a true", second.said)
         self.assertEqual(collisions([first, second]), set())
 
+    def test_a_successor_waits_out_the_lease_of_a_process_that_may_be_cut_off(self) -> None:
+        self.office.configure("q", lease_ms=3000)
+        self.enqueue(a=ENDLESS)
+        lease_ends_s = time.time() + 12
+        self.zone.open_session("robot").claim("q", lease_ms=12_000)
+        brief = self.start()  # Its own, shorter lease must not shorten the next one's wait.
+        eventually(lambda: self.zone.task("a").resumed)
+        time.sleep(0.5)
+        brief.kill()
+
+        self.assertGreater(self.start().first_move_s(), lease_ends_s - 0.1)
+
+    def test_a_worker_that_was_stopped_without_a_network_never_opens_a_session(self) -> None:
+        self.enqueue(a=ENDLESS)
+        spare = self.zone.open_session("robot")
+        [task] = spare.claim("q")
+        self.cluster.silence("n1")
+        self.addCleanup(self.cluster.mend)
+        robot = self.start()
+        time.sleep(4)  # Mostly enough for it to begin its opening.
+        robot.stop(0)
+        robot.await_line("returned")
+
+        self.cluster.mend()
+
+        time.sleep(3)
+        self.assertEqual(spare.extend(task).state, "claimed")
+
+    def test_a_handler_that_stops_its_worker_and_returns_has_done_its_task(self) -> None:
+        self.enqueue(a="quit 0", b="work 0")
+
+        robot = self.start()
+
+        robot.await_line("returned")
+        self.assertEqual(self.await_state("a", "completed").attempt, 1)
+        self.assertEqual(self.zone.task("b").attempt, 0)
+
+    def test_a_stop_from_on_completed_lets_other_handlers_finish(self) -> None:
+        self.enqueue(a="work 2000", b="last 0", c="work 0")
+
+        robot = self.start(concurrency=2)
+
+        robot.await_line("returned")
+        states = [self.zone.task(name).state for name in "abc"]
+        self.assertEqual((states, robot.count("start")), (["completed", "completed", "ready"], 2))
+
+    def test_the_longest_sleep_and_heartbeat_are_long(self) -> None:
+        self.enqueue(a="sleep 0")
+        robot = self.start(heartbeat="longest")
+        robot.await_line("start a")
+        time.sleep(1)
+
+        robot.stop(0)
+
+        robot.await_line("stopped a stopping")
+        self.await_state("a", "ready")
+        _, claimed, requeued = self.zone.history("a")
+        self.assertLess(requeued.position - claimed.position, 50)
+
+    def test_a_delay_may_have_a_fraction(self) -> None:
+        self.enqueue(a="later 0")
+
+        self.start()
+
+        self.assertEqual(self.await_state("a", "delayed").reason, "busy")
+
+    def test_its_own_stop_may_be_wrapped_but_another_jobs_is_a_crash(self) -> None:
+        self.office.configure("q", max_attempts=2)
+        self.enqueue(a="wrap 600000", b="foreign 0")
+        robot = self.start()
+        robot.await_line("move a")
+
+        self.office.cancel("a")
+
+        self.await_state("a", "cancelled")
+        self.assertEqual(self.zone.history("a")[-1].reason, "stopped on request")
+        self.assertEqual((self.await_state("b", "dead").attempt, robot.count("start b")), (2, 2))
+
     def test_a_task_that_keeps_crashing_it_dies(self) -> None:
-        self.office.configure("q", max_attempts=1)
+        self.office.configure("q", max_attempts=1, lease_ms=3000)
         self.enqueue(a="crash 0", b="work 0")
         for _ in range(4):
             self.assertEqual(self.start().process.wait(100), 9)
@@ -213,6 +301,33 @@ class AioWorkerTest(PythonWorkerTest):
 
 class JavaWorkerTest(PythonWorkerTest):
     kind = "java"
+
+
+class RestoredFloorTest(FloorTest):
+    kind = "all"
+
+    def test_a_finished_task_that_a_restore_brings_back_is_resumed(self) -> None:
+        self.office.configure("q", lease_ms=6000)
+        self.enqueue(a=ENDLESS, b=ENDLESS, c=ENDLESS)
+        robots = [self.start(kind, kind=kind) for kind in KINDS]
+        for robot in robots:
+            robot.await_line("move")
+        site, backup = self.cluster.directory, self.cluster.directory.with_name("backup")
+        command("backup", backup, "--cluster", site)
+        self.office.cancel_all(queue="q")
+        eventually(lambda: self.zone.queue("q").cancelled == len(KINDS))
+        self.cluster.kill("n1")
+        shutil.rmtree(site)
+        command("init", site, "--nodes", self.cluster.nodes, "--groups", "4", "--for-restore")
+        command("restore", backup, site)
+        for robot in robots:
+            robot.said.clear()
+
+        self.cluster.mend()
+
+        for robot in robots:
+            robot.await_line("start")
+            self.assertRegex(robot.said[0], "start . true")
 
 
 class FaultyFloorTest(FloorTest):

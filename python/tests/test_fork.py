@@ -5,7 +5,8 @@ import pickle
 import threading
 from collections.abc import Callable
 
-from scripted import OPENED, ScriptedTest, Step, at_each_line_of_shared_state
+import viewq
+from scripted import OPENED, ScriptedTest, Step, at_each_line_of_shared_state, refusal
 
 
 class ForkTest(ScriptedTest):
@@ -50,6 +51,15 @@ class ForkTest(ScriptedTest):
         self.session.cancel("b")
 
         self.assertEqual([(sent.key, sent.body) for sent in seen], [("s:1", {"task": "b"})])
+
+    def test_each_child_that_runs_one_worker_opens_a_session_of_its_own(self) -> None:
+        worker, keys = viewq.Worker(self.zone, "w", "q", print), set()
+        for _ in range(2):
+            seen = self.play(OPENED, refusal(410, "session_superseded"))
+            self.in_child(lambda: self.assertRaises(viewq.SessionEndedError, worker.run))
+            keys.add(seen[0].key)
+
+        self.assertEqual(len(keys), 2)
 
     def test_a_session_cannot_be_sent_to_another_process(self) -> None:
         with self.assertRaisesRegex(TypeError, "Open a session in each process"):

@@ -23,9 +23,11 @@ class WorkerTest(ScriptedTest):
     def make(self, then: Callable[[], object] = lambda: None) -> viewq.Worker:
         def handle(job: viewq.Job) -> object:
             self.tokens.append(job.task.token)
+            self.resumed.append(job.is_resumed)
             return then()
 
         self.tokens: list[int] = []
+        self.resumed: list[bool] = []
         return viewq.Worker(self.zone, "w", "q", handle, lease_ms=600_000, heartbeat_s=600)
 
     def work(self, *steps: Step) -> list[str]:
@@ -69,6 +71,36 @@ class WorkerTest(ScriptedTest):
 
         last = self.script.seen[-2]
         self.assertEqual((self.tokens, last.verb, last.body["token"]), ([5], "complete", 6))
+
+    def test_a_finished_task_that_a_restore_or_a_recovery_brings_back_is_resumed(self) -> None:
+        overdue = TASK | {"lease_ms": 0}
+        restore = EXPIRED, opened(overdue | {"token": 6})
+        recovery = TOO_LATE, TOO_LATE, Step(body={"worker": "w", "held": [overdue]}), TOO_LATE
+        for undoing in restore, recovery:
+            self.work(OPENED, CLAIMED, Step(), *undoing, Step())
+
+            self.assertEqual(self.resumed, [False, True])
+
+    def test_a_task_that_another_process_has_had_meanwhile_waits_for_its_lease(self) -> None:
+        inherited = TASK | {"resumed": 2, "lease_ms": 900_000}
+        seen, worker = self.play(OPENED, CLAIMED, EXPIRED, opened(inherited), Step()), self.make()
+        threading.Thread(target=worker.run).start()
+        eventually(lambda: len(seen) > 4)
+
+        self.assertTrue(worker.stop(20))
+
+        self.assertEqual([sent.verb for sent in seen[4:]], ["extend"])
+        self.assertGreater(seen[4].body["lease_ms"], 800_000)  # Its own is 600,000.
+
+    def test_the_renewals_of_many_tasks_overlap(self) -> None:
+        held = [TASK | {"id": str(number), "token": number} for number in range(20)]
+        self.zone = self.connect()
+        seen, worker = self.play(opened(*held), Step(until_copies=10**6)), self.make()
+        threading.Thread(target=worker.run).start()
+        self.addCleanup(worker.stop, 20)
+        self.addCleanup(self.script.over.set)
+
+        eventually(lambda: len({sent.key for sent in seen if sent.verb == "extend"}) == len(held))
 
     def test_it_picks_a_later_task_with_the_same_id(self) -> None:
         later = Step(body={"worker": "w", "held": [TASK | {"token": 7}]})

@@ -6,12 +6,24 @@ A cancelled operation is resolved, and the tasks that it has claimed are given b
 import asyncio
 import contextlib
 import functools
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterator, Sequence
+import threading
+import time
+from collections import deque
+from collections.abc import (
+    AsyncIterator,
+    Awaitable,
+    Callable,
+    Coroutine,
+    Iterable,
+    Iterator,
+    Sequence,
+)
 from itertools import islice
-from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
+from typing import Any, Concatenate, Generic, ParamSpec, TypeVar, cast
 
 import viewq
-from viewq.aio_calls import Calls, on_thread, run_handler
+from viewq.aio_callbacks import Callbacks
+from viewq.aio_calls import Calls, Turns, on_thread
 from viewq.outcome import Return
 
 __all__ = ["Client", "Session", "Worker", "Zone"]
@@ -27,13 +39,15 @@ class _Wrapper(Generic[_B]):
     def __init__(self, blocking: _B, calls: Calls) -> None:
         self._blocking = blocking
         self._calls = calls
-        self._turn = calls.reads
+        self._turns = calls.reads
 
-    async def _call(self, work: Callable[[], _T], *, may_wait: bool = False) -> _T:
-        async with self._turn:
-            if not may_wait:
-                return await self._calls.make(work, self._undo)
-        return await self._calls.make(work, self._undo)
+    async def _call(self, work: Callable[[], _T], wait_ms: int = 0) -> _T:
+        begun = time.monotonic()
+        async with self._turns.one_by(self._calls.deadline(wait_ms)):
+            call = self._calls.make(work, self._undo, time.monotonic() - begun)
+            if not wait_ms:
+                return await call
+        return await call
 
     def _undo(self, result: object) -> None:
         """Takes, on its thread, the result of a call whose caller has been cancelled."""
@@ -44,31 +58,48 @@ def _awaited(
 ) -> Callable[Concatenate[_Wrapper[_B], _P], Coroutine[Any, Any, _T]]:
     @functools.wraps(method)
     async def call(self: _Wrapper[_B], /, *args: _P.args, **options: _P.kwargs) -> _T:
-        may_wait = bool(options.get("wait_ms"))
-        return await self._call(lambda: method(self._blocking, *args, **options), may_wait=may_wait)
+        wait_ms = cast(int, options.get("wait_ms", 0))
+        return await self._call(lambda: method(self._blocking, *args, **options), wait_ms)
 
     return call
+
+
+class _Fetched(AsyncIterator[_T]):
+    """Unlike a generator, it goes on after an error or a cancel, and skips nothing."""
+
+    def __init__(self, fetch: Callable[[], Iterable[_T]], calls: Calls) -> None:
+        """`fetch` blocks, and gives the next few items, or none at the end."""
+        self._fetch = fetch
+        self._calls = calls
+        self._fetched: deque[_T] = deque()
+        self._fetching = threading.Lock()  # A cancelled fetch may still be on its thread.
+
+    async def __anext__(self) -> _T:
+        if not self._fetched:
+            await self._calls.make(self._fill, lambda _: None)
+        if not self._fetched:
+            raise StopAsyncIteration
+        return self._fetched.popleft()
+
+    def _fill(self) -> None:
+        with self._fetching:
+            if not self._fetched:
+                self._fetched.extend(self._fetch())
 
 
 def _iterated(
     method: Callable[Concatenate[_B, _P], Iterator[_T]], at_once: int = 1
 ) -> Callable[Concatenate[_Wrapper[_B], _P], AsyncIterator[_T]]:
     @functools.wraps(method)
-    async def each(
-        self: _Wrapper[_B], /, *args: _P.args, **options: _P.kwargs
-    ) -> AsyncIterator[_T]:
+    def each(self: _Wrapper[_B], /, *args: _P.args, **options: _P.kwargs) -> AsyncIterator[_T]:
         items = method(self._blocking, *args, **options)
-        while some := await self._call(lambda: list(islice(items, at_once)), may_wait=True):
-            for item in some:
-                yield item
+        return _Fetched(lambda: islice(items, at_once), self._calls)
 
     return each
 
 
-async def _events_in(pages: AsyncIterator[viewq.EventPage]) -> AsyncIterator[viewq.Event]:
-    async for page in pages:
-        for event in page.events:
-            yield event
+def _events_in(pages: Iterator[viewq.EventPage], calls: Calls) -> AsyncIterator[viewq.Event]:
+    return _Fetched(lambda: next(page.events for page in pages if page.events), calls)
 
 
 class Session(_Wrapper[viewq.Session]):
@@ -76,7 +107,7 @@ class Session(_Wrapper[viewq.Session]):
 
     def __init__(self, blocking: viewq.Session, calls: Calls) -> None:
         super().__init__(blocking, calls)
-        self._turn = asyncio.Semaphore()
+        self._turns = Turns(1)
         self.id = blocking.id
         self.worker = blocking.worker
         self.held = blocking.held
@@ -125,7 +156,7 @@ class Zone(_Wrapper[viewq.Zone]):
 
     def follow(self, after: str | None = None) -> AsyncIterator[viewq.Event]:
         """Like `viewq.Zone.follow`."""
-        return _events_in(self.follow_pages(after))
+        return _events_in(self._blocking.follow_pages(after), self._calls)
 
     resolve = _awaited(viewq.Zone.resolve)
     task = _awaited(viewq.Zone.task)
@@ -140,9 +171,12 @@ class Zone(_Wrapper[viewq.Zone]):
     lock = _awaited(viewq.Zone.lock)
 
 
-def _made_like(make: Callable[_P, _B]) -> Callable[Concatenate[_Wrapper[_B], _P], None]:
-    def begin(self: _Wrapper[_B], /, *args: _P.args, **settings: _P.kwargs) -> None:
-        _Wrapper.__init__(self, make(*args, **settings), Calls())
+def _made_like(
+    make: Callable[_P, viewq.Client],
+) -> Callable[Concatenate[_Wrapper[viewq.Client], _P], None]:
+    def begin(self: _Wrapper[viewq.Client], /, *args: _P.args, **settings: _P.kwargs) -> None:
+        client = make(*args, **settings)
+        _Wrapper.__init__(self, client, Calls(client._transport))
 
     return begin
 
@@ -159,7 +193,7 @@ class Client(_Wrapper[viewq.Client]):
         self, after: str | None = None, *, zone_prefix: str = ""
     ) -> AsyncIterator[viewq.Event]:
         """Like `viewq.Client.follow`."""
-        return _events_in(self.follow_pages(after, zone_prefix=zone_prefix))
+        return _events_in(self._blocking.follow_pages(after, zone_prefix=zone_prefix), self._calls)
 
     events = _awaited(viewq.Client.events)
     follow_pages = _iterated(viewq.Client.follow_pages)
@@ -187,26 +221,34 @@ class Worker:
         name: str,
         queues: str | Sequence[str],
         handler: Callable[[viewq.Job], Awaitable[object]],
+        *,
+        on_completed: Callable[[viewq.Claim], object] = lambda _: None,
         **settings: Any,
     ) -> None:
-        self._loop: asyncio.AbstractEventLoop
+        self._callbacks: Callbacks
         self._blocking = viewq.Worker(
             zone._blocking,
             name,
             queues,
-            lambda job: run_handler(self._loop, handler, job),
+            lambda job: self._callbacks.handle(handler, job),
+            on_completed=lambda task: self._callbacks.begin(on_completed(task)),
             **settings,
         )
 
     async def run(self) -> None:
         """Works until `stop`. Cancelling it stops the worker with no grace."""
-        self._loop = asyncio.get_running_loop()
+        self._callbacks = Callbacks(lambda: running.done())
+        running: asyncio.Future[None] = on_thread(self._blocking.run)
         try:
-            await on_thread(self._blocking.run)
+            await running
         except asyncio.CancelledError:
             await self.stop()
             raise
+        await self._callbacks.finish()
 
     async def stop(self, grace_s: float = 0) -> bool:
         """Like `viewq.Worker.stop`."""
+        if self._blocking._loop.waits_for_caller():
+            # A handler that was suspended here could be cancelled for its own stop, its task done.
+            return self._blocking.stop(grace_s)
         return await on_thread(lambda: self._blocking.stop(grace_s))

@@ -4,20 +4,22 @@ import asyncio
 import concurrent.futures
 import contextlib
 import contextvars
-import inspect
-from collections.abc import Awaitable, Callable
+import math
+import time
+from collections import OrderedDict
+from collections.abc import AsyncIterator, Callable
 from typing import TypeVar
 
 from viewq import background
 from viewq.cancelling import Scope
-from viewq.job import Job, JobStoppedError, StopReason
+from viewq.errors import NoAnswerError
 from viewq.outcome import LOG
+from viewq.transport import Transport
 
 _T = TypeVar("_T")
 
 _MAX_READS = 16  # As many as a client keeps idle connections. Calls that may wait are not counted.
 _SETTLING_S = 1.0  # After that it goes on in the background, so that no outage holds up a cancel.
-_POLL_S = 0.02
 
 
 def _start(work: Callable[[], _T]) -> concurrent.futures.Future[_T]:
@@ -40,16 +42,53 @@ def on_thread(work: Callable[[], _T]) -> asyncio.Future[_T]:
     return asyncio.wrap_future(_start(work))
 
 
+class Turns:
+    """Lets so many calls go on at once, in the order in which they came.
+
+    A `Semaphore` would need a task for each wait that has a limit, and later calls overtake those.
+    """
+
+    def __init__(self, at_once: int) -> None:
+        self._free = at_once
+        self._line: OrderedDict[asyncio.Future[None], None] = OrderedDict()
+
+    @contextlib.asynccontextmanager
+    async def one_by(self, deadline: float) -> AsyncIterator[None]:
+        turn: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._line[turn] = None
+        self._admit()
+        try:
+            if not turn.done():
+                wait_s = deadline - time.monotonic()
+                await asyncio.wait([turn], timeout=wait_s if math.isfinite(wait_s) else None)
+            if not turn.done():
+                raise NoAnswerError("no_answer", "The timeout passed behind earlier calls.")
+            yield
+        finally:
+            self._line.pop(turn, None)
+            self._free += turn.done()
+            self._admit()
+
+    def _admit(self) -> None:
+        if self._free and self._line:
+            self._free -= 1
+            first, _ = self._line.popitem(last=False)
+            first.set_result(None)
+
+
 class Calls:
     """One client's calls."""
 
-    def __init__(self) -> None:
-        self.reads = asyncio.Semaphore(_MAX_READS)
+    def __init__(self, transport: Transport) -> None:
+        self.reads = Turns(_MAX_READS)
+        self.deadline = transport.deadline
         self._settling: set[asyncio.Future[None]] = set()
 
-    async def make(self, work: Callable[[], _T], undo: Callable[[_T], None]) -> _T:
+    async def make(
+        self, work: Callable[[], _T], undo: Callable[[_T], None], waited_s: float = 0
+    ) -> _T:
         """`undo` gets a result that its caller will never see, even one that had just come."""
-        scope = Scope()
+        scope = Scope(waited_s)
         call = _start(lambda: scope.run(work))
 
         def settle() -> None:
@@ -72,30 +111,3 @@ class Calls:
         await asyncio.sleep(0)  # A task that has just been cancelled has yet to hear of it.
         if self._settling:
             await asyncio.wait(self._settling, timeout=2 * _SETTLING_S)
-
-
-def run_handler(
-    loop: asyncio.AbstractEventLoop, handler: Callable[[Job], Awaitable[object]], job: Job
-) -> object:
-    """Blocks until the coroutine has ended, also after a cancel: till then it may be moving."""
-    tasks: list[asyncio.Task[object] | None] = []
-    cancelled_for: StopReason | None = None
-
-    async def handle() -> object:
-        tasks.append(asyncio.current_task())
-        if (reason := job.stop_reason) in ("lost", "lapsed"):  # The loop may have been blocked.
-            raise JobStoppedError(reason)
-        returned: object = handler(job)  # A plain function has done its work by now.
-        return await returned if inspect.isawaitable(returned) else returned
-
-    ended = asyncio.run_coroutine_threadsafe(handle(), loop)
-    while not (ended.done() or loop.is_closed()):
-        if cancelled_for is None and tasks and tasks[0] and (cancelled_for := job.stop_reason):
-            loop.call_soon_threadsafe(tasks[0].cancel, cancelled_for)
-        with contextlib.suppress(
-            concurrent.futures.TimeoutError, concurrent.futures.CancelledError
-        ):
-            ended.exception(_POLL_S)
-    if ended.cancelled() or not ended.done():
-        raise JobStoppedError(cancelled_for or "stopping")
-    return ended.result()

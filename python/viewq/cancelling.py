@@ -16,7 +16,9 @@ class Scope:
     That operation then has its result after all, or fails with `operation_aborted`.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, waited_s: float = 0) -> None:
+        """`waited_s` has been spent before the calls began, and counts towards their timeout."""
+        self.waited_s = waited_s
         self.is_cancelled = False
         self._hang_up: Callable[[], None] | None = None
 

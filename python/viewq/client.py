@@ -5,7 +5,7 @@ import ssl
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
-from viewq.feed import pages_after
+from viewq.feed import EventPages, events_in
 from viewq.nodes import Nodes
 from viewq.records import Event, EventPage
 from viewq.request import Request
@@ -70,14 +70,13 @@ class Client:
 
     def follow(self, after: str | None = None, *, zone_prefix: str = "") -> Iterator[Event]:
         """Like `Zone.follow`, for all zones with that prefix."""
-        pages = self.follow_pages(after, zone_prefix=zone_prefix)
-        return (event for page in pages for event in page.events)
+        return events_in(self.follow_pages(after, zone_prefix=zone_prefix))
 
     def follow_pages(
         self, after: str | None = None, *, zone_prefix: str = ""
     ) -> Iterator[EventPage]:
         """Like `Zone.follow_pages`, for all zones with that prefix."""
-        return pages_after(
+        return EventPages(
             after,
             lambda cursor, wait_ms: self.events(cursor, zone_prefix=zone_prefix, wait_ms=wait_ms),
         )

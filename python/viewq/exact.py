@@ -11,8 +11,9 @@ _MAX_INT_DIGITS = 4300  # Python refuses to parse a longer int.
 class Number(float):
     """A float that remembers how it was written. `Decimal(str(number))` is its exact value."""
 
-    def __init__(self, text: str) -> None:
-        self._text = text
+    def __init__(self, value: object = 0.0, /) -> None:
+        # `statistics` and others make a result in the type of their data, from any number.
+        self._text = value if isinstance(value, str) else float.__repr__(self)
 
     def __repr__(self) -> str:
         return self._text
@@ -32,7 +33,9 @@ def _integer(text: str) -> int | Number:
 
 
 def _text_of(value: object) -> str:
-    if isinstance(value, Number) or (isinstance(value, Decimal) and value.is_finite()):
+    # Only NaN and the infinities end in no digit. 1e999 is JSON, though too large for a float.
+    is_number = isinstance(value, Number) and str(value)[-1].isdigit()
+    if is_number or (isinstance(value, Decimal) and value.is_finite()):
         return str(value)
     if isinstance(value, Mapping):
         return "{" + ",".join(_member(key, item) for key, item in value.items()) + "}"

@@ -1,15 +1,16 @@
 """What a worker's handler is given, and what it may raise."""
 
+import concurrent.futures
+import copy
 import math
-import threading
-from typing import Literal
+from typing import Any, Literal
 
 from viewq import progress
 from viewq.records import Claim
 
 StopReason = Literal["lost", "lapsed", "cancelled", "stopping"]
 
-_LONGEST_NAP_S = 0.25  # A wait does not count the time for which the device sleeps.
+LONGEST_NAP_S = 0.25  # A wait does not count the time for which the device sleeps.
 
 
 class JobStoppedError(Exception):
@@ -23,11 +24,11 @@ class JobStoppedError(Exception):
 class GiveBackError(Exception):
     """A handler raises it to requeue its task with a delay, or to give it up as dead."""
 
-    def __init__(self, reason: str, *, delay_ms: int | None = None, dead: bool = False) -> None:
+    def __init__(self, reason: str, *, delay_ms: float | None = None, dead: bool = False) -> None:
         super().__init__(reason)
         self.reason = reason
-        self.delay_ms = delay_ms
-        self.dead = dead
+        self.delay_ms = None if delay_ms is None else max(0, math.ceil(delay_ms))
+        self.dead = bool(dead)
 
 
 class Tenure:
@@ -38,24 +39,30 @@ class Tenure:
         self.is_begun = is_begun  # A handler may have worked on it, here or before a reboot.
         self.sure_until = -math.inf
         self.told: set[StopReason] = set()
-        self.woken = threading.Event()
+        self.first_told: concurrent.futures.Future[None] = concurrent.futures.Future()
 
     def tell(self, reason: StopReason) -> None:
         self.told.add(reason)
-        self.woken.set()
+        if not self.first_told.done():
+            self.first_told.set_result(None)
 
 
 class Job:
     """One run of a handler. With `is_resumed`, an earlier run may have done a part of the task."""
 
     def __init__(self, tenure: Tenure) -> None:
-        self.task = tenure.task
+        self.task = copy.deepcopy(tenure.task)  # A run may change the payload that it was given.
         self.is_resumed = tenure.is_begun
         self._tenure = tenure
+        self._given: set[StopReason | None] = set()
 
     @property
     def stop_reason(self) -> StopReason | None:
         """The gravest reason to stop, if there is one. Only `lapsed` can pass again."""
+        self._given.add(reason := self._gravest_reason())
+        return reason
+
+    def _gravest_reason(self) -> StopReason | None:
         told = self._tenure.told
         if "lost" in told:
             return "lost"
@@ -74,5 +81,13 @@ class Job:
         end = progress.now() + seconds
         self.check()
         while (now := progress.now()) < end:
-            self._tenure.woken.wait(min(end - now, self._tenure.sure_until - now, _LONGEST_NAP_S))
+            self._nap(end - now)
             self.check()
+
+    def _nap(self, seconds: float, *others: concurrent.futures.Future[Any]) -> None:
+        """Returns early if there may be a reason to stop, or if one of `others` is done."""
+        concurrent.futures.wait(
+            [self._tenure.first_told, *others],
+            min(seconds, self._tenure.sure_until - progress.now(), LONGEST_NAP_S),
+            concurrent.futures.FIRST_COMPLETED,
+        )

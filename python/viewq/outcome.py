@@ -1,7 +1,9 @@
 """Turns the end of a worker's handler into what the cluster is told."""
 
+import builtins
 import inspect
 import logging
+import sys
 import traceback
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -49,21 +51,37 @@ def outcome_of(handler: Callable[[Job], object], job: Job) -> Completion | Retur
     """Runs the handler. None means that it is to run again if the task proves to be still held."""
     try:
         result = handler(job)
-    except JobStoppedError as stop:
-        return {"cancelled": Return("stopped on request"), "stopping": UNWANTED}.get(stop.reason)
-    except GiveBackError as asked:
-        return Return(str(asked.reason), asked.delay_ms, is_dead=asked.dead)
-    except BaseException as crash:
-        LOG.exception("The handler of task %r failed.", job.task.id)
-        return Return(traceback.format_exception_only(crash)[0].strip(), is_crash=True)
+    except BaseException as raised:
+        return _outcome_of_raising(raised, job)
     if inspect.isawaitable(result) or inspect.isgenerator(result) or inspect.isasyncgen(result):
         mistake = TypeError(f"It returned {result!r}, which has not run. {PLAIN_HANDLER}")
         return Return("its handler did not run", is_counted=False, ends_worker_with=mistake)
     try:
         exact.encode(result)
-    except (TypeError, ValueError, RecursionError) as error:
+    except Exception as error:  # A mapping of the application's may raise anything.
         return refused(job.task, error)
     return Completion(result)
+
+
+def _outcome_of_raising(raised: BaseException, job: Job) -> Return | None:
+    causes = _causes_in(raised)
+    # Were another job's stop believed, this task could be repeated without limit.
+    stops = [it for it in causes if isinstance(it, JobStoppedError) and it.reason in job._given]
+    if stops == causes:
+        return {"cancelled": Return("stopped on request"), "stopping": UNWANTED}.get(
+            stops[0].reason
+        )
+    if len(causes) == 1 and isinstance(asked := causes[0], GiveBackError):
+        return Return(str(asked.reason), asked.delay_ms, is_dead=asked.dead)
+    LOG.error("The handler of task %r failed.", job.task.id, exc_info=raised)
+    return Return("".join(traceback.format_exception_only(raised)).strip(), is_crash=True)
+
+
+def _causes_in(raised: BaseException) -> list[BaseException]:
+    """A handler may check its job in a `TaskGroup`, which wraps what its tasks raise."""
+    if sys.version_info >= (3, 11) and isinstance(raised, builtins.BaseExceptionGroup):
+        return [cause for member in raised.exceptions for cause in _causes_in(member)]
+    return [raised]
 
 
 def refused(task: Claim, error: Exception) -> Return:

@@ -60,7 +60,7 @@ class Transport:
 
     def deadline(self, wait_ms: int = 0) -> float:
         """Returns when a call that begins now times out."""
-        return time.monotonic() + wait_ms / 1000 + self._timeout_s
+        return time.monotonic() + wait_ms / 1000 + self._timeout_s - cancelling.current().waited_s
 
     def call(self, request: Request, deadline: float | None = None) -> dict[str, Any]:
         body = self._run(request, deadline or self.deadline()).body

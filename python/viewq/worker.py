@@ -43,7 +43,7 @@ class Worker:
             handler: carries out one task, on a thread of its own.
             concurrency: how many handlers run at once.
             order: with "priority", it claims the most urgent task of all the queues.
-            lease_ms: of each claim and renewal. The default is the queue's.
+            lease_ms: of each claim and renewal, which a reboot waits out. By default the queue's.
             heartbeat_s: the longest time between renewals, which bring word of a cancel or a loss.
             max_resumes: a task that is still held after more restarts is requeued.
             on_completed: hears that the cluster has confirmed a completion. It must be quick.
@@ -69,7 +69,8 @@ class Worker:
             on_completed,
         )
         self._loop = WorkerLoop(zone, plan)
-        self._thread = threading.Thread(target=self._loop.run, name=f"viewq {name}", daemon=True)
+        self._name = name
+        self._has_started = False
 
     def run(self) -> None:
         """Works until `stop`, or Ctrl-C. A worker runs only once.
@@ -78,7 +79,10 @@ class Worker:
             ViewqError: another process has taken its name, its token or settings are refused, or
                 the client was closed. Its handlers have been told that their tasks are lost.
         """
-        self._thread.start()
+        if self._has_started:
+            raise RuntimeError("A worker runs only once. Make another.")
+        self._has_started = True
+        threading.Thread(target=self._loop.run, name=f"viewq {self._name}", daemon=True).start()
         try:
             failure = self._loop.returned.get()
         except BaseException:
@@ -91,14 +95,16 @@ class Worker:
         """Claims no more, gives back unstarted tasks, and after the grace tells handlers to stop.
 
         Any thread or signal handler may call it. It waits up to 2 s past the grace, unless a
-        task's handler calls it, and returns whether all handlers have ended and been reported.
+        task's handler or `on_completed` calls it, and returns whether all handlers have ended and
+        been reported.
         """
-        self._loop.stop(grace_s)
+        loop = self._loop
+        loop.stop(grace_s)
         end = time.monotonic() + grace_s + STOP_PATIENCE_S
         # It polls, since a signal handler must wait for no lock that its own thread may hold.
-        while self._is_running() and time.monotonic() < end and not self._loop.is_in_handler():
+        while self._is_running() and time.monotonic() < end and not loop.waits_for_caller():
             time.sleep(_POLL_S)
-        return not self._is_running() and self._loop.failure is None
+        return not (self._is_running() or loop.has_left_tasks) and loop.failure is None
 
     def _is_running(self) -> bool:
-        return self._thread.ident is not None and not self._loop.has_ended
+        return self._has_started and not self._loop.has_ended

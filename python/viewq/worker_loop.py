@@ -26,13 +26,15 @@ STOP_PATIENCE_S = 2.0
 _CLAIM_WAIT_MS = 50_000
 _SURE_SHARE = 0.9  # Of a lease. The rest is for a clock that runs slow, and for coming to a halt.
 _RETRY_S = 0.25
+_MAX_CALLS = 64  # For held tasks, at once. Each takes threads and sockets.
 _FIRST_REST_S = 0.05  # After a crash. A broken device must not use up every task's attempts.
 _LONGEST_REST_S = 10.0
 _LONGEST_NAP_S = 1.0  # A wait does not count the time for which the device sleeps.
 _MALFORMED = ("invalid_request", "too_large", "request_timeout")
 _FINAL = ("closed", "session_superseded", None)  # None is for an error that is no `ViewqError`.
 
-_handling_for: contextvars.ContextVar["WorkerLoop"] = contextvars.ContextVar("worker")
+# Set where the loop runs, or waits for, the application's code: in handlers and `on_completed`.
+_called_by: contextvars.ContextVar["WorkerLoop"] = contextvars.ContextVar("worker")
 
 _T = TypeVar("_T")
 
@@ -55,7 +57,7 @@ class _Held(Tenure):
         super().__init__(task, is_begun=is_begun)
         self.lease_ms = lease_ms
         self.renew_at = -math.inf
-        self.not_before = -math.inf
+        self.others_halt_by = -math.inf  # Any other process that had the task.
         self.is_running = False
         self.has_call = False
         self.is_refused = False
@@ -76,32 +78,37 @@ class WorkerLoop:
         self.returned: Inbox[Exception | None] = Inbox()
         self.failure: Exception | None = None
         self.has_ended = False
+        self.has_left_tasks = False
         self._mistake: Exception | None = None  # Unlike a failure, it lets tasks be given back.
         self._zone = zone
         self._plan = plan
         self._posted: Inbox[Callable[[], None]] = Inbox()
         self._session: Session | None = None
         # All tries to open a session share a key, or each would count as a restart of the worker.
-        self._opening_key = str(uuid.uuid4())
+        self._opening_key = ""
+        self._reading = Scope()
         self._held: list[_Held] = []
         self._calls = 0
         self._claim: Scope | None = None
         self._is_unsure = True  # Of what it holds. It then makes no call until it has read that.
         self._undecided: list[str] = []
-        self._may_inherit = True  # Until it has seen all that was held before it began.
+        self._may_inherit = True  # Until it has seen all that was held before its session began.
         self._has_claimed = False
+        self._newest_begun_token = 0
         self._read_at = self._claim_at = -math.inf
         self._rest_s = _FIRST_REST_S
-        self._is_stopping = False
+        self._is_stopping = self._has_given_up = False
         self._grace_ends = self._returns_at = math.inf
 
     def stop(self, grace_s: float) -> None:
         self._posted.put(functools.partial(self._stop_by, progress.now() + grace_s))
 
-    def is_in_handler(self) -> bool:
-        return _handling_for.get(None) is self
+    def waits_for_caller(self) -> bool:
+        return _called_by.get(None) is self
 
     def run(self) -> None:
+        _called_by.set(self)
+        self._opening_key = str(uuid.uuid4())  # Not sooner, or children of `fork` would share it.
         try:
             self._take_posts(0)
             while self._step(now := progress.now()):
@@ -121,7 +128,9 @@ class WorkerLoop:
 
     def _next_moment(self, now: float) -> float:
         moments = [self._read_at, self._claim_at, self._grace_ends, self._returns_at]
-        moments += [moment for held in self._held for moment in (held.renew_at, held.not_before)]
+        moments += [
+            moment for held in self._held for moment in (held.renew_at, held.others_halt_by)
+        ]
         return min(moment for moment in [*moments, now + _LONGEST_NAP_S] if moment > now)
 
     def _step(self, now: float) -> bool:
@@ -130,16 +139,21 @@ class WorkerLoop:
         self._is_unsure |= self._may_inherit and not (self._held or self._is_stopping)
         if self._claim is not None and (self._is_stopping or self._is_unsure):
             self._claim.cancel()
+        needs_session = not self._is_stopping or (
+            self._held and now < self._grace_ends + STOP_PATIENCE_S
+        )
+        if self._session is None and not needs_session:
+            self._give_up()
         if now >= self._grace_ends:
             self._end_grace(now)
-        if self.failure is not None or (self._is_stopping and self._is_yet_to_begin()):
+        if self._has_given_up:
             return any(held.is_running for held in self._held)
         if self._is_unsure or (session := self._session) is None:
             if not self._calls and now >= self._read_at:
                 self._read_at = now + _RETRY_S
-                self._call(self._read_holdings, self._take_holdings)
+                self._call(lambda: self._reading.run(self._read_holdings), self._take_holdings)
             return True
-        for held in self._held:
+        for held in sorted(self._held, key=lambda it: it.renew_at):
             if not held.has_call and "lost" not in held.told:
                 self._advance(session, held, now)
         if self._claim is None and now >= self._claim_at and (room := self._room()) > 0:
@@ -153,9 +167,6 @@ class WorkerLoop:
             self._returns_at = math.inf
             self.returned.put(self.failure or self._mistake)
 
-    def _is_yet_to_begin(self) -> bool:
-        return self._session is None and self._may_inherit and not self._held
-
     def _room(self) -> int:
         is_closed = self._is_stopping or self._may_inherit
         return -1 if is_closed else self._plan.concurrency - len(self._held)
@@ -163,15 +174,22 @@ class WorkerLoop:
     def _advance(self, session: Session, held: _Held, now: float) -> None:
         if self._is_stopping and not held.is_begun:
             held.outcome = UNWANTED
-        is_due = not held.is_running and now >= held.not_before
+        is_due = not held.is_running and now >= held.others_halt_by
+        may_call = self._calls < _MAX_CALLS
         if is_due and held.outcome is not None:
-            self._report(session, held, held.outcome, now)
+            if may_call:
+                self._report(session, held, held.outcome, now)
         elif held.is_running or not self._is_stopping:  # A begun task waits for the next start.
             if is_due and self._may_start(held, now):
                 self._start_handler(held)
-            if now >= held.renew_at:
-                renew = functools.partial(session.extend, held.task, lease_ms=held.lease_ms)
-                self._call(renew, lambda change: self._take_renewal(held, change, now), held)
+            if may_call and now >= held.renew_at:
+                self._renew(session, held, now)
+
+    def _renew(self, session: Session, held: _Held, now: float) -> None:
+        # A shorter lease than the one that it waits out would let a third process start too soon.
+        lease_ms = int(max(held.lease_ms, 1000 * (held.others_halt_by - now)))
+        renew = functools.partial(session.extend, held.task, lease_ms=lease_ms)
+        self._call(renew, lambda change: self._take_renewal(held, change, now), held)
 
     def _may_start(self, held: _Held, now: float) -> bool:
         """The handler of a lost task may still be at the pallet that this one is for."""
@@ -184,12 +202,13 @@ class WorkerLoop:
 
     def _start_handler(self, held: _Held) -> None:
         def handle(job: Job) -> None:
-            _handling_for.set(self)
+            _called_by.set(self)
             outcome = outcome_of(self._plan.handler, job)
             self._posted.put(lambda: self._take_outcome(held, outcome))
 
         threading.Thread(target=handle, args=[Job(held)], daemon=True).start()
         held.is_running = held.is_begun = True
+        self._newest_begun_token = max(self._newest_begun_token, held.task.token)
 
     def _take_outcome(self, held: _Held, outcome: Completion | Return | None) -> None:
         held.is_running, held.outcome = False, outcome
@@ -259,7 +278,7 @@ class WorkerLoop:
                 self._rest_s = _FIRST_REST_S
                 try:
                     plan.on_completed(task)
-                except Exception:
+                except BaseException:  # `sys.exit` would end only this thread, and hang `run`.
                     LOG.exception("on_completed failed for task %r.", task.id)
 
         self._call(send, take, held, is_report=True)
@@ -274,7 +293,10 @@ class WorkerLoop:
                 if error.code not in BEYOND_RESOLVING:
                     raise
             self._undecided.pop()
-        session = self._session or zone._open_session(plan.name, self._opening_key)
+        # Each task has one call at a time, and those of different tasks need no order.
+        session = self._session or zone._open_session(
+            plan.name, self._opening_key, is_ordered=False
+        )
         tasks = zone.held_by(plan.name) if self._session else session.held
         queues = {task.queue for task in tasks}
         leases_ms = {name: plan.lease_ms or zone.queue(name).lease_ms for name in queues}
@@ -283,14 +305,17 @@ class WorkerLoop:
     def _take_holdings(self, found: _Holdings) -> None:
         is_reopened, self._session = self._session is None, found.session
         self._is_unsure, self._read_at = False, -math.inf
+        self._may_inherit |= is_reopened
 
         def key(task: Claim) -> object:  # A restore ends the session, and changes the tokens.
             return (task.id, task.attempt) if is_reopened else task.token
 
         unlisted = {key(held.task): held for held in self._held if "lost" not in held.told}
         for task in found.tasks:
-            if (held := unlisted.pop(key(task), None)) is not None:
-                held.task = task
+            held = unlisted.get(key(task))
+            # After an opening besides its own, another process has had the name, and so the task.
+            if held is not None and not (is_reopened and task.resumed > held.task.resumed + 1):
+                unlisted.pop(key(task)).task = task
             else:
                 self._adopt(task, found.leases_ms[task.queue])
         for held in unlisted.values():
@@ -298,10 +323,13 @@ class WorkerLoop:
         self._may_inherit &= found.session.is_held_truncated and bool(found.tasks)
 
     def _adopt(self, task: Claim, lease_ms: int) -> None:
-        self._held.append(held := _Held(task, lease_ms, is_begun=self._may_inherit))
-        if held.is_begun:
-            # The last process of this name may live, and hears that it has lost at its heartbeat.
-            held.not_before = progress.now() + min(task.lease_ms / 1000, 2 * self._plan.heartbeat_s)
+        # A recovery can undo a report, and keep the session. Tokens only rise.
+        is_begun = self._may_inherit or task.token <= self._newest_begun_token
+        self._held.append(held := _Held(task, lease_ms, is_begun=is_begun))
+        if self._may_inherit:
+            # The last process of this name may be cut off, and then only its lease halts it.
+            held.others_halt_by = progress.now() + task.lease_ms / 1000
+            LOG.info("Task %r waits %d ms for an earlier session's lease.", task.id, task.lease_ms)
             if task.resumed > self._plan.max_resumes:
                 held.outcome = Return(f"its worker restarted {task.resumed} times while holding it")
 
@@ -357,6 +385,13 @@ class WorkerLoop:
     def _fail(self, failure: Exception) -> None:
         self.failure = self.failure or failure
         self._stop_by(progress.now())
+        self._give_up()
+
+    def _give_up(self) -> None:
+        """An opening that went on would end the session of the next process to take the name."""
+        self._has_given_up = True
+        self.has_left_tasks |= bool(self._held)
+        self._reading.cancel()
         for held in self._held:
             held.tell("lost")
 

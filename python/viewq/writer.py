@@ -27,7 +27,11 @@ class Writer:
         zone_path: str,
         session: str,
         before_send: Callable[[str], object],
+        *,
+        is_ordered: bool,
     ) -> None:
+        """Without `is_ordered`, all operations may overlap."""
+        self._is_ordered = is_ordered
         self._transport = transport
         self._zone_path = zone_path
         self._session = session
@@ -58,7 +62,7 @@ class Writer:
                 wait_ms=wait_ms,
                 gives_tasks=lambda result: _gives_tasks(verb, result),
             )
-            if not wait_ms:
+            if self._is_ordered and not wait_ms:
                 return self._send(operation_id, request, deadline)
             self._undecided.discard(operation_id)
         finally:

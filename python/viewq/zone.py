@@ -3,11 +3,12 @@
 import re
 import uuid
 from collections.abc import Callable, Iterator, Mapping
+from operator import itemgetter
 from typing import Any, Literal
 from urllib.parse import quote, urlencode
 
 from viewq.fate import outcome_unknown
-from viewq.feed import pages_after
+from viewq.feed import EventPages, Flattened, ListingPages, events_in
 from viewq.records import Claim, Event, EventPage, Outcome, Queue, Tag, Task, Unfinished
 from viewq.request import Request
 from viewq.session import Session
@@ -34,7 +35,12 @@ class Zone:
         return self._open_session(worker, str(uuid.uuid4()), before_send)
 
     def _open_session(
-        self, worker: str | None, key: str, before_send: Callable[[str], object] = lambda _: None
+        self,
+        worker: str | None,
+        key: str,
+        before_send: Callable[[str], object] = lambda _: None,
+        *,
+        is_ordered: bool = True,
     ) -> Session:
         """Each call with one key gets the same session, so only one of the results may be used."""
         # Without the key, a late copy of this request would supersede the session that it opened.
@@ -42,13 +48,17 @@ class Zone:
         request = Request(
             path, {"worker": worker}, opening_key=key, is_change=bool(worker), gives_tasks=_has_held
         )
-        opened = self._transport.call(request)
+        deadline = self._transport.deadline()
+        opened = self._transport.call(request, deadline)
         if opened.get("replayed") and worker:
             try:
-                opened |= self._holdings(worker)  # Its `held` may be out of date.
+                opened |= self._holdings(worker, deadline)  # Its `held` may be out of date.
             except Exception as failure:
                 raise outcome_unknown("", failure) from failure
-        return Session(opened, Writer(self._transport, self._path, opened["session"], before_send))
+        writer = Writer(
+            self._transport, self._path, opened["session"], before_send, is_ordered=is_ordered
+        )
+        return Session(opened, writer)
 
     def resolve(self, operation_id: str) -> Outcome | None:
         """Returns an operation's original answer, or None if it did not happen and never will."""
@@ -77,11 +87,11 @@ class Zone:
 
     def follow(self, after: str | None = None) -> Iterator[Event]:
         """Yields each event after a cursor once, in order, and waits for more."""
-        return (event for page in self.follow_pages(after) for event in page.events)
+        return events_in(self.follow_pages(after))
 
     def follow_pages(self, after: str | None = None) -> Iterator[EventPage]:
         """Like `follow`, for a reader that saves each page's `next`. A page may be empty."""
-        return pages_after(after, lambda cursor, wait_ms: self.events(cursor, wait_ms=wait_ms))
+        return EventPages(after, lambda cursor, wait_ms: self.events(cursor, wait_ms=wait_ms))
 
     def tasks(
         self, queue: str, state: Unfinished = "ready", *, order: Literal["due"] | None = None
@@ -92,12 +102,8 @@ class Zone:
         of their leases, and one that is extended meanwhile can be repeated or missed.
         """
         query: dict[str, str] = {"state": state, "order": order} if order else {"state": state}
-        while True:
-            page = self._get("queues", queue, "tasks", **query)
-            yield from map(Task.of, page["tasks"])
-            if "next" not in page:
-                return
-            query["after"] = page["next"]
+        pages = ListingPages(lambda cursor: self._get("queues", queue, "tasks", **query, **cursor))
+        return map(Task.of, Flattened(map(itemgetter("tasks"), pages)))
 
     def queue(self, name: str) -> Queue:
         return Queue.of(self._get("queues", name))
@@ -118,9 +124,9 @@ class Zone:
         answer = self._get("locks", name)
         return Task.of(answer["task"]) if "task" in answer else None
 
-    def _holdings(self, worker: str) -> dict[str, Any]:
+    def _holdings(self, worker: str, deadline: float | None = None) -> dict[str, Any]:
         path = f"{self._path}/workers/{quote(worker, safe='')}"
-        return self._transport.call(Request(path, gives_tasks=_has_held))
+        return self._transport.call(Request(path, gives_tasks=_has_held), deadline)
 
     def _get(self, *segments: str, **query: str) -> dict[str, Any]:
         path = "/".join([self._path, *(quote(segment, safe="") for segment in segments)])

@@ -15,7 +15,8 @@ public final class GiveBackException extends RuntimeException {
   }
 
   public static GiveBackException after(Duration delay, String reason) {
-    return new GiveBackException(reason, Requeue.newBuilder().setDelayMs(delay.toMillis()));
+    return new GiveBackException(
+        reason, Requeue.newBuilder().setDelayMs(LeaseClock.millisOf(delay)));
   }
 
   public static GiveBackException dead(String reason) {

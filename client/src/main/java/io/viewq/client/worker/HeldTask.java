@@ -15,7 +15,9 @@ final class HeldTask {
   volatile @Nullable StopReason told;
   ClaimedTask task;
   long renewAt;
-  long notBefore;
+
+  /** By {@link LeaseClock#awake}, when any other process that had the task must have halted. */
+  long othersHaltBy;
 
   /** Whether a handler may have worked on it, here or before a reboot. */
   boolean isBegun;

@@ -1,13 +1,11 @@
 package io.viewq.client.worker;
 
-import io.viewq.client.Call;
 import io.viewq.client.Session;
 import io.viewq.protocol.wire.ClaimedTask;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** What the cluster says that a worker holds. */
 final class Holdings {
@@ -18,12 +16,11 @@ final class Holdings {
     this.session = session;
   }
 
-  /** Blocks. It runs the opening if it is given no session. */
-  static Holdings read(Plan plan, @Nullable Session open, Call<Session> opening) {
-    Holdings found = new Holdings(open != null ? open : opening.run());
+  /** Blocks. A new session has brought the list with it. */
+  static Holdings read(Plan plan, Session session, boolean isNew) {
+    Holdings found = new Holdings(session);
     Map<String, Long> leases = new HashMap<>();
-    for (ClaimedTask task :
-        open != null ? plan.zone.heldBy(plan.name).run() : found.session.held()) {
+    for (ClaimedTask task : isNew ? session.held() : plan.zone.heldBy(plan.name).run()) {
       // A held task has only what remains of its lease.
       long lease =
           plan.claim.hasLeaseMs()

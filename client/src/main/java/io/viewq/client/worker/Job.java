@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.viewq.protocol.wire.ClaimedTask;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** One run of a handler. Any thread may use it. */
 public final class Job {
@@ -15,6 +17,7 @@ public final class Job {
   private final LeaseClock clock;
   private final ClaimedTask task;
   private final boolean isResumed;
+  private final Set<StopReason> given = ConcurrentHashMap.newKeySet();
 
   Job(HeldTask held, LeaseClock clock) {
     this.held = held;
@@ -36,7 +39,13 @@ public final class Job {
   public Optional<StopReason> stopReason() {
     // By the clock, since the worker's own thread may not have woken from a pause yet.
     boolean hasLapsed = clock.now() >= held.sureUntil && !held.isLost();
-    return Optional.ofNullable(hasLapsed ? StopReason.LAPSED : held.told);
+    Optional<StopReason> reason = Optional.ofNullable(hasLapsed ? StopReason.LAPSED : held.told);
+    reason.ifPresent(given::add);
+    return reason;
+  }
+
+  boolean hasGiven(StopReason reason) {
+    return given.contains(reason);
   }
 
   /** Throws {@link JobStoppedException} if there is a reason to stop. Call it before each move. */
@@ -49,7 +58,7 @@ public final class Job {
 
   /** Waits, but throws {@link JobStoppedException} as soon as there is a reason to stop. */
   public void sleep(Duration time) throws InterruptedException {
-    long end = clock.now() + time.toMillis();
+    long end = clock.now() + LeaseClock.millisOf(time);
     check();
     for (long now = clock.now(); now < end; now = clock.now()) {
       long nap = Math.min(Math.min(end, held.sureUntil) - now, LONGEST_NAP_MILLIS);

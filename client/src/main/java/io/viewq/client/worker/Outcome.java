@@ -11,6 +11,8 @@ import io.viewq.protocol.wire.Requeue;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
@@ -42,18 +44,31 @@ final class Outcome {
       return result == null || UTF_8.newEncoder().canEncode(result)
           ? new Outcome(result, null, /* isCrash= */ false)
           : refused(job.task(), "the result has half of a surrogate pair");
-    } catch (JobStoppedException stop) {
-      if (stop.reason() == StopReason.CANCELLED) {
+    } catch (Throwable thrown) {
+      return ofThrown(thrown, job);
+    }
+  }
+
+  private static @Nullable Outcome ofThrown(Throwable thrown, Job job) {
+    // A handler may check its job on other threads, whose futures wrap what they throw.
+    boolean isWrapped =
+        thrown instanceof ExecutionException || thrown instanceof CompletionException;
+    Throwable cause = isWrapped ? thrown.getCause() : thrown;
+    if (cause instanceof GiveBackException) {
+      return ((GiveBackException) cause).outcome;
+    }
+    // Were another job's stop believed, this task could be repeated without limit.
+    if (cause instanceof JobStoppedException
+        && job.hasGiven(((JobStoppedException) cause).reason())) {
+      StopReason reason = ((JobStoppedException) cause).reason();
+      if (reason == StopReason.CANCELLED) {
         return requeued("stopped on request", Requeue.newBuilder());
       }
-      return stop.reason() == StopReason.STOPPING ? UNWANTED : null;
-    } catch (GiveBackException asked) {
-      return asked.outcome;
-    } catch (Throwable crash) {
-      LOG.log(Level.SEVERE, "The handler of task " + job.task().getId() + " failed.", crash);
-      Requeue requeue = Requeue.newBuilder().setReason(fitted(crash.toString())).build();
-      return new Outcome(null, requeue, /* isCrash= */ true);
+      return reason == StopReason.STOPPING ? UNWANTED : null;
     }
+    LOG.log(Level.SEVERE, "The handler of task " + job.task().getId() + " failed.", thrown);
+    Requeue requeue = Requeue.newBuilder().setReason(fitted(thrown.toString())).build();
+    return new Outcome(null, requeue, /* isCrash= */ true);
   }
 
   /** The work may have been done, so a person must decide whether it is done again. */
@@ -77,7 +92,9 @@ final class Outcome {
       Session session, ClaimedTask task, @Nullable Claim next) {
     if (requeue != null) {
       Requeue whole = requeue.toBuilder().setTask(task.getId()).setToken(task.getToken()).build();
-      return session.requeue(whole).start().thenApply(changed -> Collections.emptyList());
+      return new DecidedOperation<>(session.requeue(whole))
+          .result()
+          .thenApply(changed -> Collections.emptyList());
     }
     Complete.Builder complete =
         Complete.newBuilder().setTask(task.getId()).setToken(task.getToken());
@@ -87,7 +104,7 @@ final class Outcome {
     if (next != null) {
       complete.setNext(next);
     }
-    return session.complete(complete.build()).start();
+    return new DecidedOperation<>(session.complete(complete.build())).result();
   }
 
   /** Encoding replaces half of a surrogate pair, for which the requeue would be refused. */

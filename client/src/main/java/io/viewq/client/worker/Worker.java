@@ -1,5 +1,7 @@
 package io.viewq.client.worker;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.viewq.client.ViewqException;
 import io.viewq.client.Zone;
 import io.viewq.protocol.wire.Claim;
@@ -60,23 +62,25 @@ public final class Worker {
 
   /**
    * Claims no more, gives back unstarted tasks, and after the grace tells handlers to stop. It
-   * waits up to 2 s past the grace, unless a handler calls it or it is interrupted.
+   * waits up to 2 s past the grace, unless a handler or {@code onCompleted} calls it, or it is
+   * interrupted.
    *
    * @return whether all handlers have ended and been reported
    */
   public boolean stop(Duration grace) {
-    loop.stop(grace.toMillis());
+    long graceMillis = LeaseClock.millisOf(grace);
+    loop.stop(graceMillis);
     if (thread.getState() == Thread.State.NEW) {
       return true;
     }
     try {
-      if (!loop.isInHandler()) {
-        loop.returned.await();
+      if (!loop.isInHandler() && !thread.equals(Thread.currentThread())) {
+        loop.returned.await(graceMillis + WorkerLoop.STOP_PATIENCE_MILLIS, MILLISECONDS);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    return loop.hasEnded && loop.failure == null;
+    return loop.hasEnded && !loop.hasLeftTasks && loop.failure == null;
   }
 
   /** A worker's settings. */
@@ -112,17 +116,22 @@ public final class Worker {
       return this;
     }
 
-    /** Sets the lease of each claim and renewal. The default is the queue's. */
+    /**
+     * Sets the lease of each claim and renewal, which a reboot waits out. The default is the
+     * queue's.
+     */
     public Builder lease(Duration lease) {
-      require(lease.toMillis() > 0, "the lease must be at least 1 ms");
-      claim.setLeaseMs(lease.toMillis());
+      long millis = LeaseClock.millisOf(lease);
+      require(millis > 0, "the lease must be at least 1 ms");
+      claim.setLeaseMs(millis);
       return this;
     }
 
     /** Sets the longest time between renewals, which bring word of a cancel or a loss: 2 s. */
     public Builder heartbeat(Duration interval) {
-      require(interval.toMillis() > 0, "the heartbeat must be at least 1 ms");
-      heartbeatMillis = interval.toMillis();
+      long millis = LeaseClock.millisOf(interval);
+      require(millis > 0, "the heartbeat must be at least 1 ms");
+      heartbeatMillis = millis;
       return this;
     }
 

@@ -1,9 +1,9 @@
 package io.viewq.client.worker;
 
+import static io.viewq.client.worker.LeaseClock.NEVER;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.viewq.client.Call;
-import io.viewq.client.Operation;
 import io.viewq.client.Session;
 import io.viewq.client.TaskException;
 import io.viewq.client.ViewqException;
@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,9 +38,9 @@ import org.jspecify.annotations.Nullable;
  * post what follows from their ends, so at most a few posts wait for each held task.
  */
 final class WorkerLoop {
+  static final long STOP_PATIENCE_MILLIS = 2_000;
+
   private static final Duration CLAIM_WAIT = Duration.ofSeconds(50);
-  private static final long NEVER = Long.MAX_VALUE / 2;
-  private static final long STOP_PATIENCE_MILLIS = 2_000;
   private static final long RETRY_MILLIS = 250;
 
   // After a crash. A broken device must not use up every task's attempts.
@@ -60,6 +61,7 @@ final class WorkerLoop {
   final CountDownLatch returned = new CountDownLatch(1);
   volatile @Nullable RuntimeException failure;
   volatile boolean hasEnded;
+  volatile boolean hasLeftTasks;
 
   private final Plan plan;
   private final LeaseClock clock = new LeaseClock();
@@ -68,7 +70,8 @@ final class WorkerLoop {
   private final Set<Thread> handlers = ConcurrentHashMap.newKeySet();
   private final List<HeldTask> held = new ArrayList<>();
   private @Nullable Session session;
-  private @Nullable CompletableFuture<?> claim;
+  private @Nullable DecidedOperation<?> claim;
+  private @Nullable CompletableFuture<?> openingUnderWay;
   private int calls;
 
   /** All tries to open a session share a call, or each would count as a restart of the worker. */
@@ -77,14 +80,16 @@ final class WorkerLoop {
   /** Of what it holds. It then makes no call until it has read that. */
   private boolean isUnsure = true;
 
-  /** Until it has seen all that was held before it began. */
+  /** Until it has seen all that was held before its session began. */
   private boolean mayInherit = true;
 
   private boolean hasClaimed;
+  private long newestBegunToken;
   private long readAt;
   private long claimAt;
   private long restMillis = FIRST_REST_MILLIS;
   private boolean isStopping;
+  private boolean hasGivenUp;
   private long graceEnds = NEVER;
 
   WorkerLoop(Plan plan) {
@@ -93,7 +98,7 @@ final class WorkerLoop {
   }
 
   void stop(long graceMillis) {
-    long end = clock.now() + Math.min(graceMillis, NEVER);
+    long end = clock.now() + graceMillis;
     posted.add(() -> stopBy(end));
   }
 
@@ -127,7 +132,7 @@ final class WorkerLoop {
     long returnsAt = graceEnds + STOP_PATIENCE_MILLIS;
     long next = firstAfter(now, now + LONGEST_NAP_MILLIS, readAt, claimAt, graceEnds, returnsAt);
     for (HeldTask task : held) {
-      next = firstAfter(now, next, task.renewAt, task.notBefore);
+      next = firstAfter(now, next, task.renewAt, now + waitFor(task));
     }
     return next;
   }
@@ -141,25 +146,26 @@ final class WorkerLoop {
     held.removeIf(task -> task.isLost() && !task.isRunning);
     isUnsure |= mayInherit && held.isEmpty() && !isStopping;
     if (claim != null && (isStopping || isUnsure)) {
-      claim.cancel(/* mayInterruptIfRunning= */ false);
+      claim.cancel();
     }
     if (now >= graceEnds) {
       held.forEach(task -> task.tell(StopReason.STOPPING));
     }
-    if (now >= graceEnds + STOP_PATIENCE_MILLIS) {
+    Session open = session;
+    boolean mustReturn = now >= graceEnds + STOP_PATIENCE_MILLIS;
+    if (isStopping && open == null && (held.isEmpty() || mustReturn)) {
+      giveUp();
+    }
+    if (mustReturn) {
       returned.countDown(); // A handler that goes on still has its lease renewed.
     }
-    Session open = session;
-    if (failure != null || (isStopping && open == null && mayInherit && held.isEmpty())) {
+    if (hasGivenUp) {
       return running() > 0;
     }
     if (isUnsure || open == null) {
       if (calls == 0 && now >= readAt) {
         readAt = now + RETRY_MILLIS;
-        call(
-            CompletableFuture.supplyAsync(() -> Holdings.read(plan, open, opening), threads),
-            null,
-            this::takeHoldings);
+        readHoldings(open);
       }
       return true;
     }
@@ -174,6 +180,21 @@ final class WorkerLoop {
     return !isStopping || calls > 0 || running() > 0;
   }
 
+  private void readHoldings(@Nullable Session open) {
+    CompletableFuture<Session> opened =
+        open == null ? opening.start() : CompletableFuture.completedFuture(open);
+    openingUnderWay = opened;
+    call(
+        opened.thenApplyAsync(it -> Holdings.read(plan, it, /* isNew= */ open == null), threads),
+        null,
+        this::takeHoldings);
+  }
+
+  /** Returns for how much longer another process may be moving for the task. */
+  private long waitFor(HeldTask task) {
+    return Math.max(0, task.othersHaltBy - clock.awake());
+  }
+
   private long running() {
     return held.stream().filter(task -> task.isRunning).count();
   }
@@ -186,7 +207,7 @@ final class WorkerLoop {
     if (isStopping && !task.isBegun) {
       task.outcome = Outcome.UNWANTED;
     }
-    boolean isDue = !task.isRunning && now >= task.notBefore;
+    boolean isDue = !task.isRunning && waitFor(task) == 0;
     if (isDue && task.outcome != null) {
       report(open, task, task.outcome, now);
     } else if (task.isRunning || !isStopping) { // A begun task waits for the next start.
@@ -217,6 +238,7 @@ final class WorkerLoop {
         });
     task.isRunning = true;
     task.isBegun = true;
+    newestBegunToken = Math.max(newestBegunToken, task.task.getToken());
   }
 
   private void takeOutcome(HeldTask task, @Nullable Outcome outcome) {
@@ -233,17 +255,11 @@ final class WorkerLoop {
   }
 
   private void startClaim(Session open, long now) {
-    Operation<List<ClaimedTask>> operation =
-        open.claim(CLAIM_WAIT, plan.claim.toBuilder().setMax(room()).build());
-    CompletableFuture<List<ClaimedTask>> first = operation.start();
-    claim = first;
-    // A second run of a cancelled operation resolves it, and gives what it has claimed.
-    call(
-        first
-            .handle((tasks, error) -> first.isCancelled())
-            .thenCompose(isCancelled -> isCancelled ? operation.start() : first),
-        null,
-        tasks -> takeClaims(tasks, now));
+    DecidedOperation<List<ClaimedTask>> started =
+        new DecidedOperation<>(
+            open.claim(CLAIM_WAIT, plan.claim.toBuilder().setMax(room()).build()));
+    claim = started;
+    call(started.result(), null, tasks -> takeClaims(tasks, now));
   }
 
   private void takeClaims(List<ClaimedTask> claimed, long askedAt) {
@@ -258,8 +274,10 @@ final class WorkerLoop {
   private void renew(Session open, HeldTask task, long now) {
     Extend.Builder extend =
         Extend.newBuilder().setTask(task.task.getId()).setToken(task.task.getToken());
+    // A shorter lease than the one that it waits out would let a third process start too soon.
+    extend.setLeaseMs(Math.max(task.leaseMillis, waitFor(task)));
     call(
-        open.extend(extend.setLeaseMs(task.leaseMillis).build()).start(),
+        new DecidedOperation<>(open.extend(extend.build())).result(),
         task,
         changed -> {
           if (changed.getCancelRequested()) {
@@ -287,26 +305,31 @@ final class WorkerLoop {
   private void announce(ClaimedTask completed) {
     try {
       plan.onCompleted.accept(completed);
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       Outcome.LOG.log(Level.SEVERE, "onCompleted failed for task " + completed.getId() + ".", e);
     }
   }
 
   private void takeHoldings(Holdings found) {
+    boolean isReopened = session == null;
     // A restore ends the session, and changes the tokens.
     Function<ClaimedTask, Object> key =
-        session == null ? task -> task.getAttempt() + " " + task.getId() : ClaimedTask::getToken;
+        isReopened ? task -> task.getAttempt() + " " + task.getId() : ClaimedTask::getToken;
     session = found.session;
     isUnsure = false;
+    mayInherit |= isReopened;
     readAt = 0;
     Map<Object, HeldTask> unlisted = new HashMap<>();
     held.stream().filter(it -> !it.isLost()).forEach(it -> unlisted.put(key.apply(it.task), it));
     for (HeldTask listed : found.tasks) {
       HeldTask known = unlisted.remove(key.apply(listed.task));
-      if (known != null) {
-        known.task = listed.task;
-      } else {
+      if (known == null) {
         adopt(listed);
+      } else if (isReopened && listed.task.getResumed() > known.task.getResumed() + 1) {
+        known.tell(StopReason.LOST); // Another process has had the name, and so the task.
+        adopt(listed);
+      } else {
+        known.task = listed.task;
       }
     }
     unlisted.values().forEach(task -> task.tell(StopReason.LOST));
@@ -315,10 +338,18 @@ final class WorkerLoop {
 
   private void adopt(HeldTask task) {
     held.add(task);
+    // A recovery can undo a report, and keep the session. Tokens only rise.
+    task.isBegun = mayInherit || task.task.getToken() <= newestBegunToken;
     if (mayInherit) {
-      task.isBegun = true;
-      // The last process of this name may live, and hears that it has lost at its heartbeat.
-      task.notBefore = clock.now() + Math.min(task.task.getLeaseMs(), 2 * plan.heartbeatMillis);
+      // The last process of this name may be alive and cut off, and then only its lease halts it.
+      long leaseMillis = task.task.getLeaseMs();
+      task.othersHaltBy = clock.awake() + leaseMillis;
+      Outcome.LOG.info(
+          "Task "
+              + task.task.getId()
+              + " waits "
+              + leaseMillis
+              + " ms for an earlier session's lease.");
       if (task.task.getResumed() > plan.maxResumes) {
         String reason =
             "its worker restarted " + task.task.getResumed() + " times while holding it";
@@ -369,7 +400,7 @@ final class WorkerLoop {
         session = null;
         opening = plan.zone.openSession(plan.name);
       }
-    } else {
+    } else if (!(error instanceof CancellationException)) {
       fail(error);
     }
   }
@@ -382,6 +413,18 @@ final class WorkerLoop {
               : new IllegalStateException(error);
     }
     stopBy(clock.now());
+    giveUp();
+  }
+
+  /** An opening that went on would end the session of whichever process takes the name next. */
+  private void giveUp() {
+    hasGivenUp = true;
+    if (!held.isEmpty()) {
+      hasLeftTasks = true;
+    }
+    if (openingUnderWay != null) {
+      openingUnderWay.cancel(/* mayInterruptIfRunning= */ false);
+    }
     held.forEach(task -> task.tell(StopReason.LOST));
   }
 

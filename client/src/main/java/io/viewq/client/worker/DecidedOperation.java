@@ -1,0 +1,39 @@
+package io.viewq.client.worker;
+
+import io.viewq.client.Operation;
+import io.viewq.client.ViewqException;
+import io.viewq.protocol.wire.ErrorCode;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operation under way that is resolved if it is cancelled or left in doubt. It then has its
+ * result after all, or fails as {@code OPERATION_ABORTED}.
+ */
+final class DecidedOperation<T> {
+  private final CompletableFuture<T> first;
+  private final CompletableFuture<T> result;
+
+  /** Starts the operation. */
+  DecidedOperation(Operation<T> operation) {
+    CompletableFuture<T> started = operation.start();
+    first = started;
+    result =
+        started
+            .handle((value, error) -> started.isCancelled() || isInDoubt(error))
+            .thenCompose(mustResolve -> mustResolve ? operation.start() : started);
+  }
+
+  CompletableFuture<T> result() {
+    return result;
+  }
+
+  void cancel() {
+    first.cancel(/* mayInterruptIfRunning= */ false);
+  }
+
+  private static boolean isInDoubt(@Nullable Throwable error) {
+    return error instanceof ViewqException
+        && ((ViewqException) error).code() == ErrorCode.OUTCOME_UNKNOWN;
+  }
+}

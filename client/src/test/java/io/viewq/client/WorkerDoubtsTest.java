@@ -1,0 +1,92 @@
+package io.viewq.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.client.FakeNode.Received;
+import io.viewq.client.worker.Worker;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Claims;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Resolved;
+import io.viewq.protocol.wire.SessionOpened;
+import io.viewq.protocol.wire.WorkerInfo;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A worker whose first completion meets trouble. Each result is whether its job was resumed. */
+class WorkerDoubtsTest extends ScriptedTest {
+  private static final ClaimedTask TASK =
+      ClaimedTask.newBuilder().setId("t").setToken(5).setLeaseMs(600_000).build();
+
+  private Received completion;
+
+  @BeforeEach
+  void workUpToTheCompletion() throws InterruptedException {
+    Zone zone = cluster.client().build().zone("dock");
+    Worker worker =
+        Worker.builder(zone, "robot", List.of("pick"), job -> String.valueOf(job.isResumed()))
+            .lease(Duration.ofMillis(TASK.getLeaseMs()))
+            .heartbeat(Duration.ofHours(1))
+            .build();
+    Thread.startVirtualThread(
+        new FutureTask<>(
+            () -> {
+              worker.run();
+              return null;
+            }));
+    nextWrite().answer(Reply.newBuilder().setClaims(Claims.newBuilder().addTasks(TASK)));
+    completion = nextWrite();
+  }
+
+  @Test
+  void aBadResultMakesItsTaskDeadThoughACopyWasLost() throws Exception {
+    completion.hangUp();
+
+    Received write = nextWrite();
+    for (; write.write().hasComplete(); write = nextWrite()) {
+      write.refuse(ErrorCode.INVALID_REQUEST);
+    }
+
+    assertThat(write.write().getRequeue().getDead()).isTrue();
+  }
+
+  @Test
+  void aTaskWhoseCompletionARecoveryHasUndoneIsResumed() throws Exception {
+    completion.answer(Reply.newBuilder());
+
+    nextWrite().refuse(ErrorCode.OPERATION_EXPIRED);
+
+    nextWrite().answer(Reply.newBuilder());
+    assertThat(nextWrite().write().getComplete().getResult().toStringUtf8()).isEqualTo("true");
+  }
+
+  @Test
+  void aTaskThatAnotherProcessHasHadMeanwhileWaitsForItsLease() throws Exception {
+    cluster.answersOpenings = false;
+    completion.refuse(ErrorCode.SESSION_EXPIRED);
+
+    var inherited = TASK.toBuilder().setResumed(2).setLeaseMs(900_000);
+    var opened = SessionOpened.newBuilder().setSession("second").addHeld(inherited);
+    cluster.next().answer(Reply.newBuilder().setSessionOpened(opened));
+
+    assertThat(nextWrite().write().getExtend().getLeaseMs()).isGreaterThan(800_000);
+  }
+
+  /** Until then, each resolved operation was aborted, and the worker holds the task. */
+  private Received nextWrite() throws InterruptedException {
+    while (true) {
+      Received copy = cluster.next();
+      if (copy.request().hasWrite()) {
+        return copy;
+      }
+      copy.answer(
+          copy.request().hasResolve()
+              ? Reply.newBuilder().setResolved(Resolved.getDefaultInstance())
+              : Reply.newBuilder().setWorker(WorkerInfo.newBuilder().addHeld(TASK)));
+    }
+  }
+}
