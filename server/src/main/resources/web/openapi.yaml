@@ -601,6 +601,8 @@ paths:
                   dead: { $ref: "#/components/schemas/Count" }
                   completed: { $ref: "#/components/schemas/Count" }
                   cancelled: { $ref: "#/components/schemas/Count" }
+                  arrivals: { $ref: "#/components/schemas/Count", description: "For `where`, with the header `Viewq-Episodes: true`." }
+                  deaths: { $ref: "#/components/schemas/Count", description: Likewise. }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/zones/{zone}/workers/{worker}:
@@ -1487,6 +1489,8 @@ components:
       properties:
         tag: { $ref: "#/components/schemas/Name" }
         queue: { $ref: "#/components/schemas/Name" }
+        arrivals: { type: integer, minimum: 0, description: "From a read of the tag, or else the queue, with the header `Viewq-Episodes: true`. If it has risen, the answer is `task_unavailable`. It needs level 2." }
+        deaths: { type: integer, minimum: 0, description: "Likewise." }
     Completion:
       type: object
       additionalProperties: false
@@ -1637,6 +1641,8 @@ components:
         dead: { $ref: "#/components/schemas/Count" }
         completed: { $ref: "#/components/schemas/Count", description: Since its creation. }
         cancelled: { $ref: "#/components/schemas/Count", description: Since its creation. }
+        arrivals: { $ref: "#/components/schemas/Count", description: "For `where`, with the header `Viewq-Episodes: true`." }
+        deaths: { $ref: "#/components/schemas/Count", description: Likewise. }
         blocked: { $ref: "#/components/schemas/Count" }
         crash_looping: { type: integer, minimum: 1, description: How many of its held tasks have that flag. }
         oldest_ready_ms: { $ref: "#/components/schemas/Count", description: "For how long its oldest ready task has been ready, if it has any. With over 100 priorities, a lower bound." }
