@@ -1,10 +1,10 @@
 package io.viewq.cli;
 
 import io.viewq.fleet.link.Credentials;
+import io.viewq.fleet.link.WholeAnswer;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.server.config.Address;
 import java.net.http.HttpClient;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -64,10 +64,9 @@ final class Tunnel implements AutoCloseable {
   private Probe probe(Address address, Credentials credentials) {
     return new Probe(
         address,
-        http.orElseThrow()
-            .sendAsync(
+        WholeAnswer.to(
                 credentials.request(address, "/v1/whoami").timeout(PATIENCE).build(),
-                BodyHandlers.discarding())
+                http.orElseThrow())
             .handle((answer, _) -> answer != null && answer.statusCode() != OTHER_CLUSTER));
   }
 }

@@ -11,6 +11,7 @@ import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
 import io.viewq.cli.text.Json;
 import io.viewq.fleet.link.Credentials;
+import io.viewq.fleet.link.WholeAnswer;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.NodeAddress;
@@ -24,7 +25,6 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -415,8 +415,7 @@ final class Nodes implements AutoCloseable {
 
   private CompletableFuture<HttpResponse<byte[]>> sendInTurn(HttpRequest request) {
     turns.acquireUninterruptibly();
-    CompletableFuture<HttpResponse<byte[]>> answer =
-        http.sendAsync(request, BodyHandlers.ofByteArray());
+    CompletableFuture<HttpResponse<byte[]>> answer = WholeAnswer.to(request, http);
     var _ =
         answer.copy().orTimeout(TURN_MILLIS, MILLISECONDS).whenComplete((_, _) -> turns.release());
     return answer;

@@ -1,13 +1,12 @@
 package io.viewq.cli.backup;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
 import io.viewq.cli.text.Json;
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.fleet.link.Credentials;
+import io.viewq.fleet.link.WholeAnswer;
 import io.viewq.protocol.Placements;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
@@ -20,13 +19,12 @@ import io.viewq.server.topology.Member;
 import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Topology;
 import io.viewq.storage.store.SnapshotCheck;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodySubscribers;
+import java.net.http.HttpTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -35,13 +33,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
@@ -285,14 +279,14 @@ final class Download implements AutoCloseable {
             .request(node, path)
             .header("Content-Type", "application/json")
             .POST(BodyPublishers.ofString(body))
+            .timeout(silence)
             .build();
     HttpResponse<byte[]> response;
     try {
-      response = sendUntilSilent(request);
-    } catch (ExecutionException _) {
-      throw new NodeFailure("It cannot be reached.");
-    } catch (TimeoutException _) {
-      throw new NodeFailure("It is silent.");
+      response = WholeAnswer.to(request, http).get();
+    } catch (ExecutionException e) {
+      throw new NodeFailure(
+          e.getCause() instanceof HttpTimeoutException ? "It is silent." : "It cannot be reached.");
     }
     if (response.statusCode() == 200) {
       return response;
@@ -302,35 +296,6 @@ final class Download implements AutoCloseable {
       throw new CommandException(ExitCode.DENIED, why);
     }
     throw new NodeFailure(why);
-  }
-
-  /** A request's own timeout would not cover a body that stops halfway. */
-  private HttpResponse<byte[]> sendUntilSilent(HttpRequest request)
-      throws InterruptedException, ExecutionException, TimeoutException {
-    AtomicLong heardNanos = new AtomicLong(System.nanoTime());
-    ByteArrayOutputStream body = new ByteArrayOutputStream();
-    Consumer<Optional<byte[]>> reader =
-        part -> {
-          heardNanos.set(System.nanoTime());
-          part.ifPresent(body::writeBytes);
-        };
-    CompletableFuture<HttpResponse<byte[]>> answer =
-        http.sendAsync(
-            request,
-            _ ->
-                BodySubscribers.mapping(
-                    BodySubscribers.ofByteArrayConsumer(reader), _ -> body.toByteArray()));
-    while (true) {
-      long heard = heardNanos.get();
-      try {
-        return answer.get(heard + silence.toNanos() - System.nanoTime(), NANOSECONDS);
-      } catch (TimeoutException e) {
-        if (heardNanos.get() == heard) {
-          answer.cancel(true);
-          throw e;
-        }
-      }
-    }
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.link.Credentials;
+import io.viewq.fleet.link.WholeAnswer;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.Origin;
 import io.viewq.server.topology.MapPage;
@@ -20,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -250,9 +252,8 @@ public final class DirectoryClient implements AutoCloseable {
       throws Refusal, InterruptedException {
     HttpResponse<byte[]> response;
     try {
-      response =
-          http.send(request.timeout(TIMEOUT).build(), HttpResponse.BodyHandlers.ofByteArray());
-    } catch (IOException _) {
+      response = WholeAnswer.to(request.timeout(TIMEOUT).build(), http).get();
+    } catch (ExecutionException _) {
       wasOutOfReach = true;
       return Optional.empty();
     }

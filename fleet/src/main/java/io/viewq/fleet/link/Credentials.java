@@ -5,17 +5,21 @@ import io.netty.handler.ssl.OpenSslSessionContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.util.NetUtil;
 import io.viewq.client.Trust;
 import io.viewq.client.ViewqClient;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterDirectory;
+import io.viewq.server.config.ConfigException;
 import io.viewq.server.security.Grant;
 import io.viewq.server.security.Role;
 import io.viewq.server.security.TokenIssuer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
@@ -130,7 +134,23 @@ public final class Credentials {
   }
 
   public HttpRequest.Builder request(Address node, String path) {
-    return authorize(HttpRequest.newBuilder(URI.create(scheme() + "://" + node + path)));
+    boolean fitsAUri = URI.create("//" + node).getHost() != null;
+    Address dialled = fitsAUri ? node : new Address(numericHost(node.host()), node.port());
+    return authorize(HttpRequest.newBuilder(URI.create(scheme() + "://" + dialled + path)));
+  }
+
+  /** The JDK's HTTP client refuses names that resolvers take, such as Compose's stack_viewq. */
+  private String numericHost(String name) {
+    if (authority != null) {
+      throw new ConfigException(
+          "no certificate can name the host '%s'; give the node's own name or IP address"
+              .formatted(name));
+    }
+    try {
+      return NetUtil.toAddressString(InetAddress.getByName(name));
+    } catch (UnknownHostException _) {
+      return "unknown.invalid"; // This never resolves either, so only that node's request fails.
+    }
   }
 
   public HttpRequest.Builder authorize(HttpRequest.Builder request) {

@@ -1,0 +1,64 @@
+package io.viewq.fleet.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import io.viewq.fleet.cluster.DirectoryClient;
+import io.viewq.server.config.Address;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The node sends its headers and one byte, and then nothing. */
+@Timeout(60)
+class WholeAnswerTest {
+  private HttpServer node;
+  private Address address;
+
+  @BeforeEach
+  void start() throws IOException {
+    node = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    node.createContext(
+        "/",
+        call -> {
+          call.sendResponseHeaders(200, 2);
+          call.getResponseBody().write('{');
+          call.getResponseBody().flush();
+        });
+    node.start();
+    address = new Address("127.0.0.1", node.getAddress().getPort());
+  }
+
+  @AfterEach
+  void stop() {
+    node.stop(0);
+  }
+
+  @Test
+  void theRequestTimesOut() {
+    HttpRequest request =
+        Credentials.NONE.request(address, "/").timeout(Duration.ofSeconds(1)).build();
+
+    try (HttpClient http = Credentials.NONE.httpClient()) {
+      assertThatThrownBy(WholeAnswer.to(request, http)::get)
+          .hasCauseInstanceOf(HttpTimeoutException.class);
+    }
+  }
+
+  @Test
+  void theDirectorysClientGoesOn() throws Exception {
+    try (var client = new DirectoryClient(List.of(address), Credentials.NONE, Duration.ZERO)) {
+      assertThat(client.roleAt(address)).isEqualTo("no answer");
+    }
+  }
+}
