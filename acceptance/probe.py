@@ -126,7 +126,7 @@ def work(nodes: str, zone: str, name: str, concurrency: str, heartbeat: str) -> 
 
 
 async def work_async(nodes: str, zone: str, name: str, concurrency: str, heartbeat: str) -> None:
-    # With a short timeout, faults make it find out what it holds again and again.
+    # With a short timeout, faults make it repeat its openings and reads.
     where, loop = viewq.aio.Client(nodes, timeout_s=0.2).zone(zone), asyncio.get_running_loop()
     worker: viewq.aio.Worker = viewq.aio.Worker(
         where,

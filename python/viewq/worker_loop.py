@@ -26,11 +26,13 @@ STOP_PATIENCE_S = 2.0
 _CLAIM_WAIT_MS = 50_000
 _SURE_SHARE = 0.9  # Of a lease. The rest is for a clock that runs slow, and for coming to a halt.
 _RETRY_S = 0.25
+_PLAIN_REPORT_AFTER_S = 1.0  # A completion that also claims is refused while claims are rationed.
 _MAX_CALLS = 64  # For held tasks, at once. Each takes threads and sockets.
 _FIRST_REST_S = 0.05  # After a crash. A broken device must not use up every task's attempts.
 _LONGEST_REST_S = 10.0
 _LONGEST_NAP_S = 1.0  # A wait does not count the time for which the device sleeps.
 _MALFORMED = ("invalid_request", "too_large", "request_timeout")
+_CALLED_OFF = ("operation_aborted", "no_answer")
 _FINAL = ("closed", "session_superseded", None)  # None is for an error that is no `ViewqError`.
 
 # Set where the loop runs, or waits for, the application's code: in handlers and `on_completed`.
@@ -59,7 +61,9 @@ class _Held(Tenure):
         self.renew_at = -math.inf
         self.others_halt_by = -math.inf  # Any other process that had the task.
         self.is_running = False
-        self.has_call = False
+        self.calls = 0
+        self.claiming_report: Scope | None = None  # While it is the only completion under way.
+        self.plain_report_at = math.inf  # Set once a completion has also claimed.
         self.is_refused = False
         self.outcome: Completion | Return | None = None
 
@@ -93,6 +97,7 @@ class WorkerLoop:
         self._is_unsure = True  # Of what it holds. It then makes no call until it has read that.
         self._undecided: list[str] = []
         self._may_inherit = True  # Until it has seen all that was held before its session began.
+        self._wants_read = False  # A recovery may have given it tasks back. There is no hurry.
         self._has_claimed = False
         self._newest_begun_token = 0
         self._read_at = self._claim_at = -math.inf
@@ -129,7 +134,9 @@ class WorkerLoop:
     def _next_moment(self, now: float) -> float:
         moments = [self._read_at, self._claim_at, self._grace_ends, self._returns_at]
         moments += [
-            moment for held in self._held for moment in (held.renew_at, held.others_halt_by)
+            moment
+            for held in self._held
+            for moment in (held.renew_at, held.others_halt_by, held.plain_report_at)
         ]
         return min(moment for moment in [*moments, now + _LONGEST_NAP_S] if moment > now)
 
@@ -137,6 +144,8 @@ class WorkerLoop:
         """Begins all that is due, and returns whether the worker goes on."""
         self._held = [held for held in self._held if held.is_running or "lost" not in held.told]
         self._is_unsure |= self._may_inherit and not (self._held or self._is_stopping)
+        is_quiet = self._calls == (self._claim is not None)
+        self._is_unsure |= self._wants_read and is_quiet and not self._is_stopping
         if self._claim is not None and (self._is_stopping or self._is_unsure):
             self._claim.cancel()
         needs_session = not self._is_stopping or (
@@ -154,7 +163,7 @@ class WorkerLoop:
                 self._call(lambda: self._reading.run(self._read_holdings), self._take_holdings)
             return True
         for held in sorted(self._held, key=lambda it: it.renew_at):
-            if not held.has_call and "lost" not in held.told:
+            if "lost" not in held.told:
                 self._advance(session, held, now)
         if self._claim is None and now >= self._claim_at and (room := self._room()) > 0:
             self._start_claim(session, room, now)
@@ -172,6 +181,10 @@ class WorkerLoop:
         return -1 if is_closed else self._plan.concurrency - len(self._held)
 
     def _advance(self, session: Session, held: _Held, now: float) -> None:
+        if held.calls:
+            if held.claiming_report and held.outcome and now >= held.plain_report_at:
+                self._report(session, held, held.outcome, now)
+            return
         if self._is_stopping and not held.is_begun:
             held.outcome = UNWANTED
         is_due = not held.is_running and now >= held.others_halt_by
@@ -233,7 +246,12 @@ class WorkerLoop:
             lease_ms=plan.lease_ms,
             wait_ms=_CLAIM_WAIT_MS,
         )
-        self._call(lambda: scope.run(claim), lambda tasks: self._take_claims(tasks, now))
+
+        def take(tasks: list[Claim]) -> None:
+            self._take_claims(tasks, now)
+            self._wants_read |= not tasks and progress.now() - now > _CLAIM_WAIT_MS / 2000
+
+        self._call(lambda: scope.run(claim), take)
 
     def _take_claims(self, tasks: list[Claim], asked_at: float) -> None:
         for task in tasks:
@@ -257,10 +275,20 @@ class WorkerLoop:
     ) -> None:
         plan, task = self._plan, held.task
         # A claim that is refused must not take a completion with it, so one has to have worked.
-        queues = plan.queues if self._has_claimed and self._room() >= 0 else ()
+        may_claim = self._has_claimed and self._room() >= 0 and held.plain_report_at == math.inf
+        queues = plan.queues if may_claim and isinstance(outcome, Completion) else ()
+        earlier, scope = held.claiming_report, Scope()
+        held.claiming_report = scope if queues else None
+        if queues:
+            held.plain_report_at = now + _PLAIN_REPORT_AFTER_S
 
         def send() -> list[Claim]:
-            if isinstance(outcome, Completion):
+            if isinstance(outcome, Return):
+                outcome.send(session, task)
+                return []
+            # Of two completions, the token lets only one apply. The first is given up only
+            # afterwards, since a holder that merely resolves does not keep its task.
+            try:
                 return session.complete(
                     task,
                     outcome.result,
@@ -268,8 +296,9 @@ class WorkerLoop:
                     next_lease_ms=plan.lease_ms,
                     next_order=plan.order,
                 )
-            outcome.send(session, task)
-            return []
+            finally:
+                if earlier:
+                    earlier.cancel()
 
         def take(following: list[Claim]) -> None:
             held.tell("lost")
@@ -281,7 +310,7 @@ class WorkerLoop:
                 except BaseException:  # `sys.exit` would end only this thread, and hang `run`.
                     LOG.exception("on_completed failed for task %r.", task.id)
 
-        self._call(send, take, held, is_report=True)
+        self._call(lambda: scope.run(send), take, held, is_report=True)
 
     def _read_holdings(self) -> _Holdings:
         """Runs on another thread, while no other call does."""
@@ -304,7 +333,7 @@ class WorkerLoop:
 
     def _take_holdings(self, found: _Holdings) -> None:
         is_reopened, self._session = self._session is None, found.session
-        self._is_unsure, self._read_at = False, -math.inf
+        self._is_unsure, self._wants_read, self._read_at = False, False, -math.inf
         self._may_inherit |= is_reopened
 
         def key(task: Claim) -> object:  # A restore ends the session, and changes the tokens.
@@ -353,18 +382,23 @@ class WorkerLoop:
             if held is None:
                 self._claim = None
             else:
-                held.has_call = False
+                held.calls -= 1
+                held.claiming_report = None
             then()
 
         self._calls += 1
         if held is not None:
-            held.has_call = True
+            held.calls += 1
         background.start(make)
 
     def _take_error(self, error: Exception, held: _Held | None, *, is_report: bool) -> None:
         code = error.code if isinstance(error, ViewqError) else None
         is_malformed = code in _MALFORMED
+        is_not_applied = isinstance(error, TaskError) or is_malformed or code in _CALLED_OFF
+        if held is not None and is_not_applied and (held.calls or "lost" in held.told):
+            return  # The task's other completion decides.
         if held is not None and isinstance(error, TaskError):
+            self._wants_read = True
             LOG.warning("Task %r has been taken from %r.", held.task.id, self._plan.name)
             held.tell("lost")
         elif held is not None and is_report and is_malformed and not held.is_refused:

@@ -30,7 +30,11 @@ class Writer:
         *,
         is_ordered: bool,
     ) -> None:
-        """Without `is_ordered`, all operations may overlap."""
+        """Without `is_ordered`, as for a `Worker`, all operations may overlap, and none times out.
+
+        One that had timed out would be resolved ahead of all others, and a holder that merely
+        resolves does not keep its task.
+        """
         self._is_ordered = is_ordered
         self._transport = transport
         self._zone_path = zone_path
@@ -48,7 +52,7 @@ class Writer:
     def write(self, verb: str, body: Mapping[str, object], wait_ms: int = 0) -> dict[str, Any]:
         if process.current() != self._owner:
             raise RuntimeError(f"Session {self._session} was opened before a fork. {_OPEN_ANOTHER}")
-        deadline = self._transport.deadline(wait_ms)
+        deadline = self._transport.deadline(wait_ms) if self._is_ordered else math.inf
         try:
             self._take_turn(deadline)  # Inside, since a Ctrl-C may come just as it is taken.
             self._settle(deadline)

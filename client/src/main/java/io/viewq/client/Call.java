@@ -89,6 +89,10 @@ public class Call<T> {
     return new Call<>(this, result, deadline);
   }
 
+  final Fate fate() {
+    return fate;
+  }
+
   final Request request() {
     return request.get();
   }

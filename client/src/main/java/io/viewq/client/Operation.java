@@ -30,6 +30,15 @@ public final class Operation<T> extends Call<T> {
   }
 
   /**
+   * Takes it out of its session's order, like a waiting claim: it waits for no other operation, and
+   * holds none up while it is refused. Call this before it is started.
+   */
+  public Operation<T> unordered() {
+    fate().leaveOrder();
+    return this;
+  }
+
+  /**
    * Returns the operation's ID, also before it is sent. An application that saves it first can ask
    * {@link Zone#resolve} what happened, even after its own restart.
    */

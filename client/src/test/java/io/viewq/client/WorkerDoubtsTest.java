@@ -11,9 +11,11 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Resolved;
 import io.viewq.protocol.wire.SessionOpened;
 import io.viewq.protocol.wire.WorkerInfo;
+import io.viewq.protocol.wire.Write;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -58,9 +60,9 @@ class WorkerDoubtsTest extends ScriptedTest {
   void aTaskWhoseCompletionARecoveryHasUndoneIsResumed() throws Exception {
     completion.answer(Reply.newBuilder());
 
-    nextWrite().refuse(ErrorCode.OPERATION_EXPIRED);
+    nextWrite(Write::hasClaim).refuse(ErrorCode.OPERATION_EXPIRED);
 
-    nextWrite().answer(Reply.newBuilder());
+    nextWrite(Write::hasExtend).answer(Reply.newBuilder());
     assertThat(nextWrite().write().getComplete().getResult().toStringUtf8()).isEqualTo("true");
   }
 
@@ -71,9 +73,38 @@ class WorkerDoubtsTest extends ScriptedTest {
 
     var inherited = TASK.toBuilder().setResumed(2).setLeaseMs(900_000);
     var opened = SessionOpened.newBuilder().setSession("second").addHeld(inherited);
-    cluster.next().answer(Reply.newBuilder().setSessionOpened(opened));
+    cluster
+        .next(copy -> copy.request().hasOpenSession())
+        .answer(Reply.newBuilder().setSessionOpened(opened));
 
     assertThat(nextWrite().write().getExtend().getLeaseMs()).isGreaterThan(800_000);
+  }
+
+  @Test
+  void aCompletionWhoseClaimIsRationedIsPassedByAPlainOne() throws Exception {
+    Received write = completion;
+    for (; write.write().getComplete().hasNext(); write = nextWrite()) {
+      write.refuse(ErrorCode.OVERLOADED);
+    }
+
+    assertThat(write.write().hasComplete()).isTrue();
+    assertThat(write.write().getAfter()).isZero();
+  }
+
+  @Test
+  void aStaleTokenMakesItFindWhatARecoveryHasGivenBack() throws Exception {
+    completion.refuse(ErrorCode.STALE_TOKEN);
+
+    assertThat(nextWrite(write -> !write.hasComplete()).write().hasExtend()).isTrue();
+  }
+
+  /** A slow test may see a second completion. */
+  private Received nextWrite(Predicate<Write> wanted) throws InterruptedException {
+    Received copy = nextWrite();
+    for (; !wanted.test(copy.write()); copy = nextWrite()) {
+      copy.refuse(ErrorCode.STALE_TOKEN);
+    }
+    return copy;
   }
 
   /** Until then, each resolved operation was aborted, and the worker holds the task. */

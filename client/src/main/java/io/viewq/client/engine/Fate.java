@@ -23,6 +23,7 @@ public final class Fate {
   private boolean wasInLine;
   private volatile boolean hasStartedChange;
   private volatile boolean isAbandoned;
+  private volatile boolean isUnordered;
 
   /** Takes whether the client drew the call's ID, so that no earlier call can have used it. */
   public Fate(boolean ownsId) {
@@ -41,6 +42,15 @@ public final class Fate {
 
   public boolean isAbandoned() {
     return isAbandoned;
+  }
+
+  /** Keeps all later runs out of their session's line. */
+  public void leaveOrder() {
+    isUnordered = true;
+  }
+
+  boolean isUnordered() {
+    return isUnordered;
   }
 
   void onStarted(Request request) {

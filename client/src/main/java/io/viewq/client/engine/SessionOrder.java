@@ -41,7 +41,7 @@ final class SessionOrder {
   private final Map<String, Line> lines = new HashMap<>();
 
   void add(Exchange exchange) {
-    if (!exchange.isOrdered()) {
+    if (!exchange.isOrdered() || exchange.fate.isUnordered()) {
       return;
     }
     String session = exchange.request().getWrite().getSession();

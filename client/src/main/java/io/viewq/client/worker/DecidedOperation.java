@@ -14,9 +14,9 @@ final class DecidedOperation<T> {
   private final CompletableFuture<T> first;
   private final CompletableFuture<T> result;
 
-  /** Starts the operation. */
+  /** Starts it out of order, since a report that a full disk refuses must hold up no renewal. */
   DecidedOperation(Operation<T> operation) {
-    CompletableFuture<T> started = operation.start();
+    CompletableFuture<T> started = operation.unordered().start();
     first = started;
     result =
         started

@@ -23,7 +23,14 @@ final class HeldTask {
   boolean isBegun;
 
   boolean isRunning;
-  boolean hasCall;
+  int calls;
+
+  /** Its completion that also claims, while that is the only one under way. */
+  @Nullable DecidedOperation<?> claimingReport;
+
+  /** Once a completion has also claimed, when one that does not is due. */
+  long plainReportAt = LeaseClock.NEVER;
+
   boolean isRefused;
   @Nullable Outcome outcome;
 

@@ -8,7 +8,6 @@ import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Requeue;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -87,15 +86,17 @@ final class Outcome {
     return requeue == null;
   }
 
-  /** The result is what {@code next} has claimed, which only a completion makes use of. */
-  CompletableFuture<List<ClaimedTask>> send(
-      Session session, ClaimedTask task, @Nullable Claim next) {
-    if (requeue != null) {
-      Requeue whole = requeue.toBuilder().setTask(task.getId()).setToken(task.getToken()).build();
-      return new DecidedOperation<>(session.requeue(whole))
-          .result()
-          .thenApply(changed -> Collections.emptyList());
+  CompletableFuture<?> send(Session session, ClaimedTask task) {
+    if (requeue == null) {
+      return complete(session, task, null).result();
     }
+    Requeue whole = requeue.toBuilder().setTask(task.getId()).setToken(task.getToken()).build();
+    return new DecidedOperation<>(session.requeue(whole)).result();
+  }
+
+  /** The result is what {@code next} has claimed. */
+  DecidedOperation<List<ClaimedTask>> complete(
+      Session session, ClaimedTask task, @Nullable Claim next) {
     Complete.Builder complete =
         Complete.newBuilder().setTask(task.getId()).setToken(task.getToken());
     if (result != null) {
@@ -104,7 +105,7 @@ final class Outcome {
     if (next != null) {
       complete.setNext(next);
     }
-    return new DecidedOperation<>(session.complete(complete.build())).result();
+    return new DecidedOperation<>(session.complete(complete.build()));
   }
 
   /** Encoding replaces half of a surrogate pair, for which the requeue would be refused. */

@@ -43,6 +43,9 @@ final class WorkerLoop {
   private static final Duration CLAIM_WAIT = Duration.ofSeconds(50);
   private static final long RETRY_MILLIS = 250;
 
+  /** A completion that also claims is refused for as long as a full disk rations claims. */
+  private static final long PLAIN_REPORT_AFTER_MILLIS = 1_000;
+
   // After a crash. A broken device must not use up every task's attempts.
   private static final long FIRST_REST_MILLIS = 50;
   private static final long LONGEST_REST_MILLIS = 10_000;
@@ -82,6 +85,9 @@ final class WorkerLoop {
 
   /** Until it has seen all that was held before its session began. */
   private boolean mayInherit = true;
+
+  /** Whether a recovery may have given it tasks back. It reads once that holds up no call. */
+  private boolean wantsRead;
 
   private boolean hasClaimed;
   private long newestBegunToken;
@@ -132,7 +138,7 @@ final class WorkerLoop {
     long returnsAt = graceEnds + STOP_PATIENCE_MILLIS;
     long next = firstAfter(now, now + LONGEST_NAP_MILLIS, readAt, claimAt, graceEnds, returnsAt);
     for (HeldTask task : held) {
-      next = firstAfter(now, next, task.renewAt, now + waitFor(task));
+      next = firstAfter(now, next, task.renewAt, task.plainReportAt, now + waitFor(task));
     }
     return next;
   }
@@ -145,6 +151,7 @@ final class WorkerLoop {
   private boolean step(long now) {
     held.removeIf(task -> task.isLost() && !task.isRunning);
     isUnsure |= mayInherit && held.isEmpty() && !isStopping;
+    isUnsure |= wantsRead && !isStopping && calls == (claim == null ? 0 : 1);
     if (claim != null && (isStopping || isUnsure)) {
       claim.cancel();
     }
@@ -170,8 +177,10 @@ final class WorkerLoop {
       return true;
     }
     for (HeldTask task : held) {
-      if (!task.hasCall && !task.isLost()) {
+      if (task.calls == 0 && !task.isLost()) {
         advance(open, task, now);
+      } else if (task.claimingReport != null && task.outcome != null && now >= task.plainReportAt) {
+        reportPlainly(open, task, task.outcome);
       }
     }
     if (claim == null && now >= claimAt && room() > 0) {
@@ -259,7 +268,13 @@ final class WorkerLoop {
         new DecidedOperation<>(
             open.claim(CLAIM_WAIT, plan.claim.toBuilder().setMax(room()).build()));
     claim = started;
-    call(started.result(), null, tasks -> takeClaims(tasks, now));
+    call(
+        started.result(),
+        null,
+        tasks -> {
+          takeClaims(tasks, now);
+          wantsRead |= tasks.isEmpty() && clock.now() - now > CLAIM_WAIT.toMillis() / 2;
+        });
   }
 
   private void takeClaims(List<ClaimedTask> claimed, long askedAt) {
@@ -289,17 +304,42 @@ final class WorkerLoop {
 
   private void report(Session open, HeldTask task, Outcome outcome, long now) {
     // A claim that is refused must not take a completion with it, so one has to have worked.
+    if (!outcome.isCompletion() || !hasClaimed || room() < 0 || task.plainReportAt != NEVER) {
+      reportPlainly(open, task, outcome);
+      return;
+    }
+    DecidedOperation<List<ClaimedTask>> claiming = outcome.complete(open, task.task, plan.claim);
+    task.claimingReport = claiming;
+    task.plainReportAt = now + PLAIN_REPORT_AFTER_MILLIS;
     call(
-        outcome.send(open, task.task, hasClaimed && room() >= 0 ? plan.claim : null),
+        claiming.result(),
         task,
         following -> {
-          task.tell(StopReason.LOST);
           takeClaims(following, now);
-          if (outcome.isCompletion()) {
-            restMillis = FIRST_REST_MILLIS;
-            announce(task.task);
-          }
+          takeReported(task, outcome);
         });
+  }
+
+  /**
+   * Of two completions, the token lets only one apply. The first is given up only afterwards, since
+   * a holder that merely resolves does not keep its task.
+   */
+  private void reportPlainly(Session open, HeldTask task, Outcome outcome) {
+    DecidedOperation<?> claiming = task.claimingReport;
+    task.claimingReport = null;
+    CompletableFuture<?> sent = outcome.send(open, task.task);
+    call(sent, task, result -> takeReported(task, outcome));
+    if (claiming != null) {
+      var unused = sent.whenComplete((result, error) -> posted.add(claiming::cancel));
+    }
+  }
+
+  private void takeReported(HeldTask task, Outcome outcome) {
+    task.tell(StopReason.LOST);
+    if (outcome.isCompletion()) {
+      restMillis = FIRST_REST_MILLIS;
+      announce(task.task);
+    }
   }
 
   private void announce(ClaimedTask completed) {
@@ -317,6 +357,7 @@ final class WorkerLoop {
         isReopened ? task -> task.getAttempt() + " " + task.getId() : ClaimedTask::getToken;
     session = found.session;
     isUnsure = false;
+    wantsRead = false;
     mayInherit |= isReopened;
     readAt = 0;
     Map<Object, HeldTask> unlisted = new HashMap<>();
@@ -361,7 +402,7 @@ final class WorkerLoop {
   private <T> void call(CompletableFuture<T> call, @Nullable HeldTask task, Consumer<T> take) {
     calls++;
     if (task != null) {
-      task.hasCall = true;
+      task.calls++;
     }
     var unused =
         call.whenComplete(
@@ -377,7 +418,8 @@ final class WorkerLoop {
     if (task == null) {
       claim = null;
     } else {
-      task.hasCall = false;
+      task.calls--;
+      task.claimingReport = null;
     }
     then.run();
   }
@@ -387,7 +429,13 @@ final class WorkerLoop {
     Throwable error = thrown instanceof CompletionException && cause != null ? cause : thrown;
     ErrorCode code = error instanceof ViewqException ? ((ViewqException) error).code() : null;
     boolean isMalformed = code == ErrorCode.INVALID_REQUEST || code == ErrorCode.TOO_LARGE;
+    boolean isNotApplied =
+        error instanceof TaskException || isMalformed || code == ErrorCode.OPERATION_ABORTED;
+    if (task != null && isNotApplied && (task.calls > 0 || task.isLost())) {
+      return; // The task's other completion decides.
+    }
     if (task != null && error instanceof TaskException) {
+      wantsRead = true;
       Outcome.LOG.warning("Task " + task.task.getId() + " has been taken from " + plan.name + ".");
       task.tell(StopReason.LOST);
     } else if (task != null && task.outcome != null && isMalformed && !task.isRefused) {
