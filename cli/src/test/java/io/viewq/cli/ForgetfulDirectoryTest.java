@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.group.NodeId;
+import io.viewq.server.topology.Topology;
+import io.viewq.server.topology.TopologyJson;
 import io.viewq.server.topology.UnheardNodes;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -95,11 +97,7 @@ class ForgetfulDirectoryTest extends InProcessClusterScenario {
       succeed(cluster.viewq("zone move " + moved));
     }
     succeed(cluster.viewq("revoke --name=stolen"));
-    cluster.crash(1, 2, 3);
-    cluster.install(1, oldDisk);
-    cluster.install(2, oldFiles);
-    cluster.start(1, 2);
-    await(() -> withOldFiles("recover --yes").exitCode() == 0);
+    recoverWithoutTheThirdNode();
     zones.forEach(cluster::enqueue);
 
     cluster.start(3);
@@ -132,6 +130,41 @@ class ForgetfulDirectoryTest extends InProcessClusterScenario {
     assertThat(unconfirmed.err()).contains("has not heard from [n%d]".formatted(idle));
     cluster.start(idle);
     await(() -> cluster.viewq("revoke --name=stolen").exitCode() == 0);
+  }
+
+  @Test
+  void theLevelComesBackWithANodeThatKnowsIt() throws Exception {
+    cluster.init(3, "--groups=1");
+    for (int node = 1; node <= 3; node++) {
+      Path settings = cluster.files().resolve("n" + node, "node.toml");
+      Files.writeString(
+          settings, Files.readString(settings).replaceAll("(?m)^\\w*level = .*$", ""));
+      cluster.install(node, cluster.files());
+    }
+    cluster.start(1, 2, 3);
+    awaitFounded();
+    keepOldCopies();
+    await(() -> cluster.viewq("cluster upgrade").exitCode() == 0);
+    await(
+        () ->
+            TopologyJson.unpack(Files.readAllBytes(cluster.data(3).resolve("map")), Topology.class)
+                    .level()
+                > 1);
+    recoverWithoutTheThirdNode();
+    assertThat(cluster.mapAt(1).level()).isOne();
+
+    cluster.start(3);
+
+    await(() -> cluster.mapAt(1).level() > 1);
+    cluster.awaitReady();
+  }
+
+  private void recoverWithoutTheThirdNode() throws Exception {
+    cluster.crash(1, 2, 3);
+    cluster.install(1, oldDisk);
+    cluster.install(2, oldFiles);
+    cluster.start(1, 2);
+    await(() -> withOldFiles("recover --yes").exitCode() == 0);
   }
 
   private void loseANewSite() throws Exception {

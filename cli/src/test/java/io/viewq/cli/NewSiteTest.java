@@ -1,22 +1,55 @@
 package io.viewq.cli;
 
 import static io.viewq.cli.CommandTest.run;
+import static io.viewq.cli.InProcessCluster.await;
 import static io.viewq.cli.InProcessCluster.succeed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.cli.text.Json;
+import io.viewq.server.topology.Member;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** A running cluster gains a site. */
 @Tag("slow")
 @Timeout(180)
 class NewSiteTest extends InProcessClusterScenario {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aNodeThatDiesBeforeItsSiteHasServedIsReplaced(int replicas) throws Exception {
+    serve(3, "--groups=1", "--replicas=" + replicas);
+    String site = String.join(",", cluster.address(4), cluster.address(5), cluster.address(6));
+    succeed(cluster.viewq("cluster add %s --site=west".formatted(site)));
+    for (int node = 4; node <= 6; node++) {
+      cluster.install(node, cluster.files());
+    }
+    cluster.start(4);
+    await(
+        () ->
+            cluster.mapAt(1).nodes().stream()
+                    .filter(it -> it.state() == Member.State.ACTIVE)
+                    .count()
+                == 4);
+    cluster.crash(4);
+    cluster.start(5, 6);
+    await(() -> !cluster.mapAt(1).sites().isEmpty());
+
+    succeed(cluster.viewq("cluster replace n4 " + cluster.address(7)));
+    cluster.install(7, cluster.files());
+    cluster.start(7);
+
+    await(() -> cluster.mapAt(1).isSettled());
+    cluster.enqueue("west-dock");
+    assertThat(cluster.readyIn("west-dock", 7)).isOne();
+  }
+
   @Test
   void theSiteGetsAllItsZonesButThoseInUseAndThenWorksAlone() throws Exception {
     serve(3, "--groups=2");

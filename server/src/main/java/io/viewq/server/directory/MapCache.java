@@ -301,11 +301,17 @@ public final class MapCache implements Supplier<Topology> {
     }
   }
 
-  /** A recovered directory may have given the child's number to another group. */
+  /**
+   * A recovered directory may have given the child's number to another group. The parent's nodes
+   * count too, since they run the child until it has left them.
+   */
   private boolean losesOwnSplit(Topology offered) {
     List<Integer> lost =
         map.decidedSplits().stream()
-            .filter(own -> map.group(own.child()).assignment().names(self))
+            .filter(
+                own ->
+                    mayRun(own.child())
+                        || (mayRun(own.parent()) && own.child() >= offered.groups().size()))
             .filter(
                 own ->
                     offered
@@ -323,7 +329,14 @@ public final class MapCache implements Supplier<Topology> {
     return !lost.isEmpty();
   }
 
-  /** The same for the numbers of a site's groups or nodes. The site goes on serving. */
+  private boolean mayRun(int group) {
+    return map.group(group).assignment().names(self);
+  }
+
+  /**
+   * Like {@link #losesOwnSplit}, for the numbers of a site's groups or nodes. The site goes on
+   * serving.
+   */
   private boolean losesOwnSite(Topology offered) {
     Site own = map.find(self).flatMap(member -> map.site(member.site())).orElse(null);
     boolean isLost =

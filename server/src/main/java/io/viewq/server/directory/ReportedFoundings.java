@@ -1,6 +1,7 @@
 package io.viewq.server.directory;
 
 import io.viewq.group.NodeId;
+import io.viewq.server.topology.Member;
 import io.viewq.server.topology.Topology;
 import java.util.Map;
 import java.util.Optional;
@@ -68,6 +69,12 @@ public final class ReportedFoundings implements FoundedGroups {
   private boolean mayServe(int group, Topology known) {
     return !known.isPublished()
         || known.splitOf(group).filter(split -> split.version() > 0).isPresent()
-        || (known.showsFounded(group) && known.find(self).isPresent());
+        || (known.showsFounded(group) && !mayBeFormerFounder(group, known));
+  }
+
+  /** The founding in the map is then that of the nodes which have taken this one's place. */
+  private boolean mayBeFormerFounder(int group, Topology known) {
+    return !known.group(group).assignment().names(self)
+        && known.find(self).filter(member -> member.state() != Member.State.LEAVING).isEmpty();
   }
 }

@@ -60,7 +60,8 @@ public final class Editor {
     if (!(proposal.change() instanceof Change.Remind)) {
       requireSafe(proposal, map, next);
     }
-    return Splits.advance(newSites.advance(next));
+    return new UnfoundedGroups(cluster)
+        .replaceLeavingFounders(Splits.advance(newSites.advance(next)));
   }
 
   private void requireSafe(Proposal proposal, Topology map, Topology next) {
@@ -279,7 +280,13 @@ public final class Editor {
   }
 
   private static Topology record(Topology map, int group, Lineup lineup) {
-    return edit(map, group, placement -> placement.recording(lineup));
+    return edit(
+        map,
+        group,
+        placement ->
+            UnfoundedGroups.isByFormerFounders(placement, lineup)
+                ? placement
+                : placement.recording(lineup));
   }
 
   /**

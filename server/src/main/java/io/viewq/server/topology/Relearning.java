@@ -169,6 +169,9 @@ public final class Relearning {
 
   private Placement placementOf(int group) {
     Placement placement = older.group(group);
+    if (group >= present.groups().size() && older.splitOf(group).isEmpty()) {
+      return asFounded(placement); // As in afterRecovery.
+    }
     return placement.founded() && wasGivenUp(group)
         ? Placement.at(placement.replicas()).towards(placement.target())
         : placement;

@@ -121,6 +121,7 @@ class RelearningTest {
     for (int seed = 0; seed < SEEDS; seed++) {
       random.setSeed(seed);
       cluster = new Rehearsal("....", 2, seed % 2 == 0 ? 1 : 3);
+      cluster.map = cluster.map.withLevel(seed % 3 == 0 ? 1 : 2);
       cluster.startNodes();
       try {
         check.run();
