@@ -26,7 +26,10 @@ Such a task is larger finished than waiting. Two smaller holes led to the same e
 Each replica sums up what its unfinished tasks will leave, from the lengths of their names and a result of 128 bytes (`FinishingSpace`). The disk keeps that much beyond its reserve, without a cap. Enqueues, large results and long reasons may not use it.
 
 The sum changes no result, so it needs no level. It has a row that 0.3.0 ignores, stamped with the last ticket and the number of tasks, so a node that has been back on 0.3.0 does not believe it.
-Tasks from before the row count as if their ids and locks were UUIDs, and that guess ends with the last of them.
+Tasks from before the row count without their names.
+
+At first those counted as if they had two UUIDs, and large results had to leave their room too. A model testing the fix upgraded a cluster with 1.5 million tiny tasks on 1 GiB, 94% of it free. It took no enqueue, and no completion with a result of 150 bytes, so it could not be drained at all.
+Large results now have to leave only the room of tasks that this release took. A disk can still turn low with the upgrade, if it lacks 384 bytes for each task, which the changelog says.
 
 ## Cost
 

@@ -253,7 +253,7 @@ public final class SpaceWatch implements DiskSpace, Closeable {
                 groupResultBytes.getAsLong(),
                 rationedMillis,
                 measured.unmergedBytes() + unmeasuredBytes);
-        long promisedBytes = growth == Growth.LASTING ? measured.store().finishingBytes() : 0;
+        long promisedBytes = growth == Growth.LASTING ? measured.store().promisedBytes() : 0;
         return Math.min(measured.roomBytes() - unmeasuredBytes - promisedBytes, otherRoomBytes)
             - reserve.stopBytes(growth, pressure);
       }

@@ -168,9 +168,12 @@ class FullDiskTest {
         DiskRoom room = node.storage.space().roomOf(0, 0);
         node.storage.store(0).noteFinishingBytes(DISK_BYTES);
         node.runUntil(node.storage::isDiskLow);
-        assertThat(room.admits(Growth.LASTING)).isFalse();
+        assertThat(room.admits(Growth.LASTING)).as("beside an earlier release's tasks").isTrue();
+        node.storage.store(0).notePromisedBytes(DISK_BYTES);
+        node.runUntil(() -> !room.admits(Growth.LASTING));
         assertThat(room.admits(Growth.PAYLOADS)).isTrue();
 
+        node.storage.store(0).notePromisedBytes(0);
         node.storage.store(0).noteFinishingBytes(0);
         node.runUntil(() -> !node.storage.isDiskLow());
         assertThat(room.admits(Growth.LASTING)).isTrue();

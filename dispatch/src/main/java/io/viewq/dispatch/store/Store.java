@@ -51,6 +51,9 @@ public interface Store {
   /** Tells it what finishing all tasks will store, so that the disk keeps room for that. */
   default void noteFinishingBytes(long bytes) {}
 
+  /** Tells it the part of that for tasks that were only taken because there was room for it. */
+  default void notePromisedBytes(long bytes) {}
+
   /** Whether writes have outrun its upkeep, so that more would slow look-ups and waste disk. */
   default boolean isBehind() {
     return false;

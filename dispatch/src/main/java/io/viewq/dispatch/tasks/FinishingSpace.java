@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * finished tasks, and their replies. That stays for hours, so the disk keeps room for all of it.
  *
  * <p>No result depends on the sum. Releases before 0.4.0 ignore its row, so the tasks that they
- * have stored or changed are taken to have names of a usual length.
+ * have stored or changed count without their names, and were promised no room.
  */
 public final class FinishingSpace {
   /** Each task has room for a result or a reason of this size. */
@@ -34,9 +34,6 @@ public final class FinishingSpace {
 
   /** A reply is a task too, with a made-up id, one more event, and the result in its payload. */
   private static final int REPLY_BYTES = FIXED_BYTES + 128 + SLIGHT_TEXT_BYTES;
-
-  /** For a task with UUIDs as its id and its lock. */
-  private static final int USUAL_BYTES = FIXED_BYTES + COPIES_OF_NAMES * 2 * 36;
 
   private final Store store;
   private final Ledger ledger;
@@ -111,7 +108,8 @@ public final class FinishingSpace {
   }
 
   private void report() {
-    store.noteFinishingBytes(Math.max(0, measuredBytes + USUAL_BYTES * (tasks - measuredTasks)));
+    store.noteFinishingBytes(Math.max(0, measuredBytes + FIXED_BYTES * (tasks - measuredTasks)));
+    store.notePromisedBytes(Math.max(0, measuredBytes));
   }
 
   /** It goes only by what never changes in a task, so that the task takes away what it added. */

@@ -22,6 +22,7 @@ public final class CountingStore implements Store {
   public long bytesPut;
   public long bytesGot;
   public long finishingBytes;
+  public long promisedBytes;
 
   /** The part of {@link #bytesPut} whose keys begin with each tag. */
   public long[] bytesPutByTag = new long[256];
@@ -77,6 +78,11 @@ public final class CountingStore implements Store {
   @Override
   public void noteFinishingBytes(long bytes) {
     finishingBytes = bytes;
+  }
+
+  @Override
+  public void notePromisedBytes(long bytes) {
+    promisedBytes = bytes;
   }
 
   @Override

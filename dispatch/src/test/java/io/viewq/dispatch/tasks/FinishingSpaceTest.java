@@ -56,7 +56,9 @@ class FinishingSpaceTest {
     board.enqueue("other", named(1, 200));
 
     board.restart();
-    assertThat(board.store.finishingBytes).isEqualTo(2 * bytesOfOne);
+    assertThat(board.store.finishingBytes)
+        .isEqualTo(2 * bytesOfOne)
+        .isEqualTo(board.store.promisedBytes);
     drain("other");
     assertThat(board.store.finishingBytes).isEqualTo(bytesOfOne);
   }
@@ -74,7 +76,8 @@ class FinishingSpaceTest {
         Checkpoint.ORIGIN, it -> it.put(Table.ROWS, Keys.FINISHING_SPACE.bytes(), outdated));
 
     board.open();
-    assertThat(board.store.finishingBytes).isBetween(trueBytes, trueBytes * 5 / 4);
+    assertThat(board.store.finishingBytes).isBetween(trueBytes / 2, trueBytes);
+    assertThat(board.store.promisedBytes).isZero();
     drain("q");
     assertThat(board.store.finishingBytes).isZero();
   }

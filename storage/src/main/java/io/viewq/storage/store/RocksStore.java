@@ -57,6 +57,7 @@ final class RocksStore implements Store {
   private final AtomicLong resultBytes = new AtomicLong();
 
   private volatile long finishingBytes;
+  private volatile long promisedBytes;
   private volatile boolean inTheWay;
 
   RocksStore(Database database, StoreThreads threads, Catalog.Head head) {
@@ -249,6 +250,15 @@ final class RocksStore implements Store {
     finishingBytes = bytes;
   }
 
+  @Override
+  public void notePromisedBytes(long bytes) {
+    promisedBytes = bytes;
+  }
+
+  long promisedBytes() {
+    return promisedBytes;
+  }
+
   long finishingBytes() {
     return finishingBytes;
   }
@@ -290,6 +300,7 @@ final class RocksStore implements Store {
     head = new Catalog.Head(space, Checkpoint.ORIGIN);
     resultBytes.set(0);
     finishingBytes = 0;
+    promisedBytes = 0;
     inTheWay = false;
   }
 }

@@ -200,7 +200,8 @@ public final class RocksStores implements Forks, AutoCloseable {
       stores.values().forEach(RocksStore::forgetHalfOfResults);
     }
     long finishingBytes = stores.values().stream().mapToLong(RocksStore::finishingBytes).sum();
-    return new StoreUsage(fileBytes, unflushedBytes, resultBytes, finishingBytes);
+    long promisedBytes = stores.values().stream().mapToLong(RocksStore::promisedBytes).sum();
+    return new StoreUsage(fileBytes, unflushedBytes, resultBytes, finishingBytes, promisedBytes);
   }
 
   /** Returns the size of the rows and pages that have yet to reach their tables' last level. */
