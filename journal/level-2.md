@@ -10,6 +10,9 @@ The log's limits are so small that jobs overlap and 110 messages are deferred. A
 It is the first sample with dates. `CompatibilityTest` compares them, but for three that must move: the end of a lease or delay, which stands still while no node runs, the oldest task's wait, and the dates of work that is done after the sample was taken.
 Its first run showed that a restore changed the order of held tasks.
 
+After the fixes to the board, the same writer made 1,000 more logs with 0.3.0's board. That halted on 27 of them, and one lacked a verb. The mended board halted on none of those seeds.
+It replayed 970 of the other 972 with every result and digest. On the last two, 0.3.0 differs from itself: without a cache a claim cancelled other recalled tasks than with one. There the mended board gives the events that 0.3.0 gives with a cache.
+
 ## New clusters began at level 1
 
 The first map is implied by `node.toml`, so they would have kept every bug that needs level 2 until somebody ran `cluster upgrade`. `init` now writes `first_level`. A file without it means level 1, and 0.3.0 refuses a file with it.
