@@ -26,10 +26,13 @@ It now gives the first ancestor's founding share. Such a child serves nothing un
 |---|---|
 | A replica lacks zones that the directory lists as kept | It takes them back when it loads its store or a snapshot, before it replays. In case its map is old, the sequencer also logs the list, and the level waits for that |
 | It has refused a write there, and was outvoted | It sets its state aside, keeps its log and vote, and copies the sequencer's state |
-| Two are wrong in different ways, so nobody is outvoted | A replica that had lacked zones loses a tie |
+| Two are wrong in different ways, so nobody is outvoted | Once all are upgraded, they yield to the one with the most events. Until then the tie is logged as an error |
 
 The first idea was to let the replica withdraw and start blank. But a replica may withdraw only while a majority is ahead of it, which two wrong ones of three never have.
 Keeping the log also means that no bug can erase a majority. Any other outvoted replica still stops its node.
+
+A model that tested the repair broke its first version twice. There, a replica lost a tie if its load had found zones missing, but in a rolling upgrade the logged list mends them before that.
+And a replica copied the sequencer after 5 s without a dispute, so it copied a wrong one while the right one was down. It now needs a majority behind the donor, or the word of every other replica.
 
 Two losses cannot be undone, since clients have gone on without the task. If the sequencer's list was short, the zone has a new owner, and what followers took in it stays in the old group.
 If two wrong replicas outvoted the right one, the task is only in the state that was set aside.

@@ -11,6 +11,7 @@ import io.viewq.group.log.Mark;
 import io.viewq.server.api.RecoveryOrder;
 import io.viewq.server.config.Address;
 import io.viewq.server.host.Host;
+import io.viewq.server.host.HostedGroup;
 import io.viewq.server.topology.Change;
 import java.io.IOException;
 import java.util.List;
@@ -78,6 +79,18 @@ class RecoverCommandTest extends CommandTest {
     assertThat(outcome.err())
         .contains("group 0 will serve only once the directory has answered")
         .doesNotContain("token");
+    assertThat(words).isEmpty();
+  }
+
+  @Test
+  void refusesAGroupWhoseReplicasHaveStopped() {
+    String awaited = HostedGroup.AWAITS_MENDED_PROGRAM;
+    nodes.forEach(node -> node.status = new Status(Role.FOLLOWER, null, false, false, 0, awaited));
+
+    Outcome outcome = viewq("recover --yes");
+
+    assertThat(outcome.exitCode()).isEqualTo(4);
+    assertThat(outcome.err()).contains("group 0 has a replica that has stopped");
     assertThat(words).isEmpty();
   }
 

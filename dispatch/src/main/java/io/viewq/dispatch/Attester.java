@@ -44,7 +44,7 @@ final class Attester {
     Checkpoint checkpoint = state.checkpoint();
     if (checkpoint.position() != attestedPosition) {
       attestedPosition = checkpoint.position();
-      group.attest(checkpoint, state.resultDigest().hash());
+      group.attest(checkpoint, state.resultDigest().hash(), state.eventsEnd());
     }
   }
 }

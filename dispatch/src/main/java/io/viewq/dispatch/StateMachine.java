@@ -221,6 +221,15 @@ final class StateMachine {
     board.noteSite(zones.share().site());
   }
 
+  long eventsEnd() {
+    return board.eventsEnd();
+  }
+
+  /** Returns the highest position or token so far. */
+  long lastNumber() {
+    return checkpoint.position();
+  }
+
   long firstKeptEvent() {
     return board.firstKeptEvent();
   }
@@ -248,7 +257,9 @@ final class StateMachine {
   }
 
   void apply(View view) {
-    board.skipTokensTo(numbersPassedOverAt(checkpoint));
+    // The groups of an added site begin above the numbers of its zones' former owners.
+    long inherited = checkpoint.index() == 1 ? checkpoint.position() - 1 : 0;
+    board.skipTokensTo(Math.max(inherited, numbersPassedOverAt(checkpoint)));
     // Two clusters may be restored from one backup in the same second. Half of the era stays free.
     board.dateRestoredTokens(Math.floorMod(config.clusterId(), NUMBERS_PER_ERA / 2));
     if (view.outageMillis() > SHORT_OUTAGE_MILLIS) {

@@ -49,7 +49,7 @@ final class ZoneFollower {
       return;
     }
     Map<String, Cession> news = own.unreported(wanted);
-    news.forEach(source::report);
+    news.forEach((site, cession) -> source.report(site, cession, state.lastNumber()));
     if (news.isEmpty()) {
       agreedWanted = wanted;
       agreedOwn = own;

@@ -41,7 +41,7 @@ final class FakeZoneSource implements ZoneSource {
   }
 
   @Override
-  public void report(String site, Cession cession) {
+  public void report(String site, Cession cession, long lastNumber) {
     reports.put(site, cession);
   }
 

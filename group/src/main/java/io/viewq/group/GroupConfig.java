@@ -9,11 +9,16 @@ import java.util.Optional;
  *
  * @param assignment the newest that the host knows
  * @param inheritance if the group was split off one that runs on this node
+ * @param firstPosition that of the log's first entry. It must be the same for all replicas, always
  */
 public record GroupConfig(
-    NodeId self, Assignment assignment, Tuning tuning, Optional<Inheritance> inheritance) {
+    NodeId self,
+    Assignment assignment,
+    Tuning tuning,
+    Optional<Inheritance> inheritance,
+    long firstPosition) {
   public GroupConfig(NodeId self, Assignment assignment, Tuning tuning) {
-    this(self, assignment, tuning, Optional.empty());
+    this(self, assignment, tuning, Optional.empty(), /* firstPosition= */ 1);
   }
 
   /** For a group that never moves from these replicas, which are in order of preference. */

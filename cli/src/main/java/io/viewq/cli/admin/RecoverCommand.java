@@ -11,6 +11,7 @@ import io.viewq.cli.text.Output;
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.group.NodeId;
+import io.viewq.server.host.HostedGroup;
 import io.viewq.server.topology.Topology;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -88,6 +89,7 @@ public final class RecoverCommand implements Callable<Integer> {
       Health health = plan.health();
       // A recovery would go on without the logs of a node that runs.
       HiddenNodes.requireNone(nodes, health);
+      requireNoStoppedReplica(health);
       if (health.waiting().stream().allMatch(Health.Group::awaitsDirectory)) {
         if (!health.waiting().isEmpty()) {
           throw new CommandException(ExitCode.UNAVAILABLE, noDirectory(plan, health));
@@ -182,6 +184,18 @@ public final class RecoverCommand implements Callable<Integer> {
       HealthText.likeGroups(out, recovered, recovered.waiting(), recovered.directory());
       throw new CommandException(
           ExitCode.UNAVAILABLE, whyUnfinished(nodes, plan, recovered, recovery.refusals()));
+    }
+  }
+
+  private static void requireNoStoppedReplica(Health health) {
+    for (Health.Group group : health.waiting()) {
+      if (group.notReady().stream()
+          .anyMatch(it -> it.reason().contains(HostedGroup.AWAITS_MENDED_PROGRAM))) {
+        throw new CommandException(
+            ExitCode.UNAVAILABLE,
+            "group %d has a replica that has stopped, and a recovery would go on without its log. See 'viewq status', and 'A stopped replica' in docs/recovery.md."
+                .formatted(group.group()));
+      }
     }
   }
 

@@ -18,8 +18,11 @@ public interface ZoneSource {
   /** Whether {@link #wanted} now has all that the directory had when the ticket was drawn. */
   boolean isAnswered(long ticket);
 
-  /** Tries once to tell the directory what the group has done with that site's zones. */
-  void report(String site, Cession cession);
+  /**
+   * Tries once to tell the directory what the group has done with that site's zones, and the
+   * highest position or token that it has given out.
+   */
+  void report(String site, Cession cession, long lastNumber);
 
   /**
    * Clones the group at a checkpoint, to which the store is brought by its very next write.

@@ -1,5 +1,6 @@
 package io.viewq.group.local;
 
+import io.viewq.group.NodeId;
 import io.viewq.group.Snapshot;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +39,9 @@ public interface HostRecords {
    * may come back as one.
    */
   void admitted();
+
+  /** Says that this replica differs from those, and that neither side is outvoted. */
+  default void tied(List<NodeId> opponents) {}
 
   /**
    * Says that the group has been founded. The replica delivers nothing more until the future is

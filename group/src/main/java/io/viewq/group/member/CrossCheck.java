@@ -1,6 +1,7 @@
 package io.viewq.group.member;
 
 import io.viewq.group.Checkpoint;
+import io.viewq.group.Epoch;
 import io.viewq.group.Invariant;
 import io.viewq.group.KnownFault;
 import io.viewq.group.NodeId;
@@ -9,11 +10,13 @@ import io.viewq.group.log.Mark;
 import io.viewq.group.message.Message.Attestation;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /**
@@ -33,11 +36,17 @@ public final class CrossCheck {
   /** Short of a majority, the replicas that have yet to speak get this long. */
   private static final long HEARING_MILLIS = 3_000;
 
-  /** By then, another replica that is wrong has been heard and has lost its own dispute. */
-  private static final long AGREEMENT_MILLIS = HEARING_MILLIS + 2_000;
+  private static final long REMARK_MILLIS = 500;
+
+  /** Replicas hear of a point at different times, so each remarks on its last few. */
+  private static final int POINTS_REMARKED = 3;
+
+  /** Stands for the work of a replica that needs repair. */
+  private static final long YIELDS = Long.MAX_VALUE;
 
   private final class Point {
     final Map<NodeId, Attestation> said = new TreeMap<>();
+    final Map<NodeId, Long> work = new TreeMap<>();
     final long openedAt = local.awake().now();
 
     boolean isDisputed() {
@@ -49,8 +58,10 @@ public final class CrossCheck {
   private final NavigableMap<Mark, Point> points = new TreeMap<>();
   private final Supplier<KnownFault> knownFault;
   private boolean disputed;
+  private boolean hasReportedTie;
   private boolean needsRepair;
-  private long undisputedSince;
+  private final Set<NodeId> yielding = new TreeSet<>();
+  private long remarkAt;
 
   public CrossCheck(Local local, Supplier<KnownFault> knownFault) {
     this.local = local;
@@ -69,15 +80,34 @@ public final class CrossCheck {
     return needsRepair;
   }
 
-  /** Whether a replica that needs repair may copy another, without tipping a vote among them. */
-  public boolean doOthersAgree() {
-    return local.awake().since(undisputedSince) > AGREEMENT_MILLIS;
+  /**
+   * Whether a copy of that replica would tip no vote: it has a majority, or agrees with all that do
+   * not need repair themselves. One that is silent may be the only right one.
+   */
+  public boolean mayCopy(NodeId donor) {
+    for (Point point : points.descendingMap().values()) {
+      Attestation word = point.said.get(donor);
+      if (word != null
+          && Collections.frequency(point.said.values(), word)
+              >= local.whereabouts().latest().majority()) {
+        return true;
+      } else if (hasHeardAll(point)) {
+        return word != null && !point.isDisputed();
+      }
+    }
+    return false;
+  }
+
+  private boolean hasHeardAll(Point point) {
+    return local.whereabouts().latest().replicas().stream()
+        .allMatch(node -> point.said.containsKey(node) || yielding.contains(node));
   }
 
   /** Says that a snapshot has replaced the state, durably. */
   public void repaired() {
     local.state().diverged("");
     needsRepair = false;
+    yielding.remove(local.self());
   }
 
   private void repairIfExplained() {
@@ -88,17 +118,23 @@ public final class CrossCheck {
 
   private void beginRepair() {
     needsRepair = true;
-    undisputedSince = local.awake().now();
-    points.clear();
+    noteYielding(local.self());
   }
 
-  public void attest(Checkpoint checkpoint, long resultDigest) {
+  private void noteYielding(NodeId node) {
+    yielding.add(node);
+    points.values().forEach(point -> point.said.remove(node));
+  }
+
+  public void attest(Checkpoint checkpoint, long resultDigest, long work) {
     if (needsRepair) {
       return;
     }
     Attestation own = new Attestation(Mark.of(checkpoint), checkpoint.digest(), resultDigest);
     local.sendToPeers(own);
-    record(local.self(), own);
+    record(local.self(), own)
+        .work
+        .put(local.self(), 2 * work + (knownFault.get() == KnownFault.FOUND ? 0 : 1));
   }
 
   /** Repeats the last attestation, which in a quiet group may be the only one for a long time. */
@@ -112,44 +148,71 @@ public final class CrossCheck {
 
   /** Takes another's word, if it has a seat: a newcomer only repeats the replica that it copied. */
   public void onAttestation(NodeId from, Attestation attestation) {
-    if (local.whereabouts().latest().seats(from)) {
+    if (!local.whereabouts().latest().seats(from)) {
+      return;
+    }
+    if (!attestation.mark().epoch().equals(Epoch.NONE)) {
+      yielding.remove(from);
       record(from, attestation);
+    } else if (attestation.results() == YIELDS) {
+      noteYielding(from);
+    } else {
+      points.forEach(
+          (mark, point) -> {
+            if (mark.index() == attestation.mark().index()) {
+              point.work.put(from, attestation.results());
+            }
+          });
     }
   }
 
-  private void record(NodeId node, Attestation attestation) {
+  /**
+   * Tells the others that this replica yields, or how much work it has at the disputed points. A
+   * remark is an attestation without an epoch, which release 0.3.0 can read, and passes over.
+   */
+  private void remark() {
+    remarkAt = local.awake().now() + REMARK_MILLIS;
+    if (needsRepair) {
+      local.sendToPeers(new Attestation(Mark.ORIGIN, 0, YIELDS));
+      return;
+    }
+    points.descendingMap().entrySet().stream()
+        .filter(it -> it.getValue().isDisputed() && it.getValue().said.containsKey(local.self()))
+        .limit(POINTS_REMARKED)
+        .forEach(
+            it ->
+                local.sendToPeers(
+                    new Attestation(
+                        new Mark(Epoch.NONE, it.getKey().index()),
+                        0,
+                        Invariant.present(it.getValue().work.get(local.self())))));
+  }
+
+  private Point record(NodeId node, Attestation attestation) {
     Point point = points.computeIfAbsent(attestation.mark(), _ -> new Point());
     point.said.put(node, attestation);
     disputed |= Collections.frequency(point.said.values(), attestation) < point.said.size();
     if (points.size() > POINTS_KEPT) {
       points.pollFirstEntry();
     }
+    return point;
   }
 
   public void tick() {
     if (disputed) {
       List.copyOf(points.values()).forEach(this::judge);
     }
-    if (needsRepair
-        && (local.reach() < local.whereabouts().latest().majority()
-            || isLastComparisonDisputed())) {
-      undisputedSince = local.awake().now();
+    if ((disputed || needsRepair) && local.awake().now() >= remarkAt) {
+      remark();
     }
   }
 
-  private boolean isLastComparisonDisputed() {
-    return points.descendingMap().values().stream()
-        .filter(
-            point -> point.said.size() > 1 || local.awake().since(point.openedAt) > HEARING_MILLIS)
-        .limit(1)
-        .anyMatch(Point::isDisputed);
-  }
-
   private void judge(Point point) {
+
     Attestation own = point.said.get(local.self());
     int allies = Collections.frequency(point.said.values(), own);
     boolean heardOut = local.awake().since(point.openedAt) > HEARING_MILLIS;
-    for (Attestation other : point.said.values()) {
+    for (Attestation other : List.copyOf(point.said.values())) {
       List<NodeId> opponents = new ArrayList<>(point.said.keySet());
       opponents.removeIf(node -> !other.equals(point.said.get(node)));
       boolean outvoted = heardOut || opponents.size() >= local.whereabouts().latest().majority();
@@ -158,12 +221,36 @@ public final class CrossCheck {
       }
       if (opponents.size() > allies) {
         condemn(own, other, opponents);
-      } else if (opponents.size() == allies
-          && own.delivered() == other.delivered()
-          && knownFault.get() == KnownFault.FOUND) {
-        beginRepair(); // This is not stored, so that a restart ends it if all have yielded.
+      } else if (opponents.size() == allies && heardOut && !hasReportedTie) {
+        hasReportedTie = true;
+        local.environment().records().tied(opponents);
       }
     }
+    if (losesTie(point)) {
+      beginRepair();
+    }
+  }
+
+  /**
+   * The known fault makes a replica refuse work. So if nobody is outvoted, all yield to the one
+   * that has done the most, once all have said how much that is.
+   */
+  private boolean losesTie(Point point) {
+    Attestation own = point.said.get(local.self());
+    if (own == null
+        || knownFault.get() == KnownFault.NONE
+        || !hasHeardAll(point)
+        || !point.work.keySet().containsAll(point.said.keySet())
+        || point.said.values().stream().anyMatch(it -> it.delivered() != own.delivered())) {
+      return false;
+    }
+    NodeId winner =
+        Collections.max(
+            point.said.keySet(),
+            Comparator.<NodeId>comparingInt(
+                    node -> Collections.frequency(point.said.values(), point.said.get(node)))
+                .thenComparingLong(node -> Invariant.present(point.work.get(node))));
+    return !own.equals(point.said.get(winner));
   }
 
   private void condemn(Attestation own, Attestation other, List<NodeId> opponents) {

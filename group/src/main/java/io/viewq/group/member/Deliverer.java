@@ -33,6 +33,7 @@ public final class Deliverer {
   private final GroupLog log;
   private final Application application;
   private final Outbox outbox;
+  private final long firstPosition;
   private final MemoryPool.Account memory;
   private final CRC32C checksum = new CRC32C();
   private final Deque<Unapplied> unapplied = new ArrayDeque<>();
@@ -49,7 +50,9 @@ public final class Deliverer {
   private long goalIndex = Long.MAX_VALUE;
   private long goalSetAt;
 
-  public Deliverer(Local local, Application application, Outbox outbox, Checkpoint saved) {
+  public Deliverer(
+      Local local, Application application, Outbox outbox, Checkpoint saved, long firstPosition) {
+    this.firstPosition = firstPosition;
     this.local = local;
     this.log = local.log();
     this.application = application;
@@ -128,7 +131,7 @@ public final class Deliverer {
         application.deliver(new Delivery(bundle.node(), outbox.sent(bundle), messages, delivered));
       }
       case Entry.ViewChange(_, View view, _) -> {
-        long position = delivered.position() + 1;
+        long position = index == 1 ? firstPosition : delivered.position() + 1;
         List<DeliveredView> views = viewsWith(new DeliveredView(view, position, digest));
         delivered = new Checkpoint(index, position, timeMillis, digest, views);
         application.viewChanged(view, delivered);

@@ -103,7 +103,7 @@ public final class Replica implements Group {
     outbox = new Outbox(local);
     barriers = new Barriers(local, application);
     ownBarrier = barriers::onReply;
-    deliverer = new Deliverer(local, application, outbox, saved);
+    deliverer = new Deliverer(local, application, outbox, saved, config.firstPosition());
     search = new Search(local);
     donor = new SnapshotDonor(local, application);
     receiver = new SnapshotReceiver(local, application, deliverer, this::snapshotInstalled);
@@ -141,8 +141,13 @@ public final class Replica implements Group {
 
   @Override
   public void attest(Checkpoint checkpoint, long resultDigest) {
+    attest(checkpoint, resultDigest, /* work= */ 0);
+  }
+
+  @Override
+  public void attest(Checkpoint checkpoint, long resultDigest, long work) {
     if (!hasStopped()) {
-      crossCheck.attest(checkpoint, resultDigest);
+      crossCheck.attest(checkpoint, resultDigest, work);
     }
   }
 

@@ -51,8 +51,8 @@ final class StateRepair {
       local.outranked().copyOutvotedState();
     }
     if (isUnderWay
-        && crossCheck.doOthersAgree()
-        && allegiance.phase() instanceof Following(Follower follower)) {
+        && allegiance.phase() instanceof Following(Follower follower)
+        && crossCheck.mayCopy(follower.leader().node())) {
       receiver.start(List.of(follower.leader().node()), follower.sequencerStable());
     }
   }

@@ -1,5 +1,6 @@
 package io.viewq.server.host;
 
+import io.viewq.dispatch.levels.Program;
 import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.zones.Cession;
 import io.viewq.dispatch.zones.ZoneSet;
@@ -54,8 +55,9 @@ final class MapZones implements ZoneSource {
   }
 
   @Override
-  public void report(String site, Cession cession) {
-    maps.report(new Change.Ceded(group, site, cession));
+  public void report(String site, Cession cession, long lastNumber) {
+    boolean isKnownToAll = maps.map().level() > Program.FIRST_LEVEL;
+    maps.report(new Change.Ceded(group, site, cession, isKnownToAll ? lastNumber : 0));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.viewq.server.host;
 
 import io.viewq.dispatch.store.Store;
+import io.viewq.group.NodeId;
 import io.viewq.group.Snapshot;
 import io.viewq.group.Split;
 import io.viewq.group.local.HostRecords;
@@ -49,6 +50,14 @@ record NodeRecords(Surroundings node, int group) implements HostRecords {
         .setAside(group, store -> copy(state, store), undelivered)
         .whenComplete(report)
         .thenAccept(_ -> {});
+  }
+
+  @Override
+  public void tied(List<NodeId> opponents) {
+    LOG.error(
+        "the replicas of group {} here and on {} differ, and neither is outvoted, so either may answer wrongly. Start all of the group's nodes, and upgrade any that run 0.3.0",
+        group,
+        opponents);
   }
 
   private void copy(Snapshot state, Store store) {

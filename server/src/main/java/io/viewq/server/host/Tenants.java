@@ -7,6 +7,7 @@ import io.viewq.dispatch.DispatchConfig;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.GroupConfig;
 import io.viewq.server.topology.Topology;
+import io.viewq.server.topology.ZoneSets;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -90,7 +91,8 @@ final class Tenants {
                 node.self(),
                 map.group(number).assignment(),
                 node.tuning().replicas(),
-                splitter.inheritanceOf(map, number));
+                splitter.inheritanceOf(map, number),
+                ZoneSets.firstPosition(map, number));
         ordering.add(open(number, config, cacheBytes / numbers.size()));
       }
     }

@@ -69,7 +69,12 @@ final class ToReplica implements Group {
 
   @Override
   public void attest(Checkpoint checkpoint, long resultDigest) {
-    calls.add(to -> to.attest(checkpoint, resultDigest));
+    attest(checkpoint, resultDigest, /* work= */ 0);
+  }
+
+  @Override
+  public void attest(Checkpoint checkpoint, long resultDigest, long work) {
+    calls.add(to -> to.attest(checkpoint, resultDigest, work));
   }
 
   void handOverTo(ReplicaHost replica) {

@@ -133,7 +133,17 @@ public sealed interface Change {
   record Reorder(int group, long wish, List<NodeId> order, List<Integer> firstSequences)
       implements Report {}
 
-  /** A group has logged which of a site's zones it keeps. */
+  /** A group has logged which of a site's zones it keeps. See {@link Site#lastNumber}. */
   @JsonTypeName("ceded")
-  record Ceded(int group, String site, Cession cession) implements Report {}
+  record Ceded(
+      int group,
+      String site,
+      Cession cession,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          long lastNumber)
+      implements Report {
+    public Ceded(int group, String site, Cession cession) {
+      this(group, site, cession, /* lastNumber= */ 0);
+    }
+  }
 }

@@ -57,7 +57,7 @@ record NewSites(ClusterConfig cluster) {
       }
     }
     return map.with(
-        new PlannedSite(name, map.version() + 1, /* calledOff= */ false, owners, Map.of()));
+        new PlannedSite(name, map.version() + 1, /* calledOff= */ false, owners, Map.of(), 0));
   }
 
   static boolean mayHaveZonesOf(Topology map, int group, String site) {
@@ -87,7 +87,8 @@ record NewSites(ClusterConfig cluster) {
               site.version(),
               /* calledOff= */ false,
               site.awaited().stream().filter(group -> group != report.group()).toList(),
-              adding(site.keptZones(), report)));
+              adding(site.keptZones(), report),
+              Math.max(site.lastNumber(), report.lastNumber())));
     }
     return map.site(report.site())
         .filter(site -> site.added() == 0 && report.cession().version() == 0)
@@ -122,7 +123,7 @@ record NewSites(ClusterConfig cluster) {
     if (members.stream().allMatch(member -> member.state() == Member.State.LEAVING)) {
       return map.with(
           new PlannedSite(
-              site.name(), map.version() + 1, /* calledOff= */ true, List.of(), Map.of()));
+              site.name(), map.version() + 1, /* calledOff= */ true, List.of(), Map.of(), 0));
     }
     List<Member> hosts = members.stream().filter(Member::takesReplicas).toList();
     if (hosts.size() < cluster.replicas()) {
@@ -146,7 +147,8 @@ record NewSites(ClusterConfig cluster) {
                 count,
                 ring.names(),
                 site.version(),
-                site.keptZones()))
+                site.keptZones(),
+                site.lastNumber()))
         .withGroups(groups);
   }
 

@@ -1,5 +1,8 @@
 package io.viewq.server.topology;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -13,13 +16,16 @@ import java.util.TreeMap;
  *     that is down must still learn that it has its zones back
  * @param awaited the former owners of its zones that have yet to say which of them they keep
  * @param keptZones the group of each zone that the others have kept
+ * @param lastNumber the highest position or token that the others have reported
  */
 public record PlannedSite(
     String name,
     long version,
     boolean calledOff,
     List<Integer> awaited,
-    Map<String, Integer> keptZones) {
+    Map<String, Integer> keptZones,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        long lastNumber) {
   public PlannedSite {
     awaited = List.copyOf(awaited);
     keptZones = Collections.unmodifiableMap(new TreeMap<>(keptZones));

@@ -16,6 +16,8 @@ import java.util.TreeMap;
  * @param ring those of its nodes that take replicas, in the order that {@link Ring} explains
  * @param added the version of the map that added it, or 0 if the cluster was created with it
  * @param keptZones the group of each of its zones that had state by then, and so stayed there
+ * @param lastNumber no position or token of its zones' former owners was higher, so its groups
+ *     count on from there
  */
 public record Site(
     String name,
@@ -24,17 +26,29 @@ public record Site(
     List<NodeId> ring,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) long added,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        Map<String, Integer> keptZones) {
+        Map<String, Integer> keptZones,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        long lastNumber) {
   public Site {
     ring = List.copyOf(ring);
     keptZones = Collections.unmodifiableMap(new TreeMap<>(keptZones));
   }
 
+  Site(
+      String name,
+      int firstGroup,
+      int groups,
+      List<NodeId> ring,
+      long added,
+      Map<String, Integer> keptZones) {
+    this(name, firstGroup, groups, ring, added, keptZones, /* lastNumber= */ 0);
+  }
+
   Site withRing(List<NodeId> newRing) {
-    return new Site(name, firstGroup, groups, newRing, added, keptZones);
+    return new Site(name, firstGroup, groups, newRing, added, keptZones, lastNumber);
   }
 
   Site keeping(Map<String, Integer> zones) {
-    return new Site(name, firstGroup, groups, ring, added, zones);
+    return new Site(name, firstGroup, groups, ring, added, zones, lastNumber);
   }
 }

@@ -31,6 +31,13 @@ public final class ZoneSets {
             .toList());
   }
 
+  /** Returns where the group's positions begin, so that those of a zone that passes to it rise. */
+  public static long firstPosition(Topology map, int group) {
+    return group == map.directory()
+        ? 1
+        : homeOf(map, Descent.of(map, group).line().getFirst()).lastNumber() + 1;
+  }
+
   private static ZoneSet founded(Topology map, int group) {
     Site home = homeOf(map, group);
     Map<String, Cession> cessions = new HashMap<>();

@@ -16,6 +16,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two sites of three nodes. Groups 0 and 1 are shared, 3 and 4 are in "a", and 5 and 6 in "b". */
 class SplitsTest {
@@ -71,6 +72,17 @@ class SplitsTest {
     addSite("a-1");
 
     assertThat(ZoneSets.first(cluster.map, 7)).isEqualTo(before);
+  }
+
+  @Test
+  @ExpectedToFail(value = "a split cannot be called off", withExceptions = AssertionError.class)
+  void aSplitWhoseCopiesDoNotFitLetsItsGroupLeaveANode() {
+    int parent = cluster.map.zones().groupOf("a-1");
+    cluster.make(move("", "a-1"));
+
+    cluster.make(new Change.Replace(new NodeId(3), cluster.newAddress())).startNodes();
+
+    assertThat(cluster.map.group(parent).arriving()).isNotEmpty();
   }
 
   @Test

@@ -17,6 +17,7 @@ import java.util.Map;
 
 /** Promise 3: all replicas deliver the same messages and views, in one order and without gaps. */
 final class TotalOrderChecker extends Checker {
+  private final Map<Integer, Long> origins = new HashMap<>();
   private final Map<Integer, List<Object>> orders = new HashMap<>();
 
   TotalOrderChecker(History history) {
@@ -37,14 +38,22 @@ final class TotalOrderChecker extends Checker {
 
   private void check(ReplicaId replica, List<?> items, Checkpoint after) {
     Checkpoint before = history.reachedBy(replica);
+    // An added site's group begins at a later position, which must be the same on all replicas.
+    long start =
+        after.index() == 1
+            ? origins.computeIfAbsent(replica.group(), _ -> after.position() - items.size())
+            : before.position();
     require(
-        before.position() + items.size() == after.position(),
+        start + items.size() == after.position() && (after.index() > 1 || before.index() == 0),
         "a replica skipped or repeated a position",
         replica,
         before,
         after);
-    List<Object> order = orders.computeIfAbsent(replica.group(), _ -> new ArrayList<>());
-    int offset = Math.toIntExact(before.position());
+    int offset = Math.toIntExact(start);
+    List<Object> order =
+        orders.computeIfAbsent(
+            replica.group(),
+            _ -> new ArrayList<>(Collections.nCopies(Math.toIntExact(start), "a former owner's")));
     for (Object item : items) {
       if (offset == order.size()) {
         order.add(item);

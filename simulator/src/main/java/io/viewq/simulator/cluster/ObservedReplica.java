@@ -114,7 +114,12 @@ final class ObservedReplica implements Group {
 
   @Override
   public void attest(Checkpoint checkpoint, long resultDigest) {
-    replica.attest(checkpoint, resultDigest);
+    attest(checkpoint, resultDigest, /* work= */ 0);
+  }
+
+  @Override
+  public void attest(Checkpoint checkpoint, long resultDigest, long work) {
+    replica.attest(checkpoint, resultDigest, work);
   }
 
   private final class ObservedRecords implements HostRecords {

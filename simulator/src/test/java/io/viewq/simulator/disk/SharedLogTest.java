@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SharedLogTest {
   private static final LogLimits LIMITS = LogLimits.TINY;
@@ -212,6 +213,19 @@ class SharedLogTest {
 
     assertThat(machine.log().sizeBytes()).isLessThan(2 * LIMITS.hardBytes());
     assertThat(journal(QUIET).replay(1).next()).hasSize(30_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "entries can be carried forward only in one batch",
+      withExceptions = AssertionError.class)
+  void aStoppedGroupWithVeryManyUnsavedEntriesDoesNotPinTheLog() {
+    machine.append(QUIET, (int) LIMITS.hardBytes() / 3);
+    machine.log().noteStopped(QUIET, 0);
+    churn(Long.MAX_VALUE);
+    churn(Long.MAX_VALUE);
+
+    assertThat(machine.log().sizeBytes()).isLessThan(2 * LIMITS.hardBytes());
   }
 
   @Test

@@ -17,6 +17,7 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.simulator.clients.Settler;
 import io.viewq.simulator.cluster.Node;
+import io.viewq.simulator.cluster.Programs;
 import io.viewq.simulator.cluster.Setup;
 import io.viewq.simulator.cluster.Sites;
 import io.viewq.simulator.observe.Observation.Multicast;
@@ -127,6 +128,43 @@ final class SiteScenariosTest {
     story.finish();
 
     assertThat(story.sites().map().keptZones()).containsOnlyKeys(zones);
+  }
+
+  @Test
+  void theSitesPositionsAndTokensBeginAboveThoseOfTheFormerOwner() {
+    for (Node node : story.cluster().nodes()) {
+      node.crash();
+      node.install(Programs.NEWER);
+      node.start();
+    }
+    awaitSite();
+    story.sites().askForUpgrade(story.cluster().nodes()).run();
+    List.of("hall", "yard", "dock").forEach(this::claimIn);
+    Reply before = claimIn("office");
+
+    story.sites().addSite();
+    story.runUntil("the site opens", story.sites()::isSiteOpen);
+    Reply after = claimIn("new-a");
+
+    assertThat(after.getPosition()).isGreaterThan(before.getPosition());
+    assertThat(after.getClaims().getTasks(0).getToken())
+        .isGreaterThan(before.getClaims().getTasks(0).getToken());
+    story.wipe(F);
+    story.start(F);
+    awaitSite();
+    story.runFor(Duration.ofSeconds(5));
+  }
+
+  private Reply claimIn(String zone) {
+    settle(zone);
+    Request.Builder request = Request.newBuilder().setZone(zone);
+    Reply opened =
+        story.await(
+            story
+                .clients()
+                .call(request.setOpenSession(OpenSession.newBuilder().setKey("k")).build(), A));
+    request.setWrite(Verbs.claim().setSession(opened.getSessionOpened().getSession()).setSeq(1));
+    return story.await(story.clients().call(request.build(), A));
   }
 
   @Test

@@ -105,6 +105,35 @@ final class WrongZonesScenariosTest {
   }
 
   @Test
+  void aTieEndsThoughNoReplicaKnowsThatItHadLostZones() {
+    changePayload(B, "X");
+    changePayload(C, "Y");
+
+    claimWithAll(B, C);
+
+    assertAllAreRightAfter(/* copies= */ 2);
+  }
+
+  @Test
+  void aWrongReplicaIsNotCopiedWhileTheRightOneIsAway() {
+    changePayload(B, "X");
+    story.node(B).allowSettingAside(false);
+    claimWithAll(B);
+    story.runUntil("B is outvoted", () -> !story.isReady(B));
+    story.runFor(Duration.ofSeconds(3));
+    story.crash(A, B);
+    changePayload(C, "Y");
+    loseKeptZone(C);
+    story.node(B).allowSettingAside(true);
+
+    story.start(B, C);
+    story.runFor(Duration.ofSeconds(30));
+
+    assertThat(story.sequencer()).contains(C);
+    assertThat(story.seen(Installing.class)).isEmpty();
+  }
+
+  @Test
   void aboveTheFirstLevelOtherZonesAreOutvotedBeforeAnyWrite() {
     for (Node node : story.cluster().nodes()) {
       node.crash();
