@@ -16,6 +16,8 @@ import io.viewq.fleet.cluster.Ports;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.NodeFile;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +29,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * What any release has stored must open whole in this version. When this fails, teach the code to
@@ -93,6 +97,36 @@ class CompatibilityTest {
       try (SampleClient client = new SampleClient(site, node.address())) {
         viewq("resume --cluster", site);
         replay(release, sample.transcript().tasks(), client, Answer::withoutEpisodes);
+      } finally {
+        discard(node);
+      }
+    }
+  }
+
+  /**
+   * Release 0.3.0 halted on each of these, and again at its next start. In one, the lock of "old"
+   * has another task in a run, and the log ends with three claims. In the other, the log ends with
+   * an enqueue that awaits an id which is made up for another of its tasks.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "release, workers/robot, old new-0 new-2",
+    "enqueue, queues/pick/tasks?state=ready, kept last"
+  })
+  void aNodeGetsPastTheEntryOnWhichAReleaseHalted(String cause, String read, String ids)
+      throws Exception {
+    Path zip = Path.of("src/test/resources/halted/0.3.0-" + cause + ".zip");
+    Path site = Sample.unpack(zip, scratch.resolve("sample")).site();
+    try (FileChannel turn = FileChannel.open(lockFile(), CREATE, WRITE);
+        var _ = turn.lock();
+        LocalCluster cluster = open(onAFreePort(site))) {
+      LocalNode node = cluster.node("n1");
+      node.forgetWitness();
+      cluster.start();
+      URI uri = URI.create("http://" + node.address() + "/v1/zones/wh07/" + read);
+      try (InputStream answer = uri.toURL().openStream()) {
+        assertThat(JsonMapper.shared().readTree(answer).findValuesAsString("id"))
+            .containsExactly(ids.split(" ", -1));
       } finally {
         discard(node);
       }

@@ -38,6 +38,12 @@ final class Reads {
    */
   private static final long REST_MILLIS = 20;
 
+  /** A small answer that takes this long, as the count of a wide wave does, rests as long again. */
+  private static final long SLOW_MILLIS = 100;
+
+  /** The time may have gone to a pause of the process instead. */
+  private static final long LONGEST_REST_MILLIS = 1_000;
+
   private record Read(long barrier, Call call, Supplier<@Nullable Reply> answer) {}
 
   private record Line(String zone, Request.KindCase kind) {}
@@ -146,9 +152,13 @@ final class Reads {
   private boolean answerFirst(Line line, Queue<Read> reads) {
     long beganMillis = clock.monotonicMillis();
     int bytes = answer(reads.remove());
-    if (bytes >= TURN_BYTES && clock.monotonicMillis() - beganMillis > TURN_MILLIS) {
+    long tookMillis = clock.monotonicMillis() - beganMillis;
+    boolean isLarge = bytes >= TURN_BYTES;
+    if (tookMillis > (isLarge ? TURN_MILLIS : SLOW_MILLIS)) {
       resting = line;
-      restEndMillis = clock.monotonicMillis() + REST_MILLIS;
+      restEndMillis =
+          clock.monotonicMillis()
+              + (isLarge ? REST_MILLIS : Math.min(tookMillis, LONGEST_REST_MILLIS));
     }
     bytesOfTurn += LEAST_ANSWER_BYTES + bytes;
     return bytesOfTurn < TURN_BYTES;

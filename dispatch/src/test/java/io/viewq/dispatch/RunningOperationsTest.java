@@ -230,6 +230,15 @@ class RunningOperationsTest extends GroupScenario {
   }
 
   @Test
+  void aWaitingClaimGetsATaskThatJoinsTheLockOfARecalledOne() {
+    b.send(manager.enqueue("lift", Device.task("old").setTag("wave").setLock("pallet")));
+    b.send(recall());
+    Client waiting = c.send(robot.claim(30_000, Claim.newBuilder().addQueues("lift")));
+    b.send(manager.enqueue("lift", Device.task("new").setLock("pallet")));
+    assertThat(waiting.taskIds()).containsExactly("new");
+  }
+
+  @Test
   void aRecallEndsThoughACompletionOfManyOfItsTasksWaitsForIt() {
     Claim.Builder many = Claim.newBuilder().addQueues(Device.QUEUE).setMax(1_000).setLeaseMs(5_000);
     Complete.Builder all = Complete.newBuilder();

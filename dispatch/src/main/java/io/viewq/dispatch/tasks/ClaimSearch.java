@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,7 @@ final class ClaimSearch {
   private final Tables tables;
 
   private final String zone;
+  private final Map<String, Rank> ends;
   private final List<IndexEntry> found = new ArrayList<>(1);
 
   /** Like the next, it is made only for a claim that goes on after a task with a lock. */
@@ -67,7 +69,9 @@ final class ClaimSearch {
   private boolean mustEnd;
   private Set<String> freedLocks = Set.of();
 
-  ClaimSearch(Tables tables, String zone) {
+  /** Takes the ranks behind which it need not look in some queues. */
+  ClaimSearch(Tables tables, String zone, Map<String, Rank> ends) {
+    this.ends = ends;
     this.tables = tables;
 
     this.zone = zone;
@@ -193,6 +197,9 @@ final class ClaimSearch {
         return true;
       }
       IndexEntry notice = tables.offers().noticeBefore(queue, offer);
+      if (notice == null && ends.getOrDefault(queue.name, offer.rank()).isBefore(offer.rank())) {
+        return true;
+      }
       if (notice == null
           && !locksFound.isEmpty()
           && ticketsBehindLocks.contains(offer.rank().ticket())) {

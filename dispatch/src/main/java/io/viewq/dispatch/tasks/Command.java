@@ -2,6 +2,7 @@ package io.viewq.dispatch.tasks;
 
 import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.tasks.Lifecycle.Attempt;
+import io.viewq.dispatch.tasks.RecalledOffers.Cleared;
 import io.viewq.group.Invariant;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Cancel;
@@ -24,6 +25,7 @@ import io.viewq.protocol.wire.Write;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +44,8 @@ record Command(
     return switch (instruction) {
       case Instruction.Add add -> new Enqueuing(tables, lifecycle, zone, add, nowMillis).apply();
       case Instruction.Take take -> {
-        Instruction.Take cleared = clearWayFor(take, List.of());
-        yield cleared == null ? null : claim(cleared, search());
+        Cleared cleared = clearWayFor(take, List.of());
+        yield cleared == null ? null : claim(cleared.claim(), search(cleared));
       }
       case Instruction.Finish finish -> complete(finish);
       case Instruction.FinishMany many -> complete(many);
@@ -98,8 +100,8 @@ record Command(
     return new Result.Claimed(granted);
   }
 
-  private ClaimSearch search() {
-    return new ClaimSearch(tables, zone);
+  private ClaimSearch search(Cleared cleared) {
+    return new ClaimSearch(tables, zone, cleared.ends());
   }
 
   private Grant take(Task task, Instruction.Take claim, ReplyRoom room) {
@@ -134,11 +136,12 @@ record Command(
   }
 
   private @Nullable Result complete(Instruction.Finish complete) throws Refusal {
-    Instruction.Take next = complete.next();
+    Cleared next = complete.next() == null ? null : new Cleared(complete.next(), Map.of());
     if (next != null && !tables.budget().isUnbounded()) {
       String lock = heldWith(complete.task(), complete.token()).lock;
       // Once the task is completed, it is too late to defer.
-      next = rehearse(next, List.of(complete.task()), lock == null ? Set.of() : Set.of(lock));
+      next =
+          rehearse(next.claim(), List.of(complete.task()), lock == null ? Set.of() : Set.of(lock));
       if (next == null) {
         return null;
       }
@@ -151,7 +154,8 @@ record Command(
       return new Result.Finished(null);
     }
     Set<String> freed = task.lock == null ? Set.of() : Set.of(task.lock);
-    return new Result.Finished(Invariant.present(claim(next, search().afterCompletion(freed))));
+    return new Result.Finished(
+        Invariant.present(claim(next.claim(), search(next).afterCompletion(freed))));
   }
 
   private @Nullable Result complete(Instruction.FinishMany many) throws Refusal {
@@ -160,9 +164,9 @@ record Command(
       Optional.ofNullable(heldWith(each).lock).ifPresent(locks::add);
       tables.budget().spendOnTask();
     }
-    Instruction.Take next = many.next();
-    if (next != null) {
-      next = rehearse(next, many.tasks().stream().map(Completion::getTask).toList(), locks);
+    Cleared next = null;
+    if (many.next() != null) {
+      next = rehearse(many.next(), many.tasks().stream().map(Completion::getTask).toList(), locks);
       if (next == null) {
         return null;
       }
@@ -173,18 +177,20 @@ record Command(
     lifecycle.dependants().settleAfterCommand(nowMillis);
     Completed.Builder completed = Completed.newBuilder().setCount(many.tasks().size());
     if (next != null) {
-      tables.locks().reopenLanesOf(zone, locks, next.queues());
+      tables.locks().reopenLanesOf(zone, locks, next.claim().queues());
       completed.setNext(
-          Invariant.present(claim(next, search().afterCompletion(locks))).reply().getClaims());
+          Invariant.present(claim(next.claim(), search(next).afterCompletion(locks)))
+              .reply()
+              .getClaims());
     }
     return new Result.Other(Reply.newBuilder().setCompleted(completed).build());
   }
 
   /** Returns a completion's {@code next} as it can surely be made after that, or else null. */
-  private Instruction.@Nullable Take rehearse(
+  private @Nullable Cleared rehearse(
       Instruction.Take next, List<String> completing, Set<String> freeing) {
-    Instruction.Take cleared = clearWayFor(next, completing);
-    if (cleared == null || !search().canEnd(cleared)) {
+    Cleared cleared = clearWayFor(next, completing);
+    if (cleared == null || !search(cleared).canEnd(cleared.claim())) {
       return null;
     }
     for (String lock : freeing) {
@@ -198,7 +204,7 @@ record Command(
   }
 
   /** Returns null if this entry has no room for that. */
-  private Instruction.@Nullable Take clearWayFor(Instruction.Take claim, List<String> completing) {
+  private @Nullable Cleared clearWayFor(Instruction.Take claim, List<String> completing) {
     return tables.locks().reopenAllButFew(zone)
         ? new RecalledOffers(tables, lifecycle, zone, nowMillis).clearWayFor(claim, completing)
         : null;

@@ -33,8 +33,8 @@ final class Filing {
         addWaiting(queue, task);
       }
       case CLAIMED -> tables.held().add(task, nowMillis);
-      case DEAD, BLOCKED ->
-          tables.indexes().add(queue.indexOf(task.state), byTicket(task), task.key);
+      case DEAD -> tables.indexes().add(queue.indexOf(task.state), byTicket(task), task.key);
+      case BLOCKED -> addBlocked(queue, task);
       default -> throw misfiled(task);
     }
   }
@@ -116,7 +116,8 @@ final class Filing {
         removeWaiting(queue, task);
       }
       case CLAIMED -> tables.held().remove(queue, task);
-      case DEAD, BLOCKED -> tables.indexes().remove(queue.indexOf(task.state), byTicket(task));
+      case DEAD -> tables.indexes().remove(queue.indexOf(task.state), byTicket(task));
+      case BLOCKED -> removeBlocked(queue, task);
       default -> throw misfiled(task);
     }
   }
@@ -192,6 +193,21 @@ final class Filing {
       tables.offers().offerInRun(queue, List.of(task));
     }
     return suits;
+  }
+
+  private void addBlocked(TaskQueue queue, Task task) {
+    tables.indexes().add(queue.indexOf(task.state), byTicket(task), task.key);
+    if (task.lock != null && tables.budget().version().isAtLeast(LogVersion.V7)) {
+      tables.indexes().add(Keys.blockedWith(task.zone, task.lock), byTicket(task), task.key);
+    }
+  }
+
+  private void removeBlocked(TaskQueue queue, Task task) {
+    tables.indexes().remove(queue.indexOf(task.state), byTicket(task));
+    Key withLock = task.lock == null ? null : Keys.blockedWith(task.zone, task.lock);
+    if (withLock != null && tables.indexes().contains(withLock, byTicket(task))) {
+      tables.indexes().remove(withLock, byTicket(task));
+    }
   }
 
   private void addWaiting(TaskQueue queue, Task task) {

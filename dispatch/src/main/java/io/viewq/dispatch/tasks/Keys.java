@@ -259,6 +259,11 @@ final class Keys {
     return Key.tagged(0x4B).text(zone).build();
   }
 
+  /** The index of the blocked tasks that will need a lock, by ticket. It begins with level 2. */
+  static Key blockedWith(String zone, String lock) {
+    return Key.of(0x4C, zone, lock);
+  }
+
   /** A {@link Job}, under the number of its next turn. */
   static Key job(long turn) {
     return Key.tagged(0x61).number(turn).build();

@@ -66,7 +66,7 @@ final class Ledger {
 
   /**
    * Whether release 0.3.0 was the last to write the store, which then awaits a {@link LockRepair}.
-   * Later releases end this row with a byte that 0.3.0 passes over, and drops when it writes.
+   * Later releases end this row with fields that 0.3.0 passes over, and drops when it writes.
    */
   boolean needsLockRepair;
 
@@ -171,7 +171,8 @@ final class Ledger {
     }
     out.unsigned(downtimeMillis).flag(countsDowntime).unsigned(countedDowntimeMillis);
     wallClock.write(restoredTokens.write(out)).flag(forgetsQueues).flag(purge != null);
-    return (purge == null ? out : purge.write(out)).flag(true).finish(); // See needsLockRepair.
+    (purge == null ? out : purge.write(out)).flag(true); // See needsLockRepair.
+    return wallClock.writeBreaks(out).finish();
   }
 
   private void decode(RowReader in) {
@@ -213,6 +214,9 @@ final class Ledger {
       forgetsQueues = in.flag();
       purge = in.flag() ? Purge.read(in) : null;
       needsLockRepair = !in.hasMore() || !in.flag();
+      if (in.hasMore()) {
+        wallClock.readBreaks(in);
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package io.viewq.dispatch.tasks;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.viewq.dispatch.store.Key;
+import io.viewq.protocol.wire.TaskState;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,6 +38,7 @@ final class LockRepair {
   }
 
   void run() {
+    tables.room().settleClaims();
     forEach(Keys.allQueues(), queue -> mendLanes(queue.target()));
     forEach(Keys.allQueues(), queue -> countOffers(queue.target()));
     if (!metAgainInRun.isEmpty()) {
@@ -56,6 +58,14 @@ final class LockRepair {
         forEach(index, task -> mendLaneOf(tables.queues().get(queue), task));
       }
     } while (hasChangedLane);
+    forEach(Keys.inState(number, TaskState.CLAIMED), this::noteHeld);
+  }
+
+  private void noteHeld(IndexEntry lease) {
+    Task task = tables.live().peek(lease);
+    if (task.lock != null) {
+      met.add(Keys.lanes(task.zone, task.lock));
+    }
   }
 
   private void dropIfStale(TaskQueue queue, IndexEntry notice) {

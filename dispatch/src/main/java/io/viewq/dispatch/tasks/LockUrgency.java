@@ -78,6 +78,24 @@ final class LockUrgency {
     return false;
   }
 
+  /** Returns its most urgent ready task in an unpaused queue. Must follow {@link #prepare}. */
+  @Nullable IndexEntry mostUrgent(Key lanes) {
+    if (hasRanking(lanes)) {
+      IndexEntry first = firstReady(Keys.ranking(lanes), Rank.LOWEST);
+      return first == null ? null : indexes.ceiling(lanes, first.rank().inQueue(queueOf(first)));
+    }
+    IndexEntry most = null;
+    for (IndexEntry front = firstReady(lanes, Rank.LOWEST);
+        front != null;
+        front = firstReady(lanes, Rank.startOfQueue(front.rank().queue() + 1))) {
+      if ((most == null || front.rank().value() < most.rank().value())
+          && !isPaused(lanes, front.rank().queue())) {
+        most = front;
+      }
+    }
+    return most;
+  }
+
   boolean hasRanking(Key lanes) {
     return unrankedFrom.count() > 0 && unrankedFrom.get(Keys.unrankedFrom(lanes)) != null;
   }

@@ -263,7 +263,7 @@ final class Locks {
       parkOrShow(queue);
     }
 
-    /** Readies a held lock for the next method. Returns false if the budget runs out first. */
+    /** Readies a held lock for the next two methods. Returns false if the budget runs out first. */
     boolean prepareToCompare() {
       return !budget.version().isAtLeast(LogVersion.V6) || urgency.prepare(lanes);
     }
@@ -271,6 +271,10 @@ final class Locks {
     /** Whether a ready task of an unpaused queue needs it, and has a lower priority than that. */
     boolean isNeededMoreUrgently(long priority) {
       return urgency.isNeededBefore(lanes, priority);
+    }
+
+    @Nullable IndexEntry mostUrgent() {
+      return urgency.mostUrgent(lanes);
     }
 
     /** Parks a lane of a held lock, or else renews the offer of one whose notice has come due. */
@@ -302,6 +306,7 @@ final class Locks {
       } else {
         offers.block(queue, task);
         replace(queue, shown);
+        offers.announce(queue); // Claims may be waiting, if those ahead of it are being recalled.
       }
     }
 

@@ -124,13 +124,20 @@ final class NameSearch {
     return firstIn(Keys.heldBy(zone, worker), 1);
   }
 
-  /** A lock's waiting tasks are either all in its lanes or all in one run. */
+  /** A lock's waiting tasks are either all in its lanes or all in one run. Blocked ones follow. */
   private List<TaskInfo> waitingFor(String zone, String lock) {
     int most = Math.min(MOST_WAITING, limit);
     List<TaskInfo> inLanes = firstIn(Keys.lanes(zone, lock), most);
-    return inLanes.isEmpty()
-        ? tables.runs().peekLock(zone, lock).stream().limit(most).map(this::describe).toList()
-        : inLanes;
+    List<TaskInfo> found =
+        new ArrayList<>(
+            inLanes.isEmpty()
+                ? tables.runs().peekLock(zone, lock).stream()
+                    .limit(most)
+                    .map(this::describe)
+                    .toList()
+                : inLanes);
+    found.addAll(firstIn(Keys.blockedWith(zone, lock), most - found.size()));
+    return found;
   }
 
   private List<TaskInfo> firstIn(Key index, int most) {

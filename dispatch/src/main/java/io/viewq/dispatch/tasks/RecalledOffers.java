@@ -1,9 +1,16 @@
 package io.viewq.dispatch.tasks;
 
 import io.viewq.dispatch.store.Key;
+import io.viewq.group.Invariant;
+import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.TaskState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -16,43 +23,89 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, String zone, long nowM
   /** Any number of claims may be deferred at once, so each try must cost little. */
   private static final int STEPS_PER_TASK = 8;
 
+  /** A completion with more dependants is taken to refill every queue. */
+  private static final int MOST_DEPENDANTS = 1_024;
+
   /**
-   * Returns the claim without the queues that have only recalled tasks to offer, or null if it must
-   * be deferred. What it returns then finds no recalled task, also after those completions.
+   * A claim that finds no recalled task. It lacks the queues that have no others to offer.
+   *
+   * @param ends for some queues, the rank behind which they have only recalled tasks
+   */
+  record Cleared(Instruction.Take claim, Map<String, Rank> ends) {}
+
+  /**
+   * Returns null if the claim must be deferred. What it returns holds also after those completions.
    *
    * @param completing the ids of the held tasks that are completed just before the claim
    */
-  Instruction.@Nullable Take clearWayFor(Instruction.Take claim, List<String> completing) {
+  @Nullable Cleared clearWayFor(Instruction.Take claim, List<String> completing) {
     if (!tables.bulk().hasRecallIn(zone)) {
-      return claim;
+      return new Cleared(claim, Map.of());
     }
     tables.budget().allowSteps(STEPS_PER_TASK * (claim.max() + completing.size()));
     Set<String> refilled = new HashSet<>();
+    List<IndexEntry> dependants = new ArrayList<>();
     for (String id : completing) {
       tables.room().make();
       Key key = Keys.task(zone, id);
       Task task = Linked.row(tables.live().find(key), key);
       if (task.dependants != 0) {
-        refilled.addAll(claim.queues());
-      } else if (task.replyTo != null) {
+        int most = MOST_DEPENDANTS + 1 - dependants.size();
+        dependants.addAll(
+            tables.indexes().list(Keys.dependants(task.dependants), Rank.LOWEST, most));
+        if (!isExact() || dependants.size() > MOST_DEPENDANTS) {
+          refilled.addAll(claim.queues());
+        }
+      }
+      if (task.replyTo != null) {
         refilled.add(task.replyTo);
       }
-      if (task.lock != null && !clearFrontsOf(task.lock)) {
+      String lock = task.lock;
+      if (lock != null && !(isExact() ? clearLock(lock, claim) : clearFrontsOf(lock))) {
         return null;
       }
+    }
+    if (!refilled.containsAll(claim.queues())) {
+      Set<String> ids = Set.copyOf(completing);
+      dependants.forEach(link -> refilled.addAll(refilledBy(link, ids)));
     }
     return rehearse(claim, refilled);
   }
 
+  /** Earlier entries also wait for many recalled tasks that are in no ready task's way. */
+  private boolean isExact() {
+    return tables.budget().version().isAtLeast(LogVersion.V7);
+  }
+
+  /** Returns the queues that may get a task as the completions reach that dependant. */
+  private List<String> refilledBy(IndexEntry link, Set<String> completing) {
+    tables.budget().spendOnTask();
+    Task task = tables.live().peek(link);
+    Fate fate = tables.states().comingFate(task);
+    if (fate.isCancelRequested()) {
+      return task.replyTo == null ? List.of() : List.of(task.replyTo);
+    }
+    boolean isUnblocked =
+        Invariant.present(task.prerequisites).tasks().stream()
+            .allMatch(it -> completing.contains(it.id()));
+    return isUnblocked ? List.of(fate.queue()) : List.of();
+  }
+
   /** A cancellation may send a reply to one of the queues, so each round chooses them anew. */
-  private Instruction.@Nullable Take rehearse(Instruction.Take whole, Set<String> refilled) {
+  private @Nullable Cleared rehearse(Instruction.Take whole, Set<String> refilled) {
     while (true) {
       Instruction.Take claim =
           whole.from(
               whole.queues().stream()
                   .filter(name -> refilled.contains(name) || hasReadyTask(name))
                   .toList());
-      List<IndexEntry> offers = new ClaimSearch(tables, zone).find(claim);
+      Map<String, Rank> ends = new HashMap<>();
+      for (String name : claim.queues()) {
+        if (isExact() && !refilled.contains(name)) {
+          endOfSpared(name, STEPS_PER_TASK * claim.max()).ifPresent(end -> ends.put(name, end));
+        }
+      }
+      List<IndexEntry> offers = new ClaimSearch(tables, zone, ends).find(claim);
       if (offers == null) {
         return null;
       }
@@ -62,7 +115,7 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, String zone, long nowM
         isClear &= !cancelIfRecalled(offer);
       }
       if (isClear) {
-        return claim;
+        return new Cleared(claim, ends);
       } else if (stepsBefore == 0 || !tables.budget().hasRoom()) {
         return null;
       }
@@ -74,7 +127,65 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, String zone, long nowM
     return queue != null && tables.tallies().of(queue).of(TaskState.READY) > 0;
   }
 
-  /** Freeing a lock offers the front of each of its lanes. Returns false if the steps run out. */
+  /**
+   * Returns the rank of the queue's last ready task, if so few all rank before its recalled ones.
+   */
+  private Optional<Rank> endOfSpared(String name, int most) {
+    TaskQueue queue = tables.queues().get(Keys.queue(zone, name));
+    long ready = tables.tallies().of(queue).of(TaskState.READY);
+    if (ready > Math.min(most, Limits.TASKS_PER_REQUEST)
+        || tables.tallies().recalledIn(queue).of(TaskState.READY) == 0) {
+      return Optional.empty();
+    }
+    List<IndexEntry> first = tables.offers().list(queue, Rank.LOWEST, (int) ready);
+    for (IndexEntry entry : first) {
+      tables.room().make();
+      tables.budget().spendOnTask();
+      if (tables
+          .states()
+          .isCancelledByRecall(Linked.row(tables.peek(entry.target()), entry.target()))) {
+        return Optional.empty();
+      }
+    }
+    return first.stream().map(IndexEntry::rank).max(Comparator.naturalOrder());
+  }
+
+  /**
+   * Freeing a lock offers the fronts of its lanes in the claim's queues, which must yield to its
+   * most urgent task. Returns false if the steps run out before those are all spared ones.
+   */
+  private boolean clearLock(String name, Instruction.Take claim) {
+    Locks.Lock lock = tables.locks().named(zone, name);
+    for (String queue : claim.queues()) {
+      for (IndexEntry front; (front = frontOf(lock, queue)) != null && cancelIfRecalled(front); ) {
+        if (tables.budget().stepsLeft() == 0) {
+          return false;
+        }
+      }
+    }
+    do {
+      if (!lock.prepareToCompare()) {
+        return false;
+      }
+      IndexEntry urgent = lock.mostUrgent();
+      if (urgent == null || !cancelIfRecalled(urgent)) {
+        return true;
+      }
+    } while (tables.budget().stepsLeft() > 0);
+    return false;
+  }
+
+  private @Nullable IndexEntry frontOf(Locks.Lock lock, String name) {
+    TaskQueue queue = tables.queues().find(zone, name);
+    Lane.Front front =
+        queue == null
+            ? null
+            : new Lane(tables.indexes(), lock.lanes, queue)
+                .front(tables.ledger().delaysEndedMillis);
+    return front == null ? null : front.task();
+  }
+
+  /** The same before {@link LogVersion#V7}, with a step for each of the lock's lanes. */
   private boolean clearFrontsOf(String lock) {
     Key lanes = Keys.lanes(zone, lock);
     IndexEntry next = tables.indexes().first(lanes);

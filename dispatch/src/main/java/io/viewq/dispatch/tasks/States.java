@@ -143,7 +143,7 @@ record States(Tables tables) {
 
   private long waitedMillis(Task ready, long nowMillis) {
     return ready.state == DELAYED
-        ? Math.max(0, nowMillis - ready.dueMillis)
+        ? tables.ledger().wallClock.millisSinceDelay(ready.dueMillis, nowMillis)
         : tables.ledger().wallClock.millisSince(ready.enteredAtMillis, nowMillis);
   }
 

@@ -319,6 +319,9 @@ public final class TaskBoard {
 
   /** Takes the time that group time has missed in all. Must come before each entry. */
   public void noteDowntime(long millis) {
+    if (millis != tables.ledger().downtimeMillis) {
+      wallClock().noteBreak();
+    }
     tables.finished().noteDowntime(millis);
   }
 

@@ -41,6 +41,7 @@ final class Timers {
   long nextMillis() {
     if (tables.locks().hasLanesToReopen()
         || overdueEvents.areWaiting()
+        || tables.ledger().wallClock.isForgotten()
         || tables.formerZones().hasAnyToDrop()
         || !tables.jobs().isEmpty()) {
       return 0;

@@ -2,6 +2,10 @@ package io.viewq.dispatch.tasks;
 
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Turns group time into the times that users see, alike on all replicas. They decide nothing.
@@ -17,7 +21,18 @@ public final class WallClock {
   /** The end of the year 9999, which is the last that RFC 3339 can write. */
   private static final long LAST_MILLIS = 253_402_300_799_999L;
 
+  private static final int MOST_BREAKS = 16;
+
+  /**
+   * Group time stood still once the delays up to there had ended. Until then it had that offset.
+   */
+  private record Break(long delaysEndedMillis, long offsetMillis) {}
+
   private final Ledger ledger;
+
+  /** Oldest first. Only reads use them, so replicas need not agree on them. */
+  private final List<Break> breaks = new ArrayList<>();
+
   private long offsetMillis = NO_OFFSET;
 
   /** When it was first set, or 0. Any task without a time is older. */
@@ -42,7 +57,41 @@ public final class WallClock {
 
   /** For a restored group, whose time goes on from the backup's. */
   void forget() {
+    noteBreak();
     offsetMillis = NO_OFFSET;
+  }
+
+  /** Whether a restored group has yet to hear the time. */
+  boolean isForgotten() {
+    return sinceMillis != 0 && !isSet();
+  }
+
+  /** Must come before group time falls further behind the wall clock. */
+  void noteBreak() {
+    long lastMillis = breaks.isEmpty() ? 0 : breaks.getLast().delaysEndedMillis();
+    if (isSet() && lastMillis < ledger.delaysEndedMillis) {
+      breaks.add(new Break(ledger.delaysEndedMillis, offsetMillis()));
+    }
+    if (breaks.size() > MOST_BREAKS) {
+      int shortest =
+          IntStream.range(0, MOST_BREAKS)
+              .boxed()
+              .min(
+                  Comparator.comparingLong(
+                      i -> breaks.get(i + 1).offsetMillis() - breaks.get(i).offsetMillis()))
+              .orElseThrow();
+      breaks.remove(shortest);
+    }
+  }
+
+  /** Returns how long ago a delay ended, with the time that the group has missed since. */
+  long millisSinceDelay(long dueMillis, long nowMillis) {
+    for (Break later : breaks) {
+      if (isSet() && dueMillis <= later.delaysEndedMillis()) {
+        return millisSince(dueMillis + later.offsetMillis(), nowMillis);
+      }
+    }
+    return Math.max(0, nowMillis - dueMillis);
   }
 
   boolean isSet() {
@@ -62,6 +111,16 @@ public final class WallClock {
 
   RowWriter write(RowWriter out) {
     return out.signed(offsetMillis).unsigned(sinceMillis);
+  }
+
+  RowWriter writeBreaks(RowWriter out) {
+    out.unsigned(breaks.size());
+    breaks.forEach(it -> out.unsigned(it.delaysEndedMillis()).signed(it.offsetMillis()));
+    return out;
+  }
+
+  void readBreaks(RowReader in) {
+    breaks.addAll(in.list(_ -> new Break(in.unsigned(), in.signed())));
   }
 
   void read(RowReader in) {

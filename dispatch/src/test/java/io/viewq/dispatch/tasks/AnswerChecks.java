@@ -12,8 +12,11 @@ import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Enqueued;
 import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.Where;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -32,10 +35,16 @@ final class AnswerChecks {
 
   private Map<String, Task> tasks = Map.of();
 
+  /** For each bulk release, how many tasks were overdue as it began. */
+  private final Map<MessageLite.Builder, Long> overdueAtStart = new HashMap<>();
+
   // These are about the present command.
   private final Set<String> unknownIds = new HashSet<>();
   private String comingQueue;
   private final Set<String> freedLocks = new HashSet<>();
+
+  /** Those of recalled tasks' dependants may come after the claim that met them. */
+  private final Set<String> replies = new HashSet<>();
 
   AnswerChecks(TestBoard board) {
     this.board = board;
@@ -44,9 +53,12 @@ final class AnswerChecks {
   void before(MessageLite.Builder command) {
     unknownIds.clear();
     freedLocks.clear();
+    replies.clear();
     switch (command) {
       case ClaimTask.Builder claim ->
           comingQueue = board.board.comingQueueOf(board.zone, claim.getTask());
+      case Release.Builder release when isMended() && release.getState() == TaskState.OVERDUE ->
+          overdueAtStart.put(command, countOverdue(release.getWhere()));
       case Enqueue.Builder enqueue ->
           enqueue.getTasksList().stream()
               .filter(NewTask::hasId)
@@ -69,6 +81,8 @@ final class AnswerChecks {
     }
     if (kind == Event.Kind.COMPLETED) {
       freedLocks.add(event.getLock());
+    } else if (kind == Event.Kind.ENQUEUED) {
+      replies.add(id);
     }
   }
 
@@ -91,7 +105,7 @@ final class AnswerChecks {
     if (reply.hasFailure()) {
       return;
     }
-    boolean isMended = board.version.isAtLeast(LogVersion.V7);
+
     switch (command) {
       case Claim.Builder claim -> checkNoneIsLeft(claim, reply.getClaims());
       case ClaimTask.Builder _ ->
@@ -99,8 +113,16 @@ final class AnswerChecks {
               reply.getClaims().getTasks(0).getQueue().equals(comingQueue),
               "rights were checked for another queue",
               reply);
-      case Enqueue.Builder enqueue when isMended -> checkCreated(enqueue, reply.getEnqueued());
-      case Complete.Builder _ when isMended -> checkYield(reply.getCompleted().getNext());
+      case Release.Builder _ when overdueAtStart.containsKey(command) ->
+          expect(
+              reply.getReleased() <= overdueAtStart.remove(command),
+              "too many were released",
+              reply);
+      case Enqueue.Builder enqueue when isMended() -> checkCreated(enqueue, reply.getEnqueued());
+      case Complete.Builder complete when isMended() && complete.hasNext() -> {
+        checkYield(reply.getCompleted().getNext());
+        checkNoneIsLeft(complete.getNext().toBuilder(), reply.getCompleted().getNext());
+      }
       default -> {}
     }
   }
@@ -110,7 +132,10 @@ final class AnswerChecks {
       return;
     }
     for (Task task : tasks.values()) {
-      if (claim.getQueuesList().contains(task.queue) && isReadyAndUnpaused(task)) {
+      if (claim.getQueuesList().contains(task.queue)
+          && isReadyAndUnpaused(task)
+          && !mustYield(task.lock, task.priority)
+          && !replies.contains(task.id())) {
         expect(
             task.lock != null && tables().locks().named(task.zone, task.lock).heldTask() != null,
             "a claim has passed over",
@@ -130,14 +155,28 @@ final class AnswerChecks {
   /** A completion's {@code next} leaves a freed lock to a more urgent task in any queue. */
   private void checkYield(Claims next) {
     for (ClaimedTask claim : next.getTasksList()) {
-      for (Task task : tasks.values()) {
-        if (freedLocks.contains(task.lock)
-            && claim.getLock().equals(task.lock)
-            && isReadyAndUnpaused(task)) {
-          expect(task.priority >= claim.getPriority(), "`next` has not yielded to", task.id());
-        }
-      }
+      expect(!mustYield(claim.getLock(), claim.getPriority()), "`next` has not yielded", claim);
     }
+  }
+
+  private boolean mustYield(String lock, long priority) {
+    return freedLocks.contains(lock)
+        && tasks.values().stream()
+            .anyMatch(
+                it -> lock.equals(it.lock) && it.priority < priority && isReadyAndUnpaused(it));
+  }
+
+  private long countOverdue(Where where) {
+    return tasks.values().stream()
+        .filter(task -> stateOf(task) == TaskState.OVERDUE)
+        .filter(task -> !where.hasTag() || where.getTag().equals(task.tag))
+        .filter(task -> !where.hasQueue() || where.getQueue().equals(task.queue))
+        .count();
+  }
+
+  /** Older entries must repeat the mistakes of the releases that logged them. */
+  private boolean isMended() {
+    return board.version.isAtLeast(LogVersion.V7);
   }
 
   private boolean isReadyAndUnpaused(Task task) {

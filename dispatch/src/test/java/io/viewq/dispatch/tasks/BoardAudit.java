@@ -144,6 +144,11 @@ final class BoardAudit {
     Locks.Lock lock = tables.locks().named(zone, name);
     List<String> held = users.stream().filter(Task::isHeld).map(Task::id).toList();
     expect(held.equals(Stream.ofNullable(lock.heldTask()).toList()), "wrong holders of", name);
+    List<Task> blocked = users.stream().filter(it -> it.state == TaskState.BLOCKED).toList();
+    expect(
+        keysOf(blocked).containsAll(targetsOf(Keys.blockedWith(zone, name))),
+        "a task is listed as blocked with",
+        name);
     List<Task> waiting = users.stream().filter(Task::isWaiting).toList();
     if (waiting.stream().anyMatch(task -> runs.containsKey(task.key))) {
       expect(

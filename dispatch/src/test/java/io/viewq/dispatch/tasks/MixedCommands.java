@@ -52,22 +52,26 @@ final class MixedCommands {
   private final int percentImitated;
   private final int percentBuried;
   private final int percentInBulk;
+  private final int mostInBulk;
   private final List<Supplier<MessageLite.Builder>> verbs = new ArrayList<>();
 
   // What replies have told.
   private final List<String> ids = new ArrayList<>();
   private final List<String> cancelled = new ArrayList<>();
   private final List<String> dead = new ArrayList<>();
+  private final List<String> locksOfDead = new ArrayList<>();
   private final List<ClaimedTask> claims = new ArrayList<>();
   private String lastMadeUp = "vq-0-0";
   private long highestNumber;
 
   private int names;
 
-  MixedCommands(Dice dice) {
+  MixedCommands(Dice dice, EntryLimits limits) {
     this.dice = dice;
+    // Under tiny limits, each task of a wave takes a message, and so an audit.
+    mostInBulk = limits.equals(EntryLimits.DEFAULT) && dice.chance(15) ? BULK_TASKS : 20;
     queues = dice.oneOf(1, 2, 3, 12);
-    locks = dice.oneOf(1, 3, 10, 30, 200);
+    locks = dice.oneOf(1, 3, 10, 50, 200, 200);
     tags = dice.oneOf(1, 3);
     priorities = dice.oneOf(1, 3);
     percentLocked = dice.oneOf(30, 90, 100);
@@ -75,7 +79,7 @@ final class MixedCommands {
     percentAwaiting = dice.oneOf(0, 20, 50);
     percentImitated = dice.oneOf(0, 30);
     percentBuried = dice.oneOf(10, 50, 90);
-    percentInBulk = dice.oneOf(0, 0, 10);
+    percentInBulk = mostInBulk == BULK_TASKS ? 5 : dice.oneOf(0, 15);
     verbs.addAll(List.of(this::enqueue, this::enqueue, this::claim, this::claim));
     for (Supplier<MessageLite.Builder> verb :
         List.<Supplier<MessageLite.Builder>>of(
@@ -132,7 +136,10 @@ final class MixedCommands {
     switch (event.getKind()) {
       case ENQUEUED -> ids.add(id);
       case CANCELLED -> cancelled.add(id);
-      case DEAD -> dead.add(id);
+      case DEAD -> {
+        dead.add(id);
+        locksOfDead.addAll(event.hasLock() ? List.of(event.getLock()) : List.of());
+      }
       case COMPLETED, REQUEUED, RELEASED -> {}
       default -> {
         return;
@@ -145,7 +152,7 @@ final class MixedCommands {
     Enqueue.Builder enqueue =
         Enqueue.newBuilder().setQueue(queue()).setReopenCancelled(dice.chance(30));
     boolean isInBulk = dice.chance(percentInBulk);
-    int most = isInBulk ? (dice.chance(2) ? BULK_TASKS : 30) : 8;
+    int most = isInBulk ? mostInBulk : 8;
     List<String> given = new ArrayList<>();
     for (int left = 1 + dice.below(most); left > 0; left--) {
       enqueue.addTasks(task(given));
@@ -163,7 +170,7 @@ final class MixedCommands {
     task.setDelayMs(dice.chance(percentDelayed) ? millis() : 0);
     dice.sometimes(
         2, () -> task.setPayload(TestBoard.jsonOfBytes(LiveTasks.INLINE_PAYLOAD_BYTES + 1)));
-    dice.sometimes(percentLocked, () -> task.setLock("lock-" + dice.below(locks)));
+    dice.sometimes(percentLocked, () -> task.setLock(lock()));
     dice.sometimes(75, () -> task.setTag(tag()));
     dice.sometimes(5, () -> task.setReplyTo(queue()));
     while (dice.chance(percentAwaiting)) {
@@ -300,6 +307,12 @@ final class MixedCommands {
 
   private String queue() {
     return "queue-" + dice.below(queues);
+  }
+
+  private String lock() {
+    return locksOfDead.isEmpty() || dice.chance(80)
+        ? "lock-" + dice.below(locks)
+        : recent(locksOfDead);
   }
 
   private String tag() {

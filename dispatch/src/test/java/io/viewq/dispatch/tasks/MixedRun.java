@@ -62,7 +62,7 @@ final class MixedRun {
     }
     doesLevelRise = dice.chance(50);
     percentTimers = dice.oneOf(5, 15, 30);
-    commands = new MixedCommands(dice);
+    commands = new MixedCommands(dice, limits);
     answers = new AnswerChecks(calm);
   }
 
@@ -136,10 +136,14 @@ final class MixedRun {
     } else if (reply.equals(TestBoard.RUNNING)) {
       running.put(calm.lastBegun, sent.command());
     } else {
-      answers.check(sent.command(), reply);
-      commands.learn(reply);
-      tally.note(sent.command(), reply);
+      noteResult(sent.command(), reply);
     }
+  }
+
+  private void noteResult(MessageLite.Builder command, Reply reply) {
+    answers.check(command, reply);
+    commands.learn(reply);
+    tally.note(command, reply);
   }
 
   private void runTimers(long millis) {
@@ -149,7 +153,7 @@ final class MixedRun {
       board.runTimers();
     }
     expect(harried.ended.equals(calm.ended), "results differ", calm.ended);
-    calm.ended.forEach(reply -> tally.note(running.remove(calm.lastEnded), reply));
+    calm.ended.forEach(reply -> noteResult(running.remove(calm.lastEnded), reply));
     checkBoards();
   }
 

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Random;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -46,6 +47,8 @@ class ModelTest {
   /** An enqueue as it was sent some steps ago, with what its sender saw of its ids then. */
   private record InFlight(Enqueue.Builder command, byte[] sent) {}
 
+  private static final VerbTally TALLY = new VerbTally();
+
   private final Queue<InFlight> inFlight = new ArrayDeque<>();
   private final ReadEvents.Builder feed = ReadEvents.newBuilder();
   private int eventsRead;
@@ -58,6 +61,11 @@ class ModelTest {
   static LongStream seeds() {
     // Neighbouring seeds would give Random nearly the same first draws.
     return new Random(0).longs(Long.getLong("viewq.modelSeeds", 90));
+  }
+
+  @AfterAll
+  static void everyVerbHasSucceeded() {
+    TALLY.assertSuccessOf(VerbTally.OF_ONE_TASK);
   }
 
   @ParameterizedTest
@@ -161,6 +169,7 @@ class ModelTest {
       reference.defer(command.build());
       return commands.chance(80) && apply(command, sent);
     }
+    TALLY.note(command, reply);
     Reply expected = reference.apply(calm.worker, command.build());
     Reply.Builder actual = reply.toBuilder();
     if (actual.hasFailure()) {

@@ -26,6 +26,18 @@ class NameSearchTest {
   private final TestBoard board = new TestBoard(60_000, 256 << 20);
 
   @Test
+  void aBlockedTaskIsFoundByItsLock() {
+    TestBoard steps = new TestBoard(1_000, 1 << 20);
+    steps.enqueue("q", task("pick"), task("pack").setLock("pallet-7").addAfter("pick"));
+    Search.Builder search = Search.newBuilder().setSought(Sought.NAMED_TASKS).setName("pallet-7");
+    assertThat(steps.read(search).getFound().getTasksList())
+        .map(TaskInfo::getId)
+        .containsExactly("pack");
+    steps.cancel("pick");
+    assertThat(steps.read(search).getFound().getTasksList()).isEmpty();
+  }
+
+  @Test
   void aHeldTaskIsFoundHoweverItsNamesAreTyped() {
     hold("Order-aB", "Robot-12/arm", "Palé 7\u00a0");
     hold("other", "Robot-127", "Palé 77");

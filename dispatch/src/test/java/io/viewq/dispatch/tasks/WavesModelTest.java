@@ -11,12 +11,14 @@ import io.viewq.dispatch.zones.SplitHistory;
 import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.protocol.ZoneChoice;
 import io.viewq.protocol.wire.Cancel;
+import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Claims;
 import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Completion;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.EnqueuedTask;
+import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.GetTag;
 import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.NewTask;
@@ -25,20 +27,26 @@ import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Recalled;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Requeue;
 import io.viewq.protocol.wire.TagInfo;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Where;
+import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -51,6 +59,10 @@ class WavesModelTest {
   private static final int STEPS = 1_200;
   private static final long KEEP_MILLIS = 1_000_000;
 
+  /** One for each test, over all its seeds. */
+  private static final Map<Method, VerbTally> TALLIES = new ConcurrentHashMap<>();
+
+  private final Map<Long, MessageLite.Builder> running = new HashMap<>();
   private final Map<Item, String> tags = new HashMap<>();
   private final List<Reply> awaited = new ArrayList<>();
   private final ReferenceZone reference = new ReferenceZone("zone", KEEP_MILLIS);
@@ -59,9 +71,23 @@ class WavesModelTest {
   private RandomCommands commands;
   private TestBoard calm;
   private TestBoard harried;
+  private VerbTally tally;
 
   static LongStream seeds() {
     return new Random(1).longs(Long.getLong("viewq.modelSeeds", 40));
+  }
+
+  @BeforeEach
+  void findTally(TestInfo test) {
+    tally = TALLIES.computeIfAbsent(test.getTestMethod().orElseThrow(), _ -> new VerbTally());
+  }
+
+  @AfterAll
+  static void everyVerbHasSucceeded() {
+    for (VerbTally each : TALLIES.values()) {
+      each.assertSuccessOf(VerbTally.OF_ONE_TASK);
+      each.assertSuccessOf(List.of("Complete many", "Cancel where", "Update where"));
+    }
   }
 
   private void begin(long seed) {
@@ -175,9 +201,30 @@ class WavesModelTest {
             completionOf(calm.board.worker("zone", commands.worker(), 0).getHeldList())
                 .ifPresent(this::apply);
         case 5, 6, 7, 8, 9, 10 -> runTimers(random.nextInt(50));
-        default -> applyWithSteps(tagged(commands.next()));
+        default -> applyWithSteps(tagged(aimed(commands.next())));
       }
     }
+  }
+
+  /**
+   * The reference hears nothing of a mix, so the tasks and tokens that come from it are unknown.
+   */
+  private MessageLite.Builder aimed(MessageLite.Builder command) {
+    List<ClaimedTask> held = calm.board.worker("zone", commands.worker(), 0).getHeldList();
+    if (held.isEmpty() || commands.chance(10)) {
+      return command;
+    }
+    ClaimedTask claim = held.get(random.nextInt(held.size()));
+    return switch (command) {
+      case Complete.Builder it -> it.setTask(claim.getId()).setToken(claim.getToken());
+      case Requeue.Builder it -> it.setTask(claim.getId()).setToken(claim.getToken());
+      case Extend.Builder it -> it.setTask(claim.getId()).setToken(claim.getToken());
+      case Release.Builder it -> it.setTask(commands.chance(50) ? claim.getId() : recentId());
+      case ClaimTask.Builder it -> it.setTask(recentId());
+      case Cancel.Builder it -> it.setTask(recentId());
+      case Update.Builder it -> it.setTask(recentId());
+      default -> command;
+    };
   }
 
   private void applyWithSteps(MessageLite.Builder command) {
@@ -268,6 +315,11 @@ class WavesModelTest {
     byte[] sent = calm.send(command);
     Reply reply = calm.applyInThisEntry(sent);
     assertThat(harried.applyInThisEntry(sent)).isEqualTo(reply);
+    if (TestBoard.RUNNING.equals(reply)) {
+      running.put(calm.lastBegun, command);
+    } else if (reply != null) {
+      tally.note(command, reply);
+    }
     return reply;
   }
 
@@ -410,6 +462,9 @@ class WavesModelTest {
       board.runTimers();
     }
     assertThat(harried.ended).isEqualTo(calm.ended);
+    if (running.containsKey(calm.lastEnded)) {
+      tally.note(running.remove(calm.lastEnded), calm.ended.getLast());
+    }
   }
 
   private void finishJobs() {
