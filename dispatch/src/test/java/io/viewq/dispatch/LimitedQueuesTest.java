@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A token that is limited to one queue names a task that a running update is moving out of it. */
 class LimitedQueuesTest extends GroupScenario {
@@ -40,7 +41,19 @@ class LimitedQueuesTest extends GroupScenario {
 
   @Test
   void norIfItsNodeHasYetToHearOfTheUpdate() {
-    stopJobsAt(2);
+    claimBehindAnUnheardUpdateAt(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "entries of level 1 must mean what they do to 0.3.0",
+      withExceptions = AssertionError.class)
+  void norThenAtTheFirstLevel() {
+    claimBehindAnUnheardUpdateAt(1);
+  }
+
+  private void claimBehindAnUnheardUpdateAt(int level) {
+    stopJobsAt(level);
     c.hearing = false;
     b.send(move());
     Client claim = c.send(claimLast());

@@ -26,6 +26,7 @@ public final class WatchedStore implements Store {
 
   boolean behind;
   long finishingBytes;
+  Runnable onGet = () -> {};
   Runnable onWrite = () -> {};
 
   private boolean committing;
@@ -37,6 +38,7 @@ public final class WatchedStore implements Store {
 
   @Override
   public byte[] get(Table table, byte[] key) {
+    onGet.run();
     return use().get(table, key);
   }
 

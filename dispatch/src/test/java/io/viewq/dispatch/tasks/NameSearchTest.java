@@ -21,14 +21,30 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NameSearchTest {
   private final TestBoard board = new TestBoard(60_000, 256 << 20);
 
   @Test
   void aBlockedTaskIsFoundByItsLock() {
+    findBlockedTaskOf(LogVersion.V7);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing fills the index as the level rises",
+      withExceptions = AssertionError.class)
+  void soIsOneThatWasEnqueuedAtTheFirstLevel() {
+    findBlockedTaskOf(LogVersion.V6);
+  }
+
+  private static void findBlockedTaskOf(LogVersion version) {
     TestBoard steps = new TestBoard(1_000, 1 << 20);
+    steps.version = version;
     steps.enqueue("q", task("pick"), task("pack").setLock("pallet-7").addAfter("pick"));
+    steps.version = LogVersion.CURRENT;
+    steps.runTimers();
     Search.Builder search = Search.newBuilder().setSought(Sought.NAMED_TASKS).setName("pallet-7");
     assertThat(steps.read(search).getFound().getTasksList())
         .map(TaskInfo::getId)

@@ -8,6 +8,7 @@ import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Extend;
+import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Recalled;
 import io.viewq.protocol.wire.Release;
@@ -21,6 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OverlappingOperationsTest {
   @Test
@@ -220,6 +222,19 @@ class OverlappingOperationsTest {
 
     assertThat(Stream.of("pick", "move", "move").map(queue -> board.take(queue).getId()))
         .containsExactly("old", "new-0", "new-2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a cursor is a place in claim order",
+      withExceptions = AssertionError.class)
+  void aPagedListingHasEachTaskOnceThoughItsWaveGetsAnotherPriority() {
+    TestBoard board = boardWithBacklog();
+    ListTasks.Builder listing = TestBoard.listing("q", TaskState.READY).setLimit(10);
+    listing.setAfter(board.read(listing).getTasks().getNext());
+    board.apply(Update.newBuilder().setWhere(in("q")).setPriority(-1));
+    board.pass(0);
+    assertThat(board.read(listing).getTasks().getTasksCount()).isEqualTo(10);
   }
 
   private static TestBoard boardWithBacklog() {
