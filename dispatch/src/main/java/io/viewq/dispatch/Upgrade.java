@@ -15,6 +15,15 @@ public final class Upgrade {
     return TaskBoard.needsConversion(store, keepFinishedMillis);
   }
 
+  public static boolean needsLockRepair(Store store, long keepFinishedMillis) {
+    return TaskBoard.needsLockRepair(store, keepFinishedMillis);
+  }
+
+  /** Mends the locks of a store of release 0.3.0, as its replica otherwise would when it starts. */
+  public static void repairLocks(DispatchConfig config, Store store) {
+    var _ = boardOf(config, store);
+  }
+
   /** Returns how many unfinished tasks the group has. */
   public static long countTasks(DispatchConfig config, Store store) {
     return boardOf(config, store).taskCount();

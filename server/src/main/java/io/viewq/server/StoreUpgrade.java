@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.viewq.dispatch.DispatchConfig;
 import io.viewq.dispatch.Upgrade;
+import io.viewq.dispatch.store.Store;
+import io.viewq.group.Invariant;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.MemoryPlan;
 import io.viewq.storage.NodeStorage;
@@ -52,6 +54,7 @@ final class StoreUpgrade {
   static void runIfDue(NodeStorage storage, ClusterConfig cluster, MemoryPlan memory)
       throws IOException {
     StoreUpgrade upgrade = new StoreUpgrade(storage);
+    upgrade.repairLocks(cluster, memory);
     for (int group : storage.recoveredGroups()) {
       if (group != cluster.directory()
           && Upgrade.isDue(storage.store(group), cluster.keepFinished().toMillis())) {
@@ -61,6 +64,35 @@ final class StoreUpgrade {
     if (!upgrade.waiting.isEmpty()) {
       upgrade.run();
     }
+  }
+
+  /** Replicas start one after another, and each would read its whole backlog without a word. */
+  private void repairLocks(ClusterConfig cluster, MemoryPlan memory) {
+    try (ExecutorService pool = newPool()) {
+      for (int group : storage.recoveredGroups()) {
+        Store store = storage.store(group);
+        if (group != cluster.directory()
+            && Upgrade.needsLockRepair(store, cluster.keepFinished().toMillis())) {
+          DispatchConfig config = cluster.dispatchOf(group, memory.rowBytes() / threads);
+          pool.execute(() -> repairLocks(config, store));
+        }
+      }
+    }
+  }
+
+  private static void repairLocks(DispatchConfig config, Store store) {
+    LOG.info("group {}: checking the locks that release 0.3.0 stored", config.group());
+    try {
+      Upgrade.repairLocks(config, store);
+    } catch (RuntimeException | Invariant.Violation e) {
+      LOG.warn(
+          "group {}: that check failed, and is repeated as the replica starts", config.group(), e);
+    }
+  }
+
+  private ExecutorService newPool() {
+    return Executors.newFixedThreadPool(
+        threads, Thread.ofPlatform().name("upgrade-", 0).daemon().factory());
   }
 
   private void add(int group, ClusterConfig cluster, MemoryPlan memory) {
@@ -76,9 +108,7 @@ final class StoreUpgrade {
     LOG.info(
         "converting the {} tasks that an earlier release stored; stopping the node meanwhile is safe",
         tasks);
-    ExecutorService pool =
-        Executors.newFixedThreadPool(
-            threads, Thread.ofPlatform().name("upgrade-", 0).daemon().factory());
+    ExecutorService pool = newPool();
     try (pool) {
       CompletionService<Group> ends = new ExecutorCompletionService<>(pool);
       while (startWhatFits(ends)) {

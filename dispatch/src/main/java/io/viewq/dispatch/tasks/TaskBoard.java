@@ -377,6 +377,11 @@ public final class TaskBoard {
         .run();
   }
 
+  /** Whether opening the store takes a {@link LockRepair}. */
+  public static boolean needsLockRepair(Store store, long keepFinishedMillis) {
+    return new Ledger(store, keepFinishedMillis).needsLockRepair;
+  }
+
   /** Whether the store has tasks that {@link #convertSome} has yet to pass. */
   public static boolean needsConversion(Store store, long keepFinishedMillis) {
     return new Ledger(store, keepFinishedMillis).conversion != null;
