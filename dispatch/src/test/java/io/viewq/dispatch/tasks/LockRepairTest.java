@@ -15,7 +15,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,8 +65,9 @@ class LockRepairTest {
   }
 
   private static void finishEverything(TestBoard board) {
-    for (Map<String, Task> left; !(left = BoardAudit.check(board)).isEmpty(); board.pass(10)) {
-      for (Task task : left.values()) {
+    while (board.board.taskCount() > 0) {
+      board.pass(10);
+      for (Task task : BoardAudit.check(board).values()) {
         if (task.isHeld()) {
           long token = board.board.tables().ledger().tokenOf(task);
           board.apply(Complete.newBuilder().setTask(task.id()).setToken(token));
