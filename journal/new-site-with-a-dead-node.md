@@ -13,4 +13,4 @@ The founders that stay may have begun under the first roster. So the change is m
 
 **Cost.** None.
 
-**Test.** `NewSiteTest.aNodeThatDiesBeforeItsSiteHasServedIsReplaced`.
+**Test.** `NewSiteTest.aNodeThatDiesBeforeItsSiteHasServedIsReplaced`. `NewSitesTest.mostOfAGroupsFoundersCanBeReplacedBeforeItIsFounded` is expected to fail.

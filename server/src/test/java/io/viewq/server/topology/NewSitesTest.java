@@ -84,6 +84,21 @@ class NewSitesTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "the founder that stays may have begun under the first roster",
+      withExceptions = AssertionError.class)
+  void mostOfAGroupsFoundersCanBeReplacedBeforeItIsFounded() {
+    cluster.map = cluster.map.withLevel(2);
+    open("a", List.of());
+
+    for (NodeId dead : nodes(4, 5)) {
+      cluster.make(new Change.Replace(dead, cluster.newAddress())).startNodes();
+    }
+
+    assertThat(cluster.map.replicasOf(3)).containsExactlyInAnyOrderElementsOf(nodes(6, 7, 8));
+  }
+
+  @Test
   void mistakesAreRefused() {
     assertThatThrownBy(() -> cluster.make(add("a", 2))).hasMessageContaining("needs 3 nodes");
     assertThatThrownBy(() -> cluster.make(add("a-", 3))).hasMessageContaining("cannot name a site");
