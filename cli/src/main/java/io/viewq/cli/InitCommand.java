@@ -92,10 +92,10 @@ final class InitCommand implements Runnable {
 
   @Option(
       names = "--retry-window",
-      defaultValue = "10m",
+      defaultValue = ClusterConfig.DEFAULT_RETRY_WINDOW,
       paramLabel = "DURATION",
       description = "How long a retry gets the original result (default: ${DEFAULT-VALUE}).")
-  private String retryWindow;
+  private List<String> retryWindow;
 
   @Option(
       names = "--keep-finished",
@@ -106,10 +106,10 @@ final class InitCommand implements Runnable {
 
   @Option(
       names = "--keep-events",
-      defaultValue = "24h",
+      defaultValue = ClusterConfig.DEFAULT_KEEP_EVENTS,
       paramLabel = "DURATION",
       description = "How long the tasks' events can be read (default: ${DEFAULT-VALUE}).")
-  private String keepEvents;
+  private List<String> keepEvents;
 
   @Option(
       names = "--for-restore",
@@ -196,9 +196,10 @@ final class InitCommand implements Runnable {
             groups,
             first.isEmpty() ? 0 : siteGroups.orElse(DEFAULT_SITE_GROUPS),
             replicas.orElseGet(() -> defaultReplicas(first)),
-            Durations.parse(retryWindow),
+            // A script may add its own to those that a backup prints, so the last counts.
+            Durations.parse(retryWindow.getLast()),
             Durations.parse(keepFinished),
-            Durations.parse(keepEvents),
+            Durations.parse(keepEvents.getLast()),
             protection,
             new Origin.Founding(
                 racks,

@@ -10,6 +10,8 @@ import io.viewq.cli.backup.BackupWriter;
 import io.viewq.cli.text.Json;
 import io.viewq.client.ViewqClient;
 import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.NodeFile;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -19,13 +21,14 @@ import java.security.MessageDigest;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tools.jackson.databind.node.ObjectNode;
 
-/** A backup has every site, whatever map it began with, or says which it lacks. */
+/** A backup has its cluster's settings, and every site, whatever map it began with. */
 @Tag("slow")
 @Timeout(180)
 class WholeBackupTest extends InProcessClusterScenario {
@@ -34,7 +37,7 @@ class WholeBackupTest extends InProcessClusterScenario {
 
   @BeforeEach
   void planASite() throws Exception {
-    serve(1, "--groups=1");
+    serve(1, "--groups=1", "--keep-events=168h", "--retry-window=1h");
     backup = scratch.resolve("backup");
     try (ViewqClient client = cluster.operator().javaClient(List.of(cluster.address(1))).build()) {
       oldMap = ClusterOptions.reach(client);
@@ -81,6 +84,29 @@ class WholeBackupTest extends InProcessClusterScenario {
     succeed(run("restore", "--without-sites=wh2", backup.toString(), cluster.home(1).toString()));
     cluster.start(1);
     assertThat(cluster.readyIn("wh2-kept", 1)).isOne();
+  }
+
+  @Test
+  void aRestoreKeepsTheSettingsAndTheLevel() throws Exception {
+    succeed(cluster.viewq("backup " + backup));
+    assertThat(Json.MAPPER.readTree(backup.resolve("manifest.json")).get("version").asInt())
+        .as("a version that 0.3.0 refuses")
+        .isGreaterThan(2);
+    initForRestore(1);
+    ClusterConfig restored = NodeFile.read(cluster.home(1)).cluster();
+    assertThat(restored.keepEvents()).hasDays(7);
+    assertThat(restored.retryWindow()).hasHours(1);
+
+    Path file = cluster.home(1).resolve("node.toml");
+    String settings = Files.readString(file);
+    Map<String, String> refusals =
+        Map.of("keep_events = '24h'", "would delete", "first_level = 1", "needs level");
+    for (var refusal : refusals.entrySet()) {
+      String key = refusal.getKey().substring(0, refusal.getKey().indexOf('='));
+      Files.writeString(file, settings.replaceFirst("(?m)^" + key + ".*", refusal.getKey()));
+      assertThat(run("restore", backup.toString(), cluster.home(1).toString()).err())
+          .contains(refusal.getValue());
+    }
   }
 
   private void startSite() throws Exception {

@@ -3,13 +3,16 @@ package io.viewq.client;
 import io.viewq.client.engine.Engine;
 import io.viewq.client.engine.Exchange;
 import io.viewq.client.engine.Fate;
+import io.viewq.protocol.Limits;
 import io.viewq.protocol.Replies;
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolved;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +29,11 @@ final class CallFuture<T> extends ResultFuture<T> implements Exchange.Listener {
   private final Fate fate;
   private final Function<Reply, T> result;
   private final long dueAt;
+  private final long waitEndNanos;
   private volatile Exchange exchange;
+
+  /** Whether it is a waiting read of events that first gets a cursor, without waiting. */
+  private volatile boolean seeksCursor;
 
   CallFuture(
       Engine engine,
@@ -42,7 +49,13 @@ final class CallFuture<T> extends ResultFuture<T> implements Exchange.Listener {
     // An abandoned operation must not be applied now, behind those that were started since. Once it
     // is resolved, sending it can only fetch its original result.
     boolean resolvesFirst = request.hasWrite() && fate.isAbandoned();
-    this.exchange = new Exchange(resolvesFirst ? Exchange.resolving(request) : request, fate, this);
+    int waitMillis = Requests.waitMillis(request);
+    this.waitEndNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
+    // Each copy of a wait from "now" would begin later. An invalid wait is for the node to judge.
+    this.seeksCursor =
+        Requests.lacksCursor(request) && waitMillis > 0 && waitMillis <= Limits.WAIT_MILLIS;
+    Request first = seeksCursor ? Requests.withWait(request, 0) : request;
+    this.exchange = new Exchange(resolvesFirst ? Exchange.resolving(request) : first, fate, this);
   }
 
   void send() {
@@ -55,6 +68,8 @@ final class CallFuture<T> extends ResultFuture<T> implements Exchange.Listener {
       fail(reply);
     } else if (request.hasWrite() && reply.hasResolved()) {
       onResolved(reply.getResolved());
+    } else if (seeksCursor && reply.getEvents().getEventsCount() == 0) {
+      waitAfter(reply.getEvents().getNext());
     } else {
       try {
         super.complete(result.apply(reply));
@@ -70,7 +85,22 @@ final class CallFuture<T> extends ResultFuture<T> implements Exchange.Listener {
       fail(ABORTED);
       return;
     }
-    exchange = new Exchange(request, fate, this);
+    goOnWith(request);
+  }
+
+  private void waitAfter(String cursor) {
+    seeksCursor = false;
+    int leftMillis =
+        (int) Math.max(0, TimeUnit.NANOSECONDS.toMillis(waitEndNanos - System.nanoTime()));
+    goOnWith(
+        request.toBuilder()
+            .setReadEvents(
+                request.getReadEvents().toBuilder().setAfter(cursor).setWaitMs(leftMillis))
+            .build());
+  }
+
+  private void goOnWith(Request next) {
+    exchange = new Exchange(next, fate, this);
     if (!isDone()) {
       send();
     }

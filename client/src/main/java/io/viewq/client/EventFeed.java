@@ -6,21 +6,30 @@ import io.viewq.protocol.wire.ReadEvents;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Each event after a cursor, once and in its zone's order. An iterator never ends, and its {@code
  * next} blocks as {@link Call#run} does. After an exception it can be used again, and misses
  * nothing. After an {@link EventsExpiredException}, follow that one's cursor instead.
+ *
+ * <p>A feed from {@code "now"} takes its place as it is made, and blocks for that in the same way.
  */
 public final class EventFeed implements Iterable<Event> {
   private static final int WAIT_MILLIS = 50_000;
 
   private final ReadEvents first;
+
+  /** The answer to that, if it is from now. */
+  private final @Nullable EventPage present;
+
   private final Function<ReadEvents, Call<EventPage>> read;
 
   EventFeed(ReadEvents from, Function<ReadEvents, Call<EventPage>> read) {
-    // It does not wait, since each new copy of a read after "now" would begin later.
-    this.first = from.toBuilder().clearWaitMs().build();
+    // It does not wait, so a reader of pages has a cursor to save at once.
+    ReadEvents prompt = from.toBuilder().clearWaitMs().build();
+    this.first = prompt;
+    this.present = from.getAfter().equals("now") ? read.apply(prompt).run() : null;
     this.read = read;
   }
 
@@ -46,7 +55,8 @@ public final class EventFeed implements Iterable<Event> {
 
     @Override
     public EventPage next() {
-      EventPage page = read.apply(request).run();
+      EventPage page =
+          present != null && request.equals(first) ? present : read.apply(request).run();
       request = request.toBuilder().setAfter(page.getNext()).setWaitMs(WAIT_MILLIS).build();
       return page;
     }

@@ -13,6 +13,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 
 class EventFeedTest extends ScriptedTest {
@@ -43,6 +44,55 @@ class EventFeedTest extends ScriptedTest {
           .isInstanceOfSatisfying(
               EventsExpiredException.class, e -> assertThat(e.next()).isEqualTo("9"));
       assertThat(waits).containsEntry("now", false).containsEntry("1", true);
+    }
+  }
+
+  @Test
+  void aFeedFromNowTakesItsPlaceAsItIsMade() {
+    cluster.script = copy -> copy.answer(page("early").toBuilder());
+    try (ViewqClient client = ViewqClient.connect(cluster.node(1).address())) {
+      EventFeed feed = client.follow(ReadEvents.newBuilder().setAfter("now").build());
+      cluster.script = copy -> copy.answer(page("late").toBuilder());
+
+      assertThat(feed.pages().iterator().next().getNext()).isEqualTo("early");
+    }
+  }
+
+  @Test
+  void aReadFromNowWaitsOnlyWithACursor() {
+    Map<String, Boolean> waits = new ConcurrentHashMap<>();
+    cluster.script =
+        copy -> {
+          ReadEvents read = copy.request().getReadEvents();
+          waits.put(read.getAfter(), read.getWaitMs() > 0);
+          copy.answer((read.getWaitMs() > 0 ? page("2", "a") : page("1")).toBuilder());
+        };
+    try (ViewqClient client = ViewqClient.connect(cluster.node(1).address())) {
+      EventPage page =
+          client.events(ReadEvents.newBuilder().setAfter("now").setWaitMs(60_000).build()).run();
+
+      assertThat(page.getEventsCount()).isOne();
+      assertThat(waits).isEqualTo(Map.of("now", false, "1", true));
+    }
+  }
+
+  @Test
+  void aReaderLeavesANodeThatReachesNoGroup() {
+    List<Integer> asked = new CopyOnWriteArrayList<>();
+    cluster.script =
+        copy -> {
+          asked.add(copy.node());
+          copy.answer(
+              Reply.newBuilder()
+                  .setEvents(EventPage.newBuilder().setNext("1").addUnavailableGroups(0)));
+        };
+    try (ViewqClient client =
+        ViewqClient.connect(cluster.node(1).address(), cluster.node(2).address())) {
+      Iterator<EventPage> pages = client.follow(ReadEvents.getDefaultInstance()).pages().iterator();
+      pages.next();
+      pages.next();
+
+      assertThat(asked).contains(1, 2);
     }
   }
 

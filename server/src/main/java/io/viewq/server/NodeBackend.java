@@ -266,6 +266,12 @@ final class NodeBackend implements Backend {
   }
 
   @Override
+  public int levelOf(int group) {
+    HostedGroup hosted = host.group(group);
+    return hosted == null ? node.config().program().highestLevel() : hosted.level();
+  }
+
+  @Override
   public Administration administration() {
     return administration;
   }

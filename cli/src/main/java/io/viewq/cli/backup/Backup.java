@@ -2,22 +2,35 @@ package io.viewq.cli.backup;
 
 import io.viewq.cli.CommandException;
 import io.viewq.cli.text.Terminal;
+import io.viewq.dispatch.levels.Program;
 import io.viewq.server.backup.BackupSource;
 import io.viewq.server.backup.Frozen;
 import io.viewq.server.backup.Parallel;
+import io.viewq.server.config.ClusterConfig;
+import io.viewq.server.config.Durations;
 import io.viewq.storage.store.SnapshotCheck;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 
-/** A backup on disk. Nothing of it is used before its checksum has been checked. */
-record Backup(Path directory, Sums sums, Manifest manifest) implements BackupSource {
+/**
+ * A backup on disk. Nothing of it is used before its checksum has been checked.
+ *
+ * @param keepEvents its cluster's setting. If the manifest lacks that, it is zero, unless {@link
+ *     #check} has found events that the default would delete
+ */
+record Backup(Path directory, Sums sums, Manifest manifest, Duration keepEvents)
+    implements BackupSource {
   /** What commands say of a backup. */
   record Summary(String clusterId, Instant takenAt, int groups, long bytes, String initOptions) {
     String inWords() {
@@ -38,19 +51,24 @@ record Backup(Path directory, Sums sums, Manifest manifest) implements BackupSou
     }
     Sums sums = new Sums(directory);
     sums.check(Manifest.FILE);
-    return new Backup(directory, sums, Manifest.read(directory));
+    Manifest manifest = Manifest.read(directory);
+    return new Backup(directory, sums, manifest, Duration.ofMillis(manifest.keepEventsMs()));
   }
 
   /**
    * Finds damage anywhere, and any site that is missing, before anything is written.
    *
    * @param waivedSites those that the operator does without
+   * @return the backup, with what its rows have told
    */
-  void check(List<String> waivedSites) throws IOException, InterruptedException {
+  Backup check(List<String> waivedSites) throws IOException, InterruptedException {
+    Program.CURRENT.requireKnown(manifest.level());
+    LongAccumulator keptMillis = new LongAccumulator(Math::max, 0);
     Set<String> missing = new ConcurrentSkipListSet<>();
     Parallel.map(
         manifest.groups().stream().map(Frozen::group).toList(),
-        group -> checkedInside(group, missing::add));
+        group ->
+            checkedInside(group, frozen(group).chunkCheck(missing::add, keptMillis::accumulate)));
     missing.removeIf(site -> manifest.accountsFor(site) || waivedSites.contains(site));
     if (!missing.isEmpty()) {
       throw new IOException(
@@ -58,6 +76,20 @@ record Backup(Path directory, Sums sums, Manifest manifest) implements BackupSou
               .formatted(
                   directory, String.join(" and ", missing), takenAt(), String.join(",", missing)));
     }
+    // Events may outlast their time by a moment, so only whole hours count.
+    Duration kept = Duration.ofMillis(keptMillis.get()).truncatedTo(ChronoUnit.HOURS);
+    return keepEvents.isZero()
+            && kept.compareTo(Durations.parse(ClusterConfig.DEFAULT_KEEP_EVENTS)) > 0
+        ? new Backup(directory, sums, manifest, kept.plusHours(1))
+        : this;
+  }
+
+  /** Asks for the settings that the manifest lacks, if any. */
+  Optional<String> question() {
+    return manifest.keepEventsMs() > 0
+        ? Optional.empty()
+        : Optional.of(
+            "This backup does not record --keep-events or --retry-window. If its cluster had its own, give them to 'viewq init' too.");
   }
 
   @Override
@@ -85,13 +117,13 @@ record Backup(Path directory, Sums sums, Manifest manifest) implements BackupSou
   }
 
   String initOptions() {
-    return manifest.initOptions(directory);
+    return manifest.initOptions(directory, keepEvents);
   }
 
   /** An earlier release summed up whatever it had been sent, damaged or not. */
-  private Path checkedInside(int group, Consumer<String> cededSites) throws IOException {
+  private Path checkedInside(int group, SnapshotCheck chunks) throws IOException {
     Path file = checked(group);
-    SnapshotCheck chunks = frozen(group).chunkCheck(cededSites);
+
     try {
       GroupFile.read(file, chunks::add);
       chunks.end();

@@ -58,8 +58,7 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   private void check() throws IOException, InterruptedException {
-    Backup backup = Backup.open(target);
-    backup.check(waived.names());
+    Backup backup = Backup.open(target).check(waived.names());
     Backup.Summary intact = backup.summary();
     output.print(
         intact,
@@ -67,6 +66,7 @@ public final class BackupCommand implements Callable<Integer> {
             out.printf(
                 "The backup is intact: %s.%nA cluster for it needs 'viewq init %s'.%n",
                 intact.inWords(), intact.initOptions()));
+    backup.question().ifPresent(output.progress()::println);
   }
 
   private void take() throws IOException, InterruptedException {

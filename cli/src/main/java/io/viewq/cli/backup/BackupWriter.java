@@ -1,14 +1,22 @@
 package io.viewq.cli.backup;
 
 import io.viewq.cli.ClusterOptions;
+import io.viewq.cli.CommandException;
+import io.viewq.cli.ExitCode;
 import io.viewq.cli.text.Parting;
+import io.viewq.fleet.FleetException;
+import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.protocol.Placements;
 import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.server.config.Address;
+import io.viewq.server.config.ClusterConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -17,6 +25,8 @@ import java.util.Optional;
  * last word on which others there are: each says what it has given away.
  */
 public record BackupWriter(Path target, Credentials credentials, Instant began, PrintWriter err) {
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
   /** Begins with the groups of that map. */
   public void write(ClusterMap first) throws IOException, InterruptedException {
     Optional<ClusterMap> untried = Optional.of(first);
@@ -44,9 +54,31 @@ public record BackupWriter(Path target, Credentials credentials, Instant began, 
       List<String> otherSites = download.sitesMissingFrom(map);
       Optional<ClusterMap> newer = download.mapWithAnyOf(otherSites);
       if (newer.isEmpty()) {
-        draft.publish(Manifest.of(unsplit, began, contents, otherSites));
+        draft.publish(Manifest.of(unsplit, began, contents, otherSites, keepEventsMillis(map)));
       }
       return newer;
+    }
+  }
+
+  /** The clients' map lacks it. Nodes before 0.3.0 have no events, and so no setting. */
+  private long keepEventsMillis(ClusterMap map) throws IOException, InterruptedException {
+    if (map.getRevision() == 0) {
+      return 0;
+    }
+    List<Address> nodes =
+        map.getNodesList().stream()
+            .sorted(Comparator.comparing(it -> it.getNumber() != map.getNode()))
+            .map(it -> new Address(it.getHost(), it.getPort()))
+            .toList();
+    try (DirectoryClient directory = new DirectoryClient(nodes, credentials, PATIENCE)) {
+      long own = directory.map(0).settings().keepEventsMs();
+      return own != 0
+          ? own
+          : ClusterConfig.impliedKeepEvents(Duration.ofMillis(map.getKeepFinishedMs())).toMillis();
+    } catch (FleetException _) {
+      throw new CommandException(
+          ExitCode.UNAVAILABLE,
+          "no node gave the cluster's settings, so no backup was written; see 'viewq status'");
     }
   }
 }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.viewq.cli.text.Json;
+import io.viewq.dispatch.levels.Program;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.server.api.SiteSummary;
 import io.viewq.server.backup.Frozen;
@@ -31,6 +32,8 @@ import tools.jackson.databind.JsonNode;
  * Says what a backup is of.
  *
  * @param takenAt when it began: it holds all that had been acknowledged by then
+ * @param keepEventsMs 0 if 0.3.0 or an earlier release wrote it
+ * @param retryWindowMs likewise 0 then
  * @param groups all of them, in ascending order
  * @param sites in the order of their groups; empty if the cluster has none
  * @param nodesWithoutSite how many a cluster with sites had
@@ -44,6 +47,8 @@ record Manifest(
     String clusterId,
     Instant takenAt,
     long keepFinishedMs,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) long keepEventsMs,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) long retryWindowMs,
     List<Frozen> groups,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<SiteSummary> sites,
@@ -61,17 +66,26 @@ record Manifest(
   /** They would pass over sites and splits, and take their groups for shared ones. */
   private static final int VERSION_WITH_SITES = 2;
 
+  /** Some group is above the first level, and has rows that 0.3.0 cannot read. */
+  private static final int VERSION_WITH_LEVELS = 3;
+
   /** Takes a map without the groups that splits have made. */
   static Manifest of(
-      ClusterMap map, Instant takenAt, Contents contents, List<String> sitesWithoutGroups) {
+      ClusterMap map,
+      Instant takenAt,
+      Contents contents,
+      List<String> sitesWithoutGroups,
+      long keepEventsMs) {
     int version =
         map.getSitesCount() == 0 && contents.splits().isEmpty() ? VERSION : VERSION_WITH_SITES;
 
     return new Manifest(
-        version,
+        levelOf(contents.groups()) > Program.FIRST_LEVEL ? VERSION_WITH_LEVELS : version,
         map.getClusterId(),
         takenAt,
         map.getKeepFinishedMs(),
+        keepEventsMs,
+        map.getRetryWindowMs(),
         contents.groups(),
         SiteSummary.allIn(map),
         countNodesWithoutSite(map),
@@ -94,10 +108,10 @@ record Manifest(
   static Manifest read(Path directory) throws IOException {
     JsonNode json = Json.MAPPER.readTree(Files.readAllBytes(directory.resolve(FILE)));
     int version = json.path("version").asInt(0);
-    if (version != VERSION && version != VERSION_WITH_SITES) {
+    if (version < VERSION || version > VERSION_WITH_LEVELS) {
       throw new IOException(
           "the backup in %s has format version %d, and this program reads only versions up to %d"
-              .formatted(directory, version, VERSION_WITH_SITES));
+              .formatted(directory, version, VERSION_WITH_LEVELS));
     }
     return Json.MAPPER.treeToValue(json, Manifest.class);
   }
@@ -117,6 +131,15 @@ record Manifest(
 
   private Optional<PastSplit> splitOf(int child) {
     return splits.stream().filter(it -> it.child() == child).findFirst();
+  }
+
+  /** Returns the level that a cluster needs for it. */
+  int level() {
+    return levelOf(groups);
+  }
+
+  private static int levelOf(List<Frozen> groups) {
+    return groups.stream().mapToInt(Frozen::level).reduce(Program.FIRST_LEVEL, Math::max);
   }
 
   /** Whether the backup is known to have all the tasks that the site had. */
@@ -153,16 +176,23 @@ record Manifest(
   /**
    * Returns the options of {@code viewq init} that a cluster needs to take this backup. Its sites
    * may have other numbers of nodes than these.
+   *
+   * @param keepEvents see {@link Backup#keepEvents}
    */
-  String initOptions(Path backup) {
+  String initOptions(Path backup, Duration keepEvents) {
     String options =
         "--for-restore%s --groups %s --keep-finished %s"
-            .formatted(
-                pastGroups().equals(PastGroups.NONE)
-                    ? ""
-                    : " --groups-of " + asShellWord(backup.toString()),
-                sharedGroups(),
-                Durations.format(Duration.ofMillis(keepFinishedMs)));
+                .formatted(
+                    pastGroups().equals(PastGroups.NONE)
+                        ? ""
+                        : " --groups-of " + asShellWord(backup.toString()),
+                    sharedGroups(),
+                    Durations.format(Duration.ofMillis(keepFinishedMs)))
+            + unlessDefault("--keep-events", keepEvents, ClusterConfig.DEFAULT_KEEP_EVENTS)
+            + unlessDefault(
+                "--retry-window",
+                Duration.ofMillis(retryWindowMs),
+                ClusterConfig.DEFAULT_RETRY_WINDOW);
     String ofNodes =
         Stream.concat(
                 Collections.nCopies(nodesWithoutSite, FirstSites.NO_SITE).stream(),
@@ -171,6 +201,12 @@ record Manifest(
     return sites.isEmpty()
         ? options
         : "%s --site-groups %s --sites %s".formatted(options, siteGroups(), ofNodes);
+  }
+
+  private static String unlessDefault(String option, Duration value, String byDefault) {
+    return value.isZero() || value.equals(Durations.parse(byDefault))
+        ? ""
+        : " " + option + " " + Durations.format(value);
   }
 
   private static String asShellWord(String text) {

@@ -12,6 +12,7 @@ import io.viewq.server.backup.Restorer;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ClusterDirectory;
 import io.viewq.server.config.ConfigException;
+import io.viewq.server.config.Durations;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.config.NodeFile;
 import io.viewq.server.config.Origin;
@@ -22,6 +23,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -104,18 +106,20 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   private void restore(Backup backup) throws IOException, InterruptedException {
-    List<Target> targets = targets(backup.manifest());
+    List<Target> targets = targets(backup);
     RestoreProgress progress = new RestoreProgress(directory, backup.manifest());
     Map<Target, Restorer> restorers = new HashMap<>();
     for (Target target : targets) {
-      requireFit(backup.manifest(), target.node().cluster());
+      requireFit(backup, target.node().cluster());
       if (!progress.hasFilled(target.name(), target.data())) {
         Staging.requireUnused(target.data());
       }
       restorers.put(target, new Restorer(backup, target.node(), target.home()));
     }
-    backup.check(waived.names());
-    Backup.Summary summary = backup.summary();
+    Backup checked = backup.check(waived.names());
+    targets.forEach(target -> requireEventsKept(checked, target));
+    checked.question().ifPresent(output.progress()::println);
+    Backup.Summary summary = checked.summary();
     output.progress().printf("Restoring %s.%n", summary.inWords());
     List<Filled> nodes = new ArrayList<>();
     for (Target target : targets) {
@@ -140,11 +144,11 @@ public final class RestoreCommand implements Callable<Integer> {
     return filled;
   }
 
-  private List<Target> targets(Manifest manifest) {
+  private List<Target> targets(Backup backup) {
     if (Files.notExists(directory)) {
       throw usage(
           "%s does not exist. First make the new cluster: viewq init DIR --nodes HOST:PORT,... %s"
-              .formatted(directory, manifest.initOptions(source)));
+              .formatted(directory, backup.initOptions()));
     }
     if (Files.notExists(directory.resolve(ClusterDirectory.CLIENT_FILE))) {
       return List.of(
@@ -159,9 +163,19 @@ public final class RestoreCommand implements Callable<Integer> {
         .toList();
   }
 
-  private void requireFit(Manifest manifest, ClusterConfig cluster) {
-    String remedy =
-        "Make a new one: viewq init DIR --nodes HOST:PORT,... " + manifest.initOptions(source);
+  private static void requireEventsKept(Backup backup, Target target) {
+    Duration keep = target.node().cluster().keepEvents();
+    if (keep.compareTo(backup.keepEvents()) < 0) {
+      throw usage(
+          "%s keeps events for %s, and would delete some that the backup's cluster kept. Set keep_events = \"%s\" in each node.toml. It can be shortened after the restore"
+              .formatted(
+                  target.name(), Durations.format(keep), Durations.format(backup.keepEvents())));
+    }
+  }
+
+  private void requireFit(Backup backup, ClusterConfig cluster) {
+    Manifest manifest = backup.manifest();
+    String remedy = "Make a new one: viewq init DIR --nodes HOST:PORT,... " + backup.initOptions();
     if (cluster.name().equals(manifest.clusterId())) {
       throw usage(
           "%s belongs to the cluster that was backed up, whose sessions and tokens must not work again. %s"
@@ -187,6 +201,12 @@ public final class RestoreCommand implements Callable<Integer> {
                       ? ""
                       : ", but not the backup's moved zones or order of sites",
                   remedy));
+    }
+    if (cluster.origin() instanceof Origin.Founding founding
+        && founding.level() < manifest.level()) {
+      throw usage(
+          "the cluster of %s begins at level %d, and the backup needs level %d. %s"
+              .formatted(directory, founding.level(), manifest.level(), remedy));
     }
     if (!cluster.isRestored()) {
       throw usage(

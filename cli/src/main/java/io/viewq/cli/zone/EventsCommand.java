@@ -10,7 +10,6 @@ import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
@@ -64,13 +63,18 @@ public final class EventsCommand extends ReplyCommand {
     }
     try (var _ = new Parting(this::sayWhereStopped)) {
       return lastPageFrom(client);
+    } catch (ViewqException e) {
+      if (!e.reply().getFailure().hasNext()) {
+        printedUpTo.ifPresent(this::offer);
+      }
+      throw e;
     }
   }
 
   /** Prints all pages but the last. */
   private Reply lastPageFrom(ViewqClient client) {
     ReadEvents.Builder read = ReadEvents.newBuilder().setZonePrefix(zonePrefix);
-    read.setWaitMs(follows ? WAIT_MILLIS : 0);
+
     after.ifPresent(read::setAfter);
     List<Integer> missing = List.of();
     boolean isFirst = true;
@@ -81,10 +85,7 @@ public final class EventsCommand extends ReplyCommand {
               ? client.zone(zone.get()).events(read.build())
               : client.events(read.build());
       // Only the first page has a deadline while following, so that a wrong address is reported.
-      Reply reply =
-          follows && !isFirst
-              ? call.wholeReply().run()
-              : ask(call, Duration.ofMillis(read.getWaitMs()));
+      Reply reply = follows && !isFirst ? call.wholeReply().run() : ask(call);
       EventPage page = reply.getEvents();
       left -= page.getEventsCount();
       if (left == 0 || !(follows || page.getMore()) || spec.commandLine().getOut().checkError()) {
@@ -101,7 +102,8 @@ public final class EventsCommand extends ReplyCommand {
                 ? "All groups answer again."
                 : "Waiting for the events of groups " + Terminal.ranges(missing) + ".");
       }
-      read.setAfter(page.getNext());
+      // The first page does not wait, so that there is a cursor to offer at once.
+      read.setAfter(page.getNext()).setWaitMs(follows ? WAIT_MILLIS : 0);
     }
   }
 

@@ -23,7 +23,7 @@ class ContentsTest {
     Contents contents =
         Contents.copyMade(
             List.of(0),
-            group -> new Frozen(group, 1, 1, 1, 1, 0, splitsWhenFrozen.get(group)),
+            group -> new Frozen(group, 1, 1, 1, 1, 0, splitsWhenFrozen.get(group), 0),
             ContentsTest::firstSplits);
 
     assertThat(contents.groups())
@@ -49,7 +49,7 @@ class ContentsTest {
   private static Contents copyWithoutGroup3(List<PastSplit> begun) throws Exception {
     return Contents.copy(
         List.of(0),
-        group -> new Frozen(group, 1, 1, 1, 1, 0, group == 2 ? 1 : 2),
+        group -> new Frozen(group, 1, 1, 1, 1, 0, group == 2 ? 1 : 2, 0),
         ContentsTest::firstSplits,
         () -> begun);
   }

@@ -33,7 +33,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** The first map has the group on a node that fails, and the next on one that does not. */
 @Timeout(60)
 class DownloadTest {
-  private static final Frozen FROZEN = new Frozen(0, 7, 9, 11, 13, 0, 0);
+  private static final Frozen FROZEN = new Frozen(0, 7, 9, 11, 13, 0, 0, 0);
   private static final Duration SILENCE = Duration.ofSeconds(2);
 
   enum Fault {

@@ -37,6 +37,7 @@ final class Route {
   private @Nullable Link lastServer;
   private int sequencerNumber;
   private int underWay;
+  private long looksBeyondUntil = Long.MIN_VALUE;
   private long crowdedUntil = Long.MIN_VALUE;
 
   long usedAt;
@@ -290,7 +291,13 @@ final class Route {
     } else {
       avoid(link);
       others.forEach(Link::want);
+      looksBeyondUntil = EventLoop.now() + AVOID_MILLIS;
     }
+  }
+
+  /** Whether a request should wait for those connections, rather than use the one that there is. */
+  boolean looksBeyond() {
+    return EventLoop.now() < looksBeyondUntil;
   }
 
   void onServedBy(Link link) {

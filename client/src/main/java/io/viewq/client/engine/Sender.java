@@ -255,7 +255,7 @@ final class Sender {
    */
   private boolean isTimeForHandshake(Exchange exchange, Route route) {
     int open = route.openLinks();
-    if (open == 0 || exchange.isTurnedAway) {
+    if (open == 0 || exchange.isTurnedAway || route.looksBeyond()) {
       return true;
     }
     long delay = hedgeDelay.millis() << (2 * Math.min(Math.max(0, open - 2), 2));

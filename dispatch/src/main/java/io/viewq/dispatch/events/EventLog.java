@@ -141,6 +141,13 @@ public final class EventLog {
     return spans.isEmpty() ? Long.MAX_VALUE : spans.getFirst().fromMillis;
   }
 
+  /** Returns how long ago the oldest span ended, at that time or else at the newest event. */
+  public long keptMillisAt(long nowMillis) {
+    return spans.isEmpty()
+        ? 0
+        : Math.max(nowMillis, spans.getLast().toMillis) - spans.getFirst().toMillis;
+  }
+
   /** Must follow each write-back of the cache, which may hold blocks that have been dropped. */
   public void writeBack(Changes changes) {
     if (writtenFirst / Block.SLOTS < first() / Block.SLOTS) {

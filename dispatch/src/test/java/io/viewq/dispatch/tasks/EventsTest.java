@@ -54,6 +54,17 @@ class EventsTest {
   }
 
   @Test
+  void theStoredRowShowsHowLongEventsWereKept() {
+    enqueue("pick", "old-", 1);
+    board.pass(KEEP_MILLIS / 2);
+    enqueue("pick", "new-", 1);
+    board.writeBack();
+
+    assertThat(EventsRow.keptMillis(board.store.get(Table.ROWS, EventsRow.KEY.bytes()), 0))
+        .isEqualTo(KEEP_MILLIS / 2);
+  }
+
+  @Test
   void eventsAreKeptForTheirTimeAndThenAReaderIsToldWhatItSkips() {
     String start = page("now").getNext();
     enqueue("pick", "old-", 700);

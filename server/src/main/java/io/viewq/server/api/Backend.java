@@ -146,5 +146,10 @@ public interface Backend {
     return 0;
   }
 
+  /** Returns the level that this node's replica of the group has reached. */
+  default int levelOf(int group) {
+    return Program.FIRST_LEVEL;
+  }
+
   Administration administration();
 }

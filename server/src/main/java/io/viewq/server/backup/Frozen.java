@@ -3,7 +3,9 @@ package io.viewq.server.backup;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import io.viewq.dispatch.levels.Program;
 import io.viewq.dispatch.store.Table;
+import io.viewq.dispatch.tasks.EventsRow;
 import io.viewq.dispatch.zones.ZonesRow;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Seed;
@@ -13,6 +15,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 
@@ -21,6 +24,7 @@ import java.util.zip.CRC32C;
  * so it keeps only these of its fields.
  *
  * @param splits how many the group and its ancestors had been through
+ * @param level the group's, or 0 for the first, which earlier releases do not write
  */
 public record Frozen(
     int group,
@@ -29,8 +33,9 @@ public record Frozen(
     long timeMillis,
     long digest,
     long era,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) int splits) {
-  public static Frozen at(int group, Checkpoint checkpoint, int splits) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) int splits,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) int level) {
+  public static Frozen at(int group, Checkpoint checkpoint, int splits, int level) {
     return new Frozen(
         group,
         checkpoint.index(),
@@ -38,15 +43,22 @@ public record Frozen(
         checkpoint.timeMillis(),
         checkpoint.digest(),
         checkpoint.view().map(view -> view.epoch().era()).orElse(0L),
-        splits);
+        splits,
+        level == Program.FIRST_LEVEL ? 0 : level);
   }
 
-  /** Sums the fields up, so that damage on their way to a backup shows. */
+  /**
+   * Sums the fields up, so that damage on their way to a backup shows. A command that knows no
+   * levels thus refuses a group above the first, which its release could not restore.
+   */
   public long checksum() {
-    ByteBuffer fields = ByteBuffer.allocate(7 * Long.BYTES);
+    ByteBuffer fields = ByteBuffer.allocate(8 * Long.BYTES);
     LongStream.of(group, index, position, timeMillis, digest, era).forEach(fields::putLong);
     if (splits != 0) {
       fields.putLong(splits);
+    }
+    if (level != 0) {
+      fields.putLong(level);
     }
     CRC32C sum = new CRC32C();
     sum.update(fields.flip());
@@ -57,8 +69,10 @@ public record Frozen(
    * Returns a check for the chunks that go with this point.
    *
    * @param cededSites hears of each site to which their rows say that the group has given zones
+   * @param keptEventsMillis hears for how long at least the group had kept events
    */
-  public SnapshotCheck chunkCheck(Consumer<String> cededSites) {
+  public SnapshotCheck chunkCheck(Consumer<String> cededSites, LongConsumer keptEventsMillis) {
+    byte[] eventsKey = EventsRow.KEY.bytes();
     byte[] zonesKey = ZonesRow.KEY.bytes();
     return new SnapshotCheck(
         index,
@@ -66,8 +80,14 @@ public record Frozen(
         (table, key, value) -> {
           if (table == Table.ROWS && Arrays.equals(key, zonesKey)) {
             ZonesRow.cededSites(value).forEach(cededSites);
+          } else if (table == Table.ROWS && Arrays.equals(key, eventsKey)) {
+            keptEventsMillis.accept(EventsRow.keptMillis(value, timeMillis));
           }
         });
+  }
+
+  public SnapshotCheck chunkCheck(Consumer<String> cededSites) {
+    return chunkCheck(cededSites, _ -> {});
   }
 
   /** Returns enough of the checkpoint for a store to recognise its chunks. */

@@ -37,6 +37,8 @@ public record ClusterConfig(
   public static final int MAX_GROUPS = 4096;
   public static final int MAX_NODES = 4096;
   public static final int DEFAULT_SITE_GROUPS = 8;
+  public static final String DEFAULT_RETRY_WINDOW = "10m";
+  public static final String DEFAULT_KEEP_EVENTS = "24h";
 
   /** Far from where sums of times would overflow. */
   private static final int MOST_KEPT_DAYS = 36_525;

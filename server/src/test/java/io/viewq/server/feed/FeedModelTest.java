@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.events.EventCursor;
+import io.viewq.dispatch.events.Place;
 import io.viewq.dispatch.events.Scope;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Clock;
@@ -235,7 +236,12 @@ class FeedModelTest {
         }
         if (reply.hasFailure()) {
           assertThat(reply.getFailure().getCode()).isEqualTo(ErrorCode.EVENTS_EXPIRED);
-          assertThat(losesEvents).as("a cause for the expiry of %s", scope).isTrue();
+          // A node with an older map asks a group that the reader passed over as it began.
+          boolean hasPassedOver =
+              EventCursor.parse(scope, read.getAfter()).containsValue(Place.OF_LOST_GROUP);
+          assertThat(losesEvents || (hasPassedOver && table.equals(oldTable)))
+              .as("a cause for the expiry of %s", scope)
+              .isTrue();
           seen.add(believed.retainAll(inForce) ? "undone event" : "expiry");
           read.setAfter(reply.getFailure().getNext());
           return false;

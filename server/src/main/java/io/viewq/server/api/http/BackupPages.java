@@ -144,7 +144,7 @@ final class BackupPages {
       close(snapshot);
       return Errors.notReady("The group was split just then. Ask again.");
     }
-    Frozen frozen = Frozen.at(group, snapshot.checkpoint(), splits);
+    Frozen frozen = Frozen.at(group, snapshot.checkpoint(), splits, backend.levelOf(group));
     String next = park(group, snapshot);
     return Response.ok(
         json ->
@@ -155,6 +155,7 @@ final class BackupPages {
                 .put("digest", frozen.digest())
                 .put("era", frozen.era())
                 .put("splits", splits)
+                .put("level", frozen.level())
                 .put("checksum", frozen.checksum())
                 .put("next", next));
   }

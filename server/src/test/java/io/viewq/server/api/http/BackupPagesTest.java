@@ -12,6 +12,7 @@ import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.server.api.Backend;
+import io.viewq.server.backup.Frozen;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.Optional;
@@ -21,6 +22,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 class BackupPagesTest {
@@ -50,6 +52,7 @@ class BackupPagesTest {
               new Class<?>[] {Backend.class},
               (_, method, arguments) ->
                   switch (method.getName()) {
+                    case "levelOf" -> 2;
                     case "splitsOf" -> splits.get();
                     case "submitToGroup" -> {
                       ((Caller) arguments[1]).reply(groupsAnswers.remove());
@@ -96,6 +99,15 @@ class BackupPagesTest {
 
     assertThat(pages.read(begin(), admin).join().status().code()).isEqualTo(200);
     assertThat(pages.read(begin(), admin).join().status().code()).isEqualTo(401);
+  }
+
+  @Test
+  void aReaderThatKnowsNoLevelsFindsTheChecksumWrongAboveTheFirst() {
+    JsonNode begun = JsonMapper.shared().readTree(pages.begin("0", Optional.empty()).join().body());
+
+    assertThat(begun.required("checksum").asLong())
+        .isEqualTo(Frozen.at(0, Checkpoint.ORIGIN, 0, 2).checksum())
+        .isNotEqualTo(Frozen.at(0, Checkpoint.ORIGIN, 0, 1).checksum());
   }
 
   private CompletableFuture<Snapshot> freeze() {
