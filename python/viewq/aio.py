@@ -88,7 +88,7 @@ class _Fetched(AsyncIterator[_T]):
 
 
 def _iterated(
-    method: Callable[Concatenate[_B, _P], Iterator[_T]], at_once: int = 1
+    method: Callable[Concatenate[_B, _P], Iterator[_T]], at_once: int
 ) -> Callable[Concatenate[_Wrapper[_B], _P], AsyncIterator[_T]]:
     @functools.wraps(method)
     def each(self: _Wrapper[_B], /, *args: _P.args, **options: _P.kwargs) -> AsyncIterator[_T]:
@@ -98,8 +98,20 @@ def _iterated(
     return each
 
 
-def _events_in(pages: Iterator[viewq.EventPage], calls: Calls) -> AsyncIterator[viewq.Event]:
-    return _Fetched(lambda: next(page.events for page in pages if page.events), calls)
+def _followed(
+    follow: Callable[[str | None], Iterator[viewq.EventPage]],
+    after: str | None,
+    items_of: Callable[[viewq.EventPage], Sequence[_T]],
+    calls: Calls,
+) -> AsyncIterator[_T]:
+    pages = functools.cache(lambda: follow(after))
+    # A feed from now reads its place as it is made, which must not block the loop.
+    begun = [calls.start_ahead(pages)] if after == "now" else []
+
+    def fetch() -> Sequence[_T]:
+        return next(filter(None, map(items_of, begun.pop().result() if begun else pages())))
+
+    return _Fetched(fetch, calls)
 
 
 class Session(_Wrapper[viewq.Session]):
@@ -156,13 +168,16 @@ class Zone(_Wrapper[viewq.Zone]):
 
     def follow(self, after: str | None = None) -> AsyncIterator[viewq.Event]:
         """Like `viewq.Zone.follow`."""
-        return _events_in(self._blocking.follow_pages(after), self._calls)
+        return _followed(self._blocking.follow_pages, after, lambda page: page.events, self._calls)
+
+    def follow_pages(self, after: str | None = None) -> AsyncIterator[viewq.EventPage]:
+        """Like `viewq.Zone.follow_pages`."""
+        return _followed(self._blocking.follow_pages, after, lambda page: [page], self._calls)
 
     resolve = _awaited(viewq.Zone.resolve)
     task = _awaited(viewq.Zone.task)
     history = _awaited(viewq.Zone.history)
     events = _awaited(viewq.Zone.events)
-    follow_pages = _iterated(viewq.Zone.follow_pages)
     tasks = _iterated(viewq.Zone.tasks, at_once=100)
     queue = _awaited(viewq.Zone.queue)
     queues = _awaited(viewq.Zone.queues)
@@ -193,10 +208,17 @@ class Client(_Wrapper[viewq.Client]):
         self, after: str | None = None, *, zone_prefix: str = ""
     ) -> AsyncIterator[viewq.Event]:
         """Like `viewq.Client.follow`."""
-        return _events_in(self._blocking.follow_pages(after, zone_prefix=zone_prefix), self._calls)
+        follow = functools.partial(self._blocking.follow_pages, zone_prefix=zone_prefix)
+        return _followed(follow, after, lambda page: page.events, self._calls)
+
+    def follow_pages(
+        self, after: str | None = None, *, zone_prefix: str = ""
+    ) -> AsyncIterator[viewq.EventPage]:
+        """Like `viewq.Client.follow_pages`."""
+        follow = functools.partial(self._blocking.follow_pages, zone_prefix=zone_prefix)
+        return _followed(follow, after, lambda page: [page], self._calls)
 
     events = _awaited(viewq.Client.events)
-    follow_pages = _iterated(viewq.Client.follow_pages)
 
     async def close(self) -> None:
         """Lets cancelled claims give back their tasks, and then acts as `viewq.Client.close`."""

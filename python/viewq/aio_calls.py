@@ -8,7 +8,7 @@ import math
 import time
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Callable
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from viewq import background
 from viewq.cancelling import Scope
@@ -20,6 +20,7 @@ _T = TypeVar("_T")
 
 _MAX_READS = 16  # As many as a client keeps idle connections. Calls that may wait are not counted.
 _SETTLING_S = 1.0  # After that it goes on in the background, so that no outage holds up a cancel.
+_HEAD_START_S = 2.0  # A feed that cannot begin must not stop the client's other calls.
 
 
 def _start(work: Callable[[], _T]) -> concurrent.futures.Future[_T]:
@@ -83,13 +84,28 @@ class Calls:
         self.reads = Turns(_MAX_READS)
         self.deadline = transport.deadline
         self._settling: set[asyncio.Future[None]] = set()
+        self._ahead: list[tuple[concurrent.futures.Future[Any], float]] = []
+
+    def start_ahead(self, work: Callable[[], _T]) -> concurrent.futures.Future[_T]:
+        """Starts a call that nobody can await yet. Later calls give it a moment to end."""
+        call = _start(work)
+        self._ahead.append((call, time.monotonic() + _HEAD_START_S))
+        return call
 
     async def make(
         self, work: Callable[[], _T], undo: Callable[[_T], None], waited_s: float = 0
     ) -> _T:
         """`undo` gets a result that its caller will never see, even one that had just come."""
         scope = Scope(waited_s)
-        call = _start(lambda: scope.run(work))
+        self._ahead = [(earlier, due) for earlier, due in self._ahead if not earlier.done()]
+        ahead = list(self._ahead)
+
+        def in_order() -> _T:
+            for earlier, due in ahead:
+                concurrent.futures.wait([earlier], max(0, due - time.monotonic()))
+            return scope.run(work)
+
+        call = _start(in_order)
 
         def settle() -> None:
             try:

@@ -5,7 +5,7 @@ import ssl
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
-from viewq.feed import EventPages, events_in
+from viewq.feed import EventPages, events_in, read_page
 from viewq.nodes import Nodes
 from viewq.records import Event, EventPage
 from viewq.request import Request
@@ -61,12 +61,17 @@ class Client:
         wait_ms: int = 0,
     ) -> EventPage:
         """Like `Zone.events`, for all zones with that prefix. Each zone's events come in order."""
-        body = {"after": after, "zone_prefix": zone_prefix, "limit": limit}
-        request = Request("/v1/events", body, wait_ms=wait_ms)
-        page = EventPage.of(self._transport.call(request, self._transport.deadline(wait_ms)))
-        if page.unavailable_groups and not page.events:
-            self._transport.turn()  # It may be the node that is cut off, and not those groups.
-        return page
+        deadline = self._transport.deadline(wait_ms)
+
+        def read(cursor: str | None, left_ms: int) -> EventPage:
+            body = {"after": cursor, "zone_prefix": zone_prefix, "limit": limit}
+            request = Request("/v1/events", body, wait_ms=left_ms)
+            page = EventPage.of(self._transport.call(request, deadline))
+            if page.unavailable_groups and not page.events:
+                self._transport.turn()  # It may be the node that is cut off, and not those groups.
+            return page
+
+        return read_page(after, wait_ms, read)
 
     def follow(self, after: str | None = None, *, zone_prefix: str = "") -> Iterator[Event]:
         """Like `Zone.follow`, for all zones with that prefix."""

@@ -1,5 +1,6 @@
 """Iterators over pages. Unlike generators, they go on after an error, and then skip nothing."""
 
+import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from operator import attrgetter
@@ -10,6 +11,20 @@ from viewq.records import Event, EventPage
 _T = TypeVar("_T")
 
 _WAIT_MS = 50_000
+_LONGEST_WAIT_MS = 60_000
+
+
+def read_page(
+    after: str | None, wait_ms: int, read: Callable[[str | None, int], EventPage]
+) -> EventPage:
+    """Waits only with a cursor, since each new copy of a read after "now" would begin later."""
+    # An invalid wait is for the node to judge.
+    if after not in (None, "now") or not 0 < wait_ms <= _LONGEST_WAIT_MS:
+        return read(after, wait_ms)
+    begun = time.monotonic()
+    page = read(after, 0)
+    left_ms = wait_ms - int(1000 * (time.monotonic() - begun))
+    return page if page.events or left_ms <= 0 else read(page.next, left_ms)
 
 
 class EventPages(Iterator[EventPage]):
@@ -18,11 +33,12 @@ class EventPages(Iterator[EventPage]):
     def __init__(self, after: str | None, read: Callable[[str | None, int], EventPage]) -> None:
         """`read` takes a cursor and a wait."""
         self._read = read
-        # The first read does not wait, since each new copy of one after "now" would begin later.
-        self._next = after, 0
+        self._next = after, 0  # A reader of pages has a cursor to save at once.
+        self._present = read(after, 0) if after == "now" else None
 
     def __next__(self) -> EventPage:
-        page = self._read(*self._next)
+        page = self._present or self._read(*self._next)
+        self._present = None
         self._next = page.next, _WAIT_MS
         return page
 

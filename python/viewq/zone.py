@@ -8,7 +8,7 @@ from typing import Any, Literal
 from urllib.parse import quote, urlencode
 
 from viewq.fate import outcome_unknown
-from viewq.feed import EventPages, Flattened, ListingPages, events_in
+from viewq.feed import EventPages, Flattened, ListingPages, events_in, read_page
 from viewq.records import Claim, Event, EventPage, Outcome, Queue, Tag, Task, Unfinished
 from viewq.request import Request
 from viewq.session import Session
@@ -81,9 +81,14 @@ class Zone:
         Raises:
             EventsExpiredError: events after the cursor are gone.
         """
-        query = urlencode({"limit": limit} | ({} if after is None else {"after": after}))
-        request = Request(f"{self._path}/events?{query}", wait_ms=wait_ms)
-        return EventPage.of(self._transport.call(request, self._transport.deadline(wait_ms)))
+        deadline = self._transport.deadline(wait_ms)
+
+        def read(cursor: str | None, left_ms: int) -> EventPage:
+            query = urlencode({"limit": limit} | ({} if cursor is None else {"after": cursor}))
+            request = Request(f"{self._path}/events?{query}", wait_ms=left_ms)
+            return EventPage.of(self._transport.call(request, deadline))
+
+        return read_page(after, wait_ms, read)
 
     def follow(self, after: str | None = None) -> Iterator[Event]:
         """Yields each event after a cursor once, in order, and waits for more."""

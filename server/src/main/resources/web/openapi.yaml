@@ -1168,7 +1168,8 @@ paths:
                   digest: { type: integer, format: int64 }
                   era: { type: integer }
                   splits: { type: integer, description: How many the group and its ancestors had been through. }
-                  checksum: { type: integer, description: "CRC-32C of the numbers above, each as 8 big-endian bytes, but without `splits` if that is 0." }
+                  level: { type: integer, description: "The group's, or 0 for the first." }
+                  checksum: { type: integer, description: "CRC-32C of the numbers above, each as 8 big-endian bytes, but without `splits` or `level` if that is 0." }
                   next: { type: string, description: The first chunk's cursor. }
         default: { $ref: "#/components/responses/Error" }
 

@@ -81,7 +81,7 @@ class EventFeedTest extends ScriptedTest {
     List<Integer> asked = new CopyOnWriteArrayList<>();
     cluster.script =
         copy -> {
-          asked.add(copy.node());
+          asked.add(copy.node().number);
           copy.answer(
               Reply.newBuilder()
                   .setEvents(EventPage.newBuilder().setNext("1").addUnavailableGroups(0)));
