@@ -227,7 +227,7 @@ final class StateMachine {
 
   /** Returns the highest position or token so far. */
   long lastNumber() {
-    return checkpoint.position();
+    return Math.max(checkpoint.position(), board.lastTicket());
   }
 
   long firstKeptEvent() {

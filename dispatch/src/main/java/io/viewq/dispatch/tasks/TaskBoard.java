@@ -252,6 +252,11 @@ public final class TaskBoard {
     return tables.events().log().end();
   }
 
+  /** No token so far is higher. */
+  public long lastTicket() {
+    return tables.ledger().lastTicket();
+  }
+
   public Stranded stranded() {
     return tables.ledger().stranded;
   }

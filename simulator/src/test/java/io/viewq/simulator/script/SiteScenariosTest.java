@@ -11,10 +11,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewq.group.NodeId;
 import io.viewq.group.Tuning;
 import io.viewq.group.flush.Consent;
+import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Write;
+import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.clients.Settler;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.cluster.Programs;
@@ -139,12 +142,12 @@ final class SiteScenariosTest {
     }
     awaitSite();
     story.sites().askForUpgrade(story.cluster().nodes()).run();
-    List.of("hall", "yard", "dock").forEach(this::claimIn);
-    Reply before = claimIn("office");
+
+    Reply before = claimIn("office", /* tasks= */ 100);
 
     story.sites().addSite();
     story.runUntil("the site opens", story.sites()::isSiteOpen);
-    Reply after = claimIn("new-a");
+    Reply after = claimIn("new-a", /* tasks= */ 1);
 
     assertThat(after.getPosition()).isGreaterThan(before.getPosition());
     assertThat(after.getClaims().getTasks(0).getToken())
@@ -155,7 +158,7 @@ final class SiteScenariosTest {
     story.runFor(Duration.ofSeconds(5));
   }
 
-  private Reply claimIn(String zone) {
+  private Reply claimIn(String zone, int tasks) {
     settle(zone);
     Request.Builder request = Request.newBuilder().setZone(zone);
     Reply opened =
@@ -163,7 +166,13 @@ final class SiteScenariosTest {
             story
                 .clients()
                 .call(request.setOpenSession(OpenSession.newBuilder().setKey("k")).build(), A));
-    request.setWrite(Verbs.claim().setSession(opened.getSessionOpened().getSession()).setSeq(1));
+    String session = opened.getSessionOpened().getSession();
+    Enqueue.Builder batch = Enqueue.newBuilder().setQueue(Queues.PICK);
+    IntStream.range(0, tasks).forEach(it -> batch.addTasks(Verbs.task("t" + it)));
+    Write.Builder enqueue = Write.newBuilder().setEnqueue(batch);
+    story.await(
+        story.clients().call(request.setWrite(enqueue.setSession(session).setSeq(1)).build(), A));
+    request.setWrite(Verbs.claim().setSession(session).setSeq(2));
     return story.await(story.clients().call(request.build(), A));
   }
 
