@@ -37,6 +37,11 @@ class RefusedWorkerTest(ScriptedTest):
 
         eventually(lambda: self.completed)
 
+    def test_it_completes_its_task_though_its_token_may_no_longer_claim(self) -> None:
+        self.work(lambda sent: refusal(403, "forbidden") if "next" in sent.body else Step())
+
+        eventually(lambda: self.completed)
+
     def test_it_goes_on_asking_past_its_clients_timeout(self) -> None:
         seen = self.work(lambda _: refusal(504, "outcome_unknown"), timeout_s=0.3)
 

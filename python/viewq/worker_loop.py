@@ -404,6 +404,8 @@ class WorkerLoop:
         elif held is not None and is_report and is_malformed and not held.is_refused:
             held.is_refused, held.outcome = True, refused(held.task, error)
             self._rest()
+        elif is_report and code == "forbidden" and self._has_claimed:
+            self._has_claimed = False  # A renewed token may forbid only the claim in it.
         elif is_malformed or code in _FINAL or isinstance(error, AccessError):
             self._fail(error)
         else:

@@ -18,6 +18,8 @@ import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A worker whose first completion meets trouble. Each result is whether its job was resumed. */
 class WorkerDoubtsTest extends ScriptedTest {
@@ -80,11 +82,12 @@ class WorkerDoubtsTest extends ScriptedTest {
     assertThat(nextWrite().write().getExtend().getLeaseMs()).isGreaterThan(800_000);
   }
 
-  @Test
-  void aCompletionWhoseClaimIsRationedIsPassedByAPlainOne() throws Exception {
+  @ParameterizedTest
+  @EnumSource(names = {"OVERLOADED", "FORBIDDEN"})
+  void aCompletionWhoseClaimIsRationedIsPassedByAPlainOne(ErrorCode refusal) throws Exception {
     Received write = completion;
     for (; write.write().getComplete().hasNext(); write = nextWrite()) {
-      write.refuse(ErrorCode.OVERLOADED);
+      write.refuse(refusal);
     }
 
     assertThat(write.write().hasComplete()).isTrue();

@@ -442,6 +442,8 @@ final class WorkerLoop {
       rest();
       task.isRefused = true;
       task.outcome = Outcome.refused(task.task, String.valueOf(error.getMessage()));
+    } else if (task != null && task.outcome != null && code == ErrorCode.FORBIDDEN && hasClaimed) {
+      hasClaimed = false; // A renewed token may forbid only the claim in it.
     } else if (PASSING.contains(code)) {
       isUnsure = true;
       if (code == ErrorCode.SESSION_EXPIRED) {
