@@ -74,6 +74,8 @@ interface Counts {
   dead: number;
   completed: number;
   cancelled: number;
+  arrivals?: number;
+  deaths?: number;
 }
 
 interface Queue extends Counts {

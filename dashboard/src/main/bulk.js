@@ -2,16 +2,15 @@
 
 import { guarded } from "./aim.js";
 import { ApiError, messageOf } from "./api.js";
+import { BulkWrite, MORE_HAVE_COME } from "./bulk-write.js";
 import { announce, confirm } from "./confirm.js";
 import { byId, el } from "./dom.js";
 import { counted, number } from "./format.js";
 import { planTakeBack } from "./take-back.js";
 import { nameOf, readCounts } from "./task-set.js";
-import { WriteOnce } from "./write-once.js";
 
 /** @typedef {import("./task-set.js").TaskSet} TaskSet */
 /** @typedef {import("./write-once.js").Outcome} Outcome */
-/** @typedef {{cancelled: number, cancel_requested: number, released: number}} Result */
 
 /**
  * @typedef {object} Plan what a dialog offers to do
@@ -30,14 +29,6 @@ import { WriteOnce } from "./write-once.js";
  * @property {(counts: Counts) => number} size
  * @property {(set: TaskSet, counts: Counts) => Plan | Promise<Plan>} plan
  */
-
-const RETRY_MS = 500;
-
-/** @type {Outcome} */
-const MORE_HAVE_COME = {
-  kind: "changed",
-  text: "Nothing was changed, because more such tasks have come since these were counted.",
-};
 
 const unheld = (/** @type {Counts} */ it) => it.ready + it.delayed + (it.blocked ?? 0) + it.dead;
 const held = (/** @type {Counts} */ it) => it.claimed + it.overdue;
@@ -131,8 +122,7 @@ function unread(error) {
 
 /** @param {TaskSet} set @param {Counts} counts @returns {Plan} */
 function planRecall(set, counts) {
-  const write = new WriteOnce(set.zone, "cancel");
-  const where = { [set.kind]: set.name };
+  const write = new BulkWrite(set, "cancel", { arrivals: counts.arrivals });
   return {
     size: unheld(counts) + held(counts),
     consequences: [
@@ -156,18 +146,18 @@ function planRecall(set, counts) {
       ),
     ],
     write: () =>
-      finish(write, async () => {
-        /** @type {Result} */
-        const result = await write.send({ where }, "cancelled");
-        return `${counted(result.cancelled, "task")} cancelled, and ${number(result.cancel_requested)} held and asked to stop. Any that waited for those are cancelled too.`;
-      }),
+      write.finish(
+        {},
+        "cancelled",
+        (result) =>
+          `${counted(result.cancelled, "task")} cancelled, and ${number(result.cancel_requested)} held and asked to stop. Any that waited for those are cancelled too.`,
+      ),
   };
 }
 
 /** @param {TaskSet} set @param {Counts} counts @returns {Plan} */
 function planRedrive(set, counts) {
-  const write = new WriteOnce(set.zone, "release");
-  const where = { [set.kind]: set.name };
+  const write = new BulkWrite(set, "release", { deaths: counts.deaths });
   return {
     size: counts.dead,
     consequences: [
@@ -179,34 +169,10 @@ function planRedrive(set, counts) {
       ),
     ],
     write: (reason) =>
-      finish(write, async () => {
-        const body = { where, state: "dead", reason: reason || null };
-        /** @type {Result} */
-        const result = await write.send(body, "released");
-        return `${counted(result.released, "dead task")} made ready.`;
-      }),
+      write.finish(
+        { state: "dead", reason: reason || null },
+        "released",
+        (result) => `${counted(result.released, "dead task")} made ready.`,
+      ),
   };
-}
-
-/**
- * Repeats a write until it has ended. A large one outlasts its request, and goes on.
- * @param {WriteOnce} write @param {() => Promise<string>} send gives the result in words
- * @returns {Promise<Outcome>}
- */
-async function finish(write, send) {
-  for (;;) {
-    try {
-      return { kind: "done", text: await send() };
-    } catch (error) {
-      const code = error instanceof ApiError ? error.code : "";
-      if (code !== "outcome_unknown") {
-        return write.failed(
-          error,
-          "It may have begun, and then goes on by itself.",
-          "Nothing was changed.",
-        );
-      }
-      await new Promise((rested) => setTimeout(rested, RETRY_MS));
-    }
-  }
 }

@@ -15,6 +15,7 @@ import { isSignedOut, signIn } from "./sign-in.js";
 import { showTimeline } from "./timeline.js";
 import { showVerdict, verdictOn } from "./verdict.js";
 import { refreshWork } from "./work.js";
+import { writeAs } from "./write-once.js";
 
 const CLUSTER_REST_MS = 2_000;
 const WORK_REST_MS = 5_000;
@@ -26,6 +27,7 @@ let groupCount = 0;
 let seenAtMs = Date.now();
 
 byId("board").hidden = false;
+writeAs(bearer);
 enableSearch(bearer);
 enableProgress(bearer);
 if (bearer.may.includes("supervise")) {

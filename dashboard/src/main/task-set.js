@@ -13,7 +13,7 @@ export function nameOf({ zone, kind, name }) {
 
 /** @param {TaskSet} set @returns {Promise<Counts>} */
 export async function readCounts({ zone, kind, name }) {
-  return get(zonePath(zone, `${kind}s`, name));
+  return get(zonePath(zone, `${kind}s`, name), { "Viewq-Episodes": "true" });
 }
 
 /** Shows its name, which leads to its progress. @param {TaskSet} set */

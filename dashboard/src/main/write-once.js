@@ -10,6 +10,13 @@ import { ApiError, messageOf, post, zonePath } from "./api.js";
  * @property {boolean} [mayRetry]
  */
 
+let owner = "";
+
+/** Makes a task's history say whose dashboard changed it. @param {Bearer} bearer */
+export function writeAs(bearer) {
+  owner = bearer.name;
+}
+
 /** A write that happens at most once, however often it is sent. */
 export class WriteOnce {
   /** @type {string | undefined} */
@@ -57,7 +64,10 @@ export class WriteOnce {
 /** @param {string} zone */
 async function newOperationId(zone) {
   const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  // A token's name leaves room for 20 more bytes.
+  const word = btoa(String.fromCharCode(...crypto.getRandomValues(new Uint8Array(6))));
+  const worker = `${owner}/dashboard-${word}`;
   /** @type {{session: string}} */
-  const { session } = await post(zonePath(zone, "sessions"), key, {});
+  const { session } = await post(zonePath(zone, "sessions"), key, { worker });
   return `${session}:1`;
 }

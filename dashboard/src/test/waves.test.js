@@ -203,6 +203,62 @@ test("a wave's overdue tasks are named, and only those are released", async (t) 
   await sees(page, "#notices", "1 overdue task released.");
   assert.equal(cluster.run("queues", "named", "pick").overdue, 1);
   assert.equal(cluster.run("queues", "named-2", "pick").overdue, 1);
+  assert.match(cluster.run("history", "named", "a").events.at(-1).by, /^anyone\/dashboard-/);
+});
+
+test("a task that joins the wave at the last moment is asked about", async (t) => {
+  enqueue("joins", 1, "--id", "old", "--tag", "w");
+  const page = await open(t, "#zone=joins&tag=w");
+  await tap(page, "Recall all");
+  await justBeforeWrite(page, () => {
+    cluster.run("cancel", "joins", "old");
+    enqueue("joins", 1, "--id", "new", "--tag", "w");
+  });
+  await press(page, "Recall 1 task");
+  await press(page, "Try again");
+
+  await sees(page, "dialog, #notices", /more such tasks have come|1 task cancelled/);
+  assert.equal(cluster.run("task", "joins", "new").state, "ready");
+  await press(page, "Recall 1 task");
+  await sees(page, "#notices", "1 task cancelled");
+});
+
+test("a task that dies at the last moment is asked about", async (t) => {
+  enqueue("dies", 2);
+  const giveUp = () => {
+    const [{ id, token }] = cluster.run("claim", "dies", "pick").tasks;
+    cluster.run("requeue", "dies", id, String(token), "--dead");
+  };
+  giveUp();
+  const page = await open(t, "#zone=dies&queue=pick");
+  await tap(page, "Redrive the dead");
+  await justBeforeWrite(page, giveUp);
+  await press(page, "Redrive 1 task");
+  await press(page, "Try again");
+
+  await sees(page, "dialog, #notices", /more such tasks have come|made ready/);
+  assert.equal(cluster.run("queues", "dies", "pick").dead, 2);
+  await press(page, "Redrive 2 tasks");
+  await sees(page, "#notices", "2 dead tasks made ready");
+});
+
+test("below level 2, a recall is still counted twice, and works", async (t) => {
+  enqueue("first-level", 1);
+  const page = await open(t, "#zone=first-level&queue=pick");
+  const json = { error: { code: "invalid_request", message: "It needs level 2." } };
+  await page.route("**/cancel", (route) =>
+    "arrivals" in route.request().postDataJSON().where
+      ? route.fulfill({ status: 400, json })
+      : route.continue(),
+  );
+  await tap(page, "Recall all");
+  await sees(page, "dialog", "1 task will be cancelled");
+  enqueue("first-level", 1);
+
+  await press(page, "Recall 1 task");
+  await press(page, "Recall 2 tasks");
+
+  await sees(page, "#notices", "2 tasks cancelled");
 });
 
 test("a recall says that it cancels the tasks that wait for its own", async (t) => {

@@ -8,6 +8,7 @@ import io.viewq.cli.text.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -80,6 +81,46 @@ class ImportOutcomeTest {
     succeed(cluster.viewq("requeue dead pick-1 %d --dead".formatted(claim("dead"))));
 
     assertRefused(load("dead", "id\npick-1\n"), "line 2:", "a dead task", "viewq release");
+  }
+
+  @Test
+  void aLabelIsRefusedWithOtherColumns() throws IOException {
+    String options = "columns --label morning --header-line 1";
+    succeed(load(options, "sku,qty\nS-1,4\nS-2,7\n"));
+    succeed(cluster.viewq("cancel columns --in-queue q"));
+    succeed(load(options + " --reopen-cancelled", "qty,sku\n7,S-2\n4,S-1\n1,S-3\n"));
+
+    for (String edited :
+        List.of(
+            "sku,quantity\nS-1,4\n",
+            "SKU,qty\nS-1,4\n",
+            "sku,qty,note\nS-1,4,\n",
+            "sku,qty,lock\nS-1,4,p1\nS-2,7,\n",
+            "sku\nS-1\n",
+            "queue,sku,n\nfresh,S-9,1\nq,S-1,4\n")) {
+      Outcome outcome = load(options, edited);
+      assertThat(outcome.err()).contains("the label 'morning' with other columns", "--columns");
+      assertThat(outcome.exitCode()).isEqualTo(ExitCode.USAGE.number());
+    }
+
+    succeed(load(options + " --columns sku,qty,note --ignore note", "SKU,n,note\nS-1,4,cold\n"));
+    assertThat(cluster.viewq("queues columns --json").out())
+        .contains("\"ready\":3")
+        .doesNotContain("fresh");
+    succeed(load(options.replace("morning", "noon"), "sku\nS-1\n"));
+  }
+
+  @Test
+  void aLabelIsRefusedIfEveryLineHasOtherFields() throws IOException {
+    String options = "lines --label morning --format jsonl";
+    String line = "{\"payload\": {\"qty\": 4}}\n";
+    String other = "{\"payload\": {\"qty\": 5, \"note\": {\"a\": 1}}}\n";
+    succeed(load(options, line));
+
+    assertThat(succeed(load(options, other + line)).out()).contains("1 task was added");
+    assertThat(load(options, line.replace("qty", "n")).err()).contains("other columns");
+    assertThat(load(options, line.replace("}}", "}, \"tag\": \"w\"}")).err())
+        .contains("other columns");
   }
 
   private static long claim(String zone) {

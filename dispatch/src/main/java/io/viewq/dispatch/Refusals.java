@@ -32,6 +32,11 @@ final class Refusals {
       Replies.failure(
           ErrorCode.FORBIDDEN,
           "The task is in a queue from which this token may not take tasks. Use a token that may.");
+  static final Reply LEVEL_UNKNOWN =
+      Replies.retryAfter(
+          200,
+          ErrorCode.NO_QUORUM,
+          "The group has yet to learn of level 2, which the request needs. Retry the same ID.");
   static final Reply OUT_OF_ORDER =
       Replies.failure(
           ErrorCode.OUT_OF_ORDER,

@@ -9,6 +9,7 @@ import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
 import io.viewq.group.Group;
 import io.viewq.group.View;
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.GetQueue;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -178,6 +179,10 @@ final class Service {
       caller.reply(foreign);
     } else if (caller.waitedMillis() >= STALE_MILLIS && !Call.isRead(request.request())) {
       caller.reply(Refusals.STALE);
+    } else if (state.level().isFirst()
+        && !state.level().isBehind()
+        && Requests.needsSecondLevel(request.request())) {
+      caller.reply(Refusals.LEVEL_UNKNOWN);
     } else if (!hasRoomFor(request.request())) {
       caller.reply(Refusals.OVERLOADED);
     } else if (diskLow && addsTasks(request.request())) {

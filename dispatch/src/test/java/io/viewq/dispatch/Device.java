@@ -115,7 +115,7 @@ final class Device {
     return next(Write.newBuilder().setRelease(Release.newBuilder().setTask(id).setExpect(claimed)));
   }
 
-  private Request next(Write.Builder write) {
+  Request next(Write.Builder write) {
     return inZone().setWrite(write.setSession(session).setSeq(++seq)).build();
   }
 

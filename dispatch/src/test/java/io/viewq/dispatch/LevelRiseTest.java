@@ -3,7 +3,14 @@ package io.viewq.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.dispatch.tasks.LogVersion;
+import io.viewq.protocol.wire.Cancel;
+import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Where;
+import io.viewq.protocol.wire.Write;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LevelRiseTest extends GroupScenario {
@@ -17,6 +24,31 @@ class LevelRiseTest extends GroupScenario {
 
     assertThat(orderTheOnlyMessage().version()).isEqualTo(LogVersion.V7);
     assertThat(client.result().getEnqueued().getTasksList()).hasSize(1);
+  }
+
+  @Test
+  void aFieldOfTheSecondLevelIsRefusedUntilThen() {
+    Where counted = Where.newBuilder().setQueue("pick").setArrivals(0).build();
+    Enqueue labelled = Enqueue.newBuilder().setQueue("pick").setLabel(1).addLayouts(2).build();
+    List<Request> requests =
+        List.of(
+            manager.next(Write.newBuilder().setCancel(Cancel.newBuilder().setWhere(counted))),
+            manager.next(Write.newBuilder().setEnqueue(labelled)));
+
+    for (Request request : requests) {
+      assertThat(settled(request).getFailure().getMessage()).contains("level 2");
+    }
+
+    b.dispatcher.setLevelSource(() -> 2);
+    for (Request request : requests) {
+      assertThat(settled(request).hasFailure()).isFalse();
+    }
+  }
+
+  private Reply settled(Request request) {
+    Client client = b.send(request);
+    group.settle();
+    return client.answer();
   }
 
   private Ordered orderTheOnlyMessage() {

@@ -1,5 +1,6 @@
 package io.viewq.server;
 
+import io.viewq.dispatch.levels.Program;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.Framing;
 import io.viewq.protocol.wire.ClusterMap;
@@ -73,6 +74,11 @@ final class ClientMap {
     return topology.get().version();
   }
 
+  /** For any thread. */
+  boolean isAtFirstLevel() {
+    return topology.get().level() == Program.FIRST_LEVEL;
+  }
+
   /** Returns the site with its groups' present sequencers, or null if it has them already. */
   private @Nullable Site withSequencers(Site site) {
     Site.Builder changed = null;
@@ -93,7 +99,7 @@ final class ClientMap {
             .setClusterId(cluster.name())
             .setNode(config.self().number())
             .setKnowsAfterApplied(true)
-            .setRevision(Framing.REVISION)
+            .setRevision(source.level() == Program.FIRST_LEVEL ? 1 : Framing.REVISION)
             .setRetryWindowMs(cluster.retryWindow().toMillis())
             .setKeepFinishedMs(cluster.keepFinished().toMillis())
             .setVersion(source.version());

@@ -103,7 +103,7 @@ public final class ImportCommand implements Callable<Integer> {
       List<ViewqClient> clients = Stream.generate(cluster::client).limit(CLIENTS).toList();
       try {
         Checked file = check(bytes, ids, spool);
-        checkAgainstCluster(clients.getFirst(), file);
+        checkAgainstCluster(clients.getFirst(), ids, file);
         Tally.Totals totals = send(clients, ids, spool, file);
         print(new Result(totals, file.counts()), TallyText.summary(totals));
         totals.leftOut().stream().map(TallyText::describe).forEach(this::note);
@@ -142,10 +142,14 @@ public final class ImportCommand implements Callable<Integer> {
     return new Checked(contents.counts(), after);
   }
 
-  private void checkAgainstCluster(ViewqClient client, Checked file)
+  private void checkAgainstCluster(ViewqClient client, MadeUpIds ids, Checked file)
       throws IOException, InterruptedException {
     BadRows bad = new BadRows();
     try {
+      if (!ids.layouts().check(client, timeout)) {
+        note(
+            "Until 'viewq cluster upgrade', nothing checks that this label has had no other columns.");
+      }
       file.after().checkOutside(new TaskReader(client::zone, timeout), reopensCancelled, bad);
     } catch (AccessException e) {
       throw new CommandException(ExitCode.DENIED, "nothing was imported. " + e.getMessage());
@@ -200,7 +204,7 @@ public final class ImportCommand implements Callable<Integer> {
                 .formatted(e.getMessage(), upload.tally().present(), rows));
       } catch (ViewqException | CommandException e) {
         throw new CommandException(
-            ExitCode.OUTCOME_UNKNOWN,
+            e instanceof CommandException own ? own.exitCode() : ExitCode.OUTCOME_UNKNOWN,
             "%s At least %d of %d tasks are in. %s"
                 .formatted(e.getMessage(), upload.tally().present(), rows, RERUN));
       }

@@ -45,6 +45,7 @@ final class Intake {
       boolean hasPriority,
       byte[] encoded,
       long idKey,
+      long layout,
       Clashes.Hashes hashes)
       implements Checked {}
 
@@ -148,6 +149,7 @@ final class Intake {
           priority.isPresent(),
           Batch.Row.encode(row.line(), task),
           task.hasId() ? 0 : ids.keyOf(to, task),
+          task.hasId() ? 0 : source.layoutOf(parsed),
           clashes.hashesOf(to.zone(), task));
     } catch (InvalidRequestException e) {
       return new Bad(row.line(), String.valueOf(e.getMessage()));
@@ -178,6 +180,7 @@ final class Intake {
   private void take(Good good) {
     if (!good.task().hasId()) {
       Batch.Row.setCopy(good.encoded(), ids.count(good.idKey()));
+      ids.layouts().add(good.destination(), good.layout());
     }
     if (summary.add(good.destination(), good.task(), good.hasPriority())) {
       clashes.add(good.destination(), good.line());

@@ -19,12 +19,18 @@ final class MadeUpIds {
   private static final int ID_BYTES = 12;
 
   private final String label;
+  private final Layouts layouts;
 
   /** Unequal rows that share a key still get different ids. They only skip a number. */
   private final LongObjectHashMap<Integer> copies = new LongObjectHashMap<>();
 
   MadeUpIds(String label) {
     this.label = Spelling.visible(label); // A script with CRLF would add a CR.
+    this.layouts = new Layouts(this.label);
+  }
+
+  Layouts layouts() {
+    return layouts;
   }
 
   boolean hasLabel() {

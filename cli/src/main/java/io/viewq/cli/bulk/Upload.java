@@ -6,7 +6,7 @@ import io.viewq.client.Session;
 import io.viewq.client.ViewqClient;
 import io.viewq.client.ViewqException;
 import io.viewq.protocol.wire.Enqueue;
-import io.viewq.protocol.wire.EnqueuedTask;
+import io.viewq.protocol.wire.Enqueued;
 import io.viewq.protocol.wire.Write;
 import io.viewq.server.config.Durations;
 import java.time.Duration;
@@ -96,11 +96,8 @@ final class Upload {
 
   private Prepared prepare(Batch batch) {
     List<Batch.Row> rows = batch.rows();
-    Enqueue.Builder enqueue =
-        Enqueue.newBuilder()
-            .setQueue(batch.destination().queue())
-            .setReopenCancelled(reopensCancelled);
     Destination to = batch.destination();
+    Enqueue.Builder enqueue = ids.layouts().enqueueIn(to).setReopenCancelled(reopensCancelled);
     rows.forEach(row -> enqueue.addTasks(after.withoutCompleted(to.zone(), ids.named(to, row))));
     return new Prepared(to.zone(), Write.newBuilder().setEnqueue(enqueue).build(), rows);
   }
@@ -112,7 +109,7 @@ final class Upload {
         session
             .write(batch.enqueue())
             .start()
-            .thenAccept(reply -> count(batch, reply.getEnqueued().getTasksList()))
+            .thenAccept(reply -> count(batch, reply.getEnqueued()))
             .thenRun(() -> window.answered(weight, Duration.ofNanos(System.nanoTime() - sentNanos)))
             .whenComplete((_, refusal) -> noteFailure(refusal));
     return awaitsOthers(batch.enqueue().getEnqueue())
@@ -134,6 +131,7 @@ final class Upload {
       switch (failure) {
         case null -> {}
         case ViewqException refusal -> throw refusal;
+        case CommandException refusal -> throw refusal;
         case Throwable other -> throw new IllegalStateException(other);
       }
       if (System.nanoTime() - lastAnswerNanos > patience.toNanos()) {
@@ -145,8 +143,12 @@ final class Upload {
     } while (!window.tryTake(bytes, POLL_MILLIS));
   }
 
-  private void count(Prepared batch, List<EnqueuedTask> answers) {
-    tally.add(batch.zone(), batch.rows(), answers);
+  private void count(Prepared batch, Enqueued answer) {
+    if (answer.getOtherLayouts()) { // Another import has used the label since the check.
+      Destination queue = new Destination(batch.zone(), batch.enqueue().getEnqueue().getQueue());
+      throw new CommandException(ExitCode.REFUSED, ids.layouts().complaintAbout(queue));
+    }
+    tally.add(batch.zone(), batch.rows(), answer.getTasksList());
     lastAnswerNanos = System.nanoTime();
   }
 

@@ -1,9 +1,11 @@
 package io.viewq.dispatch.tasks;
 
 import io.viewq.dispatch.store.RowWriter;
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Update;
+import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.Write;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +36,10 @@ record BulkChanges(Tables tables, Lifecycle lifecycle, long nowMillis) {
    * Returns null, having changed nothing, if too many run already. So does a release of overdue
    * tasks while some lack the event by which it knows them.
    */
-  @Nullable Result begin(String zone, String worker, Write command) {
+  @Nullable Result begin(String zone, String worker, Write command) throws Refusal {
+    if (hasNewcomers(zone, Requests.whereOf(command).orElseThrow())) {
+      throw Refusal.uncountedTasks();
+    }
     if (!tables.bulk().hasRoomIn(zone)
         || (command.getRelease().getState() == TaskState.OVERDUE
             && new OverdueEvents(tables).areWaiting())) {
@@ -56,6 +61,26 @@ record BulkChanges(Tables tables, Lifecycle lifecycle, long nowMillis) {
     boolean isOver = advance(operation);
     budget.spendOnSteps(allowed - budget.stepsLeft());
     return isOver ? operation.result() : leaveToJob(operation);
+  }
+
+  /** Whether it may cover tasks that its sender has not counted. */
+  private boolean hasNewcomers(String zone, Where where) {
+    Inflow inflow;
+    if (where.hasTag()) {
+      Tag tag = tables.tags().peek(zone, where.getTag());
+      inflow = tag == null ? new Inflow() : tag.inflow;
+    } else {
+      TaskQueue queue = tables.queues().peek(zone, where.getQueue());
+      inflow = queue == null ? new Inflow() : queue.inflow;
+    }
+    return !inflow.isAsExpectedBy(where)
+        || (where.hasArrivals() && where.hasQueue() && isBeingFilled(zone, where.getQueue()));
+  }
+
+  private boolean isBeingFilled(String zone, String queue) {
+    return tables
+        .bulk()
+        .has(it -> it.zone.equals(zone) && it.command.getUpdate().getQueue().equals(queue));
   }
 
   private Result leaveToJob(BulkOperation operation) {

@@ -1,6 +1,8 @@
 package io.viewq.dispatch.tasks;
 
 import io.viewq.dispatch.store.Key;
+import io.viewq.protocol.wire.Enqueued;
+import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +19,27 @@ record Enqueuing(
 
   /** Returns null, having changed no task, if it must be deferred. */
   @Nullable Result apply() throws Refusal {
+    if (hadOtherLayouts()) {
+      return new Result.Other(
+          Reply.newBuilder().setEnqueued(Enqueued.newBuilder().setOtherLayouts(true)).build());
+    }
     return mayReopenBlocked() ? null : addTasks();
+  }
+
+  private boolean hadOtherLayouts() {
+    Instruction.Add.Label label = enqueue.label();
+    if (label == null) {
+      return false;
+    }
+    TaskQueue queue = tables.queues().peek(zone, enqueue.queue());
+    return queue != null && tables.queues().labels.hadOtherLayouts(queue, label);
+  }
+
+  private void rememberLabel(Instruction.Add.Label label) {
+    TaskQueue queue = tables.queues().peek(zone, enqueue.queue());
+    if (queue != null) {
+      tables.queues().labels.add(queue, label);
+    }
   }
 
   /** It would be told that a task exists which is about to be cancelled, and so lose that work. */
@@ -59,6 +81,9 @@ record Enqueuing(
             plan.isEmpty() ? AwaitedIds.Verdict.FREE : corrected(plan.get(added.size())));
       }
       added.add(entry);
+    }
+    if (enqueue.label() != null && !added.isEmpty()) {
+      rememberLabel(enqueue.label());
     }
     return new Result.Added(added);
   }

@@ -50,8 +50,16 @@ public sealed interface Instruction {
    *
    * @param freeAtTicket that of the sender's {@link Novelty}
    */
-  record Add(String queue, List<Entry> tasks, boolean reopensCancelled, long freeAtTicket)
+  record Add(
+      String queue,
+      List<Entry> tasks,
+      boolean reopensCancelled,
+      long freeAtTicket,
+      @Nullable Label label)
       implements Instruction {
+    /** See {@link ImportLabels}. */
+    record Label(long hash, List<Long> layouts) {}
+
     record Entry(
         @Nullable String id,
         ByteString payload,

@@ -21,6 +21,10 @@ public final class Instructions {
   private static final int OTHER = 4;
   private static final int FINISH_MANY = 5;
 
+  // The bits of an enqueue.
+  private static final int REOPENS_CANCELLED = 1;
+  private static final int HAS_LABEL = 1 << 1;
+
   // The bits of a new task.
   private static final int IS_LOCK_UNUSED = 1;
   private static final int HAS_TAG = 1 << 1;
@@ -83,7 +87,13 @@ public final class Instructions {
         task.getAfterList().forEach(out::text);
       }
     }
-    out.flag(enqueue.getReopenCancelled());
+    boolean hasLabel = enqueue.getLayoutsCount() > 0;
+    out.unsigned(
+        (enqueue.getReopenCancelled() ? REOPENS_CANCELLED : 0) | (hasLabel ? HAS_LABEL : 0));
+    if (hasLabel) {
+      out.fixed(enqueue.getLabel()).unsigned(enqueue.getLayoutsCount());
+      enqueue.getLayoutsList().forEach(out::fixed);
+    }
   }
 
   private static void write(Claim claim, RowWriter out) {
@@ -120,8 +130,12 @@ public final class Instructions {
     while (tasks.size() < count) {
       tasks.add(readEntry(version, in));
     }
-    return new Instruction.Add(
-        queue, tasks, version.isAtLeast(LogVersion.V4) && in.flag(), freeAtTicket);
+    int bits = version.isAtLeast(LogVersion.V4) ? in.upTo(REOPENS_CANCELLED | HAS_LABEL) : 0;
+    Instruction.Add.Label label =
+        (bits & HAS_LABEL) == 0
+            ? null
+            : new Instruction.Add.Label(in.fixed(), in.list(RowReader::fixed));
+    return new Instruction.Add(queue, tasks, (bits & REOPENS_CANCELLED) != 0, freeAtTicket, label);
   }
 
   private static Instruction.Add.Entry readEntry(LogVersion version, RowReader in) {

@@ -175,6 +175,11 @@ final class Keys {
     return Key.tagged(0x27).number(queue).build();
   }
 
+  /** A queue's {@link ImportLabels}. */
+  static Key labelsOf(long queue) {
+    return Key.tagged(0x28).number(queue).build();
+  }
+
   /** The index of a worker's tasks, by token. */
   static Key heldBy(String zone, String worker) {
     return Key.of(0x30, zone, worker);

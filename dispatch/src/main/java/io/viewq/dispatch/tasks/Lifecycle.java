@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.viewq.dispatch.store.Key;
 import io.viewq.protocol.wire.Event.Kind;
 import io.viewq.protocol.wire.TaskState;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,7 @@ final class Lifecycle {
   void create(Task task, Arrival arrival, long nowMillis) {
     tables.recentKeys().note(task.key);
     events.record(task, Kind.ENQUEUED, nowMillis);
+    countInflow(task, inflow -> inflow.arrivals++);
     beginWaiting(task, arrival.delayMillis(), nowMillis);
     tables.live().attach(task, arrival.payload());
     if (!filing.tryRunForNew(task, arrival.lockUnusedAtTicket(), arrival.isInBulk())) {
@@ -67,6 +69,7 @@ final class Lifecycle {
     events.record(task, Kind.ENQUEUED, nowMillis);
     task.ticket = tables.ledger().nextTicket();
     task.state = TaskState.BLOCKED;
+    countInflow(task, inflow -> inflow.arrivals++);
     task.prerequisites =
         new Prerequisites(dependants.link(task, after.unfinished()), arrival.delayMillis());
     tables.live().attach(task, arrival.payload());
@@ -116,6 +119,9 @@ final class Lifecycle {
     }
     filing.unfile(task);
     task.join(tables.queues().findOrCreate(task.zone, queue));
+    if (!queue.equals(former.name)) {
+      countInflow(task, inflow -> inflow.arrivals++);
+    }
     task.priority = priority;
     events.record(task, Kind.UPDATED, nowMillis);
     filing.file(task, nowMillis);
@@ -228,10 +234,25 @@ final class Lifecycle {
 
   private void bury(Task task, long nowMillis) {
     events.record(task, Kind.DEAD, task.reason, null, nowMillis);
+    countInflow(task, inflow -> inflow.deaths++);
     report(task, TaskState.DEAD, null, nowMillis);
     leave(task);
     task.ticket = tables.ledger().nextTicket();
     enter(task, TaskState.DEAD, 0, nowMillis);
+  }
+
+  private void countInflow(Task task, Consumer<Inflow> count) {
+    if (!tables.budget().version().isAtLeast(LogVersion.V7)) {
+      return;
+    }
+    TaskQueue queue = tables.queues().of(task);
+    count.accept(queue.inflow);
+    tables.queues().changed(queue);
+    Tag tag = tables.tags().of(task);
+    if (tag != null) {
+      count.accept(tag.inflow);
+      tables.tags().changed(tag);
+    }
   }
 
   private void finishAsCancelled(Task task, @Nullable String reason, long nowMillis) {

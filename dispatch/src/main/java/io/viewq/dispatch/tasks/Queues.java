@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Queues {
   final WatchedIndex idleAlarms;
   final WatchedIndex unrecordedOverdue;
+  final ImportLabels labels;
 
   private final Rows<TaskQueue> rows;
   private final Indexes indexes;
@@ -27,6 +28,7 @@ final class Queues {
     this.rows = cache.rows(Table.ROWS, TaskQueue.CODEC).carriedUnder(Keys.CARRIED_QUEUES);
     this.idleAlarms = new WatchedIndex(Keys.idleAlarms(), indexes);
     this.unrecordedOverdue = new WatchedIndex(Keys.unrecordedOverdue(), indexes);
+    this.labels = new ImportLabels(cache);
     this.indexes = indexes;
     this.ledger = ledger;
   }
@@ -59,6 +61,7 @@ final class Queues {
   void delete(TaskQueue queue) {
     indexes.remove(Keys.queuesOf(queue.zone), Rank.ofTicket(queue.number));
     indexes.remove(Keys.allQueues(), ZoneOrder.rank(queue.zone, queue.number));
+    labels.forget(queue);
     rows.discard(queue.key);
   }
 

@@ -45,12 +45,12 @@ final class Reads {
     Reply.Builder reply = Reply.newBuilder();
     return switch (request.getKindCase()) {
       case GET_TASK -> reply.setTask(task(request, request.getGetTask().getTask(), nowMillis));
-      case GET_QUEUE -> reply.setQueue(queue(zone, request.getGetQueue().getQueue(), nowMillis));
+      case GET_QUEUE -> reply.setQueue(queue(request, nowMillis));
       case LIST_QUEUES -> reply.setQueues(queues(zone, nowMillis));
       case LIST_TASKS -> reply.setTasks(page(request));
       case GET_WORKER ->
           reply.setWorker(worker(zone, request.getGetWorker().getWorker(), nowMillis));
-      case GET_TAG -> reply.setTag(tag(zone, request.getGetTag().getTag()));
+      case GET_TAG -> reply.setTag(tag(request));
       case GET_LOCK -> reply.setLock(lock(request, nowMillis));
       case SEARCH ->
           reply
@@ -132,11 +132,26 @@ final class Reads {
     return held == null ? info : info.setTask(task(request, held, nowMillis));
   }
 
-  private QueueInfo queue(String zone, String name, long nowMillis) {
-    TaskQueue queue = tables.queues().find(zone, name);
-    return queue == null
-        ? QueueInfo.newBuilder().setQueue(name).setSettings(TaskQueue.DEFAULT_SETTINGS).build()
-        : tables.states().describe(queue, nowMillis).build();
+  private QueueInfo.Builder queue(Request request, long nowMillis) {
+    String name = request.getGetQueue().getQueue();
+    TaskQueue queue = tables.queues().find(request.getZone(), name);
+    QueueInfo.Builder info =
+        queue == null
+            ? QueueInfo.newBuilder().setQueue(name).setSettings(TaskQueue.DEFAULT_SETTINGS)
+            : tables.states().describe(queue, nowMillis);
+    Inflow inflow = queue == null ? new Inflow() : queue.inflow;
+    return request.getWithEpisodes()
+        ? info.setArrivals(inflow.arrivals).setDeaths(inflow.deaths)
+        : info;
+  }
+
+  private TagInfo.Builder tag(Request request) throws Refusal {
+    TagInfo.Builder info = tag(request.getZone(), request.getGetTag().getTag());
+    Tag tag = tables.tags().peek(request.getZone(), info.getTag());
+    Inflow inflow = tag == null ? new Inflow() : tag.inflow;
+    return request.getWithEpisodes()
+        ? info.setArrivals(inflow.arrivals).setDeaths(inflow.deaths)
+        : info;
   }
 
   private TagInfo.Builder tag(String zone, String name) throws Refusal {

@@ -36,6 +36,10 @@ final class Refusal extends Exception {
     return new Refusal(ErrorCode.TASK_UNAVAILABLE, details);
   }
 
+  static Refusal uncountedTasks() {
+    return new Refusal(ErrorCode.TASK_UNAVAILABLE, Failure.newBuilder());
+  }
+
   static Refusal badCursor() {
     String message =
         "`after` is not a cursor of this listing, or is one from before an upgrade. Pass the `next` of"

@@ -16,6 +16,7 @@ final class Tag {
 
   final Key index;
   final Idleness idleness = new Idleness();
+  final Inflow inflow = new Inflow();
   long held;
   long completed;
   long cancelled;
@@ -31,6 +32,7 @@ final class Tag {
     public void write(Tag tag, RowWriter out) {
       out.unsigned(tag.number).unsigned(tag.held).unsigned(tag.completed).unsigned(tag.cancelled);
       tag.idleness.write(out);
+      tag.inflow.write(out);
     }
 
     @Override
@@ -40,12 +42,13 @@ final class Tag {
       tag.completed = in.unsigned();
       tag.cancelled = in.unsigned();
       tag.idleness.read(in);
+      tag.inflow.read(in);
       return tag;
     }
 
     @Override
     public int heapBytes(Tag tag) {
-      return 160;
+      return 192;
     }
   }
 }

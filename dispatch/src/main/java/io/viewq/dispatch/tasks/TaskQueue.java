@@ -57,6 +57,7 @@ final class TaskQueue {
 
   final ReadAhead readAhead = new ReadAhead();
   final Idleness idleness = new Idleness();
+  final Inflow inflow = new Inflow();
 
   // How far it has got in each Timetable.
   private long delaysPassedMillis;
@@ -179,6 +180,7 @@ final class TaskQueue {
       queue.idleness.write(out);
       out.unsigned(queue.settings.getBackoffMs()).unsigned(queue.settings.getMaxBackoffMs());
       out.unsigned(queue.crashLooping).unsigned(queue.count(TaskState.BLOCKED));
+      queue.inflow.write(out);
     }
 
     @Override
@@ -208,13 +210,14 @@ final class TaskQueue {
                 .build();
         queue.crashLooping = in.unsigned();
         queue.addToCount(TaskState.BLOCKED, in.unsigned());
+        queue.inflow.read(in);
       }
       return queue;
     }
 
     @Override
     public int heapBytes(TaskQueue queue) {
-      return 640 + 2 * queue.zone.length() + queue.name.length();
+      return 672 + 2 * queue.zone.length() + queue.name.length();
     }
   }
 }

@@ -33,7 +33,9 @@ public final class Wording {
       case STALE_TOKEN ->
           "This is not the task's current token, so the task is no longer held with it. Stop working on it.";
       case TASK_UNAVAILABLE ->
-          "The task is " + Outcomes.nameOf(failure.getState()) + ". " + adviceOn(failure);
+          failure.hasState()
+              ? "The task is " + Outcomes.nameOf(failure.getState()) + ". " + adviceOn(failure)
+              : "Nothing was changed, since more tasks have arrived or died than `where` expects. Count them again.";
       default -> throw new Invariant.Violation(failure.getCode().name() + " has no message");
     };
   }

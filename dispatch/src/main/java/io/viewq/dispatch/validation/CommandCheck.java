@@ -67,7 +67,10 @@ final class CommandCheck {
   private void enqueue(Enqueue enqueue) throws InvalidRequestException {
     Fields.allKnown(enqueue);
     name("queue", enqueue.getQueue());
-    fingerprint.add(Fields.count("tasks", enqueue.getTasksCount(), Limits.TASKS_PER_REQUEST));
+    if (enqueue.getTasksCount() > 0 || enqueue.getLayoutsCount() == 0) {
+      Fields.count("tasks", enqueue.getTasksCount(), Limits.TASKS_PER_REQUEST);
+    }
+    fingerprint.add(enqueue.getTasksCount());
     if (enqueue.getSerializedSize() > Limits.REQUEST_BYTES) {
       throw tasksTooLarge();
     }
@@ -80,6 +83,13 @@ final class CommandCheck {
     }
     if (enqueue.getReopenCancelled()) {
       fingerprint.add(Enqueue.REOPEN_CANCELLED_FIELD_NUMBER);
+    }
+    if (enqueue.getLabel() != 0 || enqueue.getLayoutsCount() > 0) {
+      fingerprint.add(Enqueue.LABEL_FIELD_NUMBER).add(enqueue.getLabel());
+      fingerprint.add(Fields.count("layouts", enqueue.getLayoutsCount(), Limits.LAYOUTS));
+      for (long layout : enqueue.getLayoutsList()) {
+        fingerprint.add(layout);
+      }
     }
   }
 
@@ -230,6 +240,14 @@ final class CommandCheck {
       fingerprint.add("");
       optionalName("tag", where.hasTag(), where.getTag());
       optionalName("queue", where.hasQueue(), where.getQueue());
+      if (where.hasArrivals()) {
+        fingerprint
+            .add("arrivals")
+            .add(Fields.range("arrivals", where.getArrivals(), 0, Long.MAX_VALUE));
+      }
+      if (where.hasDeaths()) {
+        fingerprint.add("deaths").add(Fields.range("deaths", where.getDeaths(), 0, Long.MAX_VALUE));
+      }
     } catch (InvalidRequestException e) {
       throw e.within("where");
     }

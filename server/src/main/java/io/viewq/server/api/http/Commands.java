@@ -99,7 +99,9 @@ final class Commands {
   private static final Shape<Where.Builder> WHERE =
       Shape.<Where.Builder>empty()
           .optional("tag", (to, json) -> to.setTag(json.string()))
-          .optional("queue", (to, json) -> to.setQueue(json.string()));
+          .optional("queue", (to, json) -> to.setQueue(json.string()))
+          .optional("arrivals", (to, json) -> to.setArrivals(json.int64()))
+          .optional("deaths", (to, json) -> to.setDeaths(json.int64()));
 
   private static final Shape<Requeue.Builder> REQUEUE =
       Shape.<Requeue.Builder>empty()

@@ -297,6 +297,9 @@ public final class ReplyJson {
     if (queue.hasOldestReadyMs()) {
       json.put("oldest_ready_ms", queue.getOldestReadyMs());
     }
+    if (queue.hasArrivals()) {
+      json.put("arrivals", queue.getArrivals()).put("deaths", queue.getDeaths());
+    }
     if (queue.hasGroup()) {
       json.put("group", queue.getGroup())
           .put("site", queue.getSite())
@@ -315,6 +318,9 @@ public final class ReplyJson {
         .put("dead", tag.getDead())
         .put("completed", tag.getCompleted())
         .put("cancelled", tag.getCancelled());
+    if (tag.hasArrivals()) {
+      json.put("arrivals", tag.getArrivals()).put("deaths", tag.getDeaths());
+    }
   }
 
   private static void settings(JsonWriter json, QueueSettings settings) {

@@ -1,0 +1,83 @@
+package io.viewq.dispatch.tasks;
+
+import static io.viewq.dispatch.tasks.TestBoard.requeueOf;
+import static io.viewq.dispatch.tasks.TestBoard.task;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.protocol.wire.Cancel;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Release;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.Update;
+import io.viewq.protocol.wire.Where;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** An operation that says what its sender counted covers no task that has come since. */
+class InflowTest {
+  private static final Where PICK = Where.newBuilder().setQueue("pick").build();
+
+  private final TestBoard board = new TestBoard(1_000_000, new EntryLimits(8, 1_024, 16), 20_000);
+
+  static List<Where> wheres() {
+    return List.of(PICK, Where.newBuilder().setTag("wave").build());
+  }
+
+  @ParameterizedTest
+  @MethodSource("wheres")
+  void aNewcomerStopsARecallThoughAnotherTaskHasLeft(Where where) {
+    board.enqueue("other", task("first"));
+    board.enqueue("pick", task("old").setTag("wave"));
+    board.cancel("old");
+    board.enqueue("pick", task("new").setTag("wave").addAfter("first"));
+    board.restart();
+
+    assertRefused(recall(where, 1));
+    assertThat(board.state("new")).isEqualTo(TaskState.BLOCKED);
+    recall(where, 2);
+    assertThat(board.state("new")).isEqualTo(TaskState.CANCELLED);
+  }
+
+  @ParameterizedTest
+  @MethodSource("wheres")
+  void aFurtherDeathStopsARelease(Where where) {
+    board.enqueue("pick", task("a").setTag("wave"), task("b").setTag("wave"));
+    board.apply(requeueOf(board.take("pick")).setDead(true));
+    board.cancel("a");
+    board.apply(requeueOf(board.take("pick")).setDead(true));
+    board.restart();
+    Release.Builder release = Release.newBuilder().setState(TaskState.DEAD);
+
+    assertRefused(board.apply(release.setWhere(where.toBuilder().setDeaths(1))));
+    assertThat(board.state("b")).isEqualTo(TaskState.DEAD);
+    board.apply(release.setWhere(where.toBuilder().setDeaths(2)));
+    assertThat(board.state("b")).isEqualTo(TaskState.READY);
+  }
+
+  @Test
+  void tasksThatAnUpdateHasYetToBringStopARecall() {
+    IntStream.range(0, 20).forEach(n -> board.enqueue("other", task("t" + n)));
+    Where other = Where.newBuilder().setQueue("other").build();
+    assertThat(board.apply(Update.newBuilder().setWhere(other).setQueue("pick")))
+        .isEqualTo(TestBoard.RUNNING);
+    long moved = board.queue("pick").getReady();
+
+    assertRefused(recall(PICK, moved));
+    board.pass(0);
+    assertRefused(recall(PICK, moved));
+    recall(PICK, 20);
+    assertThat(board.queue("pick").getCancelled()).isEqualTo(20);
+  }
+
+  private Reply recall(Where where, long arrivals) {
+    return board.apply(Cancel.newBuilder().setWhere(where.toBuilder().setArrivals(arrivals)));
+  }
+
+  private static void assertRefused(Reply reply) {
+    assertThat(reply.getFailure().getCode()).isEqualTo(ErrorCode.TASK_UNAVAILABLE);
+  }
+}
