@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.viewq.cli.text.Json;
+import io.viewq.fleet.stage.Outcome;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.Changed;
 import io.viewq.protocol.wire.Claim;
@@ -12,8 +13,11 @@ import io.viewq.protocol.wire.Claims;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueued;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.OnOverdue;
+import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.protocol.wire.QueueSettings;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Requeue;
 import io.viewq.protocol.wire.SessionOpened;
@@ -235,6 +239,30 @@ class ZoneCommandsTest extends CommandTest {
     Outcome opening = viewq("cancel dock t --worker robot");
     assertThat(opening.exitCode()).isEqualTo(4);
     assertThat(opening.err()).contains("a session may have been opened", "No task changed");
+  }
+
+  @Test
+  void aQuestionAboutARunningOperationDoesNotSayThatNothingChanged() {
+    node.reply = Replies.failure(ErrorCode.OUTCOME_UNKNOWN, "Not yet.");
+    for (String verb : new String[] {"resolve", "operation"}) {
+      Outcome outcome = viewq(verb + " dock s:1 --timeout 1s");
+      assertThat(outcome.exitCode()).as(verb).isEqualTo(5);
+      assertThat(outcome.err()).contains("s:1 is still unknown").doesNotContain("No task changed");
+    }
+  }
+
+  @Test
+  void resumeLeavesAQueueThatASupervisorHasPausedSinceItWasListed() {
+    QueueInfo.Builder queue = QueueInfo.newBuilder().setZone("dock").setQueue("pick");
+    queue.setSettings(QueueSettings.newBuilder().setPaused(true));
+    node.reply = Reply.newBuilder().setQueue(queue).build();
+    node.firstReplies.add(
+        Reply.newBuilder()
+            .setFound(Found.newBuilder().addQueues(queue.setPausedByRestore(true)))
+            .build());
+    node.firstReplies.add(
+        Reply.newBuilder().setSessionOpened(SessionOpened.newBuilder().setSession("s")).build());
+    assertThat(viewq("resume").out()).contains("resumed: 0", "as they were: 1");
   }
 
   @Test

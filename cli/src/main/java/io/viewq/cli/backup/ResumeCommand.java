@@ -12,6 +12,7 @@ import io.viewq.client.AccessException;
 import io.viewq.client.Session;
 import io.viewq.client.ViewqClient;
 import io.viewq.client.ViewqException;
+import io.viewq.client.Zone;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Found;
@@ -95,15 +96,20 @@ public final class ResumeCommand implements Runnable {
       page.getQueuesList().stream()
           .filter(QueueInfo::getPausedByRestore)
           .collect(groupingBy(QueueInfo::getZone))
-          .forEach(
-              (zone, queues) ->
-                  resume(client.zone(zone).openSession().deadline(TIMEOUT).run(), queues));
+          .forEach((zone, queues) -> resume(client.zone(zone), queues));
       search.setAfter(page.getNext());
     } while (page.hasNext());
   }
 
-  private void resume(Session session, List<QueueInfo> queues) {
+  private void resume(Zone zone, List<QueueInfo> queues) {
+    Session session = zone.openSession().deadline(TIMEOUT).run();
     for (QueueInfo queue : queues) {
+      // The page is seconds old by now, and a supervisor may have paused the queue since.
+      QueueInfo present = zone.queue(queue.getQueue()).deadline(TIMEOUT).run();
+      if (!present.getPausedByRestore()) {
+        leftPaused += present.getSettings().getPaused() ? 1 : 0;
+        continue;
+      }
       Configure unpause =
           Configure.newBuilder().setQueue(queue.getQueue()).setPaused(false).build();
       session.configure(unpause).deadline(TIMEOUT).run();

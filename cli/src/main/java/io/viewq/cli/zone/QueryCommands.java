@@ -1,6 +1,8 @@
 package io.viewq.cli.zone;
 
+import io.viewq.cli.ExitCode;
 import io.viewq.client.OperationId;
+import io.viewq.client.ViewqException;
 import io.viewq.client.Zone;
 import io.viewq.protocol.wire.ListOrder;
 import io.viewq.protocol.wire.ListTasks;
@@ -134,6 +136,21 @@ public final class QueryCommands {
   abstract static class AboutAnOperation extends ZoneCommand {
     @Parameters(index = "1", paramLabel = "SESSION:SEQ", description = "The operation's ID.")
     OperationId id;
+
+    @Override
+    ExitCode exitCodeOf(ViewqException failure) {
+      return super.exitCodeOf(failure) == ExitCode.UNAVAILABLE
+          ? ExitCode.OUTCOME_UNKNOWN
+          : super.exitCodeOf(failure);
+    }
+
+    @Override
+    String explain(ViewqException failure) {
+      return super.exitCodeOf(failure) == ExitCode.UNAVAILABLE
+          ? "the outcome of operation %s is still unknown: %s. It may be running, so ask again."
+              .formatted(id, failure.getMessage())
+          : super.explain(failure);
+    }
   }
 
   /** {@code viewq operation}. */

@@ -93,7 +93,7 @@ abstract class ReplyCommand implements Runnable {
         : ReplyText.describe(failure.reply().getFailure());
   }
 
-  private static ExitCode exitCodeOf(ViewqException failure) {
+  ExitCode exitCodeOf(ViewqException failure) {
     if (failure instanceof OutcomeUnknownException unknown && unknown.hasId()) {
       return ExitCode.OUTCOME_UNKNOWN;
     }

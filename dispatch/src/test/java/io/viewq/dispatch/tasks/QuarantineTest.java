@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class QuarantineTest {
   private static final int QUEUES = 300;
@@ -139,6 +140,19 @@ class QuarantineTest {
     assertThat(board.queue("rush").getReady()).isEqualTo(MANY);
     assertThat(board.queue("rush").getPausedByRestore()).isTrue();
     assertThat(board.claim(1, "rush")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "`viewq resume` reads, and then writes without a condition",
+      withExceptions = AssertionError.class)
+  void aPauseJustBeforeTheWriteOfAResumeStays() {
+    board.enqueue("pick", task());
+    quarantine();
+    Configure.Builder resume = Configure.newBuilder().setQueue("pick").setPaused(false);
+    board.apply(Configure.newBuilder().setQueue("pick").setPaused(true));
+    board.apply(resume);
+    assertThat(board.claim(1, "pick")).isEmpty();
   }
 
   private static NewTask.Builder[] manyTasks() {
