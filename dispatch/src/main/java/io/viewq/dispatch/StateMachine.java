@@ -722,8 +722,9 @@ final class StateMachine {
     long position = checkpoint.position();
     return switch (sessions.check(
         zone, operation.getSession(), operation.getSeq(), elapsedMillis)) {
-      case Verdict.Undecided _, RunningOperation _ ->
-          resolved(Resolved.newBuilder().setUndecided(true), position);
+      // It has begun to take effect, and has no result yet. A resolve gets the same.
+      case RunningOperation _ -> Refusals.OUTCOME_UNKNOWN;
+      case Verdict.Undecided _ -> resolved(Resolved.newBuilder().setUndecided(true), position);
       case Verdict.Done done ->
           resolvedAsDone(zone, StoredResult.decode(done.result().get()), position);
       case Verdict.Barred.ABORTED, Verdict.Barred.SUPERSEDED ->

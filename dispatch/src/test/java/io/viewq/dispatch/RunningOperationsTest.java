@@ -58,7 +58,7 @@ class RunningOperationsTest extends GroupScenario {
     Client retry = c.send(recall);
     Client resolve = c.send(Device.resolve(recall));
     assertThat(List.of(first, retry, resolve)).allMatch(Client::isWaiting);
-    assertThat(b.send(Device.lookUp(recall)).result().getResolved().getUndecided()).isTrue();
+    assertThat(b.send(Device.lookUp(recall)).error()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
     assertThat(
             b.send(Device.edit(recall, it -> it.setCancel(Cancel.newBuilder().setTask("t0"))))
                 .error())
