@@ -126,6 +126,13 @@ class WorkerTest(ScriptedTest):
         self.assertEqual((self.tokens, verbs[-3:]), ([5, 6], ["complete", "w", "claim"]))
         self.assertNotIn("next", self.script.seen[2].body)
 
+    def test_it_keeps_a_task_that_is_beyond_the_end_of_a_cut_list(self) -> None:
+        cut = Step(body={"worker": "w", "held": [], "held_truncated": True})
+
+        verbs = self.work(OPENED, CLAIMED, TOO_LATE, TOO_LATE, cut, TOO_LATE)
+
+        self.assertIn("complete", verbs[verbs.index("w") :])
+
     def test_a_stop_gives_back_what_its_waiting_claim_turns_out_to_have_taken(self) -> None:
         done = Step(body={"outcome": "done", "status": 200, "result": CLAIMED.body})
         seen, worker = self.play(OPENED, Step(until_copies=99), done, Step()), self.make()

@@ -72,6 +72,7 @@ class _Held(Tenure):
 class _Holdings:
     session: Session
     tasks: list[Claim]
+    is_truncated: bool
     leases_ms: dict[str, int]
 
 
@@ -326,10 +327,14 @@ class WorkerLoop:
         session = self._session or zone._open_session(
             plan.name, self._opening_key, is_ordered=False
         )
-        tasks = zone.held_by(plan.name) if self._session else session.held
+        tasks, is_truncated = session.held, session.is_held_truncated
+        if self._session:
+            answer = zone._holdings(plan.name)
+            tasks = [Claim.of(claim) for claim in answer["held"]]
+            is_truncated = answer.get("held_truncated", False)
         queues = {task.queue for task in tasks}
         leases_ms = {name: plan.lease_ms or zone.queue(name).lease_ms for name in queues}
-        return _Holdings(session, tasks, leases_ms)
+        return _Holdings(session, tasks, is_truncated, leases_ms)
 
     def _take_holdings(self, found: _Holdings) -> None:
         is_reopened, self._session = self._session is None, found.session
@@ -347,8 +352,11 @@ class WorkerLoop:
                 unlisted.pop(key(task)).task = task
             else:
                 self._adopt(task, found.leases_ms[task.queue])
-        for held in unlisted.values():
-            held.tell("lost")
+        # Beyond the end of a cut list, renewals decide. Those of a new session cannot, since they
+        # would not show that another process has had the task meanwhile.
+        if is_reopened or not found.is_truncated:
+            for held in unlisted.values():
+                held.tell("lost")
         self._may_inherit &= found.session.is_held_truncated and bool(found.tasks)
 
     def _adopt(self, task: Claim, lease_ms: int) -> None:

@@ -101,6 +101,18 @@ class WorkerDoubtsTest extends ScriptedTest {
     assertThat(nextWrite(write -> !write.hasComplete()).write().hasExtend()).isTrue();
   }
 
+  @Test
+  void aTaskBeyondTheEndOfACutListIsKept() throws Exception {
+    Received copy = completion;
+    for (; !copy.request().hasGetWorker(); copy = cluster.next()) {
+      copy.refuse(ErrorCode.OPERATION_EXPIRED);
+    }
+
+    copy.answer(Reply.newBuilder().setWorker(WorkerInfo.newBuilder().setHeldTruncated(true)));
+
+    assertThat(nextWrite().write().hasComplete()).isTrue();
+  }
+
   /** A slow test may see a second completion. */
   private Received nextWrite(Predicate<Write> wanted) throws InterruptedException {
     Received copy = nextWrite();

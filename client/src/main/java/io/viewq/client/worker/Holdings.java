@@ -2,6 +2,7 @@ package io.viewq.client.worker;
 
 import io.viewq.client.Session;
 import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.WorkerInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -10,17 +11,28 @@ import java.util.Map;
 /** What the cluster says that a worker holds. */
 final class Holdings {
   final Session session;
+  final boolean isTruncated;
   final List<HeldTask> tasks = new ArrayList<>();
 
-  private Holdings(Session session) {
+  private Holdings(Session session, boolean isTruncated) {
     this.session = session;
+    this.isTruncated = isTruncated;
   }
 
   /** Blocks. A new session has brought the list with it. */
   static Holdings read(Plan plan, Session session, boolean isNew) {
-    Holdings found = new Holdings(session);
+    if (isNew) {
+      return withLeases(plan, session, session.held(), session.isHeldTruncated());
+    }
+    WorkerInfo worker = plan.zone.heldBy(plan.name).wholeReply().run().getWorker();
+    return withLeases(plan, session, worker.getHeldList(), worker.getHeldTruncated());
+  }
+
+  private static Holdings withLeases(
+      Plan plan, Session session, List<ClaimedTask> tasks, boolean isTruncated) {
+    Holdings found = new Holdings(session, isTruncated);
     Map<String, Long> leases = new HashMap<>();
-    for (ClaimedTask task : isNew ? session.held() : plan.zone.heldBy(plan.name).run()) {
+    for (ClaimedTask task : tasks) {
       // A held task has only what remains of its lease.
       long lease =
           plan.claim.hasLeaseMs()

@@ -373,7 +373,11 @@ final class WorkerLoop {
         known.task = listed.task;
       }
     }
-    unlisted.values().forEach(task -> task.tell(StopReason.LOST));
+    // Beyond the end of a cut list, renewals decide. Those of a new session cannot, since they
+    // would not show that another process has had the task meanwhile.
+    if (isReopened || !found.isTruncated) {
+      unlisted.values().forEach(task -> task.tell(StopReason.LOST));
+    }
     mayInherit &= found.session.isHeldTruncated() && !found.tasks.isEmpty();
   }
 
