@@ -106,6 +106,12 @@ public final class HolderWaits implements WaitReports {
     reports.add(node, process, waits, clock.monotonicMillis());
   }
 
+  /** The gathered waits still cover the node. One that was in trouble is not excused. */
+  @Override
+  public void parted(NodeId node) {
+    reports.endUnlessLate(node, clock.monotonicMillis());
+  }
+
   /**
    * Takes what {@link #ofClients} gave on a node that passes requests on to this one. Unless it is
    * the last report, that node counts as silent until the next.

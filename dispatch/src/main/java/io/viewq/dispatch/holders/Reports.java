@@ -38,6 +38,15 @@ final class Reports<K> {
     counted.remove(latest.remove(source));
   }
 
+  /** The same, unless that report has grown to a wait that would be taken for a silence. */
+  synchronized void endUnlessLate(K source, long nowMillis) {
+    Report<K> last = latest.get(source);
+    if (last != null
+        && last.waits.longestMillis() + (nowMillis - last.atMillis) <= HolderWaits.GAP_MILLIS) {
+      end(source);
+    }
+  }
+
   /** Returns the longest wait in a group, by the sources that count. */
   synchronized long millisOf(int group, Predicate<K> counts, long nowMillis) {
     forgetOld(nowMillis);

@@ -61,6 +61,26 @@ class HolderWaitsTest {
     assertHealthy(GROUP);
   }
 
+  @Test
+  void aNodeThatIsNoNeighbourAnyMoreIsNotTakenForSilent() {
+    pass(1_000);
+    isHeard = false;
+    sequencer.parted(NODE);
+
+    pass(5_000);
+    assertHealthy(GROUP);
+  }
+
+  @Test
+  void oneThatHadFallenSilentByThenStillIs() {
+    pass(1_000);
+    isHeard = false;
+    pass(2_000);
+    sequencer.parted(NODE);
+
+    assertThat(sequencer.requeueLagMillis(GROUP)).isGreaterThan(2_000);
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"OVERLOADED", "NO_QUORUM", "DISK_FULL", "OUTCOME_UNKNOWN"})
   void aRefusalStopsItsGroupsRequeuesUntilTheRetryHasHadItsTime(ErrorCode code) {

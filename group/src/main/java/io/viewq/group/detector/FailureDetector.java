@@ -148,6 +148,7 @@ public final class FailureDetector {
 
   /** Watches these peers from now on. No verdict is given on a former one. */
   public void setPeers(Collection<NodeId> watched) {
+    peers.keySet().stream().filter(node -> !watched.contains(node)).forEach(waitReports::parted);
     peers.keySet().retainAll(watched);
     watched.forEach(node -> peers.computeIfAbsent(node, Peer::new));
   }

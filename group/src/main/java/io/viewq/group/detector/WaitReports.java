@@ -21,4 +21,7 @@ public interface WaitReports {
 
   /** Takes a node's waits as of now, with each of its heartbeats. This node's own come here too. */
   void heard(NodeId node, long process, Waits waits);
+
+  /** Says that no more heartbeats are expected from a node, since the two share no group now. */
+  default void parted(NodeId node) {}
 }

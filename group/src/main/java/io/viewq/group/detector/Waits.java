@@ -47,6 +47,10 @@ public record Waits(int anyMillis, SortedMap<Integer, Integer> groupMillis) {
     return groupMillis.getOrDefault(group, anyMillis);
   }
 
+  public int longestMillis() {
+    return groupMillis.isEmpty() ? anyMillis : Collections.max(groupMillis.values());
+  }
+
   /** Returns what they have grown to that much later, if none has ended. */
   public Waits after(long millis) {
     if (groupMillis.isEmpty()) {

@@ -5,6 +5,9 @@ import io.viewq.group.Clock;
 import io.viewq.server.topology.GroupSplit;
 import io.viewq.server.topology.SiteNodes;
 import io.viewq.server.topology.Topology;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,10 +20,13 @@ final class RequeueLag implements LongSupplier {
   private final Clock clock;
   private long version = -1;
   private @Nullable SiteNodes near;
-  private int parent;
+  private final List<Integer> ancestors = new ArrayList<>();
 
-  /** Nodes count a holder's wait under the parent until their maps show that a split is over. */
-  private long parentCountsUntilMillis = Long.MIN_VALUE;
+  /** Nodes count a holder's wait under an ancestor until their maps show that a split is over. */
+  private long ancestorsCountUntilMillis = Long.MAX_VALUE;
+
+  /** A node that fell silent while the group was on its way to a site never reports to that. */
+  private long allSitesCountUntilMillis = Long.MIN_VALUE;
 
   RequeueLag(int group, HolderWaits holders, Supplier<Topology> maps, Clock clock) {
     this.group = group;
@@ -36,9 +42,13 @@ final class RequeueLag implements LongSupplier {
     if (map.version() != version) {
       follow(map);
     }
-    return clock.monotonicMillis() < parentCountsUntilMillis
-        ? Math.max(lagOf(group), lagOf(parent))
-        : lagOf(group);
+    long lagMillis = lagOf(group);
+    if (clock.monotonicMillis() < ancestorsCountUntilMillis) {
+      for (int ancestor : ancestors) {
+        lagMillis = Math.max(lagMillis, lagOf(ancestor));
+      }
+    }
+    return lagMillis;
   }
 
   /**
@@ -50,15 +60,24 @@ final class RequeueLag implements LongSupplier {
     SiteNodes site = new SiteNodes(map.siteOf(group), maps);
     near =
         !map.siteOf(group).isEmpty() && map.replicasOf(group).stream().allMatch(site) ? site : null;
-    parent = map.splitOf(group).map(GroupSplit::parent).orElse(group);
-    parentCountsUntilMillis =
-        parent != group && !map.showsFounded(group)
+    ancestors.clear();
+    for (Optional<GroupSplit> split = map.splitOf(group);
+        split.isPresent();
+        split = map.splitOf(ancestors.getLast())) {
+      ancestors.add(split.get().parent());
+    }
+    long soonMillis = clock.monotonicMillis() + HolderWaits.SILENCE_MILLIS;
+    ancestorsCountUntilMillis =
+        ancestors.isEmpty() || !map.showsFounded(group)
             ? Long.MAX_VALUE
-            : Math.min(
-                parentCountsUntilMillis, clock.monotonicMillis() + HolderWaits.SILENCE_MILLIS);
+            : Math.min(ancestorsCountUntilMillis, soonMillis);
+    allSitesCountUntilMillis =
+        near == null ? Long.MAX_VALUE : Math.min(allSitesCountUntilMillis, soonMillis);
   }
 
   private long lagOf(int number) {
-    return near == null ? holders.requeueLagMillis(number) : holders.requeueLagMillis(number, near);
+    return near == null || clock.monotonicMillis() < allSitesCountUntilMillis
+        ? holders.requeueLagMillis(number)
+        : holders.requeueLagMillis(number, near);
   }
 }

@@ -126,6 +126,7 @@ public final class Router {
   }
 
   void submitTo(int group, ValidRequest request, Caller caller) {
+    otherSites.note(group, request.request());
     Caller dated =
         caller instanceof Errand ? caller : DelayedCaller.of(caller, pauses.waitedMillis());
     if (replicas.serves(group)) {
@@ -204,7 +205,6 @@ public final class Router {
           refused -> loop.execute(() -> offerToNewcomer(refused)));
     }
     passedOn.increment();
-    otherSites.passedOn(errand.group(), errand.request(clock.monotonicMillis()).request());
     offerToReplicas(errand);
   }
 
@@ -320,9 +320,10 @@ public final class Router {
   private void tellOfWaits() {
     Waits waits = replicas.holderWaits().ofClients();
     Set<Integer> groups = new TreeSet<>(waits.groupMillis().keySet());
+    groups.removeIf(replicas::holds);
     groups.addAll(otherSites.groupsWithHolders());
     for (int group : groups) {
-      if (!replicas.holds(group) && group < map.get().groups().size()) {
+      if (group < map.get().groups().size()) {
         for (NodeId node : candidatesFor(group)) {
           if (!replicas.suspects(node) && routeTo(node).open()) {
             break;

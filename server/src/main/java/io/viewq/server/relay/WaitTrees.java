@@ -4,7 +4,6 @@ import io.viewq.dispatch.holders.HolderWaits;
 import io.viewq.dispatch.holders.HolderWaits.Scope;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
-import io.viewq.group.detector.Waits;
 import io.viewq.server.peer.RelayLinks;
 import io.viewq.server.topology.Member;
 import io.viewq.server.topology.Topology;
@@ -44,10 +43,10 @@ final class WaitTrees {
       ofCluster.setLowerNodes(lowerNodes(newest, _ -> true));
       ofSite.setLowerNodes(lowerNodes(newest, member -> member.site().equals(site)));
     }
-    Waits own = holders.ofClients();
-    holders.heardOfAll(Scope.CLUSTER, ofCluster.report(own));
+    holders.heardOfAll(Scope.CLUSTER, ofCluster.report(holders.ofClients()));
     if (!site.isEmpty()) {
-      holders.heardOfAll(Scope.SITE, ofSite.report(own));
+      // With what other sites' nodes tell this one, which may leave the group that they mean.
+      holders.heardOfAll(Scope.SITE, ofSite.report(holders.own()));
     }
   }
 

@@ -6,12 +6,14 @@ import io.viewq.dispatch.holders.HolderWaits;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.Waits;
+import io.viewq.server.SiteMaps;
 import io.viewq.server.TestClusters;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Editor;
 import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Topology;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -19,7 +21,7 @@ class RequeueLagTest {
   private static final int CHILD = 2;
   private static final int WAIT_MILLIS = 2_000;
 
-  private final ClusterConfig cluster = TestClusters.cluster(1, 1, 1);
+  private ClusterConfig cluster = TestClusters.cluster(1, 1, 1);
   private Topology map = Topology.of(cluster);
   private long nowMillis;
 
@@ -41,6 +43,42 @@ class RequeueLagTest {
     for (; nowMillis < 2 * HolderWaits.SILENCE_MILLIS; nowMillis += 100) {
       holders.heard(node, 0, atParent);
     }
+    assertThat(lag.getAsLong()).isLessThan(WAIT_MILLIS);
+  }
+
+  @Test
+  void soDoesOneThatIsCountedUnderTheGrandparent() {
+    Clock clock = Clock.following(() -> nowMillis);
+    NodeId node = new NodeId(1);
+    HolderWaits holders = new HolderWaits(clock, () -> map.zones());
+    found(0);
+    make(new Change.Halve(0, 0, 0));
+    make(new Change.Copied(CHILD, node));
+    found(CHILD);
+    make(new Change.Halve(CHILD, 0, 0));
+    make(new Change.Copied(CHILD + 1, node));
+    RequeueLag lag = new RequeueLag(CHILD + 1, holders, () -> map, clock);
+
+    holders.heard(node, 0, new Waits(0, Map.of(0, WAIT_MILLIS)));
+
+    assertThat(lag.getAsLong()).isGreaterThan(WAIT_MILLIS);
+  }
+
+  @Test
+  void aNodeThatFellSilentAsAGroupLeftItsSiteStillCountsAtTheNewSite() {
+    cluster = SiteMaps.cluster("a", "b");
+    map = SiteMaps.withOwnGroup(cluster, "a-dock");
+    int group = map.zones().groupOf("a-dock");
+    Clock clock = Clock.following(() -> nowMillis);
+    HolderWaits holders = new HolderWaits(clock, () -> map.zones());
+    make(new Change.MoveZones(List.of("a-dock"), "b"));
+    RequeueLag lag = new RequeueLag(group, holders, () -> map, clock);
+    holders.heardOfAll(HolderWaits.Scope.CLUSTER, new Waits(WAIT_MILLIS, Map.of()));
+
+    map = SiteMaps.withGroupOn(map, group, new NodeId(2));
+    assertThat(lag.getAsLong()).isGreaterThan(WAIT_MILLIS);
+
+    nowMillis += HolderWaits.SILENCE_MILLIS;
     assertThat(lag.getAsLong()).isLessThan(WAIT_MILLIS);
   }
 
