@@ -16,7 +16,7 @@ That covers the level, added nodes, planned and open sites, splits and foundings
 
 | choice | why |
 |---|---|
-| Moves and removals are not merged | Groups report their moves themselves. A map that showed a group gone would make the old nodes delete what may be its last copy. |
+| Rosters and removals are not merged | Groups report their moves themselves. A map that showed a group gone would make the old nodes delete what may be its last copy. |
 | A forgotten node that was leaving comes back as draining | Otherwise it was forgotten again at once, and would have dropped replicas that the map did not yet know to be there. The random test found that. |
 | A level is taken only from a node | A map from a command does not show that all nodes can work at it. |
 | A child that lived on its recovered parent's nodes is split off anew | The recovery gave up those same disks, and the parent has served the zones since. Taking the child back as it was would have stopped them, and lost those writes. The new fork outranks the copy that returns, which is set aside. |
@@ -28,6 +28,17 @@ A number that was given to a second group could never be learned back. So the fi
 The mark is a new field, and so needs level 2. Learning back works at level 1, once the directory's nodes run this release.
 
 `recover` names the groups that it cannot ask, and recovers no zone's group without `--without-absent-groups`.
+
+## Found in the first version
+
+A model that reviewed the fix on real processes found these.
+
+| what happened | now |
+|---|---|
+| The files gave added nodes back, but not that groups had moved there. `recover` went on from old disks without a word, and outranked groups that were whole | A group's target comes back with the nodes, and such a group needs the consent |
+| An added node that returned kept a forgotten wish for its replicas. They never departed, and it served no zone | A replica takes a newly recovered group's assignment in place of its own |
+| Nodes of 0.3.0 refused the reminder, so no group could be recovered | They get the revocations alone, and the rest needs the consent |
+| Exit code 2, which says that nothing changed, after the directory had been recovered | Exit code 4 |
 
 **Not closed.** If nothing that runs or is on file knows of a site, no rule can tell that cluster from one that never had it. Adding a node then can take a number of the site's, which keeps the site out.
 Refusing new nodes too was left out, since replacing a dead node is the usual next step after a recovery.

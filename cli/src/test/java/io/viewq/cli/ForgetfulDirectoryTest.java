@@ -159,6 +159,45 @@ class ForgetfulDirectoryTest extends InProcessClusterScenario {
     cluster.awaitReady();
   }
 
+  @Test
+  void aGroupThatIsWholeOnAbsentNodesIsNotRecoveredFromAnOldDiskWithoutConsent() throws Exception {
+    List<String> zones = moveGroupsToAddedNodesAndLoseTheFirst();
+
+    Outcome refused = cluster.viewq("recover --yes");
+
+    assertThat(refused.exitCode()).as("%s", refused).isEqualTo(ExitCode.UNAVAILABLE.number());
+    assertThat(refused.err()).contains("the directory is recovered", "--without-absent-groups");
+    cluster.start(SITE);
+    for (String zone : zones) {
+      assertThat(cluster.readyIn(zone, 1)).isOne();
+    }
+  }
+
+  @Test
+  void addedNodesThatReturnAfterTheirGroupsWereRecoveredServeAgain() throws Exception {
+    moveGroupsToAddedNodesAndLoseTheFirst();
+    succeed(withOldFiles("recover --yes"));
+
+    cluster.start(SITE);
+
+    await(() -> cluster.mapAt(1).nodes().size() == 6 && cluster.mapAt(1).isSettled());
+    for (int node : SITE) {
+      await(() -> cluster.statusOf(node, QUEUES, "") == 200);
+    }
+  }
+
+  /** Returns zones that have one task each. */
+  private List<String> moveGroupsToAddedNodesAndLoseTheFirst() throws Exception {
+    serve(3, "--groups=1");
+    keepOldCopies();
+    addThreeNodes("");
+    succeed(cluster.viewq("cluster drain n1 n2 n3"));
+    List<String> zones = List.of("dock", "yard");
+    zones.forEach(cluster::enqueue);
+    goBackWithoutTheSite();
+    return zones;
+  }
+
   private void recoverWithoutTheThirdNode() throws Exception {
     cluster.crash(1, 2, 3);
     cluster.install(1, oldDisk);
@@ -170,16 +209,20 @@ class ForgetfulDirectoryTest extends InProcessClusterScenario {
   private void loseANewSite() throws Exception {
     serve(3, "--groups=1");
     keepOldCopies();
+    addThreeNodes(" --site=west");
+    cluster.enqueue("west-dock");
+    succeed(cluster.viewq("revoke --name=stolen"));
+    goBackWithoutTheSite();
+  }
+
+  private void addThreeNodes(String options) throws Exception {
     String addresses = IntStream.of(SITE).mapToObj(cluster::address).collect(joining(","));
-    succeed(cluster.viewq("cluster add %s --site=west".formatted(addresses)));
+    succeed(cluster.viewq("cluster add " + addresses + options));
     for (int node : SITE) {
       cluster.install(node, cluster.files());
     }
     cluster.start(SITE);
     succeed(cluster.viewq("cluster wait"));
-    cluster.enqueue("west-dock");
-    succeed(cluster.viewq("revoke --name=stolen"));
-    goBackWithoutTheSite();
   }
 
   /** Issues the stolen token, and copies n1's disk and the operator's files. */

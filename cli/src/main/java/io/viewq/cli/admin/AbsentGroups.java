@@ -3,10 +3,12 @@ package io.viewq.cli.admin;
 import static io.viewq.cli.CommandException.usage;
 
 import io.viewq.cli.ClusterOptions;
+import io.viewq.group.NodeId;
 import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.UnheardNodes;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
 /**
@@ -17,13 +19,22 @@ public final class AbsentGroups {
   private static final String RISK =
       " cannot be asked, and may know what the recovered directory has forgotten. Until one of"
           + " their nodes is back, a revoked token can work again, and a zone that has moved there"
-          + " can be served here too. What is written to such a zone here is then given up.";
+          + " can be served here too. What is written to such a zone here is then given up."
+          + " A group that has moved to absent nodes, and is listed to be recovered, loses what they hold.";
 
   @Option(
       names = "--without-absent-groups",
       description =
           "Go on though groups that cannot be asked may know of revocations, sites or moves that the directory has lost.")
   private boolean hasConsent;
+
+  /** For a directory that could not take back all that the operator's files know. */
+  void requireConsentToForget() {
+    if (!hasConsent) {
+      throw usage(
+          "the directory still lacks groups or nodes that the maps under --cluster know of, so no zone's group was recovered. Upgrade the nodes, or add --without-absent-groups, with which a zone can get two owners.");
+    }
+  }
 
   /** For a recovery of the directory alone. */
   public void requireConsent(ClusterOptions.Reached cluster, PrintWriter out) {
@@ -38,7 +49,11 @@ public final class AbsentGroups {
 
   private void requireConsent(RecoveryPlan plan, boolean recoversGroups, PrintWriter out) {
     List<Integer> absent =
-        plan.withoutMajority().stream().filter(group -> mayKnowMore(plan, group)).toList();
+        Stream.concat(
+                plan.withoutMajority().stream()
+                    .filter(group -> mayKnowMore(plan, plan.map().replicasOf(group))),
+                mayHaveMovedAway(plan))
+            .toList();
     // Any other group goes by its own log.
     boolean isWordAwaited =
         recoversGroups || plan.health().groups().stream().anyMatch(Health.Group::awaitsDirectory);
@@ -55,9 +70,24 @@ public final class AbsentGroups {
     out.printf("Note that %s%n%n", risk);
   }
 
-  private static boolean mayKnowMore(RecoveryPlan plan, int group) {
+  /** Returns the groups that would go on from old disks, though they may be whole elsewhere. */
+  private static Stream<Integer> mayHaveMovedAway(RecoveryPlan plan) {
+    List<String> running = plan.health().running();
+    return plan.steps().stream()
+        .map(RecoveryPlan.Step::group)
+        .filter(
+            group ->
+                plan
+                    .map()
+                    .group(group)
+                    .silentHeirs(node -> running.contains(node.toString()))
+                    .stream()
+                    .anyMatch(node -> UnheardNodes.mayInclude(plan.map(), node)));
+  }
+
+  private static boolean mayKnowMore(RecoveryPlan plan, List<NodeId> nodes) {
     Topology map = plan.map();
     return plan.recoversDirectory()
-        || map.replicasOf(group).stream().anyMatch(node -> UnheardNodes.mayInclude(map, node));
+        || nodes.stream().anyMatch(node -> UnheardNodes.mayInclude(map, node));
   }
 }

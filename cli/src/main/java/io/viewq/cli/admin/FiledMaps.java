@@ -23,7 +23,7 @@ import java.util.function.Consumer;
  * The maps under {@code --cluster}. Commands record each revocation, site and split there, so these
  * may know what all the nodes that take part in a recovery have forgotten.
  */
-public record FiledMaps(List<Topology> maps) {
+public record FiledMaps(List<Topology> maps, Consumer<String> warn) {
   /** Reads them, and warns of those that cannot be read. */
   public static FiledMaps of(ClusterOptions cluster, String clusterId, Consumer<String> warn)
       throws IOException {
@@ -39,7 +39,7 @@ public record FiledMaps(List<Topology> maps) {
         }
       }
     }
-    return new FiledMaps(List.copyOf(byVersion.values()));
+    return new FiledMaps(List.copyOf(byVersion.values()), warn);
   }
 
   boolean knowMoreThan(Topology present) {
@@ -52,11 +52,26 @@ public record FiledMaps(List<Topology> maps) {
     Topology map = present;
     for (Topology filed : maps.reversed()) {
       if (knowsMore(filed, map)) {
-        Change reminder = new Change.Remind(filed.withRevoked(lostRevocations(filed, map)));
-        map = directory.propose(Proposal.of(reminder)).map();
+        map = remindOf(directory, filed.withRevoked(lostRevocations(filed, map)));
       }
     }
     return map;
+  }
+
+  private Topology remindOf(DirectoryClient directory, Topology filed)
+      throws IOException, InterruptedException {
+    try {
+      return directory.propose(Proposal.of(new Change.Remind(filed))).map();
+    } catch (DirectoryClient.Refusal e) {
+      if (!e.isNotUnderstood()) {
+        throw e;
+      }
+    }
+    warn.accept(
+        "nodes of viewq 0.3.0 take back only revocations. Upgrade them, so that the directory also learns of added nodes, sites and moved zones");
+    return filed.revoked().isEmpty()
+        ? directory.map(0).map()
+        : directory.propose(Proposal.of(new Change.Revoke(filed.revoked()))).map();
   }
 
   /** The directory takes a level only from a node. */

@@ -125,14 +125,30 @@ public final class RecoverCommand implements Callable<Integer> {
             "The maps under --cluster know more than the nodes, so the directory comes first.");
         requireConfirmation(out);
         recoverDirectory(nodes, plan.forDirectoryAlone(), out);
-        remindDirectory(reached, filed, plan.map());
-        out.printf("%nThe directory has that back.%n%n");
-        planAndRecover(cluster.reach(output), new FiledMaps(List.of()));
+        goOnToGroups(filed.knowMoreThan(remindDirectory(reached, filed, plan.map())), out);
         return;
       }
       absentGroups.requireConsent(plan, out);
       requireConfirmation(out);
       recover(nodes, plan, out);
+    }
+  }
+
+  private void goOnToGroups(boolean lacksSome, PrintWriter out)
+      throws IOException, InterruptedException {
+    out.printf("%nThe directory serves.%n%n");
+    try {
+      if (lacksSome) {
+        absentGroups.requireConsentToForget();
+      }
+      planAndRecover(cluster.reach(output), new FiledMaps(List.of(), output::warn));
+    } catch (CommandException e) {
+      // That code would say that nothing has changed.
+      throw e.exitCode() == ExitCode.USAGE
+          ? new CommandException(
+              ExitCode.UNAVAILABLE,
+              "the directory is recovered. As for the rest, " + e.getMessage())
+          : e;
     }
   }
 
@@ -146,12 +162,15 @@ public final class RecoverCommand implements Callable<Integer> {
     }
   }
 
-  private static void remindDirectory(ClusterOptions.Reached reached, FiledMaps filed, Topology map)
+  private static Topology remindDirectory(
+      ClusterOptions.Reached reached, FiledMaps filed, Topology map)
       throws IOException, InterruptedException {
     try (DirectoryClient directory =
         new DirectoryClient(
             List.of(reached.contact()), reached.credentials(), DIRECTORY_PATIENCE)) {
-      var _ = MapSpread.nodesWithout(filed.remind(directory, map).version(), reached);
+      Topology reminded = filed.remind(directory, map);
+      var _ = MapSpread.nodesWithout(reminded.version(), reached);
+      return reminded;
     } catch (DirectoryClient.Refusal | FleetException e) {
       throw new CommandException(
           ExitCode.FAILED,

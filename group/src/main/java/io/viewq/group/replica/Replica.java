@@ -450,8 +450,8 @@ public final class Replica implements Group {
   }
 
   /**
-   * Like {@link #assign}, for a group that is not on record as founded. Its record may have begun
-   * afresh, so this replaces all earlier ones, as a restart would.
+   * Like {@link #assign}, for a group that is newly recovered, or not on record as founded. Its
+   * record may have begun afresh, so this replaces all earlier ones, as a restart would.
    */
   public void reassign(Assignment assignment) {
     local.whereabouts().reassign(assignment);

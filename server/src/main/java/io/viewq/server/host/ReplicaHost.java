@@ -101,8 +101,10 @@ final class ReplicaHost {
   }
 
   void assign(Assignment newest, boolean isFounded) {
+    // A wish that a recovery has forgotten would keep a replica here that its group never calls.
+    boolean isNewlyRecovered = newest.lineup().era() > assignment.lineup().era();
     setAssignment(newest);
-    if (isFounded) {
+    if (isFounded && !isNewlyRecovered) {
       touch().assign(newest);
     } else {
       touch().reassign(newest);

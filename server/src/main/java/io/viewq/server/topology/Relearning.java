@@ -66,7 +66,8 @@ public final class Relearning {
     for (Member member : older.nodes()) {
       if (member.node().number() > present.lastNumber()) {
         // One that is leaving would be forgotten before its groups could say that they are there.
-        next = withAdded(next, member.takesReplicas() ? member : member.in(State.DRAINING));
+        // Nothing may begin to move to the others before then either.
+        next = withAdded(next, member.in(member.takesReplicas() ? State.JOINING : State.DRAINING));
       }
     }
     return next;
@@ -110,7 +111,10 @@ public final class Relearning {
     return versions;
   }
 
-  /** Takes the decisions to split, and the foundings. Groups report their moves by themselves. */
+  /**
+   * Takes the decisions to split, and the foundings. Groups report their moves by themselves, but
+   * until then a recovery must know that they may be whole on added nodes.
+   */
   private Topology withProgress(Topology map, int groupsAlike) {
     Topology next = map;
     List<Placement> groups = new ArrayList<>(map.groups());
@@ -128,8 +132,18 @@ public final class Relearning {
       if (!known.founded() && placementOf(group).founded()) {
         groups.set(group, asFounded(known));
       }
+      List<NodeId> target = older.group(group).target();
+      if (group != map.directory() && hasAddedNode(target, map)) {
+        groups.set(group, groups.get(group).towards(target));
+      }
     }
     return groups.equals(map.groups()) ? next : next.withGroups(groups);
+  }
+
+  private boolean hasAddedNode(List<NodeId> target, Topology map) {
+    return target.stream().anyMatch(node -> node.number() > present.lastNumber())
+        && target.stream()
+            .allMatch(node -> map.find(node).filter(Member::takesReplicas).isPresent());
   }
 
   private Topology withAddedGroups(Topology map) {
