@@ -85,14 +85,7 @@ class FeedModelTest {
             return firstTable.hasGroup(group);
           }
         };
-    private final ClusterFeed feed =
-        new ClusterFeed(
-            map,
-            this::answer,
-            new Budget(1 << 24),
-            Clock.following(() -> nowMillis),
-            tasks::add,
-            (_, _) -> {});
+    private ClusterFeed feed = newNode();
 
     Story(int seed) {
       this.random = new SplittableRandom(seed);
@@ -109,6 +102,17 @@ class FeedModelTest {
 
     private void tell(Object... words) {
       trace.add(new Line(null, Arrays.toString(words)));
+    }
+
+    /** It has none of the late answers from before a restore or a recovery. */
+    private ClusterFeed newNode() {
+      return new ClusterFeed(
+          map,
+          this::answer,
+          new Budget(1 << 24),
+          Clock.following(() -> nowMillis),
+          tasks::add,
+          (_, _) -> {});
     }
 
     void run() {
@@ -146,6 +150,7 @@ class FeedModelTest {
           groups = new ModelGroups(backup, step);
           firstTable = groups.table();
           cluster++;
+          feed = newNode();
           oldTable = groups.table();
         }
         case 2 -> {
@@ -153,6 +158,7 @@ class FeedModelTest {
             int group = random.nextInt(2);
             tell("start empty", group);
             groups.startEmpty(group, step);
+            feed = newNode();
             // An earlier backup would bring undone events back, which rightly come again.
             backUp(step);
           }
