@@ -144,11 +144,15 @@ public final class Handshakes implements Executor, AutoCloseable {
     public void handlerAdded(ChannelHandlerContext context) {
       Seats.Seat seat = Seats.of(channel);
       seat.closeWith(() -> executeOn(thread, this::giveWay));
+      seat.setSilent(true);
       seat.setStranger(true);
       desk.inProgress.add(this);
       if (desk.inProgress.size() > maxPerThread) {
-        connections.newcomers.refused(null);
-        desk.inProgress.getFirst().drop(Drop.SLOW_HANDSHAKE);
+        Handshake oldest = desk.inProgress.getFirst();
+        if (oldest.hasSpoken) {
+          connections.newcomers.refused(null);
+        }
+        oldest.displace(Drop.SLOW_HANDSHAKE);
       }
     }
 
@@ -159,6 +163,7 @@ public final class Handshakes implements Executor, AutoCloseable {
         keep(bytes);
       } else if (bytes.getByte(bytes.readerIndex()) == HANDSHAKE_RECORD) {
         hasSpoken = true;
+        Seats.of(channel).setSilent(false);
         keep(bytes);
         // The newest goes first. The oldest is the closest to giving up, so in a long queue each
         // handshake would be for a client that then leaves and joins the queue again.
@@ -256,8 +261,16 @@ public final class Handshakes implements Executor, AutoCloseable {
     /** A connection that is on its way to another thread is closed there. */
     private void giveWay() {
       if (!isOver) {
-        drop(Drop.NO_TOKEN_WHEN_FULL);
+        displace(Drop.NO_TOKEN_WHEN_FULL);
       }
+    }
+
+    /** A holder speaks at once, so it seems silent only to a node that is late in reading. */
+    private void displace(Drop reason) {
+      if (!hasSpoken) {
+        connections.handshakeWasGivenUp();
+      }
+      drop(reason);
     }
 
     private void drop(Drop reason) {

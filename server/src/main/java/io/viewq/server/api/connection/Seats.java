@@ -121,7 +121,7 @@ final class Seats extends ChannelInboundHandlerAdapter {
         return null;
       }
       Seat oldest = exposed.removeFirst();
-      if (nowNanos - oldest.takenNanos < SHELTER_NANOS) {
+      if (!oldest.isSilent && nowNanos - oldest.takenNanos < SHELTER_NANOS) {
         refused.run();
       }
       oldest.evict();
@@ -160,6 +160,7 @@ final class Seats extends ChannelInboundHandlerAdapter {
     private final long takenNanos;
     private boolean seeksShelter;
     private Runnable closer = () -> {};
+    private boolean isSilent;
     private boolean isEvicted;
     private boolean isVacated;
 
@@ -175,6 +176,13 @@ final class Seats extends ChannelInboundHandlerAdapter {
         if (isEvicted) {
           closer.run();
         }
+      }
+    }
+
+    /** Says whether nothing has been read from it yet. Its closer then judges if it was refused. */
+    void setSilent(boolean isSilent) {
+      synchronized (Seats.this) {
+        this.isSilent = isSilent;
       }
     }
 

@@ -1,5 +1,6 @@
 package io.viewq.server.api.connection;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SeatsTest {
   private static final int FREE = 10;
@@ -49,6 +51,30 @@ class SeatsTest {
 
     arrive();
     assertThat(refusals).hasValue(1);
+  }
+
+  @Test
+  void connectionsThatSendNothingNeverCountAsRefused() {
+    port.advanceTimeBy(2, SECONDS);
+    for (int i = 0; i < 100 * FREE; i++) {
+      Seats.of(arrive()).setSilent(true);
+    }
+
+    assertThat(refusals).hasValue(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "until it shows a token, a stranger that speaks looks like a holder",
+      withExceptions = AssertionError.class)
+  void norDoStrangersThatSpeakWhileAnyHolderWouldGetIn() {
+    port.advanceTimeBy(2, SECONDS);
+    for (int i = 0; i < 100 * FREE; i++) {
+      port.advanceTimeBy(150, MILLISECONDS);
+      arrive();
+    }
+
+    assertThat(refusals).hasValue(0);
   }
 
   @Test
