@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskGateTest extends GroupScenario {
   private static final class Room implements DiskRoom {
@@ -324,6 +325,34 @@ class DiskGateTest extends GroupScenario {
 
     group.pass(10_000 + 2 * Dispatcher.TICK_MILLIS);
     assertThat(stateOf("x")).isEqualTo(TaskState.READY);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "any refused command of a holder's kind stops all of its group's requeues",
+      withExceptions = AssertionError.class)
+  void noRefusalKeepsALeaseThatItsWriteCouldNotExtend() {
+    group.watchHolders();
+    ClaimedTask held = claimInAQueueThatRequeues("x");
+    group.open("robot");
+    room.refuseUpTo(Growth.SLIGHT);
+
+    b.send(robot.extend(held));
+    b.send(manager.extend(held).toBuilder().setActingAs("manager").build());
+    b.send(manager.extend(held.toBuilder().setToken(held.getToken() + 1).build()));
+    group.pass(LEASE_MILLIS + 1_000);
+
+    assertThat(stateOf("x")).isEqualTo(TaskState.READY);
+  }
+
+  @Test
+  void theStoreIsToldTheRoomThatTheUnfinishedTasksNeed() {
+    b.send(manager.enqueue("x"));
+    long bytesOfOne = b.store.finishingBytes;
+    b.send(manager.enqueue("y", "z"));
+    b.send(complete(b.send(robot.claim()).tasks().getFirst(), 2));
+
+    assertThat(b.store.finishingBytes).isPositive().isEqualTo(2 * bytesOfOne);
   }
 
   @Test

@@ -123,6 +123,8 @@ class SplitTest extends GroupScenario {
     b.dispatcher.writeBack();
     child.b.dispatcher.writeBack();
     assertThat(List.of(b.storedTasks(), child.b.storedTasks())).containsExactly(2L, 3L);
+    assertThat(List.of(b.store.finishingBytes / 2, child.b.store.finishingBytes / 3))
+        .allSatisfy(bytesPerTask -> assertThat(bytesPerTask).isBetween(384L, 500L));
   }
 
   @Test

@@ -15,11 +15,14 @@ import io.viewq.simulator.cluster.Sites;
 import io.viewq.simulator.observe.Observation.ViewDelivered;
 import io.viewq.storage.log.LogLimits;
 import java.util.List;
+import java.util.Optional;
+import java.util.Random;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three sites are 60 ms apart, and each node shares a group with two nodes of the other sites. */
 final class SitePaceScenariosTest {
@@ -73,6 +76,42 @@ final class SitePaceScenariosTest {
     work(25);
 
     assertThat(reasonsForTakeovers()).containsExactly("n1 is slower than the others");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a node judges its links to other sites together with those at home",
+      withExceptions = AssertionError.class)
+  void aLossyUplinkMovesNoSequencerOfItsSite() {
+    int group = story.sites().map().site("a").orElseThrow().firstGroup();
+    Optional<View> before = story.node(A).view(group);
+    Random dice = new Random(1);
+
+    var losses =
+        story.intercept(
+            packet ->
+                (packet.from().number() <= 3) != (packet.to().number() <= 3)
+                    && dice.nextInt(10) < 3);
+    for (NodeId from : ALL.subList(0, 3)) {
+      ALL.subList(3, 9).forEach(to -> story.limitBandwidth(from, to, 1_000));
+    }
+    work(100);
+    losses.lift();
+
+    assertThat(story.node(A).view(group)).isEqualTo(before);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "being ready does not depend on a node's pace",
+      withExceptions = AssertionError.class)
+  void aNodeThatItsPeersFindSlowIsNotReady() {
+    lengthen(DISTANCE_MILLIS, 20);
+    work(1);
+    lengthen(DISTANCE_MILLIS, 40);
+    work(25);
+
+    assertThat(story.isReady(A)).isFalse();
   }
 
   private void lengthen(int betweenSitesMillis, int moreToAMillis) {
