@@ -25,6 +25,7 @@ Random commands were run on the classes of 0.3.0, and 23,986 of their stores wer
 It missed one, whose lock had a holder and no lane. That is mended, and is one of the samples.
 
 A completion's `next` could halt in a like way, by trusting that its second search needs no more budget than the rehearsal. That search now always runs to its end.
+So the planted bug `claim-unprepared` no longer halted anything. It now takes that rule out too.
 
 ## Cost
 
