@@ -109,6 +109,12 @@ final class ReaderPlaces {
           hadPassedEvents |= hasPassedEvents(group);
           places.remove(group);
           pastGone.remove(group);
+        } else if (isPassedOver(group)
+            && !map.childrenOf(group).stream().allMatch(map::isFirstGroup)) {
+          // The zones may have been back in it, until this cluster's split.
+          hadPassedEvents = true;
+          places.remove(group);
+          pastGone.remove(group);
         }
       }
     }

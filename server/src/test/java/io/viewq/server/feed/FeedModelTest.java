@@ -44,7 +44,10 @@ class FeedModelTest {
   @Test
   void noReaderMissesOrRepeatsAnEventUntold() {
 
-    for (int seed = 0; seed < Integer.getInteger("seeds", 1_000); seed++) {
+    // In the rare one, a restore gives zones back to a group that a reader had passed over.
+    IntStream rare = IntStream.of(10_373);
+    for (int seed :
+        IntStream.concat(rare, IntStream.range(0, Integer.getInteger("seeds", 1_000))).toArray()) {
       Story story = new Story(seed);
       try {
         story.run();
