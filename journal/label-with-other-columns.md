@@ -7,7 +7,7 @@
 **Cause.** A made-up id hashes the payload, which holds the headings.
 
 **Fix.** Each batch carries hashes of its label and of its rows' sets of columns, and the queue remembers them for as long as it exists (`ImportLabels`).
-Before it sends a row, `import` asks each queue, and is refused if the label was used there and all its sets are new. Its message names another `--label`, `--columns` and `--ignore`.
+Before it sends a row, `import` asks each queue, and is refused if the label was used there and any of its sets is new. Its message names another `--label`, `--columns` and `--ignore`.
 
 | other option | why not |
 |---|---|
@@ -18,4 +18,4 @@ Before it sends a row, `import` asks each queue, and is refused if the label was
 **Cost.** It needs level 2, and knows no label from before that. A labelled import takes one more round trip for each queue. Two files with different columns can no longer share a label in one queue.
 JSON rows with over 16 sets of names, and names inside nested objects, are not compared.
 
-**Tests.** `ImportOutcomeTest.aLabelIsRefusedWithOtherColumns` and `aLabelIsRefusedIfEveryLineHasOtherFields`, `ImportLabelsTest`, and for level 1, `LevelRiseTest` and `FirstLevelTest`.
+**Tests.** `ImportOutcomeTest.aLabelIsRefusedWithOtherColumns` and `aLabelIsRefusedIfAnyLineHasOtherFields`, `ImportLabelsTest`, and for level 1, `LevelRiseTest` and `FirstLevelTest`.

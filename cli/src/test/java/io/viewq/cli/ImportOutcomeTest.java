@@ -1,6 +1,7 @@
 package io.viewq.cli;
 
 import static io.viewq.cli.InProcessCluster.succeed;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.cli.CommandTest.Outcome;
@@ -9,11 +10,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An import succeeds only if each row is one task that will be done, or was. */
 @Timeout(120)
@@ -111,16 +115,79 @@ class ImportOutcomeTest {
   }
 
   @Test
-  void aLabelIsRefusedIfEveryLineHasOtherFields() throws IOException {
+  void aLabelIsRefusedIfAnyLineHasOtherFields() throws IOException {
     String options = "lines --label morning --format jsonl";
     String line = "{\"payload\": {\"qty\": 4}}\n";
     String other = "{\"payload\": {\"qty\": 5, \"note\": {\"a\": 1}}}\n";
     succeed(load(options, line));
 
-    assertThat(succeed(load(options, other + line)).out()).contains("1 task was added");
+    assertThat(succeed(load(options, line.replace('4', '5') + line)).out())
+        .contains("1 task was added");
+    assertThat(load(options, other + line).err()).contains("other columns");
     assertThat(load(options, line.replace("qty", "n")).err()).contains("other columns");
     assertThat(load(options, line.replace("}}", "}, \"tag\": \"w\"}")).err())
         .contains("other columns");
+  }
+
+  @Test
+  void aRenamedFieldThatOneLineLacksAddsNothing() throws IOException {
+    String lines = "{\"sku\": 1}\n{\"sku\": 2, \"qty\": 4}\n";
+
+    assertAddsNothing("optional", "--format payloads", lines, lines.replace("qty", "n"));
+  }
+
+  @Test
+  @ExpectedToFail("Only a payload's outermost names are compared")
+  void aRenamedNestedFieldAddsNothing() throws IOException {
+    String line = "{\"line\": {\"qty\": 4}}\n";
+
+    assertAddsNothing("nested", "--format payloads", line, line.replace("qty", "n"));
+  }
+
+  @Test
+  @ExpectedToFail("The set of names is the same, so the rows count as changed ones")
+  void swappedHeadingsAddNothing() throws IOException {
+    assertAddsNothing("swapped", "--header-line 1", "to,from\nA-1,B-1\n", "from,to\nA-1,B-1\n");
+  }
+
+  @Test
+  @ExpectedToFail("A file with over 16 sets of names is not compared")
+  void aRenamedFieldAmongManySetsOfNamesAddsNothing() throws IOException {
+    String lines = lines(17, "{\"qty\": 4, \"note%d\": 1}"::formatted);
+
+    assertAddsNothing("varied", "--format payloads", lines, lines.replace("qty", "n"));
+  }
+
+  @Test
+  @ExpectedToFail("Only 200 predecessors of a task outside the file are read")
+  void aRowFarBehindADeadTaskIsNamed() throws IOException {
+    String chain = lines(250, n -> "step-%d,step-%d".formatted(n + 1, n));
+    succeed(load("far", "id,after\nstep-0,\n" + chain));
+    succeed(cluster.viewq("requeue far step-0 %d --dead".formatted(claim("far"))));
+    assertRefused(load("far", "id,after\nship-1,step-100\n"), "'ship-1'");
+
+    assertRefused(load("far", "id,after\nship-2,step-250\n"), "'ship-2'");
+  }
+
+  private static String lines(int count, IntFunction<String> line) {
+    return IntStream.range(0, count).mapToObj(line).collect(joining("\n", "", "\n"));
+  }
+
+  private static void assertAddsNothing(String zone, String format, String first, String edited)
+      throws IOException {
+    String options = zone + " --label morning " + format;
+    succeed(load(options, first));
+    long before = ready(zone);
+    assertThat(before).isPositive();
+
+    Outcome outcome = load(options, edited);
+
+    assertThat(ready(zone)).as(outcome.out()).isEqualTo(before);
+  }
+
+  private static long ready(String zone) {
+    String queues = succeed(cluster.viewq("queues %s --json".formatted(zone))).out();
+    return Json.MAPPER.readTree(queues).findPath("ready").longValue();
   }
 
   private static long claim(String zone) {

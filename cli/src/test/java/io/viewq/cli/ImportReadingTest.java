@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files as people save them are read as they were meant, or refused with the cause. */
 class ImportReadingTest extends CommandTest {
@@ -202,9 +203,16 @@ class ImportReadingTest extends CommandTest {
         headed(heading + ",sku\n1,a\n"), "line 1", "--map '%s=%s'".formatted(heading, field));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"id,sku,qty", "ID,SKU,Qty", "sku,id,qty", "zone,queue,sku,qty"})
+  void aHeaderWithoutRowsIsAnEmptyImport(String header) {
+    assertThat(check(header + "\n").out()).contains("0 tasks were valid");
+  }
+
   @Test
-  void aHeaderWithoutRowsIsAnEmptyImport() {
-    assertThat(check("id,sku,qty\n").out()).contains("0 tasks were valid");
+  @ExpectedToFail("It has the form of the lone task Al,ID,Boise, so it needs --header-line")
+  void aCapitalisedHeaderWithoutRowsIsAnEmptyImport() {
+    assertThat(check("Date,ID,SKU,Qty\n").out()).contains("0 tasks were valid");
   }
 
   static Stream<Arguments> ambiguousTables() {

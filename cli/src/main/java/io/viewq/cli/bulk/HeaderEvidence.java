@@ -35,6 +35,10 @@ final class HeaderEvidence {
       return Field.namedBy(top).filter(Field::marksHeader).isPresent();
     }
 
+    boolean beginsInLowerCase() {
+      return Character.isLowerCase(top.charAt(0));
+    }
+
     boolean hasDigit() {
       return Spelling.hasDigit(top);
     }
@@ -63,7 +67,7 @@ final class HeaderEvidence {
     boolean standsOut() {
       return !Values.isPlaceholder(top)
           && (isAboveMostly(NUMBER_OR_CODE)
-              || (Character.isLowerCase(top.charAt(0))
+              || (beginsInLowerCase()
                   && isAboveOnly(cell -> Character.isUpperCase(cell.charAt(0)))));
     }
   }
@@ -114,7 +118,8 @@ final class HeaderEvidence {
     // The export of a day without orders has nothing to compare with.
     boolean isAlone = columns.stream().allMatch(column -> column.below().isEmpty());
     return isAlone
-        ? columns.getFirst().namesField() && hasIdOrPayload()
+        ? (columns.getFirst().namesField() && hasIdOrPayload())
+            || columns.stream().allMatch(Column::beginsInLowerCase)
         : others.stream().anyMatch(Column::standsOut);
   }
 

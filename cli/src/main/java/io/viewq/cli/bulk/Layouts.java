@@ -24,8 +24,8 @@ import tools.jackson.core.json.JsonFactory;
 
 /**
  * The sets of columns that each queue's rows without ids have. A made-up id changes with them, so a
- * queue remembers them under the label, and refuses that label if they are all new. Queues keep the
- * hashes through upgrades, so those cannot change.
+ * queue remembers them under the label, and refuses that label if any of them is new. Queues keep
+ * the hashes through upgrades, so those cannot change.
  */
 final class Layouts {
   private static final int FIRST_REVISION = 2;
@@ -113,7 +113,7 @@ final class Layouts {
   }
 
   String complaintAbout(Destination queue) {
-    return "the queue '%s' in %s has had the label '%s' with other columns, so rows that are in would be added again. If these are other tasks, give another --label. Otherwise use the earlier columns, as with --columns or --ignore."
+    return "the queue '%s' in %s has had the label '%s' with other columns, so rows that are in would be added again. If the rows that differ are new tasks, import only those, with another --label. Otherwise use the earlier columns, as with --columns or --ignore."
         .formatted(queue.queue(), queue.zone(), label);
   }
 

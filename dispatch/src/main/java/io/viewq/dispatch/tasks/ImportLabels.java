@@ -26,11 +26,14 @@ final class ImportLabels {
     this.rows = cache.rows(Table.ROWS, new Codec());
   }
 
-  /** Whether the label has been used in the queue, and with none of these layouts. */
+  /**
+   * Whether the label has been used in the queue, but not with all of these layouts. One known
+   * layout proves nothing, since a row that lacks a renamed field keeps its own.
+   */
   boolean hadOtherLayouts(TaskQueue queue, Instruction.Add.Label label) {
-    List<Use> earlier = usesIn(queue).stream().filter(it -> it.label() == label.hash()).toList();
-    return !earlier.isEmpty()
-        && earlier.stream().noneMatch(it -> label.layouts().contains(it.layout()));
+    List<Long> earlier =
+        usesIn(queue).stream().filter(it -> it.label() == label.hash()).map(Use::layout).toList();
+    return !earlier.isEmpty() && !earlier.containsAll(label.layouts());
   }
 
   void add(TaskQueue queue, Instruction.Add.Label label) {
@@ -38,7 +41,10 @@ final class ImportLabels {
     List<Use> given = label.layouts().stream().map(it -> new Use(label.hash(), it)).toList();
     if (!earlier.containsAll(given)) {
       List<Use> all = Stream.concat(given.stream(), earlier.stream()).distinct().toList();
-      rows.put(Keys.labelsOf(queue.number), all.stream().limit(MOST_USES_PER_QUEUE).toList());
+      // A label that kept only some of its layouts would refuse its own file.
+      List<Long> oldest = all.stream().skip(MOST_USES_PER_QUEUE).map(Use::label).toList();
+      List<Use> kept = all.stream().filter(it -> !oldest.contains(it.label())).toList();
+      rows.put(Keys.labelsOf(queue.number), kept);
     }
   }
 

@@ -14,14 +14,15 @@ class ImportLabelsTest {
   private final TestBoard board = new TestBoard(KEEP_MILLIS, 20_000);
 
   @Test
-  void aLabelIsRefusedOnlyIfAllItsLayoutsAreNew() {
+  void aLabelIsRefusedIfAnyOfItsLayoutsIsNew() {
     assertThat(isRefused(labelled(1, 5L))).isFalse();
     assertThat(isRefused(labelled(1, 7L).addTasks(task("a")))).isFalse();
     board.restart();
 
     assertThat(isRefused(labelled(1, 8L).addTasks(task("b")))).isTrue();
     assertThat(board.queue("pick").getReady()).isOne();
-    assertThat(isRefused(labelled(1, 7L, 8L))).isFalse();
+    assertThat(isRefused(labelled(1, 7L, 8L))).isTrue();
+    assertThat(isRefused(labelled(1, 7L))).isFalse();
     assertThat(isRefused(labelled(2, 8L))).isFalse();
     assertThat(isRefused(labelled(1, 8L).setQueue("pack"))).isFalse();
   }
@@ -49,6 +50,16 @@ class ImportLabelsTest {
 
     assertThat(isRefused(labelled(0, 8L))).isFalse();
     assertThat(isRefused(labelled(1, 8L))).isTrue();
+  }
+
+  @Test
+  void aLabelGivesWayWithAllItsLayouts() {
+    board.apply(labelled(0, 7L, 8L).addTasks(task("a")));
+    LongStream.range(1, ImportLabels.MOST_USES_PER_QUEUE)
+        .forEach(label -> board.apply(labelled(label, 7L).addTasks(task("a"))));
+
+    assertThat(isRefused(labelled(0, 7L, 8L))).isFalse();
+    assertThat(isRefused(labelled(0, 8L))).isFalse();
   }
 
   private static Enqueue.Builder labelled(long label, Long... layouts) {
