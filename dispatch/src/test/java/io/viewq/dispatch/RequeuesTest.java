@@ -15,6 +15,7 @@ import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Leases that end in queues that requeue, while holders wait and while none does. */
 class RequeuesTest extends GroupScenario {
@@ -25,6 +26,18 @@ class RequeuesTest extends GroupScenario {
   void watchHolders() {
     group.watchHolders();
     configure(LAPSING, OnOverdue.REQUEUE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a refusal stops all of its group's requeues, whatever it names",
+      withExceptions = AssertionError.class)
+  void noRefusalKeepsALeaseThatItsWriteCouldNotExtend() {
+    ClaimedTask held = claim(LAPSING, "x");
+
+    refuseFor(LEASE_MILLIS + 500, held.toBuilder().setToken(held.getToken() + 1).build());
+
+    assertThat(stateOf("x")).isEqualTo(TaskState.READY);
   }
 
   @Test

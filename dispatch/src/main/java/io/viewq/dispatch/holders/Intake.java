@@ -56,10 +56,13 @@ public final class Intake {
     progress = new Progress(Waits.NONE, readUpToMillis);
   }
 
-  /** Whether it is a command with which a holder ends or extends its claim. */
+  /**
+   * Whether it is a command with which a holder ends or extends its claim, or a {@code resolve},
+   * which a holder sends in place of a retry once such a command has timed out.
+   */
   public static boolean isHolders(Request request) {
     Write write = request.getWrite();
-    return write.hasComplete() || write.hasRequeue() || write.hasExtend();
+    return write.hasComplete() || write.hasRequeue() || write.hasExtend() || request.hasResolve();
   }
 
   /** Returns the caller to submit a request with, which has just been read. */

@@ -51,6 +51,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SecurePortsTest {
   private static final int MANY = 1_000;
@@ -104,6 +105,20 @@ class SecurePortsTest {
     }
     assertThat(client.get("/v1/cluster", "Authorization: Bearer a.b.c").status()).isEqualTo(401);
     assertThat(node.backend.calls).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a stranger that has spoken and loses its seat is taken for a holder",
+      withExceptions = AssertionError.class)
+  void strangersThatSpeakAndLoseTheirSeatsStopNoRequeues() throws Exception {
+    open(new PortLimits(4, 1 << 20, 1 << 20, LONG, MANY, LONG, MANY, MANY));
+
+    for (int i = 0; i < 30; i++) {
+      assertThat(https().get("/live").status()).isEqualTo(200);
+    }
+
+    assertThat(holdersWait()).isLessThan(Waits.UNBOUNDED_MILLIS);
   }
 
   @Test

@@ -17,6 +17,7 @@ import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Resolve;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
 import io.viewq.server.api.FakeBackend.Call;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The ports report each way in which they keep a holder waiting. */
 class WaitingHoldersTest {
@@ -39,6 +41,28 @@ class WaitingHoldersTest {
       Reply.newBuilder().setChanged(Changed.newBuilder().setState(TaskState.READY));
 
   @AutoClose private final TestPorts node = new TestPorts();
+
+  @Test
+  void aRefusedResolveCountsLikeTheCommandThatItAsksAbout() throws Exception {
+    Resolve.Builder resolve = Resolve.newBuilder().setSession("s").setSeq(1);
+    node.greeted().send(Request.newBuilder().setId(1).setZone("z").setResolve(resolve));
+    node.backend.nextCall().reply(Replies.failure(ErrorCode.OVERLOADED, "again").toBuilder());
+
+    assertOnlyItsGroupIsStopped();
+  }
+
+  @Test
+  void aLineEndBehindAWaitingClaimIsNoHoldersCommand() throws Exception {
+    assertHoldsNothingBehindAWaitingClaim("\r\n");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "any request behind a waiting one is taken for a holder's",
+      withExceptions = AssertionError.class)
+  void norIsAPipelinedRead() throws Exception {
+    assertHoldsNothingBehindAWaitingClaim(HttpSocket.head("GET /live"));
+  }
 
   @Test
   void aCommandCountsUntilItIsAnsweredThoughItsClientHasHungUp() throws Exception {
@@ -246,6 +270,18 @@ class WaitingHoldersTest {
       released.complete(null);
     }
     node.settle();
+  }
+
+  private void assertHoldsNothingBehindAWaitingClaim(String behind) throws Exception {
+    String claim = write("claim", "{\"queues\":[\"q\"],\"wait_ms\":50000}");
+    HttpSocket client = node.http().send(claim + behind);
+    Call waiting = node.backend.nextCall();
+
+    client.close();
+    eventually(waiting.caller()::isGone);
+    node.settle();
+
+    assertThat(waitOf(OTHER_GROUP)).isLessThan(Waits.UNBOUNDED_MILLIS);
   }
 
   private void assertWaitsStayLong() throws InterruptedException {

@@ -34,7 +34,8 @@ public final class HttpApi {
   private static final List<String> BACKUP = List.of("v1", "node", "backup");
   private static final List<String> CHUNKS = List.of("v1", "node", "chunks");
 
-  private static final Set<String> HOLDERS_VERBS = Set.of("complete", "requeue", "extend");
+  private static final Set<String> HOLDERS_VERBS =
+      Set.of("complete", "requeue", "extend", "resolve");
 
   private static final String BEARER = "Bearer ";
   private static final AsciiString CLUSTER_HEADER = AsciiString.cached("viewq-cluster");

@@ -106,10 +106,8 @@ public final class HttpConnection extends Connection {
   @Override
   protected boolean takeRequest(ByteBuf input) {
     if (reader == null) {
-      // Some clients end a body with a line end, which is no part of a request (RFC 9112, 2.2).
-      int start = input.forEachByte(ByteProcessor.FIND_NON_CRLF);
-      input.readerIndex(start < 0 ? input.writerIndex() : start);
-      if (start < 0) {
+      skipLineEnds(input);
+      if (!input.isReadable()) {
         return false;
       }
       reader = new RequestReader(inviteBody, isWanted);
@@ -124,6 +122,7 @@ public final class HttpConnection extends Connection {
       if (received != null) {
         currentHeadBytes = reader.headBytes();
         reader = null;
+        skipLineEnds(input); // Left behind a long wait, they would hold requeues back.
         serve(received);
       }
 
@@ -182,6 +181,12 @@ public final class HttpConnection extends Connection {
     reader = null;
     awaitingCheck = null;
     current = null;
+  }
+
+  /** Some clients end a body with a line end, which is no part of a request (RFC 9112, 2.2). */
+  private static void skipLineEnds(ByteBuf input) {
+    int start = input.forEachByte(ByteProcessor.FIND_NON_CRLF);
+    input.readerIndex(start < 0 ? input.writerIndex() : start);
   }
 
   private void serve(Received received) {
