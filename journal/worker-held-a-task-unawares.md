@@ -12,7 +12,7 @@ A worker read what it holds only after an unknown outcome.
 
 ## Fix
 
-It also reads after it has lost a task, and after a claim that has waited in vain, which costs an idle worker one read in 50 s. It waits until no report or renewal is under way, so that none is held up.
+It also reads after it has lost a task, and after a claim that has waited in vain, which costs an idle worker one read in 50 s. A worker that has tasks [first reads only their tokens](read-held-up-renewals.md).
 What it finds is [resumed](restored-task-ran-as-new.md).
 
 ## Tests

@@ -1,5 +1,6 @@
 """Decides all that a worker does, on one thread that never waits for a node or a handler."""
 
+import contextlib
 import contextvars
 import functools
 import math
@@ -64,7 +65,7 @@ class _Held(Tenure):
         self.calls = 0
         self.claiming_report: Scope | None = None  # While it is the only completion under way.
         self.plain_report_at = math.inf  # Set once a completion has also claimed.
-        self.is_refused = False
+        self.is_refused = self.was_forbidden = False
         self.outcome: Completion | Return | None = None
 
 
@@ -99,6 +100,7 @@ class WorkerLoop:
         self._undecided: list[str] = []
         self._may_inherit = True  # Until it has seen all that was held before its session began.
         self._wants_read = False  # A recovery may have given it tasks back. There is no hurry.
+        self._token_read: Scope | None = None
         self._has_claimed = False
         self._newest_begun_token = 0
         self._read_at = self._claim_at = -math.inf
@@ -121,6 +123,8 @@ class WorkerLoop:
                 self._take_posts(self._next_moment(now) - now)
         except Exception as failure:  # Such as that no thread can be started.
             self._fail(failure)
+        if self._token_read is not None:
+            self._token_read.cancel()
         self.has_ended = True
         self.returned.put(self.failure or self._mistake)
 
@@ -145,8 +149,7 @@ class WorkerLoop:
         """Begins all that is due, and returns whether the worker goes on."""
         self._held = [held for held in self._held if held.is_running or "lost" not in held.told]
         self._is_unsure |= self._may_inherit and not (self._held or self._is_stopping)
-        is_quiet = self._calls == (self._claim is not None)
-        self._is_unsure |= self._wants_read and is_quiet and not self._is_stopping
+        self._start_wanted_read(now)
         if self._claim is not None and (self._is_stopping or self._is_unsure):
             self._claim.cancel()
         needs_session = not self._is_stopping or (
@@ -313,6 +316,35 @@ class WorkerLoop:
 
         self._call(lambda: scope.run(send), take, held, is_report=True)
 
+    def _start_wanted_read(self, now: float) -> None:
+        if self._wants_read and not (self._is_stopping or self._is_unsure):
+            if not self._held:
+                self._is_unsure = True
+            elif self._token_read is None and now >= self._read_at:
+                self._read_tokens(now)
+
+    def _read_tokens(self, now: float) -> None:
+        """Goes on beside the calls, since a read of all payloads can outlast a lease."""
+        known = {held.task.token for held in self._held if "lost" not in held.told}
+        newest = max(known | {self._newest_begun_token})  # Higher ones are of claims under way.
+        self._wants_read, self._read_at = False, now + _RETRY_S
+        self._token_read = scope = Scope()
+
+        def read() -> None:
+            tokens = None
+            with contextlib.suppress(Exception):  # Renewals meet any error that lasts.
+                tokens = scope.run(lambda: self._zone._tokens_held_by(self._plan.name))
+            self._posted.put(lambda: take(tokens))
+
+        def take(tokens: set[int] | None) -> None:
+            self._token_read = None
+            if tokens is None:
+                self._wants_read = True
+            elif not self._is_stopping:
+                self._is_unsure |= any(token <= newest for token in tokens - known)
+
+        background.start(read)
+
     def _read_holdings(self) -> _Holdings:
         """Runs on another thread, while no other call does."""
         zone, plan = self._zone, self._plan
@@ -329,7 +361,7 @@ class WorkerLoop:
         )
         tasks, is_truncated = session.held, session.is_held_truncated
         if self._session:
-            answer = zone._holdings(plan.name)
+            answer = zone._holdings(plan.name, math.inf)  # Another try would take as long.
             tasks = [Claim.of(claim) for claim in answer["held"]]
             is_truncated = answer.get("held_truncated", False)
         queues = {task.queue for task in tasks}
@@ -412,8 +444,12 @@ class WorkerLoop:
         elif held is not None and is_report and is_malformed and not held.is_refused:
             held.is_refused, held.outcome = True, refused(held.task, error)
             self._rest()
-        elif is_report and code == "forbidden" and self._has_claimed:
-            self._has_claimed = False  # A renewed token may forbid only the claim in it.
+        elif held is not None and is_report and code == "forbidden" and not held.was_forbidden:
+            # A renewed token may forbid only the claim in it.
+            held.was_forbidden, self._has_claimed = True, False
+        elif held is None and code == "forbidden" and not self._is_unsure:
+            self._mistake = error  # It may not claim, but may still report what it holds.
+            self._stop_by(progress.now())
         elif is_malformed or code in _FINAL or isinstance(error, AccessError):
             self._fail(error)
         else:

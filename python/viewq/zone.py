@@ -1,5 +1,6 @@
 """A zone's reads, and the opening of sessions."""
 
+import math
 import re
 import uuid
 from collections.abc import Callable, Iterator, Mapping
@@ -132,6 +133,10 @@ class Zone:
     def _holdings(self, worker: str, deadline: float | None = None) -> dict[str, Any]:
         path = f"{self._path}/workers/{quote(worker, safe='')}"
         return self._transport.call(Request(path, gives_tasks=_has_held), deadline)
+
+    def _tokens_held_by(self, worker: str) -> set[int]:
+        request = Request(f"{self._path}/workers/{quote(worker, safe='')}", wants_payloads=False)
+        return {claim["token"] for claim in self._transport.call(request, math.inf)["held"]}
 
     def _get(self, *segments: str, **query: str) -> dict[str, Any]:
         path = "/".join([self._path, *(quote(segment, safe="") for segment in segments)])

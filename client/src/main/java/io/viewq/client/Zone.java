@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** One zone: its linearizable reads, and the sessions through which it is changed. */
 public final class Zone {
@@ -161,6 +162,16 @@ public final class Zone {
     return call(
         request().setGetWorker(GetWorker.newBuilder().setWorker(worker)),
         reply -> reply.getWorker().getHeldList());
+  }
+
+  /** Reads only the tokens of {@link #heldBy}'s tasks, so that no payload is sent. */
+  public Call<List<Long>> tokensHeldBy(String worker) {
+    return call(
+        request().setGetWorker(GetWorker.newBuilder().setWorker(worker)).setWithoutPayloads(true),
+        reply ->
+            reply.getWorker().getHeldList().stream()
+                .map(ClaimedTask::getToken)
+                .collect(Collectors.toList()));
   }
 
   /**

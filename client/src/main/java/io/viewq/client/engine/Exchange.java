@@ -177,6 +177,9 @@ public final class Exchange {
     if (check != null) {
       return check.question();
     }
+    if (request.getWithoutPayloads() && !nodes.hasFirstRevision) {
+      return request.toBuilder().clearWithoutPayloads().build();
+    }
     if (seeksGeneration() && nodes.hasFirstRevision) {
       return request.toBuilder()
           .setOpenSession(request.getOpenSession().toBuilder().setReplaces(generation))

@@ -32,6 +32,7 @@ final class HeldTask {
   long plainReportAt = LeaseClock.NEVER;
 
   boolean isRefused;
+  boolean wasForbidden;
   @Nullable Outcome outcome;
 
   HeldTask(ClaimedTask task, long leaseMillis) {

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -86,9 +87,10 @@ final class WorkerLoop {
   /** Until it has seen all that was held before its session began. */
   private boolean mayInherit = true;
 
-  /** Whether a recovery may have given it tasks back. It reads once that holds up no call. */
+  /** Whether a recovery may have given it tasks back. There is no hurry. */
   private boolean wantsRead;
 
+  private @Nullable CompletableFuture<?> tokenRead;
   private boolean hasClaimed;
   private long newestBegunToken;
   private long readAt;
@@ -121,6 +123,9 @@ final class WorkerLoop {
     } catch (InterruptedException | RuntimeException | Error e) {
       fail(e);
     }
+    if (tokenRead != null) {
+      tokenRead.cancel(/* mayInterruptIfRunning= */ false);
+    }
     threads.shutdown();
     hasEnded = true;
     returned.countDown();
@@ -151,7 +156,13 @@ final class WorkerLoop {
   private boolean step(long now) {
     held.removeIf(task -> task.isLost() && !task.isRunning);
     isUnsure |= mayInherit && held.isEmpty() && !isStopping;
-    isUnsure |= wantsRead && !isStopping && calls == (claim == null ? 0 : 1);
+    if (wantsRead && !isStopping && !isUnsure) {
+      if (held.isEmpty()) {
+        isUnsure = true;
+      } else if (tokenRead == null && now >= readAt) {
+        readTokens(now);
+      }
+    }
     if (claim != null && (isStopping || isUnsure)) {
       claim.cancel();
     }
@@ -187,6 +198,28 @@ final class WorkerLoop {
       startClaim(open, now);
     }
     return !isStopping || calls > 0 || running() > 0;
+  }
+
+  /** Goes on beside the calls, since a read of all payloads can outlast a lease. */
+  private void readTokens(long now) {
+    Set<Long> known = new HashSet<>();
+    held.stream().filter(it -> !it.isLost()).forEach(it -> known.add(it.task.getToken()));
+    // Higher tokens are of claims under way.
+    long newest = known.stream().reduce(newestBegunToken, Math::max);
+    wantsRead = false;
+    readAt = now + RETRY_MILLIS;
+    CompletableFuture<List<Long>> read = plan.zone.tokensHeldBy(plan.name).start();
+    tokenRead = read;
+    Runnable take =
+        () -> {
+          tokenRead = null;
+          if (read.isCompletedExceptionally()) {
+            wantsRead = true; // Renewals meet any error that lasts.
+          } else if (!isStopping) {
+            isUnsure |= read.join().stream().anyMatch(it -> it <= newest && !known.contains(it));
+          }
+        };
+    var unused = read.whenComplete((tokens, error) -> posted.add(take));
   }
 
   private void readHoldings(@Nullable Session open) {
@@ -433,6 +466,7 @@ final class WorkerLoop {
     Throwable error = thrown instanceof CompletionException && cause != null ? cause : thrown;
     ErrorCode code = error instanceof ViewqException ? ((ViewqException) error).code() : null;
     boolean isMalformed = code == ErrorCode.INVALID_REQUEST || code == ErrorCode.TOO_LARGE;
+    boolean isForbidden = code == ErrorCode.FORBIDDEN;
     boolean isNotApplied =
         error instanceof TaskException || isMalformed || code == ErrorCode.OPERATION_ABORTED;
     if (task != null && isNotApplied && (task.calls > 0 || task.isLost())) {
@@ -446,8 +480,11 @@ final class WorkerLoop {
       rest();
       task.isRefused = true;
       task.outcome = Outcome.refused(task.task, String.valueOf(error.getMessage()));
-    } else if (task != null && task.outcome != null && code == ErrorCode.FORBIDDEN && hasClaimed) {
+    } else if (task != null && task.outcome != null && isForbidden && !task.wasForbidden) {
+      task.wasForbidden = true;
       hasClaimed = false; // A renewed token may forbid only the claim in it.
+    } else if (task == null && isForbidden && !isUnsure) {
+      stopWith(error); // It may not claim, but may still report what it holds.
     } else if (PASSING.contains(code)) {
       isUnsure = true;
       if (code == ErrorCode.SESSION_EXPIRED) {
@@ -460,6 +497,11 @@ final class WorkerLoop {
   }
 
   private void fail(Throwable error) {
+    stopWith(error);
+    giveUp();
+  }
+
+  private void stopWith(Throwable error) {
     if (failure == null) {
       failure =
           error instanceof RuntimeException
@@ -467,7 +509,6 @@ final class WorkerLoop {
               : new IllegalStateException(error);
     }
     stopBy(clock.now());
-    giveUp();
   }
 
   /** An opening that went on would end the session of whichever process takes the name next. */

@@ -1,0 +1,131 @@
+package io.viewq.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.viewq.client.FakeNode.Received;
+import io.viewq.client.worker.Job;
+import io.viewq.client.worker.Worker;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Claims;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Resolved;
+import io.viewq.protocol.wire.WorkerInfo;
+import io.viewq.protocol.wire.Write;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+/** A worker that meets trouble while it has several tasks. */
+class BusyWorkerTest extends ScriptedTest {
+  private static final List<ClaimedTask> TASKS = List.of(task(1), task(2), task(3));
+
+  @Test
+  void itRenewsWhileItReadsItsTokensAndThenFindsWhatARecoveryHasGivenBack() throws Exception {
+    var _ = work(BusyWorkerTest::runUntilStopped, Duration.ofMillis(50));
+    next(copy -> renews(copy, 1)).refuse(ErrorCode.STALE_TOKEN);
+
+    Received read = next(copy -> copy.request().hasGetWorker());
+    assertThat(read.request().getWithoutPayloads()).isTrue();
+    for (int i = 0; i < 3; i++) {
+      next(copy -> renews(copy, 2)).answer(Reply.newBuilder());
+    }
+
+    WorkerInfo.Builder all = WorkerInfo.newBuilder().addAllHeld(TASKS);
+    Received copy = read;
+    for (; !renews(copy, 1); copy = next(it -> it.request().hasGetWorker() || renews(it, 1))) {
+      copy.answer(Reply.newBuilder().setWorker(all));
+    }
+  }
+
+  @Test
+  void itReportsAllItsTasksThoughItMayNoLongerClaim() throws Exception {
+    CountDownLatch isForbidden = new CountDownLatch(1);
+    CountDownLatch reports = new CountDownLatch(TASKS.size());
+    FutureTask<?> running =
+        work(
+            job -> {
+              isForbidden.await();
+              return job.task().getToken() == 3 ? runUntilStopped(job) : "1";
+            },
+            Duration.ofHours(1));
+    cluster.script =
+        copy -> {
+          Write write = copy.request().getWrite();
+          if (write.hasClaim() || write.getComplete().hasNext()) {
+            copy.refuse(ErrorCode.FORBIDDEN);
+            return;
+          }
+          if (write.hasComplete() || write.hasRequeue()) {
+            reports.countDown();
+          }
+          accept(copy);
+        };
+
+    isForbidden.countDown();
+
+    assertThatThrownBy(running::get).hasCauseInstanceOf(AccessException.class);
+    assertThat(reports.await(20, TimeUnit.SECONDS)).isTrue();
+  }
+
+  @Test
+  void olderNodesAreAskedForTokensWithoutAFieldThatTheyWouldRefuse() throws Exception {
+    var _ = cluster.client().build().zone("dock").tokensHeldBy("robot").start();
+
+    assertThat(cluster.next().request().getWithoutPayloads()).isFalse();
+  }
+
+  private FutureTask<?> work(Worker.Handler handler, Duration heartbeat) throws Exception {
+    cluster.upgrade();
+    Worker worker =
+        Worker.builder(cluster.client().build().zone("dock"), "robot", List.of("pick"), handler)
+            .concurrency(TASKS.size())
+            .lease(Duration.ofMinutes(10))
+            .heartbeat(heartbeat)
+            .build();
+    FutureTask<?> running =
+        new FutureTask<>(
+            () -> {
+              worker.run();
+              return null;
+            });
+    Thread.startVirtualThread(running);
+    cluster.next().answer(Reply.newBuilder().setClaims(Claims.newBuilder().addAllTasks(TASKS)));
+    return running;
+  }
+
+  private Received next(Predicate<Received> wanted) throws InterruptedException {
+    Received copy = cluster.next();
+    for (; !wanted.test(copy); copy = cluster.next()) {
+      accept(copy);
+    }
+    return copy;
+  }
+
+  /** A claim is left to wait. */
+  private static void accept(Received copy) {
+    if (copy.request().hasResolve()) {
+      copy.answer(Reply.newBuilder().setResolved(Resolved.getDefaultInstance()));
+    } else if (!copy.request().getWrite().hasClaim()) {
+      copy.answer(Reply.newBuilder());
+    }
+  }
+
+  private static boolean renews(Received copy, long token) {
+    return copy.request().getWrite().getExtend().getToken() == token;
+  }
+
+  private static String runUntilStopped(Job job) throws InterruptedException {
+    job.sleep(Duration.ofHours(1));
+    return "1";
+  }
+
+  private static ClaimedTask task(long token) {
+    return ClaimedTask.newBuilder().setId("t" + token).setToken(token).setLeaseMs(600_000).build();
+  }
+}

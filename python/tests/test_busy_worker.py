@@ -1,0 +1,85 @@
+"""A worker that meets trouble while it has several tasks."""
+
+import threading
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+from unittest import mock
+
+import viewq
+from scripted import CLAIM, OPENED, ScriptedTest, Seen, Step, eventually, refusal
+
+TASKS = [CLAIM | {"id": f"t{token}", "token": token, "lease_ms": 600_000} for token in (1, 2, 3)]
+WAITING = Step(until_copies=10**6)
+FORBIDDEN = refusal(403, "forbidden")
+
+
+class BusyWorkerTest(ScriptedTest):
+    def work(self, trouble: Callable[[Seen], Step | None], work_s: float, **settings: Any) -> None:
+        """Its first claim gets the tasks, and later ones wait."""
+
+        def answer(sent: Seen) -> Step:
+            self.seen.append(sent)
+            if sent.verb == "claim" and sent.key == "s:1":
+                return Step(body={"tasks": TASKS})
+            return trouble(sent) or {"sessions": OPENED, "claim": WAITING}.get(sent.verb, Step())
+
+        def handle(job: viewq.Job) -> None:
+            if job.is_resumed:
+                self.resumed.append(job.task.id)
+            job.sleep(work_s)
+
+        self.seen: list[Seen] = []
+        self.resumed: list[str] = []
+        self.completed: list[viewq.Claim] = []
+        self.enterContext(mock.patch.object(self.script, "next_step", answer))
+        worker = viewq.Worker(
+            self.connect(**settings),
+            "w",
+            "q",
+            handle,
+            concurrency=len(TASKS),
+            lease_ms=600_000,
+            heartbeat_s=0.05,
+            on_completed=self.completed.append,
+        )
+        self.running = self.enterContext(ThreadPoolExecutor()).submit(worker.run)
+        self.addCleanup(worker.stop)
+
+    def lose_a_task(self, read: Step, **settings: Any) -> None:
+        self.enterContext(self.assertLogs("viewq"))
+        steps = {("extend", "s:2"): refusal(409, "stale_token")}
+        self.work(
+            lambda it: read if it.verb == "w" else steps.get((it.verb, it.key)), 600, **settings
+        )
+
+    def test_it_renews_while_it_reads_its_tokens(self) -> None:
+        self.lose_a_task(WAITING)
+        eventually(lambda: any(sent.verb == "w" for sent in self.seen))
+        before = len(self.seen)
+
+        eventually(lambda: len({it.key for it in self.seen[before:] if it.verb == "extend"}) > 6)
+
+        self.assertEqual({sent.payloads for sent in self.seen if sent.verb == "w"}, {"omit"})
+
+    def test_it_resumes_a_task_that_a_recovery_has_given_back_despite_a_slow_read(self) -> None:
+        self.lose_a_task(Step(body={"worker": "w", "held": TASKS}, delay_s=0.6), timeout_s=0.3)
+
+        eventually(lambda: self.resumed)
+
+    def test_it_completes_all_its_tasks_though_it_may_no_longer_claim(self) -> None:
+        has_claimed = threading.Event()
+
+        def trouble(sent: Seen) -> Step | None:
+            if sent.verb == "claim":
+                has_claimed.set()
+            if sent.verb == "claim" or "next" in sent.body:
+                return FORBIDDEN
+            if sent.verb == "complete" and sent.body["token"] == 3:
+                return Step(delay_s=0.1) if has_claimed.is_set() else refusal(429, "overloaded")
+            return None
+
+        self.work(trouble, 0)
+
+        self.assertIsInstance(self.running.exception(60), viewq.AccessError)
+        eventually(lambda: len(self.completed) == len(TASKS))
