@@ -529,8 +529,9 @@ final class FeedPage {
   private boolean beginRound() {
     List<Source> behind = sources.stream().filter(source -> source.state == State.BEHIND).toList();
     int room = limit - gathered.count();
-    boolean isWorthIt =
-        rounds == 0 || (rounds < MOST_ROUNDS && room >= behind.size() && 8 * room > limit);
+    // After an empty page that left new children unasked, the next would be just the same.
+    boolean hasRoom = room == limit || (room >= behind.size() && 8 * room > limit);
+    boolean isWorthIt = rounds == 0 || (rounds < MOST_ROUNDS && hasRoom);
     if (behind.isEmpty() || !isWorthIt) {
       return false;
     }

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads made-up groups, whose delays and failures the test sets, on a clock of its own. */
 class ClusterFeedTest {
@@ -411,6 +412,39 @@ class ClusterFeedTest {
     a.refuses = false;
     a.delayMillis = 1;
     assertThat(page(after(start)).getEventsList()).isEqualTo(child.events);
+  }
+
+  @Test
+  void pagesThatAreSmallerThanTheNumberOfNewChildrenReachThemAll() {
+    List<Group> children = List.of(split(a), split(b), split(c));
+    children.forEach(child -> child.add(2, 0));
+
+    assertThat(readSmallPages(() -> {}))
+        .containsExactlyInAnyOrderElementsOf(
+            children.stream().flatMap(child -> child.events.stream()).toList());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a page that has no room for a new child forgets that it has passed the split",
+      withExceptions = AssertionError.class)
+  void aGroupThatFillsEveryPageDoesNotCrowdOutANewChild() {
+    List<Group> children = List.of(split(a), split(b));
+    children.forEach(child -> child.add(1, 0));
+
+    assertThat(readSmallPages(() -> c.add(5, 0))).containsAll(children.getFirst().events);
+  }
+
+  private List<Event> readSmallPages(Runnable beforeEach) {
+    List<Event> got = new ArrayList<>();
+    ReadEvents.Builder read = ReadEvents.newBuilder().setLimit(2);
+    for (int pages = 0; pages < 30; pages++) {
+      beforeEach.run();
+      EventPage page = page(read);
+      got.addAll(page.getEventsList());
+      read.setAfter(page.getNext());
+    }
+    return got;
   }
 
   private Group split(Group parent) {
