@@ -1,10 +1,12 @@
 """A reader from "now" gets its place once, and at once."""
 
 import asyncio
+import unittest
+from unittest import mock
 
 import viewq
 import viewq.aio
-from scripted import ScriptedTest, Step
+from scripted import ScriptedTest, Seen, Step, refusal
 
 
 def empty(cursor: str) -> Step:
@@ -37,3 +39,21 @@ class FeedPlacesTest(ScriptedTest):
                 return (await anext(pages)).next
 
         self.assertEqual(asyncio.run(first_cursor()), "early")
+
+    @unittest.expectedFailure  # It takes a later place, and says nothing.
+    def test_under_asyncio_a_feed_that_a_later_call_has_passed_says_so(self) -> None:
+        def answer(sent: Seen) -> Step:
+            if "other" in str(sent):
+                passed.append(sent)
+            return empty("late") if passed else refusal(503, "no_quorum")
+
+        async def read_first_page() -> None:
+            async with viewq.aio.Client(self.nodes[:1], discover=False) as client:
+                pages = client.follow_pages("now")
+                await client.events("other")
+                await anext(pages)
+
+        passed: list[Seen] = []
+        self.enterContext(mock.patch.object(self.script, "next_step", answer))
+
+        self.assertRaises(viewq.ViewqError, asyncio.run, read_first_page())

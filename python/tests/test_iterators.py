@@ -64,6 +64,15 @@ class IteratorsTest(ScriptedTest):
 
         asyncio.run(read_all())
 
+    def test_under_asyncio_a_feed_ends_for_none_of_its_consumers(self) -> None:
+        async def read_at_once() -> list[viewq.Event]:
+            async with viewq.aio.Client(self.nodes, discover=False) as client:
+                self.play(Step(body=page("first").body, delay_s=0.05))
+                events = client.follow()
+                return list(await asyncio.gather(*(anext(events) for _ in range(8))))
+
+        self.assertEqual(len(asyncio.run(read_at_once())), 8)
+
     def zone_with(self, token: Callable[[], object]) -> viewq.Zone:
         """A real token needs TLS."""
         self.enterContext(

@@ -75,16 +75,21 @@ class _Fetched(AsyncIterator[_T]):
         self._fetching = threading.Lock()  # A cancelled fetch may still be on its thread.
 
     async def __anext__(self) -> _T:
-        if not self._fetched:
-            await self._calls.make(self._fill, lambda _: None)
-        if not self._fetched:
-            raise StopAsyncIteration
+        while not self._fetched:  # Another consumer may have taken what was fetched.
+            if await self._calls.make(self._fill, lambda _: None):
+                raise StopAsyncIteration
         return self._fetched.popleft()
 
-    def _fill(self) -> None:
+    def _fill(self) -> bool:
+        """Returns whether it has met the end."""
         with self._fetching:
-            if not self._fetched:
-                self._fetched.extend(self._fetch())
+            if self._fetched:
+                return False
+            has_ended = True
+            for item in self._fetch():  # One by one, so that an error loses none.
+                self._fetched.append(item)
+                has_ended = False
+            return has_ended
 
 
 def _iterated(
