@@ -21,6 +21,17 @@ from contract import FILE, Contract, Json
 HTTP_SOURCES = ROOT / "server/src/main/java/io/viewq/server/api/http"
 SEQS = itertools.count(1)
 
+# These occur only after a recovery that has lost history, or for a moment while a site is added.
+BEYOND_THE_TOURS = (
+    *(
+        f"set-aside/get/responses/200/content/application/json/schema/properties/groups/items/{it}"
+        for it in ("group", "time_ms", "log_end")
+    ),
+    "groups/items/set_aside_at",
+    "nodes/items/unheard",
+    "planned_sites/items/last_number",
+)
+
 
 class OpenApiTest(unittest.TestCase):
     cluster: Cluster
@@ -39,6 +50,7 @@ class OpenApiTest(unittest.TestCase):
         """Makes a request by its operationId, and has the contract judge the exchange."""
         operation = self.contract.operations[name]
         headers = {"Viewq-Replaces": given.pop("replaces")} if "replaces" in given else {}
+        headers |= {"Viewq-Episodes": "true"} if given.pop("episodes", False) else {}
         given = {"zone": self.zone, **given} if "{zone}" in operation.path else given
         path = re.sub(r"{(\w+)}", lambda at: quote(str(given.pop(at[1], 0))), operation.path)
         needs_id = any(p["in"] == "header" and p.get("required") for p in operation.parameters)
@@ -80,7 +92,8 @@ class OpenApiTest(unittest.TestCase):
         self.tour_sites()
         self.tour_a_revocation()
         self.tour_outage()
-        self.assertEqual(self.contract.uncovered(), [])
+        uncovered = self.contract.uncovered()
+        self.assertEqual([it for it in uncovered if not it.endswith(BEYOND_THE_TOURS)], [])
 
     def tour_writes(self) -> None:
         settings = {"paused": False, "lease_ms": 9_000, "max_attempts": 9, "on_overdue": "hold"}
@@ -99,7 +112,10 @@ class OpenApiTest(unittest.TestCase):
         self.call("requeue", {**held, "delay_ms": 0, "priority": 1, "reason": "blocked"})
         self.call("update", {"task": "c", "priority": 2, "queue": "q"})
         self.call("claim", {"task": "d"})
-        (d,) = self.call("searchTasks", name="d", zone_prefix=self.zone)["tasks"]
+        page = self.call("searchTasks", name="d", zone_prefix=self.zone)
+        while not page["tasks"]:  # A page ends after a quarter of a second, wherever it is.
+            page = self.call("searchTasks", name="d", zone_prefix=self.zone, after=page["next"])
+        (d,) = page["tasks"]
         facts = ("state", "holder", "attempt", "cancel_requested", "episode")
         seen = {fact: d[fact] for fact in facts}
         for stale in ({"cancel_requested": True}, {"episode": d["episode"] - 1}):
@@ -160,7 +176,10 @@ class OpenApiTest(unittest.TestCase):
         self.assertEqual(self.call("complete", {"tasks": done})["error"]["task"], "wave-0")
         self.assertEqual(self.call("update", {"where": where, "priority": 1})["updated"], 1)
         self.assertEqual(self.call("release", {"where": where, "state": "dead"})["released"], 0)
-        recalled = self.call("cancel", {"where": where})
+        self.assertIn("arrivals", self.call("getQueue", queue="waves", episodes=True))
+        wave = self.call("getTag", tag="wave", episodes=True)
+        counts = {count: wave[count] for count in ("arrivals", "deaths")}
+        recalled = self.call("cancel", {"where": {"tag": "wave", **counts}})
         self.assertEqual((recalled["cancelled"], recalled["cancel_requested"]), (1, 1))
         self.assertEqual(self.call("getTag", tag="wave")["claimed"], 1)
         self.assertEqual(self.call("getTask", id="wave-3")["tag"], "wave")

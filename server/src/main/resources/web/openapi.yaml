@@ -1786,6 +1786,7 @@ components:
                   ring: { $ref: "#/components/schemas/Nodes" }
                   added: { type: integer, description: "The version that added it, if any did." }
                   kept_zones: { type: object, description: The group of each zone that stayed outside. }
+                  last_number: { type: integer, description: Its positions and claim tokens begin above this. }
             planned_sites:
               description: Those that have been added, and have no groups yet.
               type: array
@@ -1801,6 +1802,7 @@ components:
                     type: array
                     items: { type: integer }
                   kept_zones: { type: object }
+                  last_number: { type: integer }
             splits:
               description: Each that has ever begun. One is over once its child is `founded`.
               type: array

@@ -155,7 +155,8 @@ class BackupTest {
   @Test
   void aGroupWhoseHostWasSkippedWaitsUntilThatIsRestored() throws Exception {
     Path site = init("partly", 2, "--for-restore --replicas=1 --groups=2");
-    succeed("restore", backup, site.resolve("n2"));
+    // It is n2 that gets wiped, since n1 has the directory's only copy from its first second on.
+    succeed("restore", backup, site.resolve("n1"));
 
     try (LocalCluster restored = open(site);
         ViewqClient client = restored.client()) {
@@ -170,10 +171,10 @@ class BackupTest {
         status = outcome.out();
       }
 
-      LocalNode skipped = restored.node("n1");
+      LocalNode skipped = restored.node("n2");
       skipped.kill();
       skipped.wipe();
-      succeed("restore", backup, site.resolve("n1"));
+      succeed("restore", backup, site.resolve("n2"));
       restored.start();
       assertThat(ZONES.stream().map(zone -> client.zone(zone).queue("pick").run().getReady()))
           .containsExactly(TASKS - 1L, (long) TASKS, (long) TASKS, (long) TASKS);

@@ -112,7 +112,13 @@ class RecoveryPlanTest {
     ClusterConfig cluster =
         new ClusterConfig(1, addresses, 1, replicas, any, any, Protection.LOOPBACK);
     Proposal replacement = Proposal.of(new Change.Replace(new NodeId(1), successor));
-    Topology moving = new Editor(cluster).apply(Topology.of(cluster), replacement);
+    Topology implied = Topology.of(cluster);
+    Topology founded =
+        implied.withGroups(
+            implied.groups().stream()
+                .map(it -> new Placement(it.assignment(), it.target(), /* founded= */ true))
+                .toList());
+    Topology moving = new Editor(cluster).apply(founded, replacement);
     ClusterMap map =
         ClusterMap.newBuilder()
             .addGroups(GroupPlacement.newBuilder().addAllReplicas(first))
