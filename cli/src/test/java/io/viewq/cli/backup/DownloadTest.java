@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.viewq.cli.CommandException;
 import io.viewq.cli.text.Json;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.protocol.wire.ClusterMap;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
@@ -28,6 +30,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The first map has the group on a node that fails, and the next on one that does not. */
@@ -80,10 +83,46 @@ class DownloadTest {
     }
   }
 
+  @Test
+  @Tag("slow")
+  @ExpectedToFail(
+      value = "A chunk is asked of a node that did not freeze its group",
+      withExceptions = CommandException.class)
+  void aGroupIsCopiedThroughABalancerThatSpreadsConnections(@TempDir Path directory)
+      throws Exception {
+    HttpServer balancer = newServer();
+    AtomicInteger connections = new AtomicInteger();
+    balancer.createContext(
+        "/", call -> answerOnceAs("n" + (connections.getAndIncrement() % 2 + 1), call));
+    ClusterMap map = startAs(1, balancer);
+
+    try (Download download = new Download(map, _ -> map, Credentials.NONE)) {
+      assertThat(download.copy(0, directory)).isEqualTo(FROZEN);
+    }
+  }
+
+  /** Answers as a node that knows only its own cursors, and closes the connection. */
+  private static void answerOnceAs(String node, HttpExchange call) throws IOException {
+    String path = call.getRequestURI().getPath();
+    call.getResponseHeaders().add("Connection", "close");
+    if (path.startsWith("/v1/node/backup")) {
+      ObjectNode begun = Json.MAPPER.valueToTree(FROZEN);
+      answer(call, 200, begun.put("next", node + "-one").toString().getBytes(UTF_8));
+    } else if (path.endsWith(node + "-one")) {
+      call.getResponseHeaders().add("Viewq-Next", node + "-end");
+      answer(call, 200, onlyChunk());
+    } else if (path.endsWith(node + "-end")) {
+      answer(call, 200, new byte[0]);
+    } else {
+      answer(
+          call,
+          404,
+          "{\"error\": {\"message\": \"This node did not freeze the group.\"}}".getBytes(UTF_8));
+    }
+  }
+
   private ClusterMap mapOf(int node, Fault fault) throws IOException {
-    HttpServer server =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    servers.add(server);
+    HttpServer server = newServer();
     ObjectNode begun = Json.MAPPER.valueToTree(FROZEN);
     begun.put("checksum", FROZEN.checksum()).put("next", fault == Fault.ENDS_EARLY ? "end" : "one");
     if (fault == Fault.DAMAGES_THE_POSITION) {
@@ -98,6 +137,17 @@ class DownloadTest {
         "/v1/node/backup", call -> answer(call, status, begun.toString().getBytes(UTF_8)));
     server.createContext("/v1/node/chunks/one", call -> sendChunk(call, chunk, fault));
     server.createContext("/v1/node/chunks/end", call -> answer(call, 200, new byte[0]));
+    return startAs(node, server);
+  }
+
+  private HttpServer newServer() throws IOException {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    servers.add(server);
+    return server;
+  }
+
+  private static ClusterMap startAs(int node, HttpServer server) {
     server.start();
 
     return ClusterMap.newBuilder()

@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Robots claim through n1, which is at site a unless a test says otherwise. n2 is at site b. */
 class OtherSitesTest {
@@ -56,6 +57,18 @@ class OtherSitesTest {
     moveDockToB();
 
     assertThat(sites.groupsWithHolders()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The zones of a node's holders are kept only in memory",
+      withExceptions = AssertionError.class)
+  void aRestartedNodeStillReportsToTheSitesOfItsHolders() {
+    claimIn("b-dock");
+
+    OtherSites restarted = new OtherSites(new NodeId(1), () -> map, zones);
+
+    assertThat(restarted.groupsWithHolders()).contains(groupOf("b-dock"));
   }
 
   private void moveDockToB() {
