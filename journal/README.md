@@ -63,6 +63,7 @@ When you add an entry, list it here.
 - [Turns during a job](turns-during-jobs.md)
 - [Requeues wait for the holders that asked in time](holders-that-wait.md)
 - [Backoff, crash loops, a freed lock, and rights to queues](attempts-claims-and-rights.md)
+- [Adding level 2](level-2.md)
 
 ### Speed and overload
 
@@ -131,6 +132,8 @@ When you add an entry, list it here.
 - [CI from 47 minutes to under 10](fast-ci.md)
 - [Five tests that had become weaker than in 0.2.0](tests-made-strict-again.md)
 - [Five tests that each failed once on a loaded machine](failures-on-a-loaded-machine.md)
+- [The random tests of waves had most of their verbs refused](random-tests-had-their-verbs-refused.md)
+- [Leads that nobody has tried in 0.4.0](untried-leads-in-0.4.md)
 
 ## Measurements
 
@@ -150,6 +153,48 @@ When you add an entry, list it here.
 
 Those that are still open are among the [known issues](../docs/known-issues.md).
 
+### Halts and the task board
+
+- [An enqueue that awaited a coming made-up id halted every replica](awaited-id-was-made-up-for-another.md)
+- [Claims waited for a recall that was not in their way](claims-waited-for-a-recall-behind-them.md)
+- [Counting a wide wave held up its group](counting-a-wide-wave.md)
+- [`next` kept a lock that a more urgent task needed](next-read-an-unfilled-ranking.md)
+- [A queue's oldest wait left out outages and restores](oldest-wait-left-out-outages.md)
+- [One group's throw halted all of a node's groups](one-groups-throw-halted-all.md)
+- [An outcome reached too few dependants in its step](outcomes-reached-too-few-dependants.md)
+- [A release behind a recall took a lease that ended later](release-behind-a-recall.md)
+- [A bulk release damaged a lock, and a later claim halted every replica](released-task-left-its-lock-in-a-run.md)
+- [Replicas disagreed on the zones that stay out of a new site](scans-missed-pending-writes.md)
+- [A waiting claim slept behind one recalled task](waiting-claim-behind-a-recalled-task.md)
+
+### Workers
+
+- [A bad result during a failover ended a Java worker](bad-result-ended-a-java-worker.md)
+- [A worker reported no completion while claims were rationed](completion-waited-for-its-claim.md)
+- [A worker took a cut list of its tasks for the whole](cut-list-taken-for-whole.md)
+- [A worker in a second child of fork repeated operation IDs](forked-worker-shared-its-key.md)
+- [An asyncio handler was cancelled inside its own stop](handler-cancelled-by-its-own-stop.md)
+- [Odd numbers changed a task's outcome](odd-numbers-changed-outcomes.md)
+- [A worker's read of its tasks held up its renewals](read-held-up-renewals.md)
+- [Renewals waited behind a completion that a full disk refused](renewals-behind-a-refused-report.md)
+- [A Python worker with 300 handlers let every lease lapse](renewals-in-single-file.md)
+- [After a restore, a worker ran a finished task as a new one](restored-task-ran-as-new.md)
+- [A handler that was cancelled by other code ran without limit](stop-that-nobody-ordered.md)
+- [A stopped worker ended its successor, or waited for itself](stopped-worker-went-on.md)
+- [A successor drove beside a worker that was cut off](successor-beside-a-cut-off-worker.md)
+- [A Python worker with a timeout stopped asking, and lost its task](timed-out-holder-stopped-asking.md)
+- [After a recovery, a worker held a task unawares](worker-held-a-task-unawares.md)
+
+### Feeds and searches
+
+- [`viewq events` ended without its cursor](events-ended-without-a-cursor.md)
+- [The feed of many zones had silent gaps](feed-places.md)
+- [A follower stayed at a cut-off node](follower-stayed-at-a-cut-off-node.md)
+- [A waiting read from `now` skipped events](now-was-read-twice.md)
+- [A search trusted its node's map](old-maps-hid-zones.md)
+- [Python's endless feed ended](python-feed-ended.md)
+- [A search by lock missed blocked tasks](search-missed-blocked-tasks.md)
+
 ### Old, damaged and misplaced disks
 
 - [A wrong data path could displace groups that it had never heard of](admitted-by-too-few-groups.md)
@@ -168,6 +213,7 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [A stale witness made nodes set their newest data aside](stale-witness.md)
 - [A power cut that tore RocksDB's manifest](torn-manifest.md)
 - [A wrong data path after an upgrade founded an empty cluster](wrong-path-after-an-upgrade.md)
+- [Damage that RocksDB's own check does not find](damage-that-rocksdb-does-not-check.md)
 
 ### Backups, founding and recovery
 
@@ -188,6 +234,15 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [A recovery preferred a restored backup to a group's live history](restore-over-a-group-that-has-served.md)
 - [A restored secure cluster refused every request, while `status` said that all groups serve](restored-cluster-without-a-map.md)
 - [Tokens after a restore](tokens-after-a-restore.md)
+- [A backup succeeded, and lacked a whole site](backup-lacked-a-site.md)
+- [No backup can be made while a site is away](backup-while-a-site-is-away.md)
+- [A recovered directory never learned what it had forgotten](directory-learns-back.md)
+- [A group was founded again, empty](founding-that-never-reached-the-directory.md)
+- [`recover` did not find a last copy that was only set aside](recover-missed-a-copy-that-was-set-aside.md)
+- [A restore reordered held tasks, and dropped a running release](restore-and-held-tasks.md)
+- [A restore with the printed options deleted events](restore-deleted-events.md)
+- [A restored cluster gave tasks out before `resume`](restored-update-made-an-open-queue.md)
+- [`resume` undid a supervisor's pause](resume-undid-a-pause.md)
 
 ### Leases, sessions and time
 
@@ -215,6 +270,11 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [A stale release after a revival](stale-release-after-a-revival.md)
 - [Wrong wall clocks outvoted replicas that had kept running](wall-clocks-outvoted-survivors.md)
 - [A write took effect just after its 504](write-applied-after-its-504.md)
+- [A move made other zones' requeues 15 s late](former-neighbour-taken-for-silent.md)
+- [A site did not watch its holder's node](holder-unwatched-by-its-site.md)
+- [A line end behind a waiting claim held up all requeues](line-end-held-requeues.md)
+- [Connections that sent nothing stopped all requeues](silent-strangers-held-requeues.md)
+- [The dashboard took back a task that it had not shown](take-back-released-an-unseen-task.md)
 
 ### Moves
 
@@ -230,6 +290,11 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [Groups without a majority kept other groups from being rebuilt](stopped-groups-blocked-other-moves.md)
 - [Moves of groups that served were called off again and again](turns-that-go-round.md)
 - [An undrain soon after a drain had a healthy cluster answer `no_quorum`](undrain-refused-group-of-one.md)
+- [A node that missed a split started the child without a vote](child-started-without-its-vote.md)
+- [A split's copy that did not fit stopped other groups](copies-that-did-not-fit.md)
+- [A new site gave an idle zone's tokens out again](new-site-repeated-tokens.md)
+- [`replace` could not mend a new site whose node had died](new-site-with-a-dead-node.md)
+- [A split waited for a dead replica](split-waited-for-a-dead-replica.md)
 
 ### Slow nodes and links
 
@@ -267,6 +332,8 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [A disk that was too small slowed the others' enqueues](small-disk-slowed-the-others.md)
 - [A node did not start on a full disk](start-on-a-full-disk.md)
 - [After an upgrade on tiny full disks, the cluster does not serve](upgrade-on-a-tiny-full-disk.md)
+- [A drain used up the reserve](a-drain-used-up-the-reserve.md)
+- [A full disk hid that an operation was decided](full-disk-hid-decisions.md)
 
 ### Overload and memory
 
@@ -280,6 +347,7 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [A repeated id hurries merges](repeated-id-hurries-merges.md)
 - [Searches kept other zones' reads waiting](searches-kept-the-turn.md)
 - [Memory that no share counted](uncounted-memory.md)
+- [Readers of many groups were charged to nobody](readers-of-many-groups-were-free.md)
 
 ### The API
 
@@ -290,6 +358,8 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [Payloads compared inexactly](payloads-compared-inexactly.md)
 - [A search believed a node that was cut off](search-beside-a-cut-off-node.md)
 - [A search misses a held task](search-misses-a-held-task.md)
+- [The HTTP recipe handed over a task that another robot held](recipe-timed-only-the-headers.md)
+- [A running recall was said not to have happened](running-operation-called-undecided.md)
 
 ### Tokens and certificates
 
@@ -313,6 +383,11 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [Two nodes that had missed a revocation vouched for each other](stale-nodes-vouched-for-each-other.md)
 - [What a stranger's connections could hold](strangers-connections.md)
 - [A starting node waited without end for a map that no running node had](wait-for-a-map-that-nobody-has.md)
+- [A revoked admin read on in a backup](backup-outlived-its-token.md)
+- [A large revocation was never confirmed](large-revocation-never-confirmed.md)
+- [After 100,000 revocations no more can be made](limit-of-revocations.md)
+- [A limited token took a task that was being moved out of its queue](limited-token-and-a-moving-task.md)
+- [A revoked token worked after a recovery](returning-node-kept-a-revocation.md)
 
 ### The Java client
 
@@ -336,6 +411,8 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [Java producers waited for ever at one low disk](java-stayed-with-a-low-disk.md)
 - [A call went on after `orTimeout`](java-timed-out-future-goes-on.md)
 - [A node that had been cut off gave a robot a task that another held](late-first-answer-from-a-node-that-was-cut-off.md)
+- [A late `held_by` said that a busy robot held nothing](late-list-of-held-tasks.md)
+- [The Java client called applied writes refused](late-refusal-of-a-token.md)
 
 ### The Python client
 
@@ -356,6 +433,8 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [The Python client stayed on a useless connection](python-sticks-to-a-connection.md)
 - [One node that refused a token captured Python clients](python-stuck-to-a-refusing-node.md)
 - [Python and the recipe said "not applied" behind a proxy](python-trusts-a-gateway.md)
+- [Calls under asyncio outlasted their timeout](asyncio-calls-outlasted-their-timeout.md)
+- [An asyncio feed ended for its second consumer](shared-asyncio-feed-ended.md)
 
 ### Commands
 
@@ -378,6 +457,12 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [`status` promised a spare failure beside a broken link](status-beside-a-broken-link.md)
 - [`init` made a cluster that could not serve](too-many-groups-for-a-node.md)
 - [The version number](version-number.md)
+- [Commands hung when a host died in the middle of an answer](commands-hung-in-mid-answer.md)
+- [An export without rows was refused](empty-export-refused.md)
+- [A forbidden claim made a worker drop its completions](forbidden-claim-dropped-completions.md)
+- [A holder that asked by `resolve` lost its task](refused-resolve-held-nothing.md)
+- [Small pages of the feed never reached moved zones](small-pages-missed-moved-zones.md)
+- [A host name with an underscore ended in a stack trace](underscore-in-a-host.md)
 
 ### Import
 
@@ -394,6 +479,13 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [An import that is suspended, edited and run again](import-suspended.md)
 - [Plain rows refused as totals, and totals that passed](import-totals-by-their-sums.md)
 - [First tasks and totals that had a second reading](import-two-readings.md)
+- [A first row was taken for the header](first-row-taken-for-a-header.md)
+- [An import of steps ended in a stack trace](import-of-steps-crashed.md)
+- [An import succeeded with rows that would never be done](import-reported-doomed-rows.md)
+- [An import skipped a batch, and could not be finished](import-skipped-a-batch.md)
+- [One unchanged line let a labelled import double the others](label-with-an-optional-field.md)
+- [A labelled import doubled its rows after a change of columns](label-with-other-columns.md)
+- [A slip in the heading `after` or `tag` went into the payload](misspelt-after-and-tag.md)
 
 ### The dashboard and alerts
 
@@ -407,3 +499,5 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [Alerts that stayed silent](silent-alerts.md)
 - [One old map silenced the alert for stuck moves](stuck-moves-beside-an-old-map.md)
 - [Two slow surveys seemed to hold up a node's own report](two-slow-surveys.md)
+- [The dashboard recalled and redrove tasks that it had not counted](bulk-action-covered-newcomers.md)
+- [The dashboard left out dependants, and called a growing queue falling](dashboard-misleading-words.md)

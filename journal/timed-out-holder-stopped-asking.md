@@ -14,8 +14,8 @@ After the timeout the worker sent only `resolve`, which was refused too. A node 
 
 A worker's operations no longer time out. Nobody was waiting for that error.
 
-**Still open.** An application's own `Session` with a timeout resolves in the same way before it sends its next operation.
+An application's own `Session` with a timeout resolves in the same way before it sends its next operation. Nodes now [count that as a holder's asking](refused-resolve-held-nothing.md).
 
 ## Tests
 
-`test_it_goes_on_asking_past_its_clients_timeout` in `test_refused_worker.py`. The test for a plain session beside it is expected to fail.
+`test_it_goes_on_asking_past_its_clients_timeout` in `test_refused_worker.py`.

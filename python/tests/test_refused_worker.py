@@ -1,7 +1,6 @@
 """A worker whose completions are refused, as on a full disk or after a recovery."""
 
 import threading
-import unittest
 from collections.abc import Callable
 from typing import Any
 from unittest import mock
@@ -50,15 +49,6 @@ class RefusedWorkerTest(ScriptedTest):
         )
 
         self.assertNotIn("resolve", [sent.verb for sent in seen])
-
-    @unittest.expectedFailure  # It first resolves the operation that timed out, to keep its order.
-    def test_a_plain_session_that_tries_again_after_a_timeout_asks_as_a_holder(self) -> None:
-        session, task = self.session_at(*self.nodes, timeout_s=2), viewq.Claim.of(TASK)
-        seen = self.play(refusal(504, "outcome_unknown"))
-        for _ in range(2):
-            self.assertRaises(viewq.NoAnswerError, session.complete, task)
-
-        self.assertIn(("complete", "s:2"), [(sent.verb, sent.key) for sent in seen])
 
     def test_a_stale_token_makes_it_read_what_it_holds(self) -> None:
         with self.assertLogs("viewq"):

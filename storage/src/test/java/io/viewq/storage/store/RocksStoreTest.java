@@ -38,6 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.rocksdb.RocksIterator;
 
 class RocksStoreTest {
@@ -352,6 +353,28 @@ class RocksStoreTest {
 
     assertThat(stores.storedBytes(1)).isBetween(50_000_000L, 70_000_000L);
     assertThat(stores.storedBytes(2)).isBetween(3_000_000L, 12_000_000L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "sixteen samples miss a few very large payloads",
+      withExceptions = AssertionError.class)
+  void norIsOneWhoseNewestPayloadsAreMuchTheLargest() {
+    putPayloads(1, 4_000, 1_200);
+    stores
+        .store(1)
+        .write(
+            at(1),
+            changes -> {
+              for (int i = 4_000; i < 4_200; i++) {
+                changes.put(
+                    Table.PAYLOADS, ByteBuffer.allocate(4).putInt(i).array(), bytes(200_000));
+              }
+            });
+    putPayloads(2, 5_000, 1_200);
+    stores.flush().join();
+
+    assertThat(stores.storedBytes(1)).isGreaterThan(40_000_000L);
   }
 
   private void putPayloads(int group, int count, int size) {

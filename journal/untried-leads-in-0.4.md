@@ -1,0 +1,34 @@
+# Leads that nobody has tried in 0.4.0
+
+Models that tested or mended 0.4.0 suspected these from reading the code. None has been shown on purpose.
+
+## Replicas and disks
+
+- A recovered group that has yet to align its zones may be raised to level 2 by any replica, which would put differing zones under the digest.
+- A crash after a repair has installed a snapshot, but before its verdict is cleared, may keep the node from starting.
+- While 0.3.0's damage to a lock is latent, a mended replica may answer unlike two older ones, and be outvoted. [Two replays](level-2.md) point the same way.
+- A stopped replica never departs or forks, so it may hold up a drain or a split. A throw in the directory's replica still halts its node.
+- A sector that always fails to read counts as a passing error, so its node may never rebuild.
+- A node that turns low with the upgrade, beside others that do not, may postpone its copies for good.
+
+## Recoveries, backups and sites
+
+- `recover` recovers the directory before it reminds it, so a group may take a revoked token in between.
+- A removed node's older map may bring it back. A site that is learned back may begin its tokens again.
+- A node of 0.3.0 that knows a revocation by id, where the map has its digest, may propose it for ever.
+- A restored group runs at level 1 until its first tick, so a running job may take a step by the old rules.
+- A restore's era comes from the clock of the machine that ran `backup`. If that is ahead, two restores may share tokens.
+- With one replica, a restored cluster whose skipped host has the directory loses that when the host is emptied for `restore`. Its groups then wait without naming `recover`. A test met this once, on a loaded machine.
+- A cursor of 0.3.0 that has yet to begin in a group may get a needless 410.
+- `backup --check` prints no `--replicas`. `cluster add` copies `keep_events` from whichever node answers.
+- A parent that is split and then started empty may hide events from a reader that had passed none of its events.
+
+## Tasks and Workers
+
+- With an update ahead of a recall of the same queue, claims may wait for the whole update, and a Worker's renewals behind them.
+- `next` may pass over a queue that a recalled task's dependants are about to reply to.
+- A replayed claim of a superseded session revokes nothing, so an older Worker may begin a task that its successor has.
+- A Worker's full read of its tasks after an unknown outcome holds up its renewals on a slow link.
+- After a restore, a cut-off predecessor that opens its session first may move beside its successor.
+- A Python Worker has at most 64 calls under way. If requeues are ever held back for each task alone, its further tasks would not be.
+- A Worker whose handler raises a long exception on a full disk may keep its task, since the requeue waits.
