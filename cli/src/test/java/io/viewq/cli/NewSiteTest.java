@@ -3,11 +3,13 @@ package io.viewq.cli;
 import static io.viewq.cli.CommandTest.run;
 import static io.viewq.cli.InProcessCluster.await;
 import static io.viewq.cli.InProcessCluster.succeed;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.cli.text.Json;
 import io.viewq.server.topology.Member;
+import java.net.URLEncoder;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Tag;
@@ -69,7 +71,7 @@ class NewSiteTest extends InProcessClusterScenario {
     assertThat(cluster.get(4, "/v1/zones/wh02-old").has("site")).isFalse();
     cluster.enqueue("wh02-a");
     assertThat(cluster.readyIn("wh02-old", 5)).isOne();
-    assertThat(cluster.get(1, "/v1/queues?zone_prefix=wh02-").get("queues")).hasSize(2);
+    assertThat(countQueuesOf("/v1/queues?zone_prefix=wh02-")).isEqualTo(2);
     cluster.crash(1, 2, 3, 4, 5, 6);
     cluster.start(4, 5, 6);
     assertThat(cluster.readyIn("wh02-a", 6)).isOne();
@@ -151,6 +153,19 @@ class NewSiteTest extends InProcessClusterScenario {
 
     cluster.enqueue("wh2");
     assertThat(cluster.readyIn("wh2", 1)).isOne();
+  }
+
+  /** A page ends after a quarter of a second, however few groups it has asked. */
+  private int countQueuesOf(String search) throws Exception {
+    JsonNode page = cluster.get(1, search);
+    int count = page.get("queues").size();
+    while (page.hasNonNull("next")) {
+      page =
+          cluster.get(
+              1, search + "&after=" + URLEncoder.encode(page.get("next").asString(), UTF_8));
+      count += page.get("queues").size();
+    }
+    return count;
   }
 
   private void addSite(String name, int node) throws Exception {
