@@ -15,10 +15,13 @@ class SlowReadsTest extends GroupScenario {
 
   @Test
   void aSlowCountLeavesAsMuchTimeToOtherRequestsBeforeTheNext() {
-    b.store.onGet = () -> group.stall(300);
+    b.store.onGet =
+        () -> {
+          b.store.onGet = () -> {};
+          group.stall(300);
+        };
     Client first = b.submit(COUNT);
     Client second = b.send(COUNT);
-    b.store.onGet = () -> {};
 
     assertThat(first.result().hasTag()).isTrue();
     assertThat(b.send(robot.claim()).tasks()).isEmpty();
