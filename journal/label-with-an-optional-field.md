@@ -11,6 +11,6 @@ Refusing only if an earlier set has also gone would miss the added field. Two as
 
 **Cost.** A row that really is new is refused too if it has a new set of names. It must be imported alone, under another label.
 
-**Still open.** A renamed nested field, swapped headings and files with over 16 sets of names double rows. Nested names are often data, and swapped headings read as changed rows. `ImportOutcomeTest` has an expected failure for each.
+**Tests.** `ImportOutcomeTest.aRenamedFieldThatOneLineLacksAddsNothing`, and `ImportLabelsTest`.
 
-**Tests.** `ImportOutcomeTest.aRenamedFieldThatOneLineLacksAddsNothing` and `aLabelIsRefusedIfAnyLineHasOtherFields`, and `ImportLabelsTest`.
+Other edits still doubled rows, so [a count of the label's tasks](label-counts-its-tasks.md) has replaced this fix.

@@ -18,4 +18,6 @@ Before it sends a row, `import` asks each queue, and is refused if the label was
 **Cost.** It needs level 2, and knows no label from before that. A labelled import takes one more round trip for each queue. Two files with different columns can no longer share a label in one queue.
 JSON rows with over 16 sets of names, and names inside nested objects, are not compared.
 
-**Tests.** `ImportOutcomeTest.aLabelIsRefusedWithOtherColumns` and `aLabelIsRefusedIfAnyLineHasOtherFields`, `ImportLabelsTest`, and for level 1, `LevelRiseTest` and `FirstLevelTest`.
+**Tests.** `ImportOutcomeTest.aLabelIsRefusedWithOtherColumns`, `ImportLabelsTest`, and for level 1, `LevelRiseTest` and `FirstLevelTest`.
+
+Other edits still doubled rows, so [a count of the label's tasks](label-counts-its-tasks.md) has replaced this fix.

@@ -1,5 +1,6 @@
 package io.viewq.cli;
 
+import io.viewq.client.Call;
 import io.viewq.client.TaskException;
 import io.viewq.client.ViewqException;
 import io.viewq.client.Zone;
@@ -8,32 +9,32 @@ import io.viewq.protocol.wire.TaskState;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
- * Reads tasks by their ids, many at once. Answers are handed over on the caller's thread, during
- * {@link #read} or {@link #finish}, which throw a {@link ViewqException} if a read fails.
+ * Reads tasks by their ids, and other things, many at once. Answers are handed over on the caller's
+ * thread, during {@link #read} or {@link #finish}, which throw a {@link ViewqException} if a read
+ * fails.
  */
 public final class TaskReader {
   private static final int AT_ONCE = 64;
 
-  /** Without a bound, each step of a long chain would have all the steps before it read. */
-  private static final int MOST_PREDECESSORS = 200;
-
-  private record Wanted(String zone, String id, Consumer<Optional<TaskInfo>> then) {}
-
-  private record Asked(Wanted wanted, CompletableFuture<TaskInfo> answer) {}
-
   private final Function<String, Zone> zones;
   private final Duration timeout;
-  private final Deque<Wanted> unasked = new ArrayDeque<>();
-  private final Deque<Asked> underWay = new ArrayDeque<>();
+
+  /** Each starts a read, and returns its entry for {@link #underWay}. */
+  private final Deque<Supplier<Runnable>> unasked = new ArrayDeque<>();
+
+  /** Each waits for an answer and hands it over. */
+  private final Deque<Runnable> underWay = new ArrayDeque<>();
+
+  /** An answer may lead to a further read, and a long chain of those must not fill the stack. */
+  private boolean isHandingOver;
 
   public TaskReader(Function<String, Zone> zones, Duration timeout) {
     this.zones = zones;
@@ -48,50 +49,72 @@ public final class TaskReader {
 
   /** Hands over the task, or nothing if the zone has none with that id. */
   public void read(String zone, String id, Consumer<Optional<TaskInfo>> then) {
-    unasked.add(new Wanted(zone, id, then));
-    workDownTo(AT_ONCE - 1);
+    add(zone, it -> it.task(id), answer -> then.accept(awaitTask(answer)));
   }
 
-  /** Hands over the task, and in time the nearest of those that it waits for, directly or not. */
-  public void withPredecessors(String zone, TaskInfo task, Consumer<TaskInfo> each) {
-    visit(zone, task, new HashSet<>(), each);
+  /** Hands over the answer to any other read. */
+  public <T> void ask(String zone, Function<Zone, Call<T>> read, Consumer<T> then) {
+    add(zone, read, answer -> then.accept(await(answer)));
   }
 
   /** Waits for every answer. */
   public void finish() {
-    workDownTo(0);
-  }
-
-  private void visit(String zone, TaskInfo task, Set<String> seen, Consumer<TaskInfo> each) {
-    each.accept(task);
-    for (String id : task.getWaitingForList()) {
-      if (seen.size() < MOST_PREDECESSORS && seen.add(id)) {
-        unasked.push(
-            new Wanted(zone, id, found -> found.ifPresent(it -> visit(zone, it, seen, each))));
-      }
+    while (hasMoreThan(0)) {
+      advance();
     }
   }
 
-  private void workDownTo(int reads) {
-    while (!unasked.isEmpty() || underWay.size() > reads) {
-      if (!unasked.isEmpty() && underWay.size() < AT_ONCE) {
-        Wanted next = unasked.remove();
-        underWay.add(
-            new Asked(next, zones.apply(next.zone()).task(next.id()).deadline(timeout).start()));
-      } else {
-        Asked first = underWay.remove();
-        first.wanted().then().accept(await(first.answer()));
-      }
+  /** The same, but returns false if reads are still left after that long. */
+  public boolean finishWithin(Duration limit) {
+    long startNanos = System.nanoTime();
+    while (hasMoreThan(0)
+        && Duration.ofNanos(System.nanoTime() - startNanos).compareTo(limit) < 0) {
+      advance();
+    }
+    return !hasMoreThan(0);
+  }
+
+  private <T> void add(
+      String zone, Function<Zone, Call<T>> read, Consumer<CompletableFuture<T>> then) {
+    unasked.add(
+        () -> {
+          CompletableFuture<T> answer = read.apply(zones.apply(zone)).deadline(timeout).start();
+          return () -> then.accept(answer);
+        });
+    while (!isHandingOver && hasMoreThan(AT_ONCE - 1)) {
+      advance();
     }
   }
 
-  private static Optional<TaskInfo> await(CompletableFuture<TaskInfo> answer) {
+  private boolean hasMoreThan(int reads) {
+    return !unasked.isEmpty() || underWay.size() > reads;
+  }
+
+  private void advance() {
+    if (!unasked.isEmpty() && underWay.size() < AT_ONCE) {
+      underWay.add(unasked.remove().get());
+      return;
+    }
+    isHandingOver = true;
     try {
-      return Optional.of(answer.join());
+      underWay.remove().run();
+    } finally {
+      isHandingOver = false;
+    }
+  }
+
+  private static Optional<TaskInfo> awaitTask(CompletableFuture<TaskInfo> answer) {
+    try {
+      return Optional.of(await(answer));
+    } catch (TaskException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static <T> T await(CompletableFuture<T> answer) {
+    try {
+      return answer.join();
     } catch (CompletionException e) {
-      if (e.getCause() instanceof TaskException) {
-        return Optional.empty();
-      }
       throw e.getCause() instanceof ViewqException failure ? failure : e;
     }
   }

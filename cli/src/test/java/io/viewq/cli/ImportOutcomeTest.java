@@ -17,7 +17,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An import succeeds only if each row is one task that will be done, or was. */
 @Timeout(120)
@@ -103,7 +102,7 @@ class ImportOutcomeTest {
             "sku\nS-1\n",
             "queue,sku,n\nfresh,S-9,1\nq,S-1,4\n")) {
       Outcome outcome = load(options, edited);
-      assertThat(outcome.err()).contains("the label 'morning' with other columns", "--columns");
+      assertThat(outcome.err()).contains("the label 'morning'", "--add-changed-rows", "--columns");
       assertThat(outcome.exitCode()).isEqualTo(ExitCode.USAGE.number());
     }
 
@@ -115,18 +114,52 @@ class ImportOutcomeTest {
   }
 
   @Test
-  void aLabelIsRefusedIfAnyLineHasOtherFields() throws IOException {
+  void aNewLineMayHaveOtherFieldsButAnEarlierOneMayNot() throws IOException {
     String options = "lines --label morning --format jsonl";
     String line = "{\"payload\": {\"qty\": 4}}\n";
     String other = "{\"payload\": {\"qty\": 5, \"note\": {\"a\": 1}}}\n";
     succeed(load(options, line));
 
-    assertThat(succeed(load(options, line.replace('4', '5') + line)).out())
-        .contains("1 task was added");
-    assertThat(load(options, other + line).err()).contains("other columns");
-    assertThat(load(options, line.replace("qty", "n")).err()).contains("other columns");
-    assertThat(load(options, line.replace("}}", "}, \"tag\": \"w\"}")).err())
-        .contains("other columns");
+    assertThat(succeed(load(options, other + line)).out()).contains("1 task was added");
+
+    assertAmbiguous(load(options, other + line.replace("qty", "n")));
+    assertAmbiguous(load(options, other + line.replace("}}", "}, \"tag\": \"w\"}")));
+    assertThat(ready("lines")).isEqualTo(2);
+  }
+
+  @Test
+  void aChangedRowIsAddedOnlyOnRequest() throws IOException {
+    String options = "changed --label morning --header-line 1";
+    String edited = "sku,qty\nS-1,4\nS-2,7.0\n";
+    succeed(load(options, "sku,qty\nS-1,4\nS-2,7\n"));
+
+    Outcome refusal = load(options, edited);
+
+    assertAmbiguous(refusal);
+    assertThat(refusal.err()).contains("1 task was imported", "the first on line 3");
+    assertThat(ready("changed")).isEqualTo(2);
+    succeed(load(options + " --add-changed-rows", edited));
+    succeed(load(options, edited));
+    succeed(load(options, "sku,qty\nS-1,4\n"));
+    assertThat(ready("changed")).isEqualTo(3);
+  }
+
+  @Test
+  void rowsThatGainIdsOrChangeQueuesAddNothing() throws IOException {
+    assertAddsNothing("named", "--header-line 1", "sku,qty\nS-1,4\n", "id,sku,qty\no-1,S-1,4\n");
+    assertAddsNothing(
+        "rerouted", "--header-line 1", "queue,sku\nq,S-1\nq,S-2\n", "queue,sku\nq,S-1\nr,S-2\n");
+  }
+
+  @Test
+  void rowsWithIdsMayComeAndGoUnderALabel() throws IOException {
+    String options = "mixed --label morning --format jsonl";
+    String lines = "{\"id\": \"o-1\", \"payload\": 1}\n{\"payload\": 2}\n";
+    succeed(load(options, lines));
+
+    succeed(load(options, lines.replace("o-1", "o-2") + "{\"payload\": 3}\n"));
+
+    assertThat(ready("mixed")).isEqualTo(4);
   }
 
   @Test
@@ -137,7 +170,6 @@ class ImportOutcomeTest {
   }
 
   @Test
-  @ExpectedToFail("Only a payload's outermost names are compared")
   void aRenamedNestedFieldAddsNothing() throws IOException {
     String line = "{\"line\": {\"qty\": 4}}\n";
 
@@ -145,13 +177,11 @@ class ImportOutcomeTest {
   }
 
   @Test
-  @ExpectedToFail("The set of names is the same, so the rows count as changed ones")
   void swappedHeadingsAddNothing() throws IOException {
     assertAddsNothing("swapped", "--header-line 1", "to,from\nA-1,B-1\n", "from,to\nA-1,B-1\n");
   }
 
   @Test
-  @ExpectedToFail("A file with over 16 sets of names is not compared")
   void aRenamedFieldAmongManySetsOfNamesAddsNothing() throws IOException {
     String lines = lines(17, "{\"qty\": 4, \"note%d\": 1}"::formatted);
 
@@ -159,7 +189,6 @@ class ImportOutcomeTest {
   }
 
   @Test
-  @ExpectedToFail("Only 200 predecessors of a task outside the file are read")
   void aRowFarBehindADeadTaskIsNamed() throws IOException {
     String chain = lines(250, n -> "step-%d,step-%d".formatted(n + 1, n));
     succeed(load("far", "id,after\nstep-0,\n" + chain));
@@ -167,6 +196,20 @@ class ImportOutcomeTest {
     assertRefused(load("far", "id,after\nship-1,step-100\n"), "'ship-1'");
 
     assertRefused(load("far", "id,after\nship-2,step-250\n"), "'ship-2'");
+    assertRefused(
+        load("far", "id,after\n" + lines(250, n -> "side-%d,step-%d".formatted(n, 250 - n))),
+        "250 tasks were cancelled or held up");
+  }
+
+  @Test
+  void anEnqueueFarBehindATaskThatIsBeingCancelledSaysSo() throws IOException {
+    String chain = lines(250, n -> "step-%d,step-%d".formatted(n + 1, n));
+    succeed(load("doomed", "id,after\nstep-0,\n" + chain));
+    claim("doomed");
+    succeed(cluster.viewq("enqueue doomed q 1 --after step-250"));
+    succeed(cluster.viewq("cancel doomed step-0"));
+
+    assertRefused(cluster.viewq("enqueue doomed q 1 --after step-250"), "'step-0'");
   }
 
   private static String lines(int count, IntFunction<String> line) {
@@ -183,6 +226,12 @@ class ImportOutcomeTest {
     Outcome outcome = load(options, edited);
 
     assertThat(ready(zone)).as(outcome.out()).isEqualTo(before);
+    assertAmbiguous(outcome);
+  }
+
+  private static void assertAmbiguous(Outcome outcome) {
+    assertThat(outcome.err()).contains("nothing was imported", "--add-changed-rows");
+    assertThat(outcome.exitCode()).isEqualTo(ExitCode.USAGE.number());
   }
 
   private static long ready(String zone) {

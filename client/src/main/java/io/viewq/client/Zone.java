@@ -11,6 +11,7 @@ import io.viewq.protocol.wire.GetQueue;
 import io.viewq.protocol.wire.GetTag;
 import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.GetWorker;
+import io.viewq.protocol.wire.LabelInfo;
 import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.LockInfo;
@@ -140,6 +141,13 @@ public final class Zone {
   /** Reads a queue's counts and settings. */
   public Call<QueueInfo> queue(String queue) {
     return call(request().setGetQueue(GetQueue.newBuilder().setQueue(queue)), Reply::getQueue);
+  }
+
+  /** For {@code viewq import}, from level 2: reads what a queue knows of a label's hash. */
+  public Call<LabelInfo> label(String queue, long hash) {
+    return call(
+        request().setGetQueue(GetQueue.newBuilder().setQueue(queue).setLabel(hash)),
+        reply -> reply.getQueue().getLabel());
   }
 
   /** Counts a tag's tasks by state. */

@@ -2,9 +2,12 @@ package io.viewq.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.viewq.dispatch.tasks.LogVersion;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.Label;
+import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Where;
@@ -29,7 +32,12 @@ class LevelRiseTest extends GroupScenario {
   @Test
   void aFieldOfTheSecondLevelIsRefusedUntilThen() {
     Where counted = Where.newBuilder().setQueue("pick").setArrivals(0).build();
-    Enqueue labelled = Enqueue.newBuilder().setQueue("pick").setLabel(1).addLayouts(2).build();
+    Enqueue labelled =
+        Enqueue.newBuilder()
+            .setQueue("pick")
+            .setLabel(Label.getDefaultInstance())
+            .addTasks(NewTask.newBuilder().setPayload(ByteString.copyFromUtf8("1")))
+            .build();
     List<Request> requests =
         List.of(
             manager.next(Write.newBuilder().setCancel(Cancel.newBuilder().setWhere(counted))),

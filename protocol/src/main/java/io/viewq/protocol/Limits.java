@@ -19,8 +19,5 @@ public final class Limits {
   /** The largest integer that every JSON parser reads exactly; bounds priorities and durations. */
   public static final long EXACT_INTEGER = (1L << 53) - 1;
 
-  /** Of one enqueue with a label. */
-  public static final int LAYOUTS = 16;
-
   private Limits() {}
 }

@@ -36,7 +36,8 @@ public final class Requests {
   /** Whether it has a field that nodes take only from level 2 on. */
   public static boolean needsSecondLevel(Request request) {
     Write write = request.getWrite();
-    return write.getEnqueue().getLayoutsCount() > 0
+    return write.getEnqueue().hasLabel()
+        || request.getGetQueue().hasLabel()
         || whereOf(write).filter(where -> where.hasArrivals() || where.hasDeaths()).isPresent();
   }
 

@@ -1,5 +1,6 @@
 package io.viewq.cli.bulk;
 
+import io.viewq.cli.Predecessors;
 import io.viewq.cli.TaskReader;
 import io.viewq.cli.bulk.AwaitedIds.Standing;
 import io.viewq.protocol.wire.NewTask;
@@ -59,7 +60,12 @@ final class AfterCheck {
    */
   void checkOutside(TaskReader reader, boolean reopensCancelled, BadRows bad)
       throws IOException, InterruptedException {
-    forEachWait(Standing.OUTSIDE, (to, _, id) -> lookUp(reader, to.zone(), id));
+    Predecessors predecessors =
+        new Predecessors(
+            reader,
+            task -> TaskReader.isCalledOff(task) || task.getState() == TaskState.DEAD,
+            (zone, id, _) -> noteStalled(zone, id));
+    forEachWait(Standing.OUTSIDE, (to, _, id) -> lookUp(reader, predecessors, to.zone(), id));
     reader.finish();
     forEachWait(
         Standing.UNKNOWN,
@@ -124,25 +130,18 @@ final class AfterCheck {
                 .ifPresent(it -> tally.addStalled(to.zone(), row.line(), it, cause)));
   }
 
-  private void lookUp(TaskReader reader, String zone, String id) {
+  private void lookUp(TaskReader reader, Predecessors predecessors, String zone, String id) {
     awaited.set(zone, id, Standing.EXPECTED);
-    reader.read(zone, id, found -> judge(reader, zone, id, found));
+    reader.read(zone, id, found -> judge(predecessors, zone, id, found));
   }
 
-  private void judge(TaskReader reader, String zone, String id, Optional<TaskInfo> found) {
+  private void judge(Predecessors predecessors, String zone, String id, Optional<TaskInfo> found) {
     if (found.isEmpty()) {
       awaited.set(zone, id, Standing.UNKNOWN);
     } else if (found.get().getState() == TaskState.COMPLETED) {
       awaited.set(zone, id, Standing.COMPLETED);
     } else {
-      reader.withPredecessors(
-          zone,
-          found.get(),
-          task -> {
-            if (TaskReader.isCalledOff(task) || task.getState() == TaskState.DEAD) {
-              noteStalled(zone, id);
-            }
-          });
+      predecessors.follow(zone, found.get());
     }
   }
 

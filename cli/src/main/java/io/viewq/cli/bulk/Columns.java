@@ -36,7 +36,6 @@ final class Columns {
   private static final int USUAL_PAYLOAD_CHARS = 256;
 
   private final long headerLine;
-  private final long layout;
   private final List<String> header;
   private final Destination defaults;
   private final Map<Field, Integer> taskFields = new EnumMap<>(Field.class);
@@ -74,14 +73,6 @@ final class Columns {
     }
     requireNamed(Field.ZONE, defaults.zone());
     requireNamed(Field.QUEUE, defaults.queue());
-    layout =
-        Layouts.hashOfFields(taskFields.keySet()) + Layouts.hashOfNames(payloadFields.keySet());
-  }
-
-  long layoutOf(Source.Parsed row) {
-    return taskFields.containsKey(Field.PAYLOAD)
-        ? layout + Layouts.hashOfNamesIn(row.task().getPayload())
-        : layout;
   }
 
   List<String> payloadFields() {

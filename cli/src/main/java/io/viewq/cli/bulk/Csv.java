@@ -139,11 +139,6 @@ final class Csv implements Source {
   }
 
   @Override
-  public long layoutOf(Parsed row) {
-    return columns.layoutOf(row);
-  }
-
-  @Override
   public void report(BadRows bad) {
     sparseRows.report(bad);
   }

@@ -24,6 +24,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -43,6 +44,9 @@ public final class ImportCommand implements Callable<Integer> {
   /** Each has one thread, and is served by one thread of each node. */
   private static final int CLIENTS = 4;
 
+  /** The revision from which queues count their labels' tasks. */
+  private static final int LABELS_REVISION = 2;
+
   /** What {@code --json} prints. */
   record Result(@JsonUnwrapped Tally.Totals totals, @JsonUnwrapped Summary.Counts counts) {}
 
@@ -59,8 +63,14 @@ public final class ImportCommand implements Callable<Integer> {
       converter = NotEmpty.class,
       paramLabel = "TEXT",
       description =
-          "Names this import, and allows rows without an id. A run with the same label adds only rows that are new or changed.")
+          "Names this import, and allows rows without an id. A run with the same label adds only rows that are new.")
   private String label = "";
+
+  @Option(
+      names = "--add-changed-rows",
+      description =
+          "Add the new rows even if the file lacks rows that its --label has had. A changed row then becomes a second task.")
+  private boolean addsChangedRows;
 
   @Option(
       names = "--reopen-cancelled",
@@ -88,7 +98,8 @@ public final class ImportCommand implements Callable<Integer> {
   @Mixin private Output output;
 
   /** A file whose rows are all good, as far as the file itself can show. */
-  private record Checked(Summary.Counts counts, AfterCheck after) {}
+  private record Checked(
+      Summary.Counts counts, Set<Destination> queues, AfterCheck after, LabelCheck labels) {}
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -139,18 +150,19 @@ public final class ImportCommand implements Callable<Integer> {
     source.notes().forEach(this::note);
     values.changes().forEach(this::note);
     contents.counts().print(output.progress());
-    return new Checked(contents.counts(), after);
+    return new Checked(
+        contents.counts(), contents.queues(), after, new LabelCheck(spool, ids, reopensCancelled));
   }
 
   private void checkAgainstCluster(ViewqClient client, MadeUpIds ids, Checked file)
       throws IOException, InterruptedException {
     BadRows bad = new BadRows();
+    TaskReader reader = new TaskReader(client::zone, timeout);
     try {
-      if (!ids.layouts().check(client, timeout)) {
-        note(
-            "Until 'viewq cluster upgrade', nothing checks that this label has had no other columns.");
+      if (ids.hasLabel()) {
+        checkLabel(client, reader, file);
       }
-      file.after().checkOutside(new TaskReader(client::zone, timeout), reopensCancelled, bad);
+      file.after().checkOutside(reader, reopensCancelled, bad);
     } catch (AccessException e) {
       throw new CommandException(ExitCode.DENIED, "nothing was imported. " + e.getMessage());
     } catch (ViewqException e) {
@@ -160,6 +172,19 @@ public final class ImportCommand implements Callable<Integer> {
               .formatted(e.getMessage()));
     }
     refuse(bad);
+  }
+
+  private void checkLabel(ViewqClient client, TaskReader reader, Checked file)
+      throws IOException, InterruptedException {
+    if (client.describeCluster().deadline(timeout).run().getRevision() < LABELS_REVISION) {
+      note(
+          "Until 'viewq cluster upgrade', rows that have changed under this label are added again.");
+      return;
+    }
+    file.labels().readQueues(reader, file.queues());
+    if (!addsChangedRows) {
+      file.labels().refuseChanges(reader);
+    }
   }
 
   private void refuse(BadRows rows) {
@@ -180,6 +205,7 @@ public final class ImportCommand implements Callable<Integer> {
           new Upload(
               clients,
               ids,
+              file.labels(),
               file.after(),
               reopensCancelled,
               timeout,

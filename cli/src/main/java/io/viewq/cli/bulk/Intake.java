@@ -33,8 +33,10 @@ final class Intake {
    * A whole file.
    *
    * @param named the destinations as the rows give them
+   * @param queues the same with the defaults filled in
    */
-  record Contents(Summary.Counts counts, Set<Destination> named, BadRows bad) {}
+  record Contents(
+      Summary.Counts counts, Set<Destination> named, Set<Destination> queues, BadRows bad) {}
 
   private sealed interface Checked {}
 
@@ -45,7 +47,6 @@ final class Intake {
       boolean hasPriority,
       byte[] encoded,
       long idKey,
-      long layout,
       Clashes.Hashes hashes)
       implements Checked {}
 
@@ -96,7 +97,8 @@ final class Intake {
     clashes.report(spool);
     wholeColumns.report(bad);
     source.report(bad);
-    return new Contents(summary.counts(), destinations.keySet(), bad);
+    return new Contents(
+        summary.counts(), destinations.keySet(), Set.copyOf(destinations.values()), bad);
   }
 
   private static void await(CompletableFuture<Void> taken) throws IOException {
@@ -149,7 +151,6 @@ final class Intake {
           priority.isPresent(),
           Batch.Row.encode(row.line(), task),
           task.hasId() ? 0 : ids.keyOf(to, task),
-          task.hasId() ? 0 : source.layoutOf(parsed),
           clashes.hashesOf(to.zone(), task));
     } catch (InvalidRequestException e) {
       return new Bad(row.line(), String.valueOf(e.getMessage()));
@@ -180,7 +181,6 @@ final class Intake {
   private void take(Good good) {
     if (!good.task().hasId()) {
       Batch.Row.setCopy(good.encoded(), ids.count(good.idKey()));
-      ids.layouts().add(good.destination(), good.layout());
     }
     if (summary.add(good.destination(), good.task(), good.hasPriority())) {
       clashes.add(good.destination(), good.line());

@@ -9,7 +9,6 @@ import io.viewq.server.api.http.TaskLine;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One JSON value on each line: a task, or only its payload. */
@@ -39,27 +38,6 @@ final class JsonLines implements Source {
   @Override
   public List<String> notes() {
     return passedOver.notes();
-  }
-
-  @Override
-  public long layoutOf(Parsed row) {
-    Map<Field, Boolean> given =
-        Map.of(
-            Field.PRIORITY,
-            row.priority() != null,
-            Field.DELAY_MS,
-            row.delayMs() != null,
-            Field.LOCK,
-            row.task().hasLock(),
-            Field.TAG,
-            row.task().hasTag(),
-            Field.AFTER,
-            row.task().getAfterCount() > 0,
-            Field.REPLY_TO,
-            row.task().hasReplyTo());
-    return Layouts.hashOfFields(
-            given.entrySet().stream().filter(Map.Entry::getValue).map(Map.Entry::getKey).toList())
-        + Layouts.hashOfNamesIn(row.task().getPayload());
   }
 
   @Override

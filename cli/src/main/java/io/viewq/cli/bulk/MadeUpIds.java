@@ -2,6 +2,7 @@ package io.viewq.cli.bulk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.netty.util.collection.LongObjectHashMap;
 import io.viewq.dispatch.validation.JsonText;
 import io.viewq.protocol.wire.NewTask;
@@ -19,22 +20,32 @@ final class MadeUpIds {
   private static final int ID_BYTES = 12;
 
   private final String label;
-  private final Layouts layouts;
 
   /** Unequal rows that share a key still get different ids. They only skip a number. */
   private final LongObjectHashMap<Integer> copies = new LongObjectHashMap<>();
 
+  private long fileHash;
+
   MadeUpIds(String label) {
     this.label = Spelling.visible(label); // A script with CRLF would add a CR.
-    this.layouts = new Layouts(this.label);
-  }
-
-  Layouts layouts() {
-    return layouts;
   }
 
   boolean hasLabel() {
     return !label.isEmpty();
+  }
+
+  String label() {
+    return label;
+  }
+
+  /** Queues keep this through upgrades, so it cannot change. */
+  long labelHash() {
+    return Hashing.komihash5_0().hashCharsToLong(label);
+  }
+
+  /** Is the same for files whose rows without ids are, in any order. */
+  long fileHash() {
+    return fileHash;
   }
 
   /** Returns the same for equal rows. Any thread may call this. */
@@ -47,6 +58,7 @@ final class MadeUpIds {
     Integer earlier = copies.get(key);
     Integer copy = earlier == null ? 1 : earlier + 1;
     copies.put(key, copy);
+    fileHash += key;
     return copy;
   }
 

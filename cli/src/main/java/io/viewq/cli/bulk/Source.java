@@ -39,9 +39,6 @@ interface Source {
   /** Any thread may call this. */
   Parsed parse(List<String> cells) throws InvalidRequestException;
 
-  /** Returns a valid row's hash for {@link Layouts}. Any thread may call this. */
-  long layoutOf(Parsed row);
-
   /** Adds the rows that only the whole file shows to be bad. */
   default void report(BadRows bad) {}
 

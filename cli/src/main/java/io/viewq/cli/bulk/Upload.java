@@ -37,6 +37,7 @@ final class Upload {
 
   private final List<ViewqClient> clients;
   private final MadeUpIds ids;
+  private final LabelCheck labels;
   private final boolean reopensCancelled;
   private final Duration patience;
   private final LongConsumer onTasks;
@@ -53,12 +54,14 @@ final class Upload {
   Upload(
       List<ViewqClient> clients,
       MadeUpIds ids,
+      LabelCheck labels,
       AfterCheck after,
       boolean reopensCancelled,
       Duration patience,
       LongConsumer onTasks) {
     this.clients = clients;
     this.ids = ids;
+    this.labels = labels;
     this.after = after;
     this.tally = new Tally(after::noteStalled);
     this.reopensCancelled = reopensCancelled;
@@ -97,7 +100,9 @@ final class Upload {
   private Prepared prepare(Batch batch) {
     List<Batch.Row> rows = batch.rows();
     Destination to = batch.destination();
-    Enqueue.Builder enqueue = ids.layouts().enqueueIn(to).setReopenCancelled(reopensCancelled);
+    Enqueue.Builder enqueue =
+        Enqueue.newBuilder().setQueue(to.queue()).setReopenCancelled(reopensCancelled);
+    labels.addLabel(enqueue, to, rows);
     rows.forEach(row -> enqueue.addTasks(after.withoutCompleted(to.zone(), ids.named(to, row))));
     return new Prepared(to.zone(), Write.newBuilder().setEnqueue(enqueue).build(), rows);
   }
@@ -144,9 +149,11 @@ final class Upload {
   }
 
   private void count(Prepared batch, Enqueued answer) {
-    if (answer.getOtherLayouts()) { // Another import has used the label since the check.
-      Destination queue = new Destination(batch.zone(), batch.enqueue().getEnqueue().getQueue());
-      throw new CommandException(ExitCode.REFUSED, ids.layouts().complaintAbout(queue));
+    if (answer.getLabelChanged()) {
+      throw new CommandException(
+          ExitCode.REFUSED,
+          "the import stopped, since another file was imported with the label '%s' meanwhile."
+              .formatted(ids.label()));
     }
     tally.add(batch.zone(), batch.rows(), answer.getTasksList());
     lastAnswerNanos = System.nanoTime();

@@ -5,6 +5,7 @@ import static io.viewq.cli.CommandException.usage;
 import com.google.protobuf.ByteString;
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
+import io.viewq.cli.Predecessors;
 import io.viewq.cli.TaskReader;
 import io.viewq.cli.text.Terminal;
 import io.viewq.client.ViewqException;
@@ -113,22 +114,27 @@ public final class EnqueueCommand extends WriteCommand {
   }
 
   private void lookForCancellation(Zone zone, String id) {
-    List<TaskInfo> tasks = new ArrayList<>();
     TaskReader reader = new TaskReader(_ -> zone, timeout);
+    Predecessors predecessors =
+        new Predecessors(
+            reader, TaskReader::isCalledOff, (_, _, it) -> calledOff = Optional.of(it));
     try {
       reader.read(
-          zone.name(),
-          id,
-          own -> own.ifPresent(task -> reader.withPredecessors(zone.name(), task, tasks::add)));
-      reader.finish();
+          zone.name(), id, own -> own.ifPresent(it -> predecessors.follow(zone.name(), it)));
+      if (!reader.finishWithin(timeout)) {
+        warnOfDoubt(id, "it has more steps before it than can be read within --timeout.");
+      }
     } catch (ViewqException e) {
-      // A failure's exit code would have a script add the tasks again.
-      Terminal.complain(
-          spec.commandLine().getErr(),
-          "the enqueue happened, but whether '%s' is being cancelled could not be read: %s"
-              .formatted(id, e.getMessage()));
+      warnOfDoubt(id, String.valueOf(e.getMessage()));
     }
-    calledOff = tasks.stream().filter(TaskReader::isCalledOff).findFirst();
+  }
+
+  /** A failure's exit code would have a script add the tasks again. */
+  private void warnOfDoubt(String id, String cause) {
+    Terminal.complain(
+        spec.commandLine().getErr(),
+        "the enqueue happened, but whether '%s' is being cancelled could not be read: %s"
+            .formatted(id, cause));
   }
 
   /** A script must not go on as if a task would be picked when it never will be. */

@@ -2,6 +2,7 @@ package io.viewq.dispatch.tasks;
 
 import io.viewq.dispatch.store.Key;
 import io.viewq.protocol.wire.Enqueued;
+import io.viewq.protocol.wire.Label;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
 import java.util.ArrayList;
@@ -19,27 +20,20 @@ record Enqueuing(
 
   /** Returns null, having changed no task, if it must be deferred. */
   @Nullable Result apply() throws Refusal {
-    if (hadOtherLayouts()) {
+    if (hasLabelChanged()) {
       return new Result.Other(
-          Reply.newBuilder().setEnqueued(Enqueued.newBuilder().setOtherLayouts(true)).build());
+          Reply.newBuilder().setEnqueued(Enqueued.newBuilder().setLabelChanged(true)).build());
     }
     return mayReopenBlocked() ? null : addTasks();
   }
 
-  private boolean hadOtherLayouts() {
-    Instruction.Add.Label label = enqueue.label();
+  private boolean hasLabelChanged() {
+    Label label = enqueue.label();
     if (label == null) {
       return false;
     }
     TaskQueue queue = tables.queues().peek(zone, enqueue.queue());
-    return queue != null && tables.queues().labels.hadOtherLayouts(queue, label);
-  }
-
-  private void rememberLabel(Instruction.Add.Label label) {
-    TaskQueue queue = tables.queues().peek(zone, enqueue.queue());
-    if (queue != null) {
-      tables.queues().labels.add(queue, label);
-    }
+    return queue != null && tables.queues().labels.hasChanged(queue, label);
   }
 
   /** It would be told that a task exists which is about to be cancelled, and so lose that work. */
@@ -64,6 +58,9 @@ record Enqueuing(
     List<Result.Added.Entry> added = new ArrayList<>(enqueue.tasks().size());
     List<AwaitedIds.Verdict> plan = AwaitedIds.of(enqueue, tables, zone, nowMillis);
     Set<String> reserved = reservedIds();
+    Label label = enqueue.label();
+    Set<Integer> ownIds = label == null ? Set.of() : Set.copyOf(label.getOwnIdsList());
+    int labelled = 0;
     TaskQueue queue = null;
     for (Instruction.Add.Entry given : enqueue.tasks()) {
       tables.room().make(); // The queue is kept only for its names.
@@ -71,8 +68,13 @@ record Enqueuing(
           given.id() != null ? given.id() : TaskIds.madeUp(tables, zone, reserved, nowMillis);
       Key key = Keys.task(zone, id);
       tables.budget().spendOnTask();
+      IdUse use = given.id() == null ? null : IdUse.ofGiven(key, enqueue, tables, nowMillis);
       Result.Added.Entry entry =
-          given.id() == null ? Result.Added.Entry.created(key) : lookUp(key, given);
+          use == null ? Result.Added.Entry.created(key) : answerFor(key, use, given);
+      // A reopened task was counted when its id was new.
+      if (label != null && use != null && use.state() == null && !ownIds.contains(added.size())) {
+        labelled++;
+      }
       if (entry.isCreated()) {
         queue = queue != null ? queue : tables.queues().findOrCreate(zone, enqueue.queue());
         create(
@@ -82,8 +84,8 @@ record Enqueuing(
       }
       added.add(entry);
     }
-    if (enqueue.label() != null && !added.isEmpty()) {
-      rememberLabel(enqueue.label());
+    if (label != null && queue != null && labelled > 0) {
+      tables.queues().labels.add(queue, label, labelled);
     }
     return new Result.Added(added);
   }
@@ -114,8 +116,7 @@ record Enqueuing(
   }
 
   /** Returns the answer for a task whose id may be taken. */
-  private Result.Added.Entry lookUp(Key key, Instruction.Add.Entry given) {
-    IdUse use = IdUse.ofGiven(key, enqueue, tables, nowMillis);
+  private Result.Added.Entry answerFor(Key key, IdUse use, Instruction.Add.Entry given) {
     Task live = use.live();
     if (!version().isAtLeast(LogVersion.V4)) {
       return new Result.Added.Entry(key, use.state() == null, null, false);

@@ -7,18 +7,20 @@ import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Rows;
 import io.viewq.dispatch.store.Table;
+import io.viewq.protocol.wire.Label;
+import io.viewq.protocol.wire.LabelInfo;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
- * The layouts with which each queue's latest imports used their labels. Ids that are made up from a
- * label change with the layout, so the tasks themselves cannot show that a row is in already.
+ * How many tasks each queue's latest imports have added under their labels. A made-up id changes
+ * with its row, so only this count can show an import that its file no longer has an earlier row.
  */
 final class ImportLabels {
-  static final int MOST_USES_PER_QUEUE = 2_000;
+  static final int MOST_LABELS_PER_QUEUE = 2_000;
 
-  private record Use(long label, long layout) {}
+  private record Use(long label, long file, long tasks) {}
 
   private final Rows<List<Use>> rows;
 
@@ -26,26 +28,27 @@ final class ImportLabels {
     this.rows = cache.rows(Table.ROWS, new Codec());
   }
 
-  /**
-   * Whether the label has been used in the queue, but not with all of these layouts. One known
-   * layout proves nothing, since a row that lacks a renamed field keeps its own.
-   */
-  boolean hadOtherLayouts(TaskQueue queue, Instruction.Add.Label label) {
-    List<Long> earlier =
-        usesIn(queue).stream().filter(it -> it.label() == label.hash()).map(Use::layout).toList();
-    return !earlier.isEmpty() && !earlier.containsAll(label.layouts());
+  LabelInfo describe(TaskQueue queue, long label) {
+    return usesIn(queue).stream()
+        .filter(use -> use.label() == label)
+        .map(use -> LabelInfo.newBuilder().setFile(use.file()).setTasks(use.tasks()).build())
+        .findFirst()
+        .orElse(LabelInfo.getDefaultInstance());
   }
 
-  void add(TaskQueue queue, Instruction.Add.Label label) {
-    List<Use> earlier = usesIn(queue);
-    List<Use> given = label.layouts().stream().map(it -> new Use(label.hash(), it)).toList();
-    if (!earlier.containsAll(given)) {
-      List<Use> all = Stream.concat(given.stream(), earlier.stream()).distinct().toList();
-      // A label that kept only some of its layouts would refuse its own file.
-      List<Long> oldest = all.stream().skip(MOST_USES_PER_QUEUE).map(Use::label).toList();
-      List<Use> kept = all.stream().filter(it -> !oldest.contains(it.label())).toList();
-      rows.put(Keys.labelsOf(queue.number), kept);
-    }
+  /** Whether another file has added tasks since this one was checked, which voids that check. */
+  boolean hasChanged(TaskQueue queue, Label label) {
+    LabelInfo now = describe(queue, label.getName());
+    return now.getFile() != label.getFile() && now.getTasks() > label.getTasksSeen();
+  }
+
+  void add(TaskQueue queue, Label label, int tasks) {
+    long name = label.getName();
+    Use latest = new Use(name, label.getFile(), describe(queue, name).getTasks() + tasks);
+    Stream<Use> others = usesIn(queue).stream().filter(use -> use.label() != name);
+    rows.put(
+        Keys.labelsOf(queue.number),
+        Stream.concat(Stream.of(latest), others).limit(MOST_LABELS_PER_QUEUE).toList());
   }
 
   void forget(TaskQueue queue) {
@@ -64,17 +67,17 @@ final class ImportLabels {
     @Override
     public void write(List<Use> uses, RowWriter out) {
       out.unsigned(uses.size());
-      uses.forEach(use -> out.fixed(use.label()).fixed(use.layout()));
+      uses.forEach(use -> out.fixed(use.label()).fixed(use.file()).unsigned(use.tasks()));
     }
 
     @Override
     public List<Use> read(Key key, RowReader in) {
-      return in.list(_ -> new Use(in.fixed(), in.fixed()));
+      return in.list(_ -> new Use(in.fixed(), in.fixed(), in.unsigned()));
     }
 
     @Override
     public int heapBytes(List<Use> uses) {
-      return 48 + 40 * uses.size();
+      return 48 + 48 * uses.size();
     }
   }
 }

@@ -2,6 +2,7 @@ package io.viewq.dispatch.tasks;
 
 import com.google.protobuf.ByteString;
 import io.viewq.protocol.wire.Completion;
+import io.viewq.protocol.wire.Label;
 import io.viewq.protocol.wire.Write;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -57,9 +58,6 @@ public sealed interface Instruction {
       long freeAtTicket,
       @Nullable Label label)
       implements Instruction {
-    /** See {@link ImportLabels}. */
-    record Label(long hash, List<Long> layouts) {}
-
     record Entry(
         @Nullable String id,
         ByteString payload,

@@ -8,6 +8,7 @@ import io.viewq.protocol.wire.ClaimOrder;
 import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Completion;
 import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.Label;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Write;
 import java.util.ArrayList;
@@ -87,12 +88,11 @@ public final class Instructions {
         task.getAfterList().forEach(out::text);
       }
     }
-    boolean hasLabel = enqueue.getLayoutsCount() > 0;
+    boolean hasLabel = enqueue.hasLabel();
     out.unsigned(
         (enqueue.getReopenCancelled() ? REOPENS_CANCELLED : 0) | (hasLabel ? HAS_LABEL : 0));
     if (hasLabel) {
-      out.fixed(enqueue.getLabel()).unsigned(enqueue.getLayoutsCount());
-      enqueue.getLayoutsList().forEach(out::fixed);
+      out.bytes(enqueue.getLabel().toByteString());
     }
   }
 
@@ -131,10 +131,7 @@ public final class Instructions {
       tasks.add(readEntry(version, in));
     }
     int bits = version.isAtLeast(LogVersion.V4) ? in.upTo(REOPENS_CANCELLED | HAS_LABEL) : 0;
-    Instruction.Add.Label label =
-        (bits & HAS_LABEL) == 0
-            ? null
-            : new Instruction.Add.Label(in.fixed(), in.list(RowReader::fixed));
+    Label label = (bits & HAS_LABEL) == 0 ? null : in.message(Label.parser());
     return new Instruction.Add(queue, tasks, (bits & REOPENS_CANCELLED) != 0, freeAtTicket, label);
   }
 

@@ -139,6 +139,9 @@ final class Reads {
         queue == null
             ? QueueInfo.newBuilder().setQueue(name).setSettings(TaskQueue.DEFAULT_SETTINGS)
             : tables.states().describe(queue, nowMillis);
+    if (queue != null && request.getGetQueue().hasLabel()) {
+      info.setLabel(tables.queues().labels.describe(queue, request.getGetQueue().getLabel()));
+    }
     Inflow inflow = queue == null ? new Inflow() : queue.inflow;
     return request.getWithEpisodes()
         ? info.setArrivals(inflow.arrivals).setDeaths(inflow.deaths)

@@ -15,6 +15,7 @@ import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Extend;
+import io.viewq.protocol.wire.Label;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.Release;
@@ -67,10 +68,7 @@ final class CommandCheck {
   private void enqueue(Enqueue enqueue) throws InvalidRequestException {
     Fields.allKnown(enqueue);
     name("queue", enqueue.getQueue());
-    if (enqueue.getTasksCount() > 0 || enqueue.getLayoutsCount() == 0) {
-      Fields.count("tasks", enqueue.getTasksCount(), Limits.TASKS_PER_REQUEST);
-    }
-    fingerprint.add(enqueue.getTasksCount());
+    fingerprint.add(Fields.count("tasks", enqueue.getTasksCount(), Limits.TASKS_PER_REQUEST));
     if (enqueue.getSerializedSize() > Limits.REQUEST_BYTES) {
       throw tasksTooLarge();
     }
@@ -84,12 +82,18 @@ final class CommandCheck {
     if (enqueue.getReopenCancelled()) {
       fingerprint.add(Enqueue.REOPEN_CANCELLED_FIELD_NUMBER);
     }
-    if (enqueue.getLabel() != 0 || enqueue.getLayoutsCount() > 0) {
-      fingerprint.add(Enqueue.LABEL_FIELD_NUMBER).add(enqueue.getLabel());
-      fingerprint.add(Fields.count("layouts", enqueue.getLayoutsCount(), Limits.LAYOUTS));
-      for (long layout : enqueue.getLayoutsList()) {
-        fingerprint.add(layout);
-      }
+    if (enqueue.hasLabel()) {
+      label(enqueue.getLabel(), enqueue.getTasksCount());
+    }
+  }
+
+  private void label(Label label, int tasks) throws InvalidRequestException {
+    Fields.allKnown(label);
+    fingerprint.add(Enqueue.LABEL_FIELD_NUMBER).add(label.getName()).add(label.getFile());
+    fingerprint.add(Fields.range("tasks_seen", label.getTasksSeen(), 0, Long.MAX_VALUE));
+    fingerprint.add(Fields.range("own_ids", label.getOwnIdsCount(), 0, tasks));
+    for (int place : label.getOwnIdsList()) {
+      fingerprint.add(Fields.range("own_ids", place, 0, tasks - 1));
     }
   }
 
