@@ -176,6 +176,41 @@ class ZoneMoveTest extends InProcessClusterScenario {
 
   @Test
   void aZoneThatIsLostAtAnotherSiteGoesOnFromWhatItsRecoveredParentSetsAside() throws Exception {
+    int child = loseAMovedZoneButForACopyThatIsSetAside();
+
+    await(
+        () ->
+            cluster.viewq("recover").out().matches("(?s).*\ngroup %d +n[123] .*".formatted(child)));
+    await(() -> cluster.viewq("recover --yes --start-empty").exitCode() == 0);
+
+    assertThat(cluster.readyIn("e-dock", 5)).isOne();
+  }
+
+  @Test
+  void aCopyThatWasSetAsideCanBeCarriedOverAsTheManualSays() throws Exception {
+    loseAMovedZoneButForACopyThatIsSetAside();
+    Path copy;
+    try (Stream<Path> copies = Files.list(cluster.data(3).resolve("set-aside"))) {
+      copy = copies.findFirst().orElseThrow();
+    }
+
+    cluster.crash(4);
+    cluster.reboot(4);
+    Files.delete(cluster.data(4).resolve("synced"));
+    Files.deleteIfExists(cluster.home(4).resolve("synced"));
+    for (String part : List.of("log", "store")) {
+      Files.move(cluster.data(4).resolve(part), cluster.home(4).resolve("old-" + part));
+      Files.move(copy.resolve(part), cluster.data(4).resolve(part));
+    }
+    Files.move(copy, cluster.home(3).resolve("carried-over")); // As unknown to n3 as one of 0.3.0.
+    cluster.start(4);
+    await(() -> cluster.viewq("recover --yes --start-empty").exitCode() == 0);
+
+    assertThat(cluster.readyIn("e-dock", 5)).isOne();
+  }
+
+  /** Returns the zone's group, whose nodes run on empty disks. The copy is at n3. */
+  private int loseAMovedZoneButForACopyThatIsSetAside() throws Exception {
     serve(6, "--replicas=3", "--groups=1", "--site-groups=1", "--sites=e,e,e,w,w,w");
     cluster.enqueue("e-dock");
     assertThat(cluster.readyIn("e-dock", 3)).isOne();
@@ -202,12 +237,6 @@ class ZoneMoveTest extends InProcessClusterScenario {
     await(() -> !cluster.get(3, "/v1/node/groups/" + child).has("role"));
     cluster.crash(1, 2, 3);
     cluster.start(1, 2, 3, 4, 5, 6);
-
-    await(
-        () ->
-            cluster.viewq("recover").out().matches("(?s).*\ngroup %d +n[123] .*".formatted(child)));
-    await(() -> cluster.viewq("recover --yes --start-empty").exitCode() == 0);
-
-    assertThat(cluster.readyIn("e-dock", 5)).isOne();
+    return child;
   }
 }

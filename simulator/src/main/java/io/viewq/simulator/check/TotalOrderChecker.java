@@ -3,6 +3,7 @@ package io.viewq.simulator.check;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.log.Mark;
 import io.viewq.simulator.observe.Observation;
+import io.viewq.simulator.observe.Observation.BeginsAt;
 import io.viewq.simulator.observe.Observation.Delivered;
 import io.viewq.simulator.observe.Observation.Forked;
 import io.viewq.simulator.observe.Observation.Installing;
@@ -17,7 +18,7 @@ import java.util.Map;
 
 /** Promise 3: all replicas deliver the same messages and views, in one order and without gaps. */
 final class TotalOrderChecker extends Checker {
-  private final Map<Integer, Long> origins = new HashMap<>();
+  private final Map<Integer, Long> firstPositions = new HashMap<>();
   private final Map<Integer, List<Object>> orders = new HashMap<>();
 
   TotalOrderChecker(History history) {
@@ -31,6 +32,7 @@ final class TotalOrderChecker extends Checker {
       case ViewDelivered(var replica, var view, var after) -> check(replica, List.of(view), after);
       case Started started -> checkKnown(started.replica(), started.saved());
       case Installing(var replica, var checkpoint) -> checkKnown(replica, checkpoint);
+      case BeginsAt(int group, long position) -> firstPositions.putIfAbsent(group, position);
       case Forked fork -> check(fork);
       default -> {}
     }
@@ -38,13 +40,12 @@ final class TotalOrderChecker extends Checker {
 
   private void check(ReplicaId replica, List<?> items, Checkpoint after) {
     Checkpoint before = history.reachedBy(replica);
-    // An added site's group begins at a later position, which must be the same on all replicas.
     long start =
-        after.index() == 1
-            ? origins.computeIfAbsent(replica.group(), _ -> after.position() - items.size())
+        before.position() == 0
+            ? firstPositions.getOrDefault(replica.group(), 1L) - 1
             : before.position();
     require(
-        start + items.size() == after.position() && (after.index() > 1 || before.index() == 0),
+        start + items.size() == after.position(),
         "a replica skipped or repeated a position",
         replica,
         before,

@@ -12,6 +12,7 @@ import io.viewq.group.replica.Replica;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.observe.MessageId;
 import io.viewq.simulator.observe.Observation.BarrierAsked;
+import io.viewq.simulator.observe.Observation.BeginsAt;
 import io.viewq.simulator.observe.Observation.Departed;
 import io.viewq.simulator.observe.Observation.Multicast;
 import io.viewq.simulator.observe.Observation.SetAside;
@@ -43,6 +44,9 @@ final class ObservedReplica implements Group {
     id = new ReplicaId(process.node.id(), group);
     life = process.node.cluster.nextLife();
     startedMillis = world.scheduler().nowMillis();
+    if (config.firstPosition() != 1) {
+      world.report(new BeginsAt(group, config.firstPosition()));
+    }
     world.report(new Started(id, life, given.incarnation(), saved));
     application = new ObservedApplication(process, id, dispatcher, saved);
     Environment observed =

@@ -63,6 +63,7 @@ final class ObservedReplicas implements ReplicaTap {
           ? thrown
           : new IllegalStateException(failure.thrown());
     }
+    process.failedToApply();
   }
 
   @Override

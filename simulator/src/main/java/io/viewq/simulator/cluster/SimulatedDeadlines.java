@@ -24,7 +24,7 @@ record SimulatedDeadlines(SimulatedProcess process, Lane lane) implements Alarms
   }
 
   private void expire(long setMillis, Runnable task) {
-    if (process.couldApplySince(setMillis) && !process.node.mayFailToApply) {
+    if (process.couldApplySince(setMillis)) {
       throw new CheckFailure(
           "a request got no reply from its dispatcher",
           "%s took it at %d ms".formatted(process.node.id(), setMillis));

@@ -196,6 +196,11 @@ final class SimulatedProcess {
     return !isApplyBlocked && applyBlockedMillis < millis;
   }
 
+  /** Excuses the requests that are under way, which the failed dispatcher may have had. */
+  void failedToApply() {
+    applyBlockedMillis = node.world.scheduler().nowMillis();
+  }
+
   /** Call it whenever a fault begins or ends. */
   void wake() {
     if (isApplyBlocked) {

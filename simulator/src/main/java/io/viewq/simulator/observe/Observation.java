@@ -20,6 +20,9 @@ public sealed interface Observation {
   record Started(ReplicaId replica, int life, Incarnation incarnation, Checkpoint saved)
       implements Observation {}
 
+  /** The map gives an added site's group this first position. Every other group's is 1. */
+  record BeginsAt(int group, long position) implements Observation {}
+
   /** A replica that has just started has found, or drawn, its tenure. */
   record Tenured(ReplicaId replica, long tenure) implements Observation {}
 

@@ -6,6 +6,7 @@ import static io.viewq.simulator.check.Forgery.C;
 import static io.viewq.simulator.check.Forgery.D;
 
 import io.viewq.group.Checkpoint;
+import io.viewq.group.Epoch;
 import io.viewq.group.Incarnation;
 import io.viewq.group.Lineup;
 import io.viewq.group.Split;
@@ -14,6 +15,7 @@ import io.viewq.group.View;
 import io.viewq.simulator.observe.MessageId;
 import io.viewq.simulator.observe.Observation.BarrierAsked;
 import io.viewq.simulator.observe.Observation.BarrierPassed;
+import io.viewq.simulator.observe.Observation.BeginsAt;
 import io.viewq.simulator.observe.Observation.Forked;
 import io.viewq.simulator.observe.Observation.Installed;
 import io.viewq.simulator.observe.Observation.Installing;
@@ -25,7 +27,9 @@ import io.viewq.simulator.observe.Observation.StatusChanged;
 import io.viewq.simulator.observe.Observation.Stopped;
 import io.viewq.simulator.observe.Observation.Synced;
 import io.viewq.simulator.observe.Observation.Tenured;
+import io.viewq.simulator.observe.Observation.ViewDelivered;
 import io.viewq.simulator.observe.Observation.ViewLogged;
+import io.viewq.simulator.observe.ReplicaId;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +52,22 @@ final class GroupCheckersTest {
     Forgery run = new Forgery(TotalOrderChecker::new);
     run.deliver(A, run.multicast(C));
     run.assertBreaks("disagree on a position", () -> run.deliverView(B, 2, A, B));
+  }
+
+  @Test
+  void aFirstPositionOtherThanTheMaps() {
+    Forgery run = new Forgery(TotalOrderChecker::new);
+    run.see(new BeginsAt(1, 7));
+    run.assertBreaks("skipped or repeated", () -> run.see(firstDelivery(2, 7)));
+    run.assertBreaks("skipped or repeated", () -> run.see(firstDelivery(1, 1)));
+    run.see(firstDelivery(1, 7));
+  }
+
+  private static ViewDelivered firstDelivery(int group, long position) {
+    View view = Forgery.view(1, 1, Epoch.NONE, View.Cause.FAILOVER, A, B, C);
+    var views = List.of(new Checkpoint.DeliveredView(view, position, 0));
+    return new ViewDelivered(
+        new ReplicaId(A.node(), group), view, new Checkpoint(1, position, 0, 0, views));
   }
 
   @Test
