@@ -37,6 +37,7 @@ final class Call {
   private final int work;
   private long copyExpiryMillis = Long.MIN_VALUE;
   private @Nullable Novelty novelty;
+  private int waitsForJobs;
   private boolean multicast;
   private boolean answered;
   private boolean over;
@@ -155,6 +156,11 @@ final class Call {
     Novelty taken = novelty;
     novelty = null;
     return taken;
+  }
+
+  /** Counts a copy that was deferred during a job, and returns how many came before it. */
+  int countWaitForJob() {
+    return waitsForJobs++;
   }
 
   boolean isOver() {

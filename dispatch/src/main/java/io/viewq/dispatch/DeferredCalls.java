@@ -1,21 +1,30 @@
 package io.viewq.dispatch;
 
+import static java.util.Comparator.comparingLong;
+
 import java.util.ArrayDeque;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
- * The calls that their entry had no room for, until they are sent again after a {@link Rest}.
+ * The calls that were ordered and not decided, until they are sent again. One that its entry had no
+ * room for goes after a {@link Rest}.
  *
- * <p>A call that waits for a job costs next to nothing to defer, so it earns no rest. But only
- * timer messages carry a job on, and a sequencer that lags sends none. Copies at the network's pace
- * would keep it behind for ever, so they are slowed while a timer message is overdue.
+ * <p>One that waits for a job costs next to nothing to defer, so it earns no rest, and its copies
+ * would crowd out the job's own entries. It is parked until the job ends. It still tries again,
+ * ever more seldom, since a claim may get past a recall before that ends.
  */
 final class DeferredCalls {
-  /** A sequencer that only rests sends its next timer message sooner than this. */
-  private static final long TIMER_OVERDUE_MILLIS = 2 * Rest.LONGEST_MILLIS;
+  /** The pause begins at a millisecond, and doubles up to about a quarter of a second. */
+  private static final int MOST_DOUBLINGS = 8;
 
-  private final Queue<Call> calls = new ArrayDeque<>();
+  private record Parked(Call call, long untilMillis) {}
+
+  private final Predicate<Call> awaitsJob;
+  private final Queue<Call> resting = new ArrayDeque<>();
+  private final Queue<Parked> parked = new PriorityQueue<>(comparingLong(Parked::untilMillis));
 
   /** A rest ends only at a tick, so the burst makes up for what it overran. */
   private final Rest rest = new Rest(Dispatcher.TICK_MILLIS);
@@ -25,35 +34,45 @@ final class DeferredCalls {
    */
   private long releaseMillis = Long.MAX_VALUE;
 
-  /** When a call was first deferred while the next timer message was due. */
-  private long timerAwaitedSinceMillis = Long.MAX_VALUE;
-
-  void add(Call call) {
-    calls.add(call);
+  DeferredCalls(Predicate<Call> awaitsJob) {
+    this.awaitsJob = awaitsJob;
   }
 
-  /** Must hear of each entry in which any sender's operation was deferred. */
-  void noteEntry(long beganMillis, long endedMillis, boolean isTimerDue) {
-    rest.noteEntry(beganMillis, endedMillis);
-    timerAwaitedSinceMillis =
-        isTimerDue ? Math.min(timerAwaitedSinceMillis, endedMillis) : Long.MAX_VALUE;
-    if (!calls.isEmpty()) {
-      boolean isTimerOverdue = timerAwaitedSinceMillis <= endedMillis - TIMER_OVERDUE_MILLIS;
-      long restEndMillis = isTimerOverdue ? endedMillis + Rest.LONGEST_MILLIS : rest.endMillis();
-      releaseMillis = Math.min(releaseMillis, restEndMillis);
+  void add(Call call, long nowMillis) {
+    if (awaitsJob.test(call)) {
+      long pauseMillis = 1L << Math.min(call.countWaitForJob(), MOST_DOUBLINGS);
+      parked.add(new Parked(call, nowMillis + pauseMillis));
+    } else {
+      resting.add(call);
     }
   }
 
-  /** Must hear of each entry that ran timers. */
+  /** Must hear of each entry in which any sender's operation was deferred. */
+  void noteEntry(long beganMillis, long endedMillis) {
+    rest.noteEntry(beganMillis, endedMillis);
+    planRelease();
+  }
+
+  /** Must hear of each entry that ran timers, since those end jobs. */
   void noteTimer() {
-    timerAwaitedSinceMillis = Long.MAX_VALUE;
+    parked.removeIf(it -> !awaitsJob.test(it.call()) && resting.add(it.call()));
+    planRelease();
+  }
+
+  private void planRelease() {
+    if (!resting.isEmpty()) {
+      releaseMillis = Math.min(releaseMillis, rest.endMillis());
+    }
   }
 
   void releaseIfRested(long nowMillis, Consumer<Call> send) {
+    while (!parked.isEmpty() && nowMillis >= parked.element().untilMillis()) {
+      send.accept(parked.remove().call());
+    }
     if (nowMillis >= releaseMillis) {
       releaseMillis = Long.MAX_VALUE;
-      while (!calls.isEmpty()) {
-        send.accept(calls.remove());
+      while (!resting.isEmpty()) {
+        send.accept(resting.remove());
       }
     }
   }

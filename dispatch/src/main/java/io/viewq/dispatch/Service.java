@@ -73,7 +73,7 @@ final class Service {
   private final Queue<Call> expiring = new ArrayDeque<>();
 
   private final FairQueue queue = new FairQueue();
-  private final DeferredCalls deferred = new DeferredCalls();
+  private final DeferredCalls deferred;
   private final Pipelines pipelines = new Pipelines();
   private final Consumer<Call> sendAgain = this::sendAgain;
   private final Consumer<Call> lose = this::lose;
@@ -112,6 +112,7 @@ final class Service {
     this.state = state;
     this.flights = new Flights(state, group, disk, clock, this::lose);
     this.timekeeper = new Timekeeper(state, standing, flights, disk, clock);
+    this.deferred = new DeferredCalls(call -> state.mayAwaitJob(call.request()));
     this.fetching = new FetchingCalls(state, wake);
     this.reads = new Reads(group, state.zones(), clock);
     this.feeds =
@@ -208,8 +209,7 @@ final class Service {
       deferred.noteTimer();
     }
     if (hasDeferred) {
-      boolean isTimerDue = state.nextTimerMillis() <= state.checkpoint().timeMillis();
-      deferred.noteEntry(entryBeganMillis, clock.monotonicMillis(), isTimerDue);
+      deferred.noteEntry(entryBeganMillis, clock.monotonicMillis());
     }
   }
 
@@ -249,7 +249,7 @@ final class Service {
     if (outcome instanceof Outcome.Deferred) {
       calls.forEach(waiters::leave); // Other claims may have the task that woke one of these.
       calls.forEach(pipelines::defer);
-      calls.forEach(deferred::add);
+      calls.forEach(call -> deferred.add(call, nowMillis));
       return;
     }
     if (outcome instanceof Outcome.Running running) {

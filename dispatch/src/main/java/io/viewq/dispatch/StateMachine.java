@@ -469,6 +469,13 @@ final class StateMachine {
     return board.hasJobs();
   }
 
+  /** Whether a job is running for whose sake that write may be deferred. */
+  boolean mayAwaitJob(Request request) {
+    Write write = request.getWrite();
+    return sessions.isRunning(write.getSession(), write.getAfter())
+        || board.hasOutcomesToCome(request.getZone());
+  }
+
   /** See {@link TaskBoard#firstRunningTimerMillis}. */
   long firstRunningTimerMillis() {
     return board.firstRunningTimerMillis();

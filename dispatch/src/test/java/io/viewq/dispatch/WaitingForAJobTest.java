@@ -7,13 +7,9 @@ import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Where;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WaitingForAJobTest extends GroupScenario {
   @Test
-  @ExpectedToFail(
-      value = "a deferred call is multicast again at once",
-      withExceptions = AssertionError.class)
   void aCallIsNotLoggedAgainWhileTheJobHasNotMoved() {
     b.send(
         manager.enqueue(IntStream.range(0, 1_000).mapToObj(i -> "t" + i).toArray(String[]::new)));

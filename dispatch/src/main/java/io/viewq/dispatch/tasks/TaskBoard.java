@@ -272,6 +272,11 @@ public final class TaskBoard {
     return !tables.jobs().isEmpty();
   }
 
+  /** See {@link Dependants#haveOutcomesToCome}. */
+  public boolean hasOutcomesToCome(String zone) {
+    return lifecycle.dependants().haveOutcomesToCome(zone);
+  }
+
   /** Returns a time before which no lease or delay ends, or {@link Long#MAX_VALUE} if none runs. */
   public long firstRunningTimerMillis() {
     cache.trim();

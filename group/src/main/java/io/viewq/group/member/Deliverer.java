@@ -27,7 +27,7 @@ public final class Deliverer {
   /** A replica that delivers what was stable this long ago keeps up. */
   private static final long LAG_MILLIS = 1_000;
 
-  private record Unapplied(long index, int bytes, int heapBytes) {}
+  private record Unapplied(long index, int bytes, int heapBytes, long deliveredAt) {}
 
   private final Local local;
   private final GroupLog log;
@@ -121,7 +121,8 @@ public final class Deliverer {
     long digest = digestWith(entry);
     Invariant.check(timeMillis >= delivered.timeMillis(), "group time ran backwards");
     log.delivered(entry);
-    unapplied.add(new Unapplied(index, entry.bytes().length, entry.heapBytes()));
+    unapplied.add(
+        new Unapplied(index, entry.bytes().length, entry.heapBytes(), local.awake().now()));
     unappliedBytes += entry.bytes().length;
     switch (entry) {
       case Entry.Messages(_, Bundle bundle, _) -> {
@@ -204,5 +205,15 @@ public final class Deliverer {
       goalIndex = Long.MAX_VALUE;
     }
     return goalIndex != Long.MAX_VALUE;
+  }
+
+  /**
+   * Whether it did not {@linkplain #keepsUpWith keep up} when last asked, or the application is as
+   * far behind with what it was given. A window of small entries can be minutes of work.
+   */
+  public boolean lags() {
+    return goalIndex == Long.MAX_VALUE
+        || (!unapplied.isEmpty()
+            && local.awake().since(unapplied.element().deliveredAt) > LAG_MILLIS);
   }
 }

@@ -203,11 +203,11 @@ final class Allegiance {
     }
   }
 
-  void tick() {
+  void tick(boolean lagsInApplying) {
     boolean hadSlowLinks = hasSlowLinks;
     hasSlowLinks = local.suspicions().paceOf(local.self()) == Pace.SLOW_LINKS;
     if (phase instanceof Sequencing(Sequencer sequencer)) {
-      sequencer.tick(retiring);
+      sequencer.tick(retiring, lagsInApplying);
       if (hasSlowLinks && !hadSlowLinks && isNeededToReplaceItself()) {
         giveUp(local.self() + " has slow links");
       } else if (sequencer.mustResign()) {

@@ -247,7 +247,7 @@ public final class Replica implements Group {
     repair.tick();
     donor.tick();
     receiver.tick();
-    allegiance.tick();
+    allegiance.tick(deliverer.lags());
     local.groupClock().anchorWallClock();
     if (reporter.status().serving()) {
       search.succeeded();
@@ -312,7 +312,8 @@ public final class Replica implements Group {
         case Sequencing(Sequencer sequencer) -> sequencer.step(ownBarrier);
         case Following(Follower follower) ->
             follower.step(
-                allegiance.isWilling() && reporter.status().ready(), receiver.snapshotIndex());
+                allegiance.isWilling() && reporter.status().ready() && !deliverer.lags(),
+                receiver.snapshotIndex());
         case Wedged(Participant participant) -> participant.step();
         case Flushing _, Unattached _, Departed _ -> {}
       }

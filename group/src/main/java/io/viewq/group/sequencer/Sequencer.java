@@ -111,7 +111,7 @@ public final class Sequencer {
   }
 
   /** Runs the timers. */
-  public void tick(boolean retiring) {
+  public void tick(boolean retiring, boolean lagsInApplying) {
     replicas.tick(view);
     if (view.index() <= log.stable()) {
       membership.propose(view, service.outageToRecord()).ifPresent(this::change);
@@ -119,7 +119,7 @@ public final class Sequencer {
     for (Feed feed : replicas.feeds()) {
       feed.spare(quorums.sparedIndex(feed.replica()));
     }
-    succession.step(view, retiring);
+    succession.step(view, retiring, lagsInApplying);
     if (quorums.canServeSlowly(view)) {
       ableAt = local.awake().now();
       if (!quorums.canServe(view)) {

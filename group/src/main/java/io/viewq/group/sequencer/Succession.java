@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when the sequencer hands over: as it shuts down, before it gives up its seat, once a
- * preferred replica is back, or if its own disk holds the group up.
+ * preferred replica is back, or if its own disk or application holds the group up.
  */
 final class Succession {
   /** A preferred replica must be fit for one to two times this long, so groups move one by one. */
@@ -28,6 +28,9 @@ final class Succession {
   /** A sequencer whose disk has been late for this long makes way for one that was not. */
   private static final long SLOW_MILLIS = 5_000;
 
+  /** One that has lagged in applying for this long makes way too, since it runs the timers. */
+  private static final long LAGGING_MILLIS = 1_000;
+
   private final Local local;
   private final Punctuality punctuality;
   private final Replicas replicas;
@@ -36,11 +39,13 @@ final class Succession {
   private @Nullable NodeId preferred;
   private long preferredSince;
   private long pausedUntil;
+  private long keptUpAt;
 
   Succession(Local local, Replicas replicas) {
     this.local = local;
     this.replicas = replicas;
     punctuality = new Punctuality(local);
+    keptUpAt = local.awake().now();
     settleMillis = local.environment().random().nextLong(SETTLE_MILLIS, 2 * SETTLE_MILLIS);
   }
 
@@ -49,8 +54,11 @@ final class Succession {
     return local.awake().now() < pausedUntil;
   }
 
-  void step(View view, boolean retiring) {
+  void step(View view, boolean retiring, boolean lagsInApplying) {
     punctuality.tick(replicas.all());
+    if (!lagsInApplying) {
+      keptUpAt = local.awake().now();
+    }
     if (isUnderWay()) {
       return;
     }
@@ -61,6 +69,15 @@ final class Succession {
                   handOver(
                       heir, view, local.self() + " is shutting down", /* mayDecline= */ false));
       return;
+    }
+    if (local.awake().since(keptUpAt) >= LAGGING_MILLIS) {
+      Optional<NodeId> heir =
+          heir(view, replicas.seatedIn(view).filter(this::isFit), local.reach());
+      if (heir.isPresent()) {
+        keptUpAt = local.awake().now(); // Each try pauses the ordering.
+        handOver(heir.get(), view, local.self() + " lags in applying", /* mayDecline= */ false);
+        return;
+      }
     }
     if (punctuality.staysLateFor(replicas.own(), SLOW_MILLIS)) {
       Stream<Progress> punctual =

@@ -15,6 +15,7 @@ import io.viewq.server.loop.Strand;
 import io.viewq.server.loop.Workers.Haste;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -49,6 +50,8 @@ final class ToDispatcher implements Application {
   private final Agenda.Item leisurelyTurn;
   private final Agenda.Item turnAtNextTick;
 
+  private final AtomicInteger ticksDue = new AtomicInteger();
+
   private boolean isServing;
 
   // The group times of the last delivery, and of the last for which a turn has been asked.
@@ -80,7 +83,7 @@ final class ToDispatcher implements Application {
     this.views = views;
     this.flushes = flushes;
     this.standing = standing;
-    dispatcherTick = dispatcher::tick;
+    dispatcherTick = this::tickIfDue;
     Agenda endOfPass = thread.loop().output();
     urgentTurn = endOfPass.item(() -> askForTurn(Haste.URGENT));
     leisurelyTurn = endOfPass.item(() -> askForTurn(Haste.LEISURELY));
@@ -90,8 +93,16 @@ final class ToDispatcher implements Application {
   /** Runs the dispatcher's timers, and all that has gathered. */
   void tick() {
     if (++ticks % RESTING_TICKS == 0 || hasTimers || !thread.isResting()) {
+      ticksDue.incrementAndGet();
       strand.addEvent(dispatcherTick);
       askForTurn(Haste.LEISURELY);
+    }
+  }
+
+  /** For the dispatcher's turns. One tick does the work of all that are due. */
+  private void tickIfDue() {
+    if (ticksDue.getAndSet(0) > 0) {
+      dispatcher.tick();
     }
   }
 
@@ -190,6 +201,9 @@ final class ToDispatcher implements Application {
     @Override
     public void run() {
       dispatcher.deliver(delivery);
+      if (ticksDue.get() > 1) {
+        tickIfDue(); // The deadlines of requests must not wait behind a backlog of deliveries.
+      }
       if (dispatcher.hasJobs()) {
         strand.putOffOtherEvents();
       }

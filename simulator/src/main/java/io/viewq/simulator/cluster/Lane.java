@@ -144,7 +144,7 @@ final class Lane implements Scheduler {
     Dice dice = process.node.dice;
     int factor = dice.chance(HICCUP_RATE) ? HICCUP_FACTOR : 1;
     long micros = factor * (long) dice.between(usualMicros / 4, 2 * usualMicros);
-    return micros + (kind == Kind.DISK ? process.node.diskDelayMicros : 0);
+    return process.node.delayMicros(kind, micros);
   }
 
   private void runPass() {

@@ -78,7 +78,8 @@ public final class Node {
   private boolean swapped;
   private boolean cutFromRegistry;
   boolean canSetAside = true;
-  long diskDelayMicros;
+  private long diskDelayMicros;
+  private @Nullable Duration applyPass;
 
   Node(Cluster cluster, NodeId id) {
     this.cluster = cluster;
@@ -321,6 +322,11 @@ public final class Node {
     diskDelayMicros = delay.toNanos() / 1_000;
   }
 
+  /** Sets what each pass of the apply thread takes, in place of the time that was drawn. */
+  public void setApplyPass(Duration time) {
+    applyPass = time;
+  }
+
   public void setCrowding(Crowding crowding) {
     this.crowding = crowding;
     if (crowding == Crowding.NEARLY_FULL) {
@@ -427,6 +433,7 @@ public final class Node {
     setDiskStalled(false);
     setApplyBlocked(false);
     slowDiskBy(Duration.ZERO);
+    applyPass = null;
     setPaused(false);
     setCutFromRegistry(false);
     if (process != null && process.isRetiring()) {
@@ -485,6 +492,14 @@ public final class Node {
     return paused
         || (stalled && kind == Lane.Kind.DISK)
         || (applyBlocked && kind == Lane.Kind.APPLY);
+  }
+
+  long delayMicros(Lane.Kind kind, long drawnMicros) {
+    return switch (kind) {
+      case CPU -> drawnMicros;
+      case APPLY -> applyPass == null ? drawnMicros : applyPass.toNanos() / 1_000;
+      case DISK -> drawnMicros + diskDelayMicros;
+    };
   }
 
   Crowding crowding() {

@@ -159,6 +159,33 @@ public record Setup(
         Programs.OLDER);
   }
 
+  public Setup with(EntryLimits changed) {
+    return with(changed, firstProgram);
+  }
+
+  public Setup beginningOn(Program program) {
+    return with(entryLimits, program);
+  }
+
+  private Setup with(EntryLimits limits, Program program) {
+    return new Setup(
+        size,
+        spares,
+        groups,
+        tuning,
+        logLimits,
+        retryWindowMillis,
+        limits,
+        cacheBytes,
+        saveMillis,
+        linkMicros,
+        syncMicros,
+        placement,
+        isRelayed,
+        sites,
+        program);
+  }
+
   public Setup with(Tuning changed) {
     return with(spares, changed, placement, isRelayed);
   }

@@ -13,14 +13,10 @@ import io.viewq.simulator.observe.Operation;
 import java.time.Duration;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A store that holds up a node's apply thread, while its log and its links work. */
 final class BlockedApplyScenariosTest extends DeviceStory {
   @Test
-  @ExpectedToFail(
-      value = "a sequencer that lags in applying keeps its role, and sends no timer message",
-      withExceptions = AssertionError.class)
   void aDelayEndsOnTimeThoughTheSequencerLagsInApplying() {
     story.node(A).setApplyBlocked(true);
     story.send(manager.prepare(Verbs.enqueue(Queues.PICK, Verbs.task("x").setDelayMs(1_000))), B);

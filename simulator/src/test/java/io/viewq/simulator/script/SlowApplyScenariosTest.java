@@ -1,0 +1,116 @@
+package io.viewq.simulator.script;
+
+import static io.viewq.simulator.script.Scenario.A;
+import static io.viewq.simulator.script.Scenario.B;
+import static io.viewq.simulator.script.Scenario.C;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.dispatch.tasks.EntryLimits;
+import io.viewq.protocol.wire.Cancel;
+import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.Where;
+import io.viewq.protocol.wire.Write;
+import io.viewq.simulator.clients.Call;
+import io.viewq.simulator.clients.Queues;
+import io.viewq.simulator.cluster.Setup;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Long jobs, the calls that wait for them, and replicas that apply more slowly than the others. */
+final class SlowApplyScenariosTest extends DeviceStory {
+  /** Each takes a timer message of its own to recall. */
+  private static final int TASKS = 1_000;
+
+  private static final Duration QUICK = Duration.ofNanos(40_000);
+
+  SlowApplyScenariosTest() {
+    super(Setup.plain(3).with(new EntryLimits(2, 4, /* workPerZone= */ 4)));
+    Stream.of(A, B, C).forEach(node -> story.node(node).setApplyPass(QUICK));
+  }
+
+  @Test
+  void aSequencerThatLagsInApplyingHandsOverAndGetsItsRoleBackOnlyOnceItKeepsUp() {
+    story.node(A).setApplyPass(Duration.ofSeconds(3));
+    succeed(manager, B, Verbs.enqueue(Queues.PICK, Verbs.task("x").setDelayMs(3_000)));
+    writeFor(Duration.ofSeconds(4));
+
+    assertThat(story.sequencer()).contains(B);
+    assertThat(story.stateOf("x", B)).isEqualTo(TaskState.READY);
+    writeFor(Duration.ofSeconds(30));
+    assertThat(causes()).hasSize(1);
+
+    story.node(A).setApplyPass(QUICK);
+    writeFor(Duration.ofSeconds(30));
+    assertThat(story.sequencer()).contains(A);
+    story.finish();
+  }
+
+  @Test
+  void theRolePassesOverAFollowerThatLagsToo() {
+    Stream.of(A, B).forEach(node -> story.node(node).setApplyPass(Duration.ofSeconds(3)));
+    writeFor(Duration.ofSeconds(10));
+
+    assertThat(story.sequencer()).contains(C);
+    assertThat(causes()).hasSize(1);
+    story.finish();
+  }
+
+  @Test
+  void aCallThatWaitsForAJobIsSeldomLoggedAndGoesOnAsTheJobEnds() {
+    Call recall = beginRecall();
+    story.node(A).setApplyPass(Duration.ofMillis(1));
+    long before = story.syncedIndex(B);
+    Call next = manager.enqueueAfter(recall, B, "next");
+
+    story.await(recall);
+    Duration end = story.now();
+    assertThat(story.await(next).hasFailure()).isFalse();
+    assertThat(story.now().minus(end)).isLessThan(Duration.ofMillis(10));
+    assertThat(story.syncedIndex(B) - before).isLessThan(TASKS + TASKS / 10);
+    story.finish();
+  }
+
+  @Test
+  void callsThatWaitForAJobDoNotKeepASlowSequencerFromEndingIt() {
+    Call recall = beginRecall();
+    story.node(A).setApplyPass(Duration.ofMillis(10));
+    Call next = manager.enqueueAfter(recall, B, "next");
+
+    assertThat(story.await(next).hasFailure()).isFalse();
+    story.finish();
+  }
+
+  /** The simulator fails a request whose dispatcher has not answered it by its deadline. */
+  @Test
+  void aFollowerThatLagsBehindAJobKeepsItsDeadlines() {
+    beginRecall();
+    story.node(C).setApplyPass(Duration.ofMillis(200));
+    story.runFor(Duration.ofMillis(100));
+
+    for (int i = 0; i < 3; i++) {
+      Write.Builder write = Verbs.enqueue(Queues.PICK, Verbs.task("x" + i));
+      assertThat(story.send(robot.prepare(write), C).await().hasFailure()).isTrue();
+    }
+    story.finish();
+  }
+
+  private Call beginRecall() {
+    Enqueue.Builder wave = Enqueue.newBuilder().setQueue(Queues.PUT);
+    IntStream.range(0, TASKS).forEach(i -> wave.addTasks(Verbs.task("w" + i, 1)));
+    succeed(manager, B, Write.newBuilder().setEnqueue(wave));
+    Cancel.Builder all = Cancel.newBuilder().setWhere(Where.newBuilder().setQueue(Queues.PUT));
+    Call recall = manager.write(B, Write.newBuilder().setCancel(all));
+    story.runFor(Duration.ofMillis(20));
+    return recall;
+  }
+
+  private void writeFor(Duration time) {
+    for (Duration end = story.now().plus(time); story.now().compareTo(end) < 0; ) {
+      enqueue(C, "t" + story.now().toMillis());
+      story.runFor(Duration.ofMillis(100));
+    }
+  }
+}
