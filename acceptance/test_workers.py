@@ -18,6 +18,7 @@ from typing import ClassVar
 import viewq
 from cluster import ROOT, Cluster, eventually, java
 from cluster import viewq as command
+from probe import HEARTBEATS_S
 
 KINDS = ("python", "aio", "java")
 ENDLESS = "work 600000"
@@ -43,9 +44,9 @@ class Robot:
     def count(self, start: str) -> int:
         return sum(line.startswith(start) for line in self.said)
 
-    def first_move_s(self) -> float:
+    def moves_s(self) -> list[float]:
         self.await_line("move ")
-        return next(int(line.split()[-1]) for line in self.said if line.startswith("move ")) / 1000
+        return [int(line.split()[-1]) / 1000 for line in self.said if line.startswith("move ")]
 
     def stop(self, grace_ms: int) -> bool:
         print(grace_ms, file=self.process.stdin, flush=True)
@@ -198,9 +199,12 @@ class PythonWorkerTest(FloorTest):
         first.await_line("start a false")
 
         second = self.start()
+        eventually(lambda: self.zone.task("a").resumed)
+        superseded_s = time.time()
 
         second.await_line("move a")
         first.await_line("failed session_superseded")
+        self.assertLess(first.moves_s()[-1], superseded_s + 2 * HEARTBEATS_S["quick"])
         self.assertIn("stopped a lost", first.said)
         self.assertIn("start a true", second.said)
         self.assertEqual(collisions([first, second]), set())
@@ -215,7 +219,7 @@ class PythonWorkerTest(FloorTest):
         time.sleep(0.5)
         brief.kill()
 
-        self.assertGreater(self.start().first_move_s(), lease_ends_s - 0.1)
+        self.assertGreater(self.start().moves_s()[0], lease_ends_s - 0.1)
 
     def test_a_worker_that_was_stopped_without_a_network_never_opens_a_session(self) -> None:
         self.enqueue(a=ENDLESS)
