@@ -3,11 +3,10 @@
 import asyncio
 import math
 import time
-import unittest
 
 import viewq
 import viewq.aio
-from scripted import OPENED, ScriptedTest, Step
+from scripted import OPENED, ScriptedTest, Step, eventually
 from viewq.aio_calls import Turns
 
 
@@ -26,16 +25,14 @@ class TurnsTest(ScriptedTest):
         self.play(OPENED)
         asyncio.run(call_twice())
 
-    @unittest.expectedFailure  # All of a client's zones share its 16 turns for reads.
     def test_reads_of_a_group_that_is_down_hold_up_no_other_zone(self) -> None:
         async def read_beside_many() -> None:
             async with viewq.aio.Client(self.nodes, discover=False) as client:
                 stuck = [asyncio.ensure_future(client.zone("down").queues()) for _ in range(16)]
                 other = asyncio.ensure_future(client.zone("up").lock("pallet"))
-                await asyncio.sleep(2)
+                await asyncio.to_thread(eventually, lambda: "pallet" in [it.verb for it in seen])
                 for call in *stuck, other:
-                    call.cancel()
-                self.assertIn("pallet", [sent.verb for sent in seen])
+                    self.assertTrue(call.cancel())
 
         seen = self.play(Step(until_copies=10**6))
         asyncio.run(read_beside_many())

@@ -1,9 +1,11 @@
 """How a client learns of nodes, and which of them it believes."""
 
 import dataclasses
+import gc
 import threading
 import time
 import unittest.mock
+import weakref
 
 import viewq
 from scripted import LOST, OPENED, ScriptedTest, Step, eventually, refusal
@@ -65,16 +67,26 @@ class DiscoveryTest(ScriptedTest):
         self.script.fixed = dict.fromkeys(self.ports[:2], LOST)
         self.assertEqual(session.cancel("a").state, "ready")
 
-    @unittest.expectedFailure  # Only answers tell of a move, and an idle client gets none.
     def test_an_idle_client_follows_a_cluster_that_moves(self) -> None:
         self.place_zone("c:1", self.ports[0], self.ports[1])
         self.open("c:1")
         eventually(lambda: self.knows(1))
 
         self.place_zone("c:2", self.ports[2])
-        time.sleep(3)
 
-        self.assertTrue(self.knows(2))
+        eventually(lambda: self.knows(2))
+
+    def test_that_does_not_keep_a_dropped_client_alive(self) -> None:
+        self.place_zone("c:1", self.ports[0])
+        self.play(of_map("c:1", OPENED))
+        client = viewq.Client(self.nodes[0])
+        self.addCleanup(client._transport._nodes.close)
+        client.zone("z").open_session("w")
+        discovery = weakref.ref(client._transport._discovery)
+
+        del client
+
+        eventually(lambda: gc.collect() >= 0 and discovery() is None)
 
     def test_a_node_that_lags_does_not_bring_back_an_old_map(self) -> None:
         self.enterContext(unittest.mock.patch("viewq.discovery._LEAST_INTERVAL_S", 0))

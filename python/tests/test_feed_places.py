@@ -1,7 +1,6 @@
 """A reader from "now" gets its place once, and at once."""
 
 import asyncio
-import unittest
 from unittest import mock
 
 import viewq
@@ -40,7 +39,6 @@ class FeedPlacesTest(ScriptedTest):
 
         self.assertEqual(asyncio.run(first_cursor()), "early")
 
-    @unittest.expectedFailure  # It takes a later place, and says nothing.
     def test_under_asyncio_a_feed_that_a_later_call_has_passed_says_so(self) -> None:
         def answer(sent: Seen) -> Step:
             if "other" in str(sent):
@@ -57,3 +55,39 @@ class FeedPlacesTest(ScriptedTest):
         self.enterContext(mock.patch.object(self.script, "next_step", answer))
 
         self.assertRaises(viewq.ViewqError, asyncio.run, read_first_page())
+
+    def test_so_does_a_late_one_that_nobody_waited_for_and_it_stays_refused(self) -> None:
+        async def read_twice() -> None:
+            async with viewq.aio.Client(self.nodes[:1], discover=False) as client:
+                pages = client.follow_pages("now")
+                for _ in range(2):
+                    with self.assertRaises(viewq.EventsExpiredError) as gap:
+                        await anext(pages)
+                    self.assertEqual(gap.exception.next, "late")
+
+        self.enterContext(mock.patch("viewq.aio_start._HEAD_START_S", 0))
+        self.play(empty("late"))
+        asyncio.run(read_twice())
+
+    def test_a_zones_feed_holds_back_that_zones_calls_and_no_others(self) -> None:
+        def answer(sent: Seen) -> Step:
+            if "other" in str(sent):
+                passed.append(sent)
+            return empty("early") if passed else refusal(503, "no_quorum")
+
+        async def first_cursor() -> object:
+            async with viewq.aio.Client(self.nodes[:1], discover=False) as client:
+                pages = client.zone("z").follow_pages("now")
+                held = asyncio.ensure_future(client.zone("z").events("held"))
+                await asyncio.sleep(2.1)
+                await client.zone("y").events("other")
+                await held
+                return (await anext(pages)).next
+
+        passed: list[Seen] = []
+        steps = self.enterContext(mock.patch.object(self.script, "next_step", side_effect=answer))
+
+        self.assertEqual(asyncio.run(first_cursor()), "early")
+        asked = [str(call) for call in steps.call_args_list]
+        first_held = next(at for at, sent in enumerate(asked) if "held" in sent)
+        self.assertIn("other", "".join(asked[:first_held]))

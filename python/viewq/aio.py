@@ -24,6 +24,7 @@ from typing import Any, Concatenate, Generic, ParamSpec, TypeVar, cast
 import viewq
 from viewq.aio_callbacks import Callbacks
 from viewq.aio_calls import Calls, Turns, on_thread
+from viewq.aio_start import FeedStart
 from viewq.outcome import Return
 
 __all__ = ["Client", "Session", "Worker", "Zone"]
@@ -36,18 +37,33 @@ _UNSEEN = Return("its claim was cancelled", is_counted=False)
 
 
 class _Wrapper(Generic[_B]):
-    def __init__(self, blocking: _B, calls: Calls) -> None:
+    def __init__(self, blocking: _B, calls: Calls, zone: str | None) -> None:
         self._blocking = blocking
         self._calls = calls
-        self._turns = calls.reads
+        self._zone = zone
+        self._turns = calls.reads_in(zone)
 
     async def _call(self, work: Callable[[], _T], wait_ms: int = 0) -> _T:
         begun = time.monotonic()
-        async with self._turns.one_by(self._calls.deadline(wait_ms)):
+        async with self._calls.turn(self._zone, self._turns, wait_ms):
             call = self._calls.make(work, self._undo, time.monotonic() - begun)
             if not wait_ms:
                 return await call
         return await call
+
+    def _followed(
+        self,
+        follow: Callable[[str | None], Iterator[viewq.EventPage]],
+        after: str | None,
+        items_of: Callable[[viewq.EventPage], Sequence[_T]],
+        zone_prefix: str = "",
+    ) -> AsyncIterator[_T]:
+        pages: Callable[[], Iterator[viewq.EventPage]] = functools.cache(lambda: follow(after))
+        if after == "now":  # It reads its place as it is made, which must not block the loop.
+            start = FeedStart(pages, self._zone, zone_prefix)
+            self._calls.feed_starts.add(start)
+            pages = start.pages
+        return _Fetched(lambda: next(filter(None, map(items_of, pages()))), self._calls)
 
     def _undo(self, result: object) -> None:
         """Takes, on its thread, the result of a call whose caller has been cancelled."""
@@ -103,27 +119,11 @@ def _iterated(
     return each
 
 
-def _followed(
-    follow: Callable[[str | None], Iterator[viewq.EventPage]],
-    after: str | None,
-    items_of: Callable[[viewq.EventPage], Sequence[_T]],
-    calls: Calls,
-) -> AsyncIterator[_T]:
-    pages = functools.cache(lambda: follow(after))
-    # A feed from now reads its place as it is made, which must not block the loop.
-    begun = [calls.start_ahead(pages)] if after == "now" else []
-
-    def fetch() -> Sequence[_T]:
-        return next(filter(None, map(items_of, begun.pop().result() if begun else pages())))
-
-    return _Fetched(fetch, calls)
-
-
 class Session(_Wrapper[viewq.Session]):
     """Like `viewq.Session`. Its operations are applied in the order in which they began to run."""
 
-    def __init__(self, blocking: viewq.Session, calls: Calls) -> None:
-        super().__init__(blocking, calls)
+    def __init__(self, blocking: viewq.Session, calls: Calls, zone: str) -> None:
+        super().__init__(blocking, calls, zone)
         self._turns = Turns(1)
         self.id = blocking.id
         self.worker = blocking.worker
@@ -169,15 +169,15 @@ class Zone(_Wrapper[viewq.Zone]):
     ) -> Session:
         """Like `viewq.Zone.open_session`. `before_send` is a plain function, run on a thread."""
         opening = functools.partial(self._blocking.open_session, worker, before_send=before_send)
-        return Session(await self._call(opening), self._calls)
+        return Session(await self._call(opening), self._calls, self.name)
 
     def follow(self, after: str | None = None) -> AsyncIterator[viewq.Event]:
         """Like `viewq.Zone.follow`."""
-        return _followed(self._blocking.follow_pages, after, lambda page: page.events, self._calls)
+        return self._followed(self._blocking.follow_pages, after, lambda page: page.events)
 
     def follow_pages(self, after: str | None = None) -> AsyncIterator[viewq.EventPage]:
         """Like `viewq.Zone.follow_pages`."""
-        return _followed(self._blocking.follow_pages, after, lambda page: [page], self._calls)
+        return self._followed(self._blocking.follow_pages, after, lambda page: [page])
 
     resolve = _awaited(viewq.Zone.resolve)
     task = _awaited(viewq.Zone.task)
@@ -196,7 +196,7 @@ def _made_like(
 ) -> Callable[Concatenate[_Wrapper[viewq.Client], _P], None]:
     def begin(self: _Wrapper[viewq.Client], /, *args: _P.args, **settings: _P.kwargs) -> None:
         client = make(*args, **settings)
-        _Wrapper.__init__(self, client, Calls(client._transport))
+        _Wrapper.__init__(self, client, Calls(client._transport), None)
 
     return begin
 
@@ -207,21 +207,21 @@ class Client(_Wrapper[viewq.Client]):
     __init__ = _made_like(viewq.Client)
 
     def zone(self, name: str) -> Zone:
-        return Zone(self._blocking.zone(name), self._calls)
+        return Zone(self._blocking.zone(name), self._calls, name)
 
     def follow(
         self, after: str | None = None, *, zone_prefix: str = ""
     ) -> AsyncIterator[viewq.Event]:
         """Like `viewq.Client.follow`."""
         follow = functools.partial(self._blocking.follow_pages, zone_prefix=zone_prefix)
-        return _followed(follow, after, lambda page: page.events, self._calls)
+        return self._followed(follow, after, lambda page: page.events, zone_prefix)
 
     def follow_pages(
         self, after: str | None = None, *, zone_prefix: str = ""
     ) -> AsyncIterator[viewq.EventPage]:
         """Like `viewq.Client.follow_pages`."""
         follow = functools.partial(self._blocking.follow_pages, zone_prefix=zone_prefix)
-        return _followed(follow, after, lambda page: [page], self._calls)
+        return self._followed(follow, after, lambda page: [page], zone_prefix)
 
     events = _awaited(viewq.Client.events)
 
@@ -253,6 +253,7 @@ class Worker:
         **settings: Any,
     ) -> None:
         self._callbacks: Callbacks
+        self._zone = zone
         self._blocking = viewq.Worker(
             zone._blocking,
             name,
@@ -264,6 +265,7 @@ class Worker:
 
     async def run(self) -> None:
         """Works until `stop`. Cancelling it stops the worker with no grace."""
+        await self._zone._calls.let_feeds_begin(self._zone.name)
         self._callbacks = Callbacks(lambda: running.done())
         running: asyncio.Future[None] = on_thread(self._blocking.run)
         try:

@@ -1,16 +1,16 @@
 """Carries calls, and their cancellation, between an event loop and threads."""
 
 import asyncio
-import concurrent.futures
 import contextlib
-import contextvars
 import math
 import time
+import weakref
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Callable
-from typing import Any, TypeVar
+from typing import TypeVar
 
 from viewq import background
+from viewq.aio_start import FeedStart
 from viewq.cancelling import Scope
 from viewq.errors import NoAnswerError
 from viewq.outcome import LOG
@@ -20,27 +20,11 @@ _T = TypeVar("_T")
 
 _MAX_READS = 16  # As many as a client keeps idle connections. Calls that may wait are not counted.
 _SETTLING_S = 1.0  # After that it goes on in the background, so that no outage holds up a cancel.
-_HEAD_START_S = 2.0  # A feed that cannot begin must not stop the client's other calls.
-
-
-def _start(work: Callable[[], _T]) -> concurrent.futures.Future[_T]:
-    """A pool would not do: claims that wait would fill it, and hold up the program's exit."""
-    future: concurrent.futures.Future[_T] = concurrent.futures.Future()
-    future.set_running_or_notify_cancel()
-    context = contextvars.copy_context()
-
-    def run() -> None:
-        try:
-            future.set_result(context.run(work))
-        except BaseException as error:
-            future.set_exception(error)
-
-    background.start(run)
-    return future
+_SHARED_TURN_S = 0.5  # A read that takes longer may be stuck, and holds up only its own zone.
 
 
 def on_thread(work: Callable[[], _T]) -> asyncio.Future[_T]:
-    return asyncio.wrap_future(_start(work))
+    return asyncio.wrap_future(background.future_of(work))
 
 
 class Turns:
@@ -50,12 +34,16 @@ class Turns:
     """
 
     def __init__(self, at_once: int) -> None:
-        self._free = at_once
+        self._at_once = at_once
+        self._admitted: set[asyncio.Future[None]] = set()
         self._line: OrderedDict[asyncio.Future[None], None] = OrderedDict()
 
     @contextlib.asynccontextmanager
-    async def one_by(self, deadline: float) -> AsyncIterator[None]:
-        turn: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+    async def one_by(self, deadline: float, longest_s: float = math.inf) -> AsyncIterator[None]:
+        """A call that goes on for more than `longest_s` no longer counts."""
+        loop = asyncio.get_running_loop()
+        turn: asyncio.Future[None] = loop.create_future()
+        expiry = None
         self._line[turn] = None
         self._admit()
         try:
@@ -64,16 +52,23 @@ class Turns:
                 await asyncio.wait([turn], timeout=wait_s if math.isfinite(wait_s) else None)
             if not turn.done():
                 raise NoAnswerError("no_answer", "The timeout passed behind earlier calls.")
+            if math.isfinite(longest_s):
+                expiry = loop.call_later(longest_s, self._end, turn)
             yield
         finally:
-            self._line.pop(turn, None)
-            self._free += turn.done()
-            self._admit()
+            if expiry:
+                expiry.cancel()
+            self._end(turn)
+
+    def _end(self, turn: asyncio.Future[None]) -> None:
+        self._line.pop(turn, None)
+        self._admitted.discard(turn)
+        self._admit()
 
     def _admit(self) -> None:
-        if self._free and self._line:
-            self._free -= 1
+        if len(self._admitted) < self._at_once and self._line:
             first, _ = self._line.popitem(last=False)
+            self._admitted.add(first)
             first.set_result(None)
 
 
@@ -81,31 +76,37 @@ class Calls:
     """One client's calls."""
 
     def __init__(self, transport: Transport) -> None:
-        self.reads = Turns(_MAX_READS)
-        self.deadline = transport.deadline
+        self._deadline = transport.deadline
+        self._reads = Turns(_MAX_READS)
+        self._reads_by_zone = weakref.WeakValueDictionary[str | None, Turns]()
         self._settling: set[asyncio.Future[None]] = set()
-        self._ahead: list[tuple[concurrent.futures.Future[Any], float]] = []
+        self.feed_starts = weakref.WeakSet[FeedStart]()
 
-    def start_ahead(self, work: Callable[[], _T]) -> concurrent.futures.Future[_T]:
-        """Starts a call that nobody can await yet. Later calls give it a moment to end."""
-        call = _start(work)
-        self._ahead.append((call, time.monotonic() + _HEAD_START_S))
-        return call
+    def reads_in(self, zone: str | None) -> Turns:
+        return self._reads_by_zone.setdefault(zone, Turns(_MAX_READS))
+
+    async def let_feeds_begin(self, zone: str | None) -> None:
+        for start in list(self.feed_starts):
+            await start.precede(zone)
+
+    @contextlib.asynccontextmanager
+    async def turn(self, zone: str | None, own: Turns, wait_ms: int) -> AsyncIterator[None]:
+        """`own` are a session's turns, or those of `reads_in`."""
+        deadline = self._deadline(wait_ms)
+        async with own.one_by(deadline):
+            await self.let_feeds_begin(zone)
+            if own is self._reads_by_zone.get(zone):
+                async with self._reads.one_by(deadline, _SHARED_TURN_S):
+                    yield
+            else:
+                yield
 
     async def make(
         self, work: Callable[[], _T], undo: Callable[[_T], None], waited_s: float = 0
     ) -> _T:
         """`undo` gets a result that its caller will never see, even one that had just come."""
         scope = Scope(waited_s)
-        self._ahead = [(earlier, due) for earlier, due in self._ahead if not earlier.done()]
-        ahead = list(self._ahead)
-
-        def in_order() -> _T:
-            for earlier, due in ahead:
-                concurrent.futures.wait([earlier], max(0, due - time.monotonic()))
-            return scope.run(work)
-
-        call = _start(in_order)
+        call = background.future_of(lambda: scope.run(work))
 
         def settle() -> None:
             try:

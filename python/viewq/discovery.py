@@ -2,7 +2,9 @@
 
 import contextlib
 import math
+import threading
 import time
+import weakref
 from collections.abc import Callable, Mapping
 from typing import Any
 
@@ -10,15 +12,21 @@ from viewq import background
 from viewq.answer import NO_MAP, Answer, MapVersion
 from viewq.errors import ViewqError
 from viewq.nodes import Nodes
+from viewq.process import PerProcess
 
 PATIENCE_S = 10.0
 
 _LEAST_INTERVAL_S = 2.0
 _LONGEST_INTERVAL_S = 300.0  # The nodes of earlier releases do not say when their map changes.
+_IDLE_S = 2.0  # Less than it takes to replace a cluster's nodes, even if they hold nothing.
+_LONGEST_IDLE_S = 30.0  # While no node answers, or the token is refused.
 
 
 class Discovery:
-    """Asks in the background, whenever an answer shows that the map has changed."""
+    """Asks in the background, whenever an answer shows that the map has changed.
+
+    A client that makes no calls gets no answers, so it asks a small question now and then.
+    """
 
     def __init__(self, nodes: Nodes, get: Callable[[str], Answer]) -> None:
         """`get` fetches a path, within `PATIENCE_S`."""
@@ -29,6 +37,12 @@ class Discovery:
         self._known = NO_MAP
         self._not_before = -math.inf
         self._due = -math.inf
+        self._last_answer = -math.inf
+        self._is_closed = False
+        self._idle_watch = PerProcess(threading.Lock)  # Taken by whoever starts its thread.
+
+    def close(self) -> None:
+        self._is_closed = True
 
     def use_zone(self, path: str) -> None:
         if not self._has_many_zones and self._zone_path != path:
@@ -38,10 +52,27 @@ class Discovery:
 
     def note(self, seen: MapVersion) -> None:
         now, known = time.monotonic(), self._known
+        self._last_answer = now
+        if seen != NO_MAP and self._idle_watch.get().acquire(blocking=False):
+            # The thread must not keep a client alive that its program has dropped.
+            alive = weakref.ref(self)
+            background.start(lambda: _watch_while_idle(alive))
         is_news = seen != NO_MAP and (seen.cluster_id != known.cluster_id or seen > known)
         if now >= self._not_before and (is_news or now >= self._due):
             self._not_before = now + PATIENCE_S
             background.start(lambda: self._ask(seen))
+
+    def _ask_if_idle(self, paused_s: float) -> float:
+        """Returns how long to pause. Like any answer, this one comes to `note`."""
+        left_s = self._last_answer + _IDLE_S - time.monotonic()
+        if left_s > 0:
+            return left_s
+        try:
+            if not self._nodes.calls:
+                self._get(self._zone_path or "/v1/cluster")
+        except Exception:  # Also one of the token's function, which the next call will meet.
+            return min(_IDLE_S + paused_s, _LONGEST_IDLE_S)
+        return _IDLE_S
 
     def _ask(self, seen: MapVersion) -> None:
         """With one zone, asks only for its replicas, which then need no node to pass work on."""
@@ -64,6 +95,14 @@ class Discovery:
             self._nodes.favour(addresses)
         # The map may have changed between the page's body and its header.
         self._known = min(page.map, seen) if seen.cluster_id == page.map.cluster_id else page.map
+
+
+def _watch_while_idle(alive: Callable[[], Discovery | None]) -> None:
+    pause_s = 0.0
+    while (discovery := alive()) and not discovery._is_closed:
+        pause_s = discovery._ask_if_idle(pause_s)
+        del discovery
+        time.sleep(pause_s)
 
 
 def _nearby(page: Mapping[str, Any]) -> list[Mapping[str, Any]]:

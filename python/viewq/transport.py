@@ -36,6 +36,8 @@ class Transport:
 
     def close(self) -> None:
         self._is_closed = True
+        if self._discovery:
+            self._discovery.close()
         for exchange in list(self._running.get()):
             exchange.cut_short()
         self._doubts.get().close()
