@@ -197,7 +197,7 @@ final class Filing {
 
   private void addBlocked(TaskQueue queue, Task task) {
     tables.indexes().add(queue.indexOf(task.state), byTicket(task), task.key);
-    if (task.lock != null && tables.budget().version().isAtLeast(LogVersion.V7)) {
+    if (task.lock != null && tables.ledger().hasLeftFirstLevel()) {
       tables.indexes().add(Keys.blockedWith(task.zone, task.lock), byTicket(task), task.key);
     }
   }

@@ -20,8 +20,12 @@ final class Inflow {
   /** Must end its row. It writes nothing below level 2, where nothing is counted. */
   void write(RowWriter out) {
     if (arrivals + deaths > 0) {
-      out.unsigned(arrivals).unsigned(deaths);
+      writeEvenIfNone(out);
     }
+  }
+
+  RowWriter writeEvenIfNone(RowWriter out) {
+    return out.unsigned(arrivals).unsigned(deaths);
   }
 
   void read(RowReader in) {

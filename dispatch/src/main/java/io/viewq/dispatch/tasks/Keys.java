@@ -264,6 +264,11 @@ final class Keys {
     return Key.tagged(0x4B).text(zone).build();
   }
 
+  /** The index of a queue's {@link FormerPlaces}. */
+  static Key formerPlaces(long queue) {
+    return Key.tagged(0x4E).number(queue).build();
+  }
+
   /** The index of the blocked tasks that will need a lock, by ticket. It begins with level 2. */
   static Key blockedWith(String zone, String lock) {
     return Key.of(0x4C, zone, lock);

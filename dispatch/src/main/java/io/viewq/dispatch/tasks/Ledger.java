@@ -54,6 +54,12 @@ final class Ledger {
   /** Whether {@link Forgetting} has begun, as it does with {@link LogVersion#V6}. */
   boolean forgetsQueues;
 
+  /**
+   * The last ticket before the first message of {@link LogVersion#V7}, if there has been one. Older
+   * messages can still follow that, so indexes that begin with level 2 go by this instead.
+   */
+  long lastTicketOfFirstLevel = Long.MAX_VALUE;
+
   long lastRunNumber;
   long liveRuns;
   long tasksInRuns;
@@ -106,6 +112,16 @@ final class Ledger {
 
   void skipTicketsTo(long ticket) {
     lastTicket = Math.max(lastTicket, ticket);
+  }
+
+  void noteVersion(LogVersion version) {
+    if (version.isAtLeast(LogVersion.V7) && !hasLeftFirstLevel()) {
+      lastTicketOfFirstLevel = lastTicket;
+    }
+  }
+
+  boolean hasLeftFirstLevel() {
+    return lastTicketOfFirstLevel != Long.MAX_VALUE;
   }
 
   /** Returns the token of a held task. */
@@ -172,7 +188,7 @@ final class Ledger {
     out.unsigned(downtimeMillis).flag(countsDowntime).unsigned(countedDowntimeMillis);
     wallClock.write(restoredTokens.write(out)).flag(forgetsQueues).flag(purge != null);
     (purge == null ? out : purge.write(out)).flag(true); // See needsLockRepair.
-    return wallClock.writeBreaks(out).finish();
+    return wallClock.writeBreaks(out).unsigned(lastTicketOfFirstLevel).finish();
   }
 
   private void decode(RowReader in) {
@@ -216,6 +232,7 @@ final class Ledger {
       needsLockRepair = !in.hasMore() || !in.flag();
       if (in.hasMore()) {
         wallClock.readBreaks(in);
+        lastTicketOfFirstLevel = in.unsigned();
       }
     }
   }

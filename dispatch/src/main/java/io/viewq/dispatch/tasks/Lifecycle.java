@@ -17,6 +17,7 @@ final class Lifecycle {
   private final TaskEvents events;
   private final OverdueEvents overdue;
   private final Dependants dependants;
+  private final FormerPlaces formerPlaces;
 
   Lifecycle(Tables tables, Filing filing) {
     this.tables = tables;
@@ -24,6 +25,7 @@ final class Lifecycle {
     this.events = tables.events();
     this.overdue = new OverdueEvents(tables);
     this.dependants = new Dependants(tables, this);
+    this.formerPlaces = new FormerPlaces(tables);
   }
 
   Dependants dependants() {
@@ -95,7 +97,7 @@ final class Lifecycle {
   }
 
   void claim(Task task, String worker, long leaseMillis, long nowMillis) {
-    filing.unfile(task);
+    unfile(task);
     filing.hold(task, worker);
     task.attempt++;
     events.record(task, Kind.CLAIMED, nowMillis);
@@ -112,6 +114,20 @@ final class Lifecycle {
   /** A ready task stays as old as it was, and a delayed one keeps its time. */
   void update(Task task, String queue, long priority, long nowMillis) {
     TaskQueue former = tables.queues().of(task);
+    long eventBefore = task.lastEvent;
+    long priorityBefore = task.priority;
+    refile(task, former, queue, priority, nowMillis);
+    if (task.isWaiting() && queue.equals(former.name)) {
+      formerPlaces.add(
+          former,
+          new FormerPlaces.Place(
+              task.key, task.ticket, task.lastEvent, eventBefore, priorityBefore));
+    } else {
+      formerPlaces.trim(former);
+    }
+  }
+
+  private void refile(Task task, TaskQueue former, String queue, long priority, long nowMillis) {
     if (task.state == TaskState.READY && queue.equals(task.queue)) {
       events.record(task, Kind.UPDATED, nowMillis);
       filing.reprioritizeReady(former, task, priority);
@@ -298,8 +314,14 @@ final class Lifecycle {
   }
 
   private void leave(Task task) {
-    filing.unfile(task);
+    unfile(task);
     filing.letGo(task);
+  }
+
+  /** Takes the task out of its state. */
+  private void unfile(Task task) {
+    filing.unfile(task);
+    formerPlaces.trim(tables.queues().of(task));
   }
 
   /** The only way by which a held, dead or blocked task comes to wait. */

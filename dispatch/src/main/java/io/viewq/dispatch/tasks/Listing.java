@@ -10,6 +10,7 @@ import io.viewq.protocol.wire.TaskState;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A cursor is a rank, so a task that stays in the state is listed exactly once if its rank stays
  * too. A running lease's end does not, so claimed tasks come by token unless the request says
  * otherwise.
+ *
+ * <p>An update can move a ready task across the cursor. So a page first lists the tasks that were
+ * updated since the last, and had been ahead of the cursor. It then passes over all updated ones.
  */
 final class Listing {
   /** A page of claimed tasks looks at no more entries of an index than this. */
@@ -30,6 +34,23 @@ final class Listing {
 
   /** Begins the cursors of a listing by token. The others begin with their state. */
   private static final String BY_TOKEN = "held";
+
+  /**
+   * What a listing of ready tasks knows of updates. It travels as the frame of its cursors.
+   *
+   * @param firstEvent the first after its first page, or 0 if it began at level 1
+   * @param nextEvent it has allowed for the updates before this one
+   * @param lastTicket later tasks began to wait after its first page
+   */
+  private record Updates(long firstEvent, long nextEvent, long lastTicket) {
+    static Updates of(Rank frame) {
+      return new Updates(frame.queue(), frame.value(), frame.ticket());
+    }
+
+    Rank frameAt(long event) {
+      return new Rank(firstEvent, event, 0, lastTicket);
+    }
+  }
 
   private final Tables tables;
   private final ListTasks request;
@@ -53,25 +74,82 @@ final class Listing {
     if (isByToken && PageCursor.isOf(Outcomes.nameOf(TaskState.CLAIMED), request.getAfter())) {
       throw Refusal.cursorByLease();
     }
-    // Claims that come after the first page are left out, or a slow reader would never end.
-    Rank end = isByToken ? Rank.after(tables.ledger().lastTicket()) : Rank.ofTicket(0);
     PageCursor cursor =
         request.hasAfter()
             ? PageCursor.parse(kind, request.getAfter())
-            : new PageCursor(end, Rank.LOWEST);
+            : new PageCursor(firstFrame(isByToken), Rank.LOWEST);
     if (request.getState() == TaskState.CLAIMED) {
       tables.room().settleClaims();
     }
     TaskQueue queue = tables.queues().find(zone, request.getQueue());
-    Rank rest = null;
-    if (queue != null) {
-      rest = isByToken ? addByToken(queue, cursor) : addByRank(queue, cursor.task());
+    if (queue == null) {
+      return page;
     }
-    return rest == null ? page : page.setNext(new PageCursor(cursor.frame(), rest).format(kind));
+    PageCursor rest;
+    if (isByToken) {
+      rest = cursor.movedTo(addByToken(queue, cursor));
+    } else if (request.getState() == TaskState.READY
+        && Updates.of(cursor.frame()).firstEvent() > 0) {
+      rest = addReady(queue, cursor);
+    } else {
+      rest = cursor.movedTo(addByRank(queue, cursor.task(), _ -> false));
+    }
+    if (rest == null) {
+      return page;
+    }
+    // A held task's rank has its claim token. Release 0.3.0 reads only plain cursors.
+    return page.setNext(
+        tables.ledger().hasLeftFirstLevel() ? rest.formatOpaque(kind) : rest.format(kind));
+  }
+
+  private Rank firstFrame(boolean isByToken) {
+    long lastTicket = tables.ledger().lastTicket();
+    if (isByToken) {
+      // Claims that come after the first page are left out, or a slow reader would never end.
+      return Rank.after(lastTicket);
+    }
+    long event = tables.events().log().end();
+    return tables.ledger().hasLeftFirstLevel()
+        ? new Updates(event, event, lastTicket).frameAt(event)
+        : Rank.ofTicket(0);
+  }
+
+  /** Returns the cursor of the next page, if there is one. */
+  private @Nullable PageCursor addReady(TaskQueue queue, PageCursor cursor) throws Refusal {
+    Updates updates = Updates.of(cursor.frame());
+    int seen = 0;
+    int read = 0;
+    for (FormerPlaces.Place place :
+        new FormerPlaces(tables).list(queue, updates.nextEvent(), MOST_ENTRIES + 1)) {
+      if (room.isFull() || seen++ == MOST_ENTRIES || read == limit + MOST_OVERDUE) {
+        return new PageCursor(updates.frameAt(place.event()), cursor.task());
+      }
+      if (place.eventBefore() < updates.firstEvent()) { // Only a task's first update counts.
+        read++;
+        addIfItWasAhead(queue, place, cursor.task());
+      }
+    }
+    // While a task keeps its ticket and waits, only an update gives it an event.
+    Predicate<Task> wasUpdated =
+        task -> task.ticket <= updates.lastTicket() && task.lastEvent >= updates.firstEvent();
+    return new PageCursor(updates.frameAt(tables.events().log().end()), cursor.task())
+        .movedTo(addByRank(queue, cursor.task(), wasUpdated));
+  }
+
+  private void addIfItWasAhead(TaskQueue queue, FormerPlaces.Place place, Rank from) {
+    Task task = tables.peek(place.task());
+    if (task != null
+        && task.ticket == place.ticket()
+        && task.queue.equals(queue.name)
+        && tables.states().of(task) == TaskState.READY
+        && !tables.states().isCancelledByRecall(task)
+        && !task.claimRank().withValue(place.priority()).isBefore(from)) {
+      add(task);
+    }
   }
 
   /** Returns where the next page begins, if there is one. */
-  private @Nullable Rank addByRank(TaskQueue queue, Rank from) {
+  private @Nullable Rank addByRank(TaskQueue queue, Rank from, Predicate<Task> isLeftOut) {
     long recalled = tables.tallies().recalledIn(queue).of(request.getState());
     if (recalled > 0 && tables.tallies().of(queue).of(request.getState()) == 0) {
       return null;
@@ -81,11 +159,11 @@ final class Listing {
     List<IndexEntry> entries = tables.states().list(queue, request.getState(), from, most + 1);
     for (int i = 0; i < entries.size(); i++) {
       if (room.isFull() || i == most) {
-        return entries.get(i - 1).rank().next();
+        return i == 0 ? from : entries.get(i - 1).rank().next();
       }
       Key key = entries.get(i).target();
       Task task = Linked.row(tables.peek(key), key);
-      if (!tables.states().isCancelledByRecall(task)) {
+      if (!isLeftOut.test(task) && !tables.states().isCancelledByRecall(task)) {
         add(task);
       }
     }

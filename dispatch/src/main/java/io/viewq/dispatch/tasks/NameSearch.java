@@ -28,10 +28,11 @@ final class NameSearch {
   /** A lock can have millions of waiting tasks, and a search shows this many of them. */
   static final int MOST_WAITING = 10;
 
-  // The parts of the search, as the Rank.queue of a cursor. A zone's first queue has all three.
+  // The parts of the search, as the Rank.queue of a cursor. A zone's first queue has them all.
   private static final long LOOK_UPS = 0;
   private static final long HELD = 1;
   private static final long DEAD = 2;
+  private static final long BLOCKED = 3;
 
   private final Tables tables;
   private final TypedName name;
@@ -65,8 +66,11 @@ final class NameSearch {
       rest = from.queue() == LOOK_UPS ? lookUp(queue.zone, from.ticket()) : null;
       rest = rest != null ? rest : compare(HELD, queue.zonesHeldIndex, from);
     }
-    if (rest == null && queue.count(TaskState.DEAD) > 0) {
+    if (rest == null && from.queue() <= DEAD && queue.count(TaskState.DEAD) > 0) {
       rest = compare(DEAD, queue.indexOf(TaskState.DEAD), from);
+    }
+    if (rest == null && queue.count(TaskState.BLOCKED) > 0) {
+      rest = compareUnindexed(queue, from.queue() == BLOCKED ? from.inQueue(0) : Rank.LOWEST);
     }
     stepsLeft--;
     return rest;
@@ -95,6 +99,29 @@ final class NameSearch {
       stepsLeft--;
       Task task = tables.live().peek(entry);
       if (name.matches(task.id()) || name.matches(task.lock) || name.matchesWorker(task.holder)) {
+        add(task.zone, describe(task));
+      }
+    }
+    return null;
+  }
+
+  /** The same for the tasks that were blocked at level 1, which no index has by their locks. */
+  private @Nullable Rank compareUnindexed(TaskQueue queue, Rank from) {
+    Key index = queue.indexOf(TaskState.BLOCKED);
+    List<String> locks = name.spellings();
+    int found = 0;
+    for (IndexEntry entry = tables.indexes().ceiling(index, from);
+        entry != null
+            && entry.rank().ticket() <= tables.ledger().lastTicketOfFirstLevel
+            && found < MOST_WAITING;
+        entry = tables.indexes().ceiling(index, entry.rank().next())) {
+      if (isFull()) {
+        return entry.rank().inQueue(BLOCKED);
+      }
+      stepsLeft--;
+      Task task = tables.live().peek(entry);
+      if (task.lock != null && locks.contains(task.lock)) {
+        found++;
         add(task.zone, describe(task));
       }
     }

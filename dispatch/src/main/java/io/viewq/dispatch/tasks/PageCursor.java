@@ -1,22 +1,42 @@
 package io.viewq.dispatch.tasks;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.HexFormat;
+import java.util.Random;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a listing goes on. It has ranks rather than a task, so it works on any replica and whatever
  * has become of the tasks already listed.
  *
  * @param frame in a search, the rank of the queue that was being listed; in a listing by token, the
- *     rank at which it ends
+ *     rank at which it ends; in a listing of ready tasks, what it knows of updates
  * @param task the lowest rank that belongs on the next page
  */
 record PageCursor(Rank frame, Rank task) {
   private static final String RANK = "-([0-9a-f]{1,16})".repeat(3) + "-([0-9a-f]{1,15})";
   private static final Pattern FORM = Pattern.compile("([a-z_]+)" + RANK + RANK);
+  private static final Pattern OPAQUE_FORM =
+      Pattern.compile("([a-z_]+)_([0-9a-f]{16})((?:[0-9a-f]{2}){1,140})");
 
   static PageCursor parse(String kind, String cursor) throws Refusal {
+    Matcher opaque = OPAQUE_FORM.matcher(cursor);
+    if (!opaque.matches()) {
+      return parsePlain(kind, cursor);
+    }
+    long hash = number(opaque, 2);
+    byte[] ranks = masked(HexFormat.of().parseHex(opaque.group(3)), hash);
+    if (hashOf(ranks) != hash) {
+      throw Refusal.badCursor();
+    }
+    return parsePlain(kind, opaque.group(1) + new String(ranks, US_ASCII));
+  }
+
+  private static PageCursor parsePlain(String kind, String cursor) throws Refusal {
     Matcher parts = FORM.matcher(cursor);
     if (!parts.matches() || !parts.group(1).equals(kind)) {
       throw Refusal.badCursor();
@@ -25,7 +45,40 @@ record PageCursor(Rank frame, Rank task) {
   }
 
   static boolean isOf(String kind, String cursor) {
-    return cursor.startsWith(kind + "-");
+    return cursor.startsWith(kind + "-") || cursor.startsWith(kind + "_");
+  }
+
+  /** Returns null if there is no such rank, because the listing has ended. */
+  @Nullable PageCursor movedTo(@Nullable Rank next) {
+    return next == null ? null : new PageCursor(frame, next);
+  }
+
+  /**
+   * Returns a form that spells out no number, since a ticket can be a claim token. This is no
+   * encryption, which would gain nothing: tokens are consecutive, and only their holders may use
+   * them.
+   */
+  String formatOpaque(String kind) {
+    byte[] ranks = format("").getBytes(US_ASCII);
+    long hash = hashOf(ranks);
+    return kind
+        + "_"
+        + HexFormat.of().toHexDigits(hash)
+        + HexFormat.of().formatHex(masked(ranks, hash));
+  }
+
+  private static long hashOf(byte[] ranks) {
+    return Hashing.komihash5_0().hashBytesToLong(ranks);
+  }
+
+  /** It is its own inverse. Java specifies the numbers of {@link Random}, so all nodes agree. */
+  private static byte[] masked(byte[] bytes, long seed) {
+    byte[] masked = new byte[bytes.length];
+    new Random(seed).nextBytes(masked);
+    for (int i = 0; i < bytes.length; i++) {
+      masked[i] ^= bytes[i];
+    }
+    return masked;
   }
 
   String format(String kind) {

@@ -38,6 +38,10 @@ record Rank(long queue, long value, long readyMillis, long ticket) implements Co
     return new Rank(number, value, readyMillis, ticket);
   }
 
+  Rank withValue(long other) {
+    return new Rank(queue, other, readyMillis, ticket);
+  }
+
   Rank readyAt(long millis) {
     return new Rank(queue, value, millis, ticket);
   }

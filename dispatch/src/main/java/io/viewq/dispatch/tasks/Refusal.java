@@ -54,6 +54,13 @@ final class Refusal extends Exception {
     return new Refusal(ErrorCode.INVALID_REQUEST, Failure.newBuilder().setMessage(message));
   }
 
+  static Refusal listingFellBehind() {
+    String message =
+        "The queue's tasks were updated too often for this listing to keep up. Begin again without"
+            + " `after`.";
+    return new Refusal(ErrorCode.INVALID_REQUEST, Failure.newBuilder().setMessage(message));
+  }
+
   static Refusal tooManyQueues(int limit) {
     String message = "The zone has over " + limit + " queues, too many to list. Get each by name.";
     return new Refusal(ErrorCode.TOO_LARGE, Failure.newBuilder().setMessage(message));

@@ -49,6 +49,13 @@ final class TaskQueue {
   /** How many of its held tasks have {@link Task#isCrashLooping}. */
   long crashLooping;
 
+  /**
+   * How many {@link FormerPlaces} it has, and the event of the last that it dropped early, or 0.
+   */
+  long formerPlaces;
+
+  long lastDroppedUpdate;
+
   /** Not stored: the first of its runs, if {@link RunRows} knows it. */
   @Nullable IndexEntry firstRun;
 
@@ -180,7 +187,15 @@ final class TaskQueue {
       queue.idleness.write(out);
       out.unsigned(queue.settings.getBackoffMs()).unsigned(queue.settings.getMaxBackoffMs());
       out.unsigned(queue.crashLooping).unsigned(queue.count(TaskState.BLOCKED));
-      queue.inflow.write(out);
+      if (queue.formerPlaces == 0) {
+        queue.inflow.write(out);
+      } else {
+        queue
+            .inflow
+            .writeEvenIfNone(out)
+            .unsigned(queue.formerPlaces)
+            .unsigned(queue.lastDroppedUpdate);
+      }
     }
 
     @Override
@@ -212,12 +227,16 @@ final class TaskQueue {
         queue.addToCount(TaskState.BLOCKED, in.unsigned());
         queue.inflow.read(in);
       }
+      if (in.hasMore()) {
+        queue.formerPlaces = in.unsigned();
+        queue.lastDroppedUpdate = in.unsigned();
+      }
       return queue;
     }
 
     @Override
     public int heapBytes(TaskQueue queue) {
-      return 672 + 2 * queue.zone.length() + queue.name.length();
+      return 688 + 2 * queue.zone.length() + queue.name.length();
     }
   }
 }

@@ -5,15 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewq.protocol.wire.TaskState;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ListingCursorTest {
   private final TestBoard board = new TestBoard(60_000, 1 << 20);
 
   @Test
-  @ExpectedToFail(
-      value = "claimed tasks are ranked by their tokens, and a cursor spells out a rank",
-      withExceptions = AssertionError.class)
   void itShowsNoClaimToken() {
     board.board.skipTokensTo(1_000_000);
     board.enqueue("q", TestBoard.task("a"), TestBoard.task("b"));

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NameSearchTest {
   private final TestBoard board = new TestBoard(60_000, 256 << 20);
@@ -32,11 +31,26 @@ class NameSearchTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nothing fills the index as the level rises",
-      withExceptions = AssertionError.class)
   void soIsOneThatWasEnqueuedAtTheFirstLevel() {
     findBlockedTaskOf(LogVersion.V6);
+  }
+
+  @Test
+  void soIsOneBehindPagesOfOthersWhileTheLevelStays() {
+    board.version = LogVersion.V6;
+    board.enqueue("q", task("pick"));
+    for (int i = 0; i < 2 * NameSearch.STEPS_PER_PAGE; i++) {
+      board.enqueue("q", task("pack-" + i).setLock("pallet-" + i).addAfter("pick"));
+    }
+    Search.Builder search =
+        Search.newBuilder().setSought(Sought.NAMED_TASKS).setName("PALLET-1999");
+    Found page = board.read(search).getFound();
+    for (int i = 0; i < 2; i++) {
+      assertThat(page.getTasksList()).isEmpty();
+      page = board.read(search.setAfter(page.getNext())).getFound();
+    }
+    assertThat(page.getTasksList()).map(TaskInfo::getId).containsExactly("pack-1999");
+    assertThat(page.hasNext()).isFalse();
   }
 
   private static void findBlockedTaskOf(LogVersion version) {

@@ -22,7 +22,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OverlappingOperationsTest {
   @Test
@@ -225,9 +224,6 @@ class OverlappingOperationsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a cursor is a place in claim order",
-      withExceptions = AssertionError.class)
   void aPagedListingHasEachTaskOnceThoughItsWaveGetsAnotherPriority() {
     TestBoard board = boardWithBacklog();
     ListTasks.Builder listing = TestBoard.listing("q", TaskState.READY).setLimit(10);
