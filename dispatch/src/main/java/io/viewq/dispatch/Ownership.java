@@ -41,10 +41,14 @@ public final class Ownership {
         && isForeign(actingAs, board.holderWith(zone, hold.task(), hold.token()));
   }
 
-  /** Is asked as the write is applied, since the task may move to another queue until then. */
-  static boolean usesForeignQueue(Ordered.Operation operation, TaskBoard board) {
+  /**
+   * Is asked as the write is applied, since the task may move to another queue until then. It goes
+   * by the group's version, as a write of level 1 can be ordered after the rise.
+   */
+  static boolean usesForeignQueue(
+      Ordered.Operation operation, LogVersion version, TaskBoard board) {
     return operation.instruction() instanceof Instruction.Other(Write write)
-        && usesForeignQueue(operation.zone(), write, operation.version(), board);
+        && usesForeignQueue(operation.zone(), write, version, board);
   }
 
   /**

@@ -74,6 +74,7 @@ final class Service {
 
   private final FairQueue queue = new FairQueue();
   private final DeferredCalls deferred;
+  private final MoveNotices moves;
   private final Pipelines pipelines = new Pipelines();
   private final Consumer<Call> sendAgain = this::sendAgain;
   private final Consumer<Call> lose = this::lose;
@@ -113,6 +114,7 @@ final class Service {
     this.flights = new Flights(state, group, disk, clock, this::lose);
     this.timekeeper = new Timekeeper(state, standing, flights, disk, clock);
     this.deferred = new DeferredCalls(call -> state.mayAwaitJob(call.request()));
+    this.moves = new MoveNotices(state);
     this.fetching = new FetchingCalls(state, wake);
     this.reads = new Reads(group, state.zones(), clock);
     this.feeds =
@@ -218,6 +220,7 @@ final class Service {
     answerSizes.delivered(message, messageBytes);
     if (message instanceof Ordered.Operation write) {
       loads.count(write.zone(), state.checkpoint().timeMillis());
+      moves.observe(write);
     }
     if (message instanceof Ordered.Zones) {
       zonesChanged();
@@ -301,6 +304,7 @@ final class Service {
   /** The new state may hold anything, so each parked claim has to look at it afresh. */
   void snapshotInstalled() {
     flights.loseAll(this::awaitExpiry);
+    moves.noteMissedEntries();
     waiters.results.sendAgainIf(_ -> true);
     waiters.endWaitsIf(_ -> true);
   }
@@ -579,6 +583,10 @@ final class Service {
       largeCalls.end(call);
       pipelines.defer(call);
       reads.add(call, () -> refuseOrSendAgain(call));
+    } else if (moves.mustWait(call.request(), state.elapsedAt(groupMillis()))) {
+      largeCalls.end(call);
+      pipelines.defer(call);
+      pending.add(call);
     } else if (lacksRoomForAnswer(call) || (call.isLargeWrite() && flights.hasLeftWithout(call))) {
       shed(call);
     } else if (!disk.admit(call.request())) {
@@ -610,7 +618,9 @@ final class Service {
     long nowMillis = clock.monotonicMillis();
     long offsetMillis = state.elapsedAt(groupMillisAt(nowMillis)) - nowMillis;
     long askedMillis = Math.max(0, call.askedMillis() + offsetMillis);
-    long expiresMillis = Math.max(0, call.expiryMillis(nowMillis) + offsetMillis);
+    long expiresMillis =
+        Math.clamp(
+            call.expiryMillis(nowMillis) + offsetMillis, 0, moves.latestMillisFor(call.request()));
     flights.send(
         kind,
         call,

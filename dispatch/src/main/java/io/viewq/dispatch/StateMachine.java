@@ -610,7 +610,7 @@ final class StateMachine {
         return () -> Refusals.FOREIGN_CLAIM;
       }
     }
-    if (Ownership.usesForeignQueue(operation, board)) {
+    if (Ownership.usesForeignQueue(operation, level.logVersion(), board)) {
       return () -> Refusals.FOREIGN_QUEUE;
     }
     boolean isInOrder = isInOrder(session, operation.after(), operation.afterApplied());

@@ -2,6 +2,9 @@ package io.viewq.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.dispatch.access.RevokedTokens;
+import io.viewq.dispatch.tasks.LogVersion;
+import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.QueueSet;
@@ -15,7 +18,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A token that is limited to one queue names a task that a running update is moving out of it. */
 class LimitedQueuesTest extends GroupScenario {
@@ -23,6 +25,9 @@ class LimitedQueuesTest extends GroupScenario {
 
   @BeforeEach
   void enqueueAWave() {
+    // A group takes no token until it has the list of revoked ones.
+    a.multicast(
+        LogMessage.encode(new Ordered.Revocations(LogVersion.V6, 0, 0, RevokedTokens.NONE)));
     a.send(
         manager.enqueue(IntStream.range(0, 1_000).mapToObj(i -> "t" + i).toArray(String[]::new)));
   }
@@ -31,7 +36,7 @@ class LimitedQueuesTest extends GroupScenario {
   @ValueSource(ints = {1, 2})
   void itCanNeitherClaimThatTaskNorMoveItBack(int level) {
     stopJobsAt(level);
-    b.send(move());
+    beginMove();
 
     Update.Builder back = Update.newBuilder().setTask(LAST).setQueue(Device.QUEUE);
     assertThat(c.send(limited(it -> it.setUpdate(back))).error()).isEqualTo(ErrorCode.FORBIDDEN);
@@ -45,17 +50,85 @@ class LimitedQueuesTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "entries of level 1 must mean what they do to 0.3.0",
-      withExceptions = AssertionError.class)
   void norThenAtTheFirstLevel() {
     claimBehindAnUnheardUpdateAt(1);
+  }
+
+  /** Whenever the claim is sent, and however late its node hears or sends, it is ordered second. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 50, 1_000, 1_450, 1_500})
+  void norIfTheClaimIsHeldUpOnItsWay(long millisAfterTheMove) {
+    stopJobsAt(1);
+    b.send(move());
+    group.pass(millisAfterTheMove);
+
+    claimThatIsHeldUp();
+  }
+
+  @Test
+  void norIfItsNodeHasRestartedSinceTheMoveWasAnnounced() {
+    stopJobsAt(1);
+    b.send(move());
+    group.pass(1_000);
+    b.send(robot.claim());
+    c.dispatcher.writeBack();
+    c.restart();
+
+    claimThatIsHeldUp();
+  }
+
+  @Test
+  void norIfTheLevelRisesWhileTheClaimIsOnItsWay() {
+    group.pass(Dispatcher.TICK_MILLIS);
+    c.sending = false;
+    Client claim = c.send(claimLast());
+    stopJobsAt(2);
+    b.send(move());
+    c.sending = true;
+    group.settle();
+
+    assertThat(claim.error()).isEqualTo(ErrorCode.FORBIDDEN);
+  }
+
+  @Test
+  void aMoveWhoseNodeDiesOnlyDelaysAClaim() {
+    stopJobsAt(1);
+    b.send(move());
+    b.restart();
+    group.pass(MoveNotices.NOTICE_MILLIS + Dispatcher.TICK_MILLIS);
+    Client claim = c.send(claimLast());
+    group.pass(MoveNotices.WINDOW_MILLIS);
+
+    assertThat(claim.tasks().getFirst().getQueue()).isEqualTo(Device.QUEUE);
+  }
+
+  @Test
+  void aQuietGroupDelaysNoClaim() {
+    group.pass(10_000);
+
+    assertThat(c.send(claimLast()).taskIds()).containsExactly(LAST);
+  }
+
+  private void claimThatIsHeldUp() {
+    c.sending = false;
+    Request request = claimLast();
+    c.send(request);
+    group.pass(MoveNotices.NOTICE_MILLIS + Dispatcher.TICK_MILLIS);
+    c.sending = true;
+    group.pass(MoveNotices.WINDOW_MILLIS + Dispatcher.TICK_MILLIS);
+
+    assertThat(c.send(request).error()).isEqualTo(ErrorCode.FORBIDDEN);
+  }
+
+  private void beginMove() {
+    b.send(move());
+    group.pass(MoveNotices.NOTICE_MILLIS + Dispatcher.TICK_MILLIS);
   }
 
   private void claimBehindAnUnheardUpdateAt(int level) {
     stopJobsAt(level);
     c.hearing = false;
-    b.send(move());
+    beginMove();
     Client claim = c.send(claimLast());
     c.hearing = true;
     group.settle();
@@ -71,7 +144,11 @@ class LimitedQueuesTest extends GroupScenario {
   private Request move() {
     Where.Builder all = Where.newBuilder().setQueue(Device.QUEUE);
     return Device.edit(
-        manager.claim(), it -> it.setUpdate(Update.newBuilder().setWhere(all).setQueue("hazmat")));
+            manager.claim(),
+            it -> it.setUpdate(Update.newBuilder().setWhere(all).setQueue("hazmat")))
+        .toBuilder()
+        .setBearer(Bearer.newBuilder().setToken(1))
+        .build();
   }
 
   private Request claimLast() {

@@ -115,6 +115,7 @@ final class Ledger {
   }
 
   void noteVersion(LogVersion version) {
+    countsDowntime |= version.isAtLeast(LogVersion.V5);
     if (version.isAtLeast(LogVersion.V7) && !hasLeftFirstLevel()) {
       lastTicketOfFirstLevel = lastTicket;
     }

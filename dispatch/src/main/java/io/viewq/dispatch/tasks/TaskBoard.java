@@ -490,7 +490,7 @@ public final class TaskBoard {
     tables.events().begin(version, worker);
     tables.room().make();
     tables.budget().beginOperation(zone, version);
-    tables.ledger().countsDowntime |= version.isAtLeast(LogVersion.V5);
+    tables.ledger().noteVersion(version);
     IdleQueueSearch.beginIfDue(tables, version);
   }
 }

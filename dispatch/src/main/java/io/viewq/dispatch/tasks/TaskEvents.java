@@ -40,7 +40,6 @@ final class TaskEvents {
   void begin(LogVersion version, @Nullable String by) {
     this.isRecording = version.isAtLeast(LogVersion.V6);
     this.by = by;
-    ledger.noteVersion(version);
   }
 
   /** Puts the following events down to that worker, or to none, and returns the one before. */
