@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.stream.Collectors.joining;
 
+import io.viewq.dispatch.access.Revocation;
 import io.viewq.server.config.TomlFile;
 import io.viewq.server.security.Grant;
 import java.io.IOException;
@@ -15,7 +16,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -25,7 +28,9 @@ import java.util.stream.IntStream;
  * takes its token with it, so only this tells which id to revoke.
  */
 public final class IssuedTokens {
-  /** Each line has an id, a name, a role and a time. No name can hold a tab. */
+  /**
+   * Each line has an id, a name, a role, a time and, since 0.4.0, a scope. No name can hold a tab.
+   */
   public static final String FILE = "issued.tsv";
 
   /** Has no tab, so it is no entry. */
@@ -37,19 +42,28 @@ public final class IssuedTokens {
    */
   private static final Pattern ENTRY =
       Pattern.compile(
-          "(?:^|(?=.{16}\t[^\t]+\t[^\t]+\t\\d))(?<id>[0-9a-f]{16})\t(?=(?<name>[^\t]+))");
+          "(?:^|(?=.{16}\t[^\t]+\t[^\t]+\t\\d))(?<id>[0-9a-f]{16})\t(?=(?<name>[^\t]+)"
+              + "(?:\t[^\t]+\t[^\t]+\tscope=(?<scope>[0-9a-f]{16})\\s*$)?)");
 
-  /** One token of the record. */
-  public record Entry(String id, String name) {}
+  /** One token of the record. See {@link Revocation#scope}. */
+  public record Entry(String id, String name, long scope) {}
 
   private IssuedTokens() {}
 
   /** Adds all of the lines or none. Several commands may do so at once. */
-  static void add(Path cluster, List<Grant> grants) throws IOException {
+  static void add(Path cluster, List<Grant> grants, int keyFingerprint) throws IOException {
     Instant now = Instant.now();
     String lines =
         grants.stream()
-            .map(grant -> "%s\t%s\t%s\t%s\n".formatted(grant.id(), grant.name(), grant.role(), now))
+            .map(
+                grant ->
+                    "%s\t%s\t%s\t%s\tscope=%016x\n"
+                        .formatted(
+                            grant.id(),
+                            grant.name(),
+                            grant.role(),
+                            now,
+                            grant.scopeUnder(keyFingerprint)))
             .collect(joining());
     try (FileChannel file = FileChannel.open(cluster.resolve(FILE), CREATE, READ, WRITE)) {
       var _ = file.lock();
@@ -68,7 +82,13 @@ public final class IssuedTokens {
   public static List<Entry> in(Path cluster) throws IOException {
     return linesIn(cluster).stream()
         .flatMap(line -> ENTRY.matcher(line).results())
-        .map(entry -> new Entry(entry.group("id"), entry.group("name")))
+        .map(
+            entry ->
+                new Entry(
+                    entry.group("id"),
+                    entry.group("name"),
+                    HexFormat.fromHexDigitsToLong(
+                        Objects.requireNonNullElse(entry.group("scope"), "0"))))
         .toList();
   }
 

@@ -85,7 +85,8 @@ final class TokenCommand implements Callable<Integer> {
     List<Grant> grants = names.stream().map(this::grantFor).toList();
     String tokens =
         grants.parallelStream().map(issuer::issue).collect(Collectors.joining("\n", "", "\n"));
-    IssuedTokens.add(directory, grants); // First, so that no token exists without its line.
+    // First, so that no token exists without its line.
+    IssuedTokens.add(directory, grants, issuer.keyFingerprint());
     if (file.isPresent()) {
       write(file.get(), tokens);
     } else {

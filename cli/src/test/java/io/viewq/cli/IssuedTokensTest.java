@@ -15,10 +15,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class IssuedTokensTest {
-  private static final Entry FIRST = new Entry("0123456789abcdef", "robot-12");
+  private static final Entry FIRST = new Entry("0123456789abcdef", "robot-12", 0);
 
   /** Its name is as like an id as can be. */
-  private static final Entry SECOND = new Entry("fedcba9876543210", "00124b0001020304");
+  private static final Entry SECOND = new Entry("fedcba9876543210", "00124b0001020304", 0);
 
   private static final String RECORD = "# version 1\n" + lineOf(FIRST);
 
@@ -30,10 +30,11 @@ class IssuedTokensTest {
       save(RECORD.substring(0, length));
       Grant grant = Grant.of(Role.DEVICE, "robot-13");
 
-      IssuedTokens.add(site, List.of(grant));
+      IssuedTokens.add(site, List.of(grant), 7);
 
       assertThat(Files.readAllLines(file()).getLast()).startsWith(grant.id());
-      assertThat(IssuedTokens.in(site)).endsWith(new Entry(grant.id(), "robot-13"));
+      assertThat(IssuedTokens.in(site))
+          .endsWith(new Entry(grant.id(), "robot-13", grant.scopeUnder(7)));
     }
   }
 

@@ -19,9 +19,11 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -30,7 +32,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Once {@code viewq revoke} has succeeded, no group takes the token. */
 @Timeout(120)
@@ -240,9 +241,6 @@ class RevokedTokensTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an id does not say which key signed its token, so none is ever dropped",
-      withExceptions = AssertionError.class)
   void aNewSigningKeyMakesRoomForRevocations() throws Exception {
     foundTwoHalves();
     revoke(LongStream.range(0, 100_000));
@@ -251,6 +249,59 @@ class RevokedTokensTest {
     token("stolen");
 
     succeed(cluster.viewq("revoke --name=stolen"));
+  }
+
+  @Test
+  void aReplacedKeysRevocationsMakeRoomAndItsTokensStayRefusedByAHostThatHasIt() throws Exception {
+    foundTwoHalves();
+    Path ofOldKey = token("old");
+    Path oldKey = cluster.archive("old").resolve("n1/token.pub");
+    fillTheListWith(grant -> grant);
+    assertThat(cluster.viewq("revoke --name=old").err()).contains("replace the signing key");
+    takeSigningKeyOf(initOtherCluster());
+
+    revokeOneMoreInPlaceOfTheOthers();
+
+    cluster.crash(keeper, other);
+    Files.copy(oldKey, cluster.home(other).resolve("token.pub"), REPLACE_EXISTING);
+    cluster.start(other);
+    assertThat(status(ofOldKey, other, "/v1/whoami")).isEqualTo(401);
+  }
+
+  @Test
+  void expiredTokensRevocationsMakeRoom() throws Exception {
+    foundTwoHalves();
+    fillTheListWith(grant -> grant.until(Instant.ofEpochSecond(1_000)));
+    String ofAllTimes =
+        "{\"change\": {\"action\": \"revoke\", \"tokens\": [\"all/00000000ffffffff\"]}}";
+    assertThat(cluster.post(keeper, "/v1/cluster/changes", ofAllTimes).toString())
+        .contains("have not expired");
+
+    revokeOneMoreInPlaceOfTheOthers();
+  }
+
+  private void fillTheListWith(UnaryOperator<Grant> terms) throws Exception {
+    List<Grant> grants =
+        Stream.generate(() -> Grant.of(Role.DEVICE, "many")).map(terms).limit(100_000).toList();
+    IssuedTokens.add(cluster.files(), grants, TokenIssuer.of(cluster.files()).keyFingerprint());
+    cluster.viewq("revoke --name=many");
+    await(
+        () ->
+            Stream.of(keeper, other)
+                .allMatch(node -> cluster.mapAt(node).revoked().size() == 100_000));
+  }
+
+  private void revokeOneMoreInPlaceOfTheOthers() throws Exception {
+    Path stolen = token("stolen");
+
+    succeed(cluster.viewq("revoke --name=stolen"));
+
+    assertThat(status(stolen, other, zoneOn(other) + "/queues")).isEqualTo(401);
+    cluster.crash(keeper, other);
+    cluster.start(keeper, other);
+    cluster.awaitReady();
+    succeed(cluster.viewq("cluster wait"));
+    assertThat(cluster.mapAt(keeper).revoked().size()).isEqualTo(2);
   }
 
   private Path initOtherCluster() {

@@ -29,8 +29,9 @@ final class RevocationCopier {
   @SuppressWarnings("ReferenceEquality") // The table keeps one object until it changes.
   void giveToNode() {
     if (given != state.revocations().all()) {
+      source.add(state.revocations().all());
+      state.revocations().share(source.known());
       given = state.revocations().all();
-      source.add(given);
     }
   }
 
@@ -46,6 +47,9 @@ final class RevocationCopier {
       return;
     }
     RevokedTokens change = state.revocations().changeTo(known);
+    if (change.hasScopes() && state.level().isFirst()) {
+      return; // They come from a map of a higher level, to which the group is about to rise.
+    }
     boolean isDue = completes || !change.isEmpty();
     copied = isDue ? null : known;
     if (isDue) {

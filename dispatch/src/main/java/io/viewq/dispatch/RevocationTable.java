@@ -46,6 +46,11 @@ final class RevocationTable {
     return revoked;
   }
 
+  /** Takes the node's object if that has the same, so that its groups need no heap for copies. */
+  void share(RevokedTokens ofNode) {
+    revoked = revoked.isSameAs(ofNode) ? ofNode : revoked;
+  }
+
   /** Whether it is a node's own request for {@link #listFor}. A client's has a token. */
   static boolean asksForList(Request read) {
     return read.getSearch().hasKnownRevocations() && !read.hasBearer();
@@ -53,8 +58,8 @@ final class RevocationTable {
 
   Reply listFor(Search search) {
     Found.Builder found = Found.newBuilder();
-    if (revoked.digests().sum() != search.getKnownRevocations()) {
-      revoked.digests().forEach(found::addRevokedTokens);
+    if (revoked.sum() != search.getKnownRevocations()) {
+      revoked.listIn(found);
     }
     return Reply.newBuilder().setFound(found).build();
   }

@@ -2,6 +2,7 @@ package io.viewq.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.dispatch.access.Revocation;
 import io.viewq.dispatch.access.RevocationSource;
 import io.viewq.dispatch.access.RevokedTokens;
 import io.viewq.protocol.wire.Bearer;
@@ -12,6 +13,7 @@ import io.viewq.protocol.wire.Sought;
 import io.viewq.protocol.wire.TaskState;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -180,7 +182,7 @@ class RevocationsTest extends GroupScenario {
     revoke(STOLEN);
     tick();
 
-    assertThat(other.given.digests()).containsExactly(STOLEN.getToken());
+    assertThat(other.given.stream().map(Revocation::token)).containsExactly(STOLEN.getToken());
   }
 
   @Test
@@ -190,6 +192,30 @@ class RevocationsTest extends GroupScenario {
     assertThat(listed(gathering(0))).containsExactly(STOLEN.getToken());
     assertThat(listed(gathering(STOLEN.getToken()))).isEmpty();
     assertThat(listed(with(GOOD, gathering(0)))).isEmpty();
+  }
+
+  @Test
+  void aScopeWaitsForTheSecondLevelAndABlanketRevocationThenDropsItsTokenForGood() {
+    RevokedTokens narrow =
+        RevokedTokens.of(Stream.of(new Revocation(STOLEN.getToken(), Revocation.scopeOf(7, 100))));
+    Revocation later = new Revocation(GOOD.getToken(), Revocation.scopeOf(7, 101));
+    directory.known = narrow;
+    tick();
+    assertThat(listed(gathering(1))).isEmpty();
+    a.dispatcher.setLevelSource(() -> 2);
+    tick();
+    tick();
+    assertThat(listed(gathering(1))).containsExactly(STOLEN.getToken());
+    b.dispatcher.writeBack();
+    b.restart();
+
+    directory.known = RevokedTokens.of(Stream.of(Revocation.ofExpiredBy(100), later));
+    tick();
+    directory.known = narrow;
+    tick();
+
+    assertThat(RevokedTokens.listedIn(b.send(gathering(1)).answer().getFound()).stream())
+        .containsExactly(Revocation.ofExpiredBy(100), later);
   }
 
   private List<Long> listed(Request request) {

@@ -6,6 +6,7 @@ import io.viewq.dispatch.access.RevokedTokens;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.server.directory.Directory;
 import io.viewq.server.directory.MapQuestions;
+import io.viewq.server.security.RevocationText;
 import io.viewq.server.security.TokenVerifier;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Proposal;
@@ -104,7 +105,7 @@ final class RevocationCheck implements RevocationSource {
       unlistedTicket = ask(/* isRecovered= */ false);
     } else if (isAnswered(unlistedTicket)) {
       unlistedTicket = 0;
-      List<String> entries = unlisted.digests().mapToObj(RevokedTokens::entryFor).toList();
+      List<String> entries = unlisted.stream().map(RevocationText::of).toList();
       givingBack =
           directory
               .propose(Proposal.of(new Change.Revoke(entries)))

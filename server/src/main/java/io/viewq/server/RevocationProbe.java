@@ -3,12 +3,14 @@ package io.viewq.server;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.access.Revocation;
 import io.viewq.dispatch.access.RevokedTokens;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.Sought;
+import io.viewq.server.security.RevocationText;
 import io.viewq.server.security.TokenVerifier;
 import java.util.List;
 import java.util.Set;
@@ -53,17 +55,21 @@ final class RevocationProbe {
       List<String> listed,
       List<Integer> groups,
       BiConsumer<ValidRequest, Caller> router) {
-    RevokedTokens awaited = digestsOf(ids);
+    RevokedTokens all = RevocationText.readAll(listed);
+    // A blanket revocation stands for those that it covers, which no group will have.
+    RevokedTokens awaited =
+        RevocationText.readAll(ids)
+            .apply(RevokedTokens.of(all.stream().filter(Revocation::isBlanket)));
     Search.Builder search = Search.newBuilder();
-    awaited.digests().limit(MOST_IDS_SENT).forEach(search::addRevokedTokens);
-    if (ids.size() > MOST_IDS_SENT) {
-      search.setKnownRevocations(digestsOf(listed).digests().sum());
+    awaited.stream().limit(MOST_IDS_SENT).map(Revocation::token).forEach(search::addRevokedTokens);
+    if (ids.size() > MOST_IDS_SENT || awaited.hasScopes()) {
+      search.setKnownRevocations(all.sum());
     }
     // A group that lacks one of those sent refuses. One with another sum gives its whole list.
     Predicate<Reply> hasAll =
         reply ->
             reply.getFound().getRevokedTokensCount() == 0
-                || listIn(reply).changeTo(awaited).isEmpty();
+                || RevokedTokens.listedIn(reply.getFound()).changeTo(awaited).isEmpty();
     return new RevocationProbe(search, router, hasAll).ask(groups);
   }
 
@@ -78,22 +84,13 @@ final class RevocationProbe {
   /** Has the node refuse all that the groups do. Returns those that did not answer in time. */
   static CompletableFuture<List<Integer>> gather(
       TokenVerifier tokens, List<Integer> groups, BiConsumer<ValidRequest, Caller> router) {
-    Search.Builder search =
-        Search.newBuilder().setKnownRevocations(tokens.revoked().digests().sum());
+    Search.Builder search = Search.newBuilder().setKnownRevocations(tokens.revoked().sum());
     Predicate<Reply> answers =
         reply -> {
-          tokens.revoke(listIn(reply));
+          tokens.revoke(RevokedTokens.listedIn(reply.getFound()));
           return true;
         };
     return new RevocationProbe(search, router, answers).ask(groups);
-  }
-
-  private static RevokedTokens digestsOf(List<String> entries) {
-    return RevokedTokens.of(entries.stream().mapToLong(TokenVerifier::digestOfEntry));
-  }
-
-  private static RevokedTokens listIn(Reply reply) {
-    return RevokedTokens.of(reply.getFound().getRevokedTokensList().stream().mapToLong(it -> it));
   }
 
   private CompletableFuture<List<Integer>> ask(List<Integer> groups) {

@@ -16,6 +16,7 @@ import io.viewq.server.topology.Proposal;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -90,9 +91,11 @@ public final class RevokeCommand extends DirectoryCommand {
     if (!force && !owners.isEmpty()) {
       all.forEach(id -> requireOnRecord(id, owners));
     }
+    List<String> entries =
+        new RevocationEntries(directory.map(0).map(), issued, Instant.now()).forIds(all);
     MapPage made;
     try {
-      made = commit(directory, Proposal.of(new Change.Revoke(all)));
+      made = commit(directory, Proposal.of(new Change.Revoke(entries)));
     } catch (DirectoryClient.Unconfirmed e) {
       throw new CommandException(ExitCode.UNAVAILABLE, String.valueOf(e.getMessage()));
     }

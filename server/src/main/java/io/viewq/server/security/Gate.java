@@ -6,6 +6,7 @@ import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ErrorCode;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +64,7 @@ public final class Gate {
     RevokedTokens revoked = verifier.revoked();
     boolean isRefused = presented.isRefusedByGroup().get();
     if (revoked != clearedBy || isRefused) {
-      if (isRefused || revoked.includes(presented.bearer())) {
+      if (isRefused || verifier.isAmong(revoked, presented)) {
         throw unauthenticated(RevokedTokens.MESSAGE);
       }
       clearedBy = revoked;
@@ -137,6 +138,18 @@ public final class Gate {
   /** Returns the last token as groups know it, if it was a good one. */
   public Optional<Bearer> bearer() {
     return Optional.ofNullable(presented).map(TokenVerifier.Verified::bearer);
+  }
+
+  /** Refuses a blanket revocation that would void good tokens. */
+  public void requireNonePremature(List<String> revocations) throws InvalidRequestException {
+    if (verifier != null
+        && revocations.stream()
+            .filter(RevocationText::isWellFormed)
+            .map(RevocationText::read)
+            .anyMatch(verifier::isPremature)) {
+      throw InvalidRequestException.invalid(
+          "To make room, that would void this node's signing key, or tokens that have not expired by its clock. Give it the new token.pub, or set the clocks.");
+    }
   }
 
   public boolean isRevoked(String tokenId) {

@@ -3,6 +3,7 @@ package io.viewq.server.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.viewq.dispatch.Ownership;
+import io.viewq.dispatch.access.Revocation;
 import io.viewq.dispatch.validation.Fields;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
@@ -80,6 +81,11 @@ public record Grant(
   /** Returns the roles in a fixed order, with commas between them. */
   public String role() {
     return roles.stream().sorted().map(Role::toString).collect(Collectors.joining(","));
+  }
+
+  /** Returns the {@link Revocation#scope} of its token, if that key signs it. */
+  public long scopeUnder(int keyFingerprint) {
+    return Revocation.scopeOf(keyFingerprint, expiry.map(Instant::getEpochSecond).orElse(0L));
   }
 
   /** See {@link QueueRights}. */

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.viewq.server.config.ConfigException;
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
+import java.security.interfaces.RSAPublicKey;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
@@ -100,6 +102,11 @@ final class TokenFormat {
     } catch (GeneralSecurityException | IllegalArgumentException | JacksonException _) {
       return null;
     }
+  }
+
+  /** Returns how a revocation names the key, which is never 0. Maps and logs hold this. */
+  static int fingerprintOf(PublicKey key) {
+    return ByteBuffer.wrap(Sha256.of(((RSAPublicKey) key).getModulus().toString(16))).getInt() | 1;
   }
 
   private static @Nullable Grant grantOf(Claims claims) {

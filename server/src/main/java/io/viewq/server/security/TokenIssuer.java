@@ -36,6 +36,10 @@ public final class TokenIssuer {
     return TokenFormat.write(grant, key);
   }
 
+  public int keyFingerprint() {
+    return TokenFormat.fingerprintOf(publicKey());
+  }
+
   /** Returns what nodes check this key's tokens against. */
   PublicKey publicKey() {
     RSAPrivateCrtKey rsa = (RSAPrivateCrtKey) key;

@@ -1,5 +1,6 @@
 package io.viewq.server.security;
 
+import io.viewq.dispatch.access.Revocation;
 import io.viewq.dispatch.access.RevokedTokens;
 import io.viewq.protocol.wire.Bearer;
 import java.nio.ByteBuffer;
@@ -7,7 +8,6 @@ import java.security.PublicKey;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +28,7 @@ public final class TokenVerifier {
   }
 
   private final PublicKey key;
+  private final int keyFingerprint;
   private final InstantSource clock;
   private final AtomicReferenceArray<@Nullable Verified> recent = new AtomicReferenceArray<>(SLOTS);
 
@@ -41,6 +42,7 @@ public final class TokenVerifier {
 
   TokenVerifier(PublicKey key, InstantSource clock) {
     this.key = key;
+    this.keyFingerprint = TokenFormat.fingerprintOf(key);
     this.clock = clock;
   }
 
@@ -73,18 +75,25 @@ public final class TokenVerifier {
     return verified;
   }
 
-  /** Like {@link #digestOf}, for an entry of the map's list, which may be a digest already. */
-  public static long digestOfEntry(String entry) {
-    return entry.startsWith(RevokedTokens.DIGEST_PREFIX)
-        ? HexFormat.fromHexDigitsToLong(entry, RevokedTokens.DIGEST_PREFIX.length(), entry.length())
-        : digestOf(entry);
+  /** Groups know a token only by its id, so the node alone applies the blanket revocations. */
+  boolean isAmong(RevokedTokens revocations, Verified token) {
+    return revocations.includes(token.bearer())
+        || revocations.supersedes(
+            new Revocation(token.bearer().getToken(), token.grant().scopeUnder(keyFingerprint)));
+  }
+
+  /** Whether it is a blanket revocation that covers tokens which this node would take now. */
+  boolean isPremature(Revocation revocation) {
+    return revocation.isBlanket()
+        && (revocation.key() == keyFingerprint
+            || revocation.expirySecond() > clock.instant().getEpochSecond());
   }
 
   /** Refuses the tokens that the map lists, on open connections too. */
   public void revoke(List<String> entries) {
     if (!entries.equals(revokedIds)) {
       revokedIds = entries;
-      setListed(RevokedTokens.of(entries.stream().mapToLong(TokenVerifier::digestOfEntry)));
+      setListed(RevocationText.readAll(entries));
     }
   }
 

@@ -338,7 +338,7 @@ public final class Editor {
     if (!cluster.isSecure()) {
       throw new ConfigException("this cluster has no tokens");
     }
-    return map.withRevoked(Revocations.adding(map.revoked(), tokens));
+    return map.withRevoked(Revocations.adding(map, tokens));
   }
 
   private Topology adapt(Topology before, Topology edited) {

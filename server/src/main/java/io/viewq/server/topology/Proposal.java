@@ -5,7 +5,7 @@ import static com.fasterxml.jackson.annotation.Nulls.AS_EMPTY;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
-import io.viewq.dispatch.access.RevokedTokens;
+import io.viewq.server.security.RevocationText;
 import io.viewq.server.security.TokenVerifier;
 
 /**
@@ -39,7 +39,6 @@ public record Proposal(
   /** Whether its token is revoked in that map, of which the node that took it may not know. */
   public boolean isDeniedBy(Topology map) {
     return !token.isEmpty()
-        && (map.revoked().contains(token)
-            || map.revoked().contains(RevokedTokens.entryFor(TokenVerifier.digestOf(token))));
+        && RevocationText.readAll(map.revoked()).hasToken(TokenVerifier.digestOf(token));
   }
 }

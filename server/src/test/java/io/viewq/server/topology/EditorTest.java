@@ -6,11 +6,10 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.viewq.dispatch.access.RevokedTokens;
 import io.viewq.group.NodeId;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ConfigException;
-import io.viewq.server.security.TokenVerifier;
+import io.viewq.server.security.RevocationText;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
@@ -176,12 +175,25 @@ class EditorTest {
   void aRevocationThatComesBackInBothFormsTakesRoomOnce() {
     List<String> ids =
         LongStream.range(0, Revocations.MAX_IDS).mapToObj(HexFormat.of()::toHexDigits).toList();
-    String digest = RevokedTokens.entryFor(TokenVerifier.digestOf(ids.getFirst()));
+    String digest = RevocationText.of(RevocationText.read(ids.getFirst()));
     Rehearsal cluster = new Rehearsal("...", 1, 3).make(new Change.Revoke(List.of(digest)));
 
     cluster.make(new Change.Revoke(ids));
 
     assertThat(cluster.map.revoked()).contains(ids.getLast());
+  }
+
+  /** A node of 0.3.0 compares the text, and saves no map while it misses an entry. */
+  @Test
+  void aMapOfTheFirstLevelListsARevocationInEveryFormThatIsProposed() {
+    String id = "0123456789abcdef";
+    String digest = RevocationText.of(RevocationText.read(id));
+    Rehearsal cluster = new Rehearsal("...", 1, 3);
+    cluster.map = cluster.map.withLevel(1);
+
+    cluster.make(new Change.Revoke(List.of(digest))).make(new Change.Revoke(List.of(id)));
+
+    assertThat(cluster.map.revoked()).containsExactly(id, digest);
   }
 
   @Test

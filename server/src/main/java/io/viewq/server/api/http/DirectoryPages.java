@@ -16,6 +16,7 @@ import io.viewq.server.api.RecoveryOrder;
 import io.viewq.server.api.survey.Surveyor;
 import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.Origin;
+import io.viewq.server.security.Gate;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.MapPage;
 import io.viewq.server.topology.Proposal;
@@ -72,10 +73,13 @@ final class DirectoryPages {
                             .put("address", it.address().toString()))));
   }
 
-  CompletableFuture<Response> change(Received received, Target target, String tokenId)
+  CompletableFuture<Response> change(Received received, Target target, String tokenId, Gate gate)
       throws InvalidRequestException {
     target.allowOnly(List.of());
     Proposal proposal = read(received.body()).by(tokenId);
+    if (proposal.change() instanceof Change.Revoke(var revocations)) {
+      gate.requireNonePremature(revocations);
+    }
     Administration administration = backend.administration();
     return NodePages.inTime(
         SplitProposer.takes(proposal.change())

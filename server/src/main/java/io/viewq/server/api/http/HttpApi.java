@@ -248,7 +248,7 @@ public final class HttpApi {
                 gate.requireRevocations();
                 return new Route.Pending(
                     actions.bounded(
-                        received, () -> directory.change(received, target, grant.id())));
+                        received, () -> directory.change(received, target, grant.id(), gate)));
               });
       default -> null;
     };
