@@ -1,6 +1,8 @@
 """`viewq events` must leave a script with a cursor that neither skips nor goes stale."""
 
 import json
+import os
+import select
 import subprocess
 import unittest
 from pathlib import Path
@@ -56,3 +58,41 @@ class EventsCommandTest(unittest.TestCase):
         self.enqueue("full", "lost")
         reader = self.start(Path("/dev/full"), "full")
         self.assertNotIn("--after=", reader.communicate()[1])
+
+    def piped(
+        self, zone: str, *options: str, errors: int = subprocess.PIPE
+    ) -> subprocess.Popen[str]:
+        """Returns once events are in the pipe."""
+        self.enqueue(zone, "first")
+        command = [str(ROOT / "viewq"), "events", "--nodes", self.cluster.nodes, zone, *options]
+        process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=errors, text=True)
+        self.enterContext(process)
+        self.addCleanup(process.kill)
+        assert process.stdout is not None
+        select.select([process.stdout], [], [], PATIENCE_S)
+        return process
+
+    def test_a_pipes_reader_gets_a_cursor_only_if_it_stays_to_the_end(self) -> None:
+        self.assertIn("--after=", self.piped("whole").communicate()[1])
+
+        events = self.piped("quit", "--timeout=10m")
+        assert events.stdout is not None
+        assert events.stderr is not None
+        events.stdout.close()
+
+        self.assertIn("no cursor", events.stderr.read())
+
+    def test_a_pipe_at_a_terminal_gets_none_since_a_pager_reads_ahead(self) -> None:
+        screen, terminal = os.openpty()
+        self.addCleanup(os.close, screen)
+        self.addCleanup(os.close, terminal)
+
+        self.piped("paged", errors=terminal).communicate()
+
+        self.assertIn(b"no cursor", os.read(screen, 4096))
+
+    def test_a_program_that_reads_only_after_the_end_gets_its_cursor(self) -> None:
+        events = self.piped("later")
+        events.wait(PATIENCE_S)
+
+        self.assertRegex(events.communicate()[1], "still unread.* --after=")

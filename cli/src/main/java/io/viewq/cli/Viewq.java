@@ -8,6 +8,7 @@ import static io.viewq.protocol.wire.TaskState.OVERDUE;
 import static io.viewq.protocol.wire.TaskState.READY;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.viewq.cli.text.ProcessOutput;
 import io.viewq.cli.text.Terminal;
 import io.viewq.client.OperationId;
 import io.viewq.dispatch.levels.Program;
@@ -19,6 +20,7 @@ import io.viewq.protocol.wire.TaskState;
 import io.viewq.server.config.Durations;
 import io.viewq.server.security.Role;
 import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -62,6 +64,7 @@ public final class Viewq {
     int exitCode =
         run(
             new PrintWriter(out, true, UTF_8),
+            ProcessOutput::new,
             out::hasReaderLeft,
             new PrintWriter(System.err, true, UTF_8),
             args);
@@ -71,13 +74,17 @@ public final class Viewq {
 
   /** Runs a command, and returns its exit code. */
   static int run(PrintWriter standardOutput, PrintWriter err, String... args) {
-    return run(standardOutput, () -> false, err, args);
+    return run(standardOutput, text -> new PrintWriter(text, true), () -> false, err, args);
   }
 
   private static int run(
-      PrintWriter standardOutput, BooleanSupplier hasReaderLeft, PrintWriter err, String[] args) {
+      PrintWriter standardOutput,
+      Function<Writer, PrintWriter> printerOf,
+      BooleanSupplier hasReaderLeft,
+      PrintWriter err,
+      String[] args) {
     ResultWriter result = new ResultWriter(standardOutput);
-    PrintWriter out = new PrintWriter(result, true);
+    PrintWriter out = printerOf.apply(result);
     Failures failures = new Failures(err);
     int exitCode = execute(out, err, failures, withLongOptions(args));
     if (exitCode != ExitCode.OK.number() && result.isEmpty() && asksForJson(args)) {

@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EventsCommandTest extends CommandTest {
   @BeforeEach
@@ -31,16 +30,5 @@ class EventsCommandTest extends CommandTest {
 
     assertThat(outcome.exitCode()).isEqualTo(ExitCode.DENIED.number());
     assertThat(outcome.err()).contains("--after=behind-both");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a writer cannot tell which of the lines that a pager took were shown",
-      withExceptions = AssertionError.class)
-  void theCursorSkipsNothingThatAPagerDidNotShow() {
-    Outcome outcome = viewq("events");
-    String shown = outcome.out().lines().findFirst().orElseThrow();
-
-    assertThat(shown.contains("second") || !outcome.err().contains("behind-both")).isTrue();
   }
 }

@@ -1,6 +1,8 @@
 package io.viewq.cli.zone;
 
 import io.viewq.cli.text.Parting;
+import io.viewq.cli.text.ProcessOutput;
+import io.viewq.cli.text.ProcessOutput.Fate;
 import io.viewq.cli.text.Terminal;
 import io.viewq.client.Call;
 import io.viewq.client.ViewqClient;
@@ -10,6 +12,7 @@ import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
@@ -65,7 +68,7 @@ public final class EventsCommand extends ReplyCommand {
       return lastPageFrom(client);
     } catch (ViewqException e) {
       if (!e.reply().getFailure().hasNext()) {
-        printedUpTo.ifPresent(this::offer);
+        printedUpTo.ifPresent(cursor -> offer(cursor, timeout));
       }
       throw e;
     }
@@ -126,17 +129,27 @@ public final class EventsCommand extends ReplyCommand {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    printedUpTo.ifPresent(this::offer);
+    printedUpTo.ifPresent(cursor -> offer(cursor, Duration.ofSeconds(1)));
   }
 
-  private void offer(String cursor) {
-    note("To go on from here, add --after=" + cursor);
+  private void offer(String cursor, Duration patience) {
+    Fate fate =
+        spec.commandLine().getOut() instanceof ProcessOutput out
+            ? out.awaitFate(patience)
+            : Fate.TAKEN;
+    note(
+        switch (fate) {
+          case TAKEN -> "To go on from here, add --after=" + cursor;
+          case UNREAD -> "Some lines are still unread. Once all are read, add --after=" + cursor;
+          case MAYBE_UNSEEN ->
+              "There is no cursor, since the pipe's reader may not have shown every line. To get one, write to a file, or use --json.";
+        });
   }
 
   @Override
   void afterPrinting(Reply reply) {
     if (!spec.commandLine().getOut().checkError()) {
-      offer(reply.getEvents().getNext());
+      offer(reply.getEvents().getNext(), timeout);
     }
     SearchCommand.requireWhole(reply.getEvents().getUnavailableGroupsList());
   }

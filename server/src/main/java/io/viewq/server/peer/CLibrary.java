@@ -15,7 +15,7 @@ import java.util.Arrays;
  * Calls functions of the C library that take up to six integers or addresses. Those travel in
  * registers, where a function ignores any that it does not expect, so one signature serves all.
  */
-final class CLibrary {
+public final class CLibrary {
   private static final SymbolLookup FUNCTIONS = Linker.nativeLinker().defaultLookup();
   private static final int MOST_ARGUMENTS = 6;
 
@@ -38,7 +38,7 @@ final class CLibrary {
     return FUNCTIONS.findOrThrow(function).address();
   }
 
-  static int call(String function, long... arguments) {
+  public static int call(String function, long... arguments) {
     MemorySegment address = FUNCTIONS.findOrThrow(function);
     try {
       return (int) CALL.invokeExact(address, Arrays.copyOf(arguments, MOST_ARGUMENTS));
