@@ -8,6 +8,8 @@
 
 **Fix.** It is also one if every cell begins in lower case and none has a digit.
 
-**Cost.** A lone task such as `al,id,boise` is taken for a header. `Date,ID,SKU,Qty` still needs `--header-line 1`, since taking it would lose the lone task `Al,ID,Boise`.
+`Date,ID,SKU` has the form of the lone task `Al,ID,Boise`, and only the words' meaning tells them apart. So a lone row is also a header if two of its other cells, or its only one, are among some 60 `UsualHeadings`.
 
-**Tests.** `ImportReadingTest.aHeaderWithoutRowsIsAnEmptyImport`, and `aCapitalisedHeaderWithoutRowsIsAnEmptyImport`, which is expected to fail.
+**Cost.** A lone task such as `al,id,boise` is taken for a header. A lone header of unusual words that does not begin with `ID` still needs `--header-line 1`.
+
+**Tests.** `ImportReadingTest.aHeaderWithoutRowsIsAnEmptyImport`.

@@ -10,7 +10,9 @@
 three fields' names, a field's name above codes, a word above numbers, or a lower-case word above capitalised ones. A cell that begins a series, as `K-100` above `K-101`, speaks against it.
 Refusing every header with a cell that names no field would be certain, but would refuse `id,sku,qty`, the commonest file.
 
-**Cost.** A table with only words in every column, such as `id,note` above `sweep,dry`, now needs `--header-line 1`.
-What remains cannot be told by any reader: `Al,ID,Boise` above `Bob,W2,Salem` has the form of `Item,ID,Colour` above `Nut,A1,Red`.
+That still lost `Al,ID` above `Bob,W2`, and a second model lost `Al,ID,unknown` above `Bob,Wash,5`. Such a weak sign now needs another, such as one of the `UsualHeadings`.
+
+**Cost.** A table with only words in every column needs `--header-line 1`, unless its headings are usual ones.
+What remains is a first task that begins with `ID` above a code, or has it above three or more different codes.
 
 **Tests.** `ImportReadingTest.aFirstTaskWithTheCellIdIsNotLost`, and `anOrdinaryHeaderNeedsNoOption` for the other side.

@@ -10,3 +10,5 @@
 For `tag`, doubled, swapped and plural forms count, but not `Tax` or `Tab`.
 
 **Tests.** `ImportReadingTest.aNearMissOfAFieldsNameIsRefused`, `ambiguousTables` and `anOrdinaryTableIsNotRefused`.
+
+A second model got `Prereq`, `Preceded by`, `After Order No` and `Tah` into the payload. Those and their like are now refused too. No list has every synonym, so `import` also prints the columns that go into the payload.

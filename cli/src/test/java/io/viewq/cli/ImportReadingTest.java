@@ -21,7 +21,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files as people save them are read as they were meant, or refused with the cause. */
 class ImportReadingTest extends CommandTest {
@@ -193,6 +192,14 @@ class ImportReadingTest extends CommandTest {
     "Depends on ID,after",
     "Dependencies,after",
     "Blocked by,after",
+    "Prereq,after",
+    "Pre-reqs,after",
+    "Preceded by,after",
+    "After Order No,after",
+    "Requires,after",
+    "Previous step,after",
+    "Dependent on,after",
+    "Tah,tag",
     "after_1,after",
     "Tags,tag",
     "Tga,tag",
@@ -204,15 +211,21 @@ class ImportReadingTest extends CommandTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"id,sku,qty", "ID,SKU,Qty", "sku,id,qty", "zone,queue,sku,qty"})
+  @ValueSource(
+      strings = {
+        "id,sku,qty",
+        "ID,SKU,Qty",
+        "sku,id,qty",
+        "zone,queue,sku,qty",
+        "Date,ID,SKU,Qty",
+        "Date,ID,SKU",
+        "SKU,ID",
+        "Ship Date;ID;Bin;Qty (kg)",
+        "id,address1,address2",
+        "Zone,Queue,Artikel,Menge"
+      })
   void aHeaderWithoutRowsIsAnEmptyImport(String header) {
     assertThat(check(header + "\n").out()).contains("0 tasks were valid");
-  }
-
-  @Test
-  @ExpectedToFail("It has the form of the lone task Al,ID,Boise, so it needs --header-line")
-  void aCapitalisedHeaderWithoutRowsIsAnEmptyImport() {
-    assertThat(check("Date,ID,SKU,Qty\n").out()).contains("0 tasks were valid");
   }
 
   static Stream<Arguments> ambiguousTables() {
@@ -671,6 +684,12 @@ class ImportReadingTest extends CommandTest {
         "ID,Al,3\nPassport,Bob,4\n",
         "Al,ID,n/a\nBob,Driver's licence,4\n",
         "Al,ID,Boise\n",
+        "Al,ID\n",
+        "SKU-1,ID\n",
+        "Al,ID\nBob,W2\n",
+        "Al,ID,Boise\nBob,W2,Salem\nCy,I9,Reno\n",
+        "Al,ID,unknown\nBob,Wash,5\n",
+        "Customer,ID\nSupplier,Passport\n",
         "ID\nPassport\nLicence\n",
         "id,Indonesian,manual.pdf\nfil,Filipino,manual.pdf\npt-BR,Portuguese,manual.pdf\n",
         "id,Indonesian\npt-BR,Portuguese\nzh-Hans,Chinese\n",
@@ -693,6 +712,8 @@ class ImportReadingTest extends CommandTest {
         "ID,2024,2025\nAB,1,2\nA2,3,4\n",
         "ID,Lock,Item\nAA,p1,Nut\nAB,p2,Bolt\n",
         "id\nsweep\nmop\n",
+        "id,note\nsweep,dry\nmop,wet\n",
+        "Item,ID,Colour\nNut,A1,Red\nBolt,A2,Blue\n",
         "id,note\na,cold\nb,wet\n",
         "id,item\nfirst,Nut\nsecond,Bolt\n",
         "ID,Qty\nSweep,1\nMop,2\n",

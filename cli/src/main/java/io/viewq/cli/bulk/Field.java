@@ -17,8 +17,11 @@ enum Field {
   PRIORITY("pri|prio|prty|prior[iy].+|.+priority|urgency"),
   DELAY_MS("delay.*|.+delay(ms)?"),
   LOCK("lock(ed|ing|id|key|name|no|nr)|(pallet|bin|task|resource)lock.*|mutex|sperre|verrou"),
-  TAG("(task|wave)tags?|t+a+g+s?|tga|atg|tg|tag(id|name)"),
-  AFTER("(run|start|comes?)after|depend|wait(s|ing)?(for|on)|blockedby"),
+  TAG("(task|wave)tags?|t+a+g+s?|tga|atg|tg|ta[fhv]|t[qsz]g|tag(id|name)"),
+  AFTER(
+      "(run|start|come|do|only)s?after|deps|depend(ent|ant|ing|s)?((up)?on)?|wait(s|ing)?(for|on)|await"
+          + "|block(edby|er)|pred|prereq|precondition|preced(edby|ing)|requires|follows|needs"
+          + "|(prev|previous|prior)(task|step|job)(id)?s?|vorg(ä|ae?)nger"),
   REPLY_TO("reply.*|respon(d|se)(to|queue)");
 
   private static final Pattern BETWEEN_WORDS =
@@ -32,7 +35,8 @@ enum Field {
               + "|bin|location|pallet|robot|device|warehouse|site)id");
 
   /** What may follow a word for `after`, as in Predecessor ID and after_2. */
-  private static final Pattern AFTER_SUFFIX = Pattern.compile("(task|step|job|order)?(id)?s?\\d*$");
+  private static final Pattern AFTER_SUFFIX =
+      Pattern.compile("(task|step|job|order)?(id|no|nr|number|ref)?s?\\d*$");
 
   private static final List<String> LONG_WORDS_FOR_AFTER =
       List.of("predecessor", "prerequisite", "dependency", "dependson");
@@ -55,6 +59,12 @@ enum Field {
     return Stream.of(values()).filter(field -> field.resembles(heading)).toList();
   }
 
+  /** Returns the letters of the whole heading, and then those of each word. */
+  static Stream<String> wordsOf(String heading) {
+    return Stream.concat(Stream.of(heading), BETWEEN_WORDS.splitAsStream(Spelling.visible(heading)))
+        .map(Spelling::letters);
+  }
+
   /** Returns whether a line may be the header if it names no other field. */
   boolean marksHeader() {
     return this == ID || this == PAYLOAD;
@@ -67,13 +77,10 @@ enum Field {
       String whole = AFTER_SUFFIX.matcher(Spelling.letters(heading)).replaceFirst("");
       return !UNRELATED.matcher(whole).matches()
           && (isMistyped(whole)
-              || variants.matcher(whole).matches()
+              || Stream.of(whole, Spelling.letters(heading)).anyMatch(variants.asMatchPredicate())
               || LONG_WORDS_FOR_AFTER.stream().anyMatch(word -> isWithin(2, whole, word)));
     }
-    List<String> words =
-        Stream.concat(Stream.of(heading), BETWEEN_WORDS.splitAsStream(Spelling.visible(heading)))
-            .map(Spelling::letters)
-            .toList();
+    List<String> words = wordsOf(heading).toList();
     return !UNRELATED.matcher(words.getFirst()).matches()
         && words.stream()
             .filter(word -> !UNRELATED.matcher(word).matches())

@@ -3,6 +3,7 @@ package io.viewq.cli.bulk;
 import static java.util.function.Predicate.not;
 
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -14,6 +15,9 @@ import java.util.stream.IntStream;
 final class HeaderEvidence {
   /** No task has this many cells that each name another field. */
   private static final int CONCLUSIVE_FIELDS = 3;
+
+  /** Fewer codes below ID may be other kinds of paper, such as W2. */
+  private static final int CONCLUSIVE_CODES = 3;
 
   /** ID is also Idaho and Indonesia, and id is Indonesian. */
   private static final List<Predicate<String>> PLACES_AND_LANGUAGES =
@@ -37,6 +41,10 @@ final class HeaderEvidence {
 
     boolean beginsInLowerCase() {
       return Character.isLowerCase(top.charAt(0));
+    }
+
+    boolean isUsualHeading() {
+      return UsualHeadings.include(top);
     }
 
     boolean hasDigit() {
@@ -104,23 +112,42 @@ final class HeaderEvidence {
   }
 
   private boolean fieldsShowHeader() {
-    return fields.stream()
-            .anyMatch(field -> !field.below().isEmpty() && !field.isAboveMostly(WORDS))
+    return fields.stream().anyMatch(this::headsCodes)
         || (others.isEmpty() && fields.size() > 1 && hasIdOrPayload())
         || ((others.isEmpty() || fields.size() > 1)
             && fields.stream().anyMatch(field -> field.top().equals("id")));
   }
 
+  private boolean headsCodes(Column field) {
+    return !field.below().isEmpty()
+        && !field.isAboveMostly(WORDS)
+        && (fields.size() > 1
+            || columns.getFirst().namesField()
+            || field.beginsInLowerCase()
+            || Set.copyOf(field.below()).size() >= CONCLUSIVE_CODES
+            || others.stream().anyMatch(it -> it.standsOut() || it.isUsualHeading()));
+  }
+
   private boolean othersShowHeader() {
-    if (others.stream().anyMatch(it -> it.hasDigit() || it.below().contains(it.top()))) {
+    long usual = others.stream().filter(Column::isUsualHeading).count();
+    boolean hasDigits = others.stream().anyMatch(Column::hasDigit);
+    boolean isInLowerCase = columns.stream().allMatch(Column::beginsInLowerCase);
+    // The export of a day without orders has nothing to compare with.
+    if (columns.stream().allMatch(column -> column.below().isEmpty())) {
+      return usual >= Math.clamp(others.size(), 1, 2)
+          || (!hasDigits
+              && (isInLowerCase || (columns.getFirst().namesField() && hasIdOrPayload())));
+    }
+    if (hasDigits || others.stream().anyMatch(it -> it.below().contains(it.top()))) {
       return false;
     }
-    // The export of a day without orders has nothing to compare with.
-    boolean isAlone = columns.stream().allMatch(column -> column.below().isEmpty());
-    return isAlone
-        ? (columns.getFirst().namesField() && hasIdOrPayload())
-            || columns.stream().allMatch(Column::beginsInLowerCase)
-        : others.stream().anyMatch(Column::standsOut);
+    // One word above numbers may be a value, such as unknown.
+    long standingOut = others.stream().filter(Column::standsOut).count();
+    return standingOut > 1
+        || (standingOut == 1 && (usual > 0 || isInLowerCase))
+        || (usual > 0
+            && usual == others.size()
+            && others.stream().noneMatch(it -> it.isAboveMostly(UsualHeadings::include)));
   }
 
   private boolean hasIdOrPayload() {
