@@ -30,6 +30,8 @@ BEYOND_THE_TOURS = (
     "groups/items/set_aside_at",
     "nodes/items/unheard",
     "planned_sites/items/last_number",
+    "planned_sites/items/may_have_served",
+    "skipped_numbers",
 )
 
 

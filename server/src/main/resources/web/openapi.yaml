@@ -1057,9 +1057,10 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [node, groups]
+                required: [node, task_files, groups]
                 properties:
                   node: { type: string }
+                  task_files: { type: array, description: The paths of files with a second owner's tasks. }
                   groups:
                     type: array
                     items:
@@ -1772,6 +1773,7 @@ components:
                   state: { enum: [joining, active, draining, leaving] }
                   unheard: { type: boolean, description: Since the directory was recovered. }
             last_number: { type: integer, description: No node's number is used twice. }
+            skipped_numbers: { type: array, description: "The `first` and `last` of those that nodes may have which a recovery forgot." }
             level: { type: integer, description: Absent at level 1. }
             ring: { $ref: "#/components/schemas/Nodes" }
             sites:
@@ -1803,6 +1805,7 @@ components:
                     items: { type: integer }
                   kept_zones: { type: object }
                   last_number: { type: integer }
+                  may_have_served: { type: boolean, description: The directory has been recovered since. }
             splits:
               description: Each that has ever begun. One is over once its child is `founded`.
               type: array

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -52,10 +53,12 @@ class ForgetfulDirectoryTest extends InProcessClusterScenario {
     assertThat(withOldFiles("recover --yes --without-absent-groups").out())
         .contains("is recovering group 0");
     assertThat(withOldFiles("zone move office").err()).contains("has not heard from [n4, n5, n6]");
+    succeed(withOldFiles("enqueue dock pick 1 --id=late"));
     cluster.start(SITE);
 
     await(() -> cluster.statusOf(1, QUEUES, stolen) == 401);
     await(() -> cluster.readyIn("dock", 1) == 2);
+    await(() -> withOldFiles("status").err().contains("ready.jsonl"));
     await(() -> UnheardNodes.in(cluster.mapAt(1)).isEmpty());
     succeed(withOldFiles("zone move office"));
   }
@@ -72,6 +75,30 @@ class ForgetfulDirectoryTest extends InProcessClusterScenario {
     assertThat(cluster.readyIn("west-dock", 1)).isEqualTo(2);
     assertThat(cluster.readyIn("west-dock", 4)).isEqualTo(2);
     await(() -> cluster.statusOf(1, QUEUES, stolen) == 401);
+  }
+
+  @Test
+  void aSecondOwnersTasksCanBeImportedThoughANodeWasAddedBeforeTheSiteCameBack() throws Exception {
+    loseANewSite();
+    succeed(withOldFiles("recover --yes"));
+    succeed(
+        withOldFiles("enqueue west-dock pick [1.10,\n2] --id=late --lock=pallet --reply-to=done"));
+    succeed(withOldFiles("enqueue west-dock pick 3 --id=later --delay=1h"));
+    succeed(withOldFiles("cluster add " + cluster.address(7)));
+
+    cluster.start(SITE);
+
+    await(() -> withOldFiles("status").err().contains("delayed.jsonl on n1, n2, n3"));
+    try (Stream<Path> listed = Files.list(cluster.data(2).resolve("set-aside"))) {
+      List<Path> files = listed.sorted().toList();
+      assertThat(withOldFiles("import " + files.getFirst()).err()).contains("state");
+      succeed(withOldFiles("import " + files.getLast()));
+    }
+    assertThat(cluster.readyIn("west-dock", 4)).isEqualTo(2);
+    assertThat(cluster.get(4, "/v1/zones/west-dock/tasks/late").toString()).contains("pallet");
+    cluster.install(1_004, oldFiles);
+    cluster.start(1_004);
+    await(() -> cluster.mapAt(1_004).sites().size() == 1);
   }
 
   @Test

@@ -19,11 +19,13 @@ import io.viewq.protocol.wire.Reply;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -54,6 +56,9 @@ final class OwnedZones {
 
   /** The rows of the children whose splits the present entry has repeated, by their numbers. */
   private final Map<Integer, byte[]> dueBackups = new TreeMap<>();
+
+  /** The {@link SurrenderedZones} of the present entry, if it may have any. */
+  private @Nullable Predicate<String> surrendered;
 
   /** Whether the tasks have yet to hear that a split has taken zones away. */
   private boolean isPurgeDue;
@@ -167,18 +172,39 @@ final class OwnedZones {
   void apply(
       Ordered.Zones message,
       long position,
+      long era,
       Lineage.Point now,
       Function<String, Stream<String>> zonesWithState) {
     ZoneSet before = share;
     logged = message.wanted().cessions();
     noteRepeatedSplits(message.wanted(), now);
     changeTo(share.following(message.wanted(), zonesWithState), now);
+    noteSurrender(before, era);
     dueFork = share.forkAskedBy(message.wanted()).orElse(dueFork);
     confirmedEra = Math.max(confirmedEra, message.confirmsEra());
     isWritten = false;
     if (!share.equals(before)) {
       listener.accept(share, position);
     }
+  }
+
+  /**
+   * Without a recovery, a site takes only zones that have no tasks. And until a recovered group has
+   * served, all that it has of a moved zone is from before the move.
+   */
+  private void noteSurrender(ZoneSet before, long era) {
+    boolean hasServed = isConfirmedIn(era);
+    if (era > 0 ? !share.equals(before) : !share.keptByOthers().equals(before.keptByOthers())) {
+      Predicate<String> lost =
+          zone -> before.owns(zone) && !share.owns(zone) && (hasServed || !share.isSplitOff(zone));
+      surrendered = surrendered == null ? lost : surrendered.or(lost);
+    }
+  }
+
+  Optional<Predicate<String>> takeSurrendered() {
+    Optional<Predicate<String>> taken = Optional.ofNullable(surrendered);
+    surrendered = null;
+    return taken;
   }
 
   /** A recovery that has lost a split may hold the last copy of the tasks that it took. */

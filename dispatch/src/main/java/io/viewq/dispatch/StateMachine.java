@@ -130,6 +130,9 @@ final class StateMachine {
 
   /** Must follow each entry's messages. See {@link OwnedZones#forkIfDue}. */
   boolean forkIfDue(ZoneSource source) {
+    zones
+        .takeSurrendered()
+        .ifPresent(lost -> new SurrenderedZones(board, checkpoint, lost).saveTasksTo(source));
     if (!zones.isForkDue() || !zones.forkIfDue(source, checkpoint, splitPoint())) {
       return false;
     }
@@ -157,7 +160,7 @@ final class StateMachine {
     return switch (message) {
       case Ordered.Operation operation -> write(operation, position);
       case Ordered.Zones change -> {
-        zones.apply(change, position, splitPoint(), this::zonesWithState);
+        zones.apply(change, position, era(), splitPoint(), this::zonesWithState);
         board.noteSplits(zones.splits());
         yield Outcome.NONE;
       }

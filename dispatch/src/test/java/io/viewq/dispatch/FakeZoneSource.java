@@ -2,9 +2,11 @@ package io.viewq.dispatch;
 
 import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.zones.Cession;
+import io.viewq.dispatch.zones.SurrenderedTask;
 import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.dispatch.zones.ZoneSource;
 import io.viewq.group.Checkpoint;
+import io.viewq.protocol.wire.TaskState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +18,7 @@ final class FakeZoneSource implements ZoneSource {
   final Map<String, Cession> reports = new HashMap<>();
   final List<Consumer<Changes>> forks = new ArrayList<>();
   final List<Integer> backups = new ArrayList<>();
+  final List<SurrenderedTask> saved = new ArrayList<>();
   ZoneSet first = ZoneSet.ALL;
   ZoneSet wanted = ZoneSet.ALL;
   boolean isUp = true;
@@ -53,6 +56,11 @@ final class FakeZoneSource implements ZoneSource {
   @Override
   public void forkBackup(int child, Checkpoint at, Consumer<Changes> childRows) {
     backups.add(child);
+  }
+
+  @Override
+  public void saveTasks(long position, TaskState state, Consumer<Consumer<SurrenderedTask>> tasks) {
+    tasks.accept(saved::add);
   }
 
   @Override

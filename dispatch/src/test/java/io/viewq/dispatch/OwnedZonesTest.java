@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -155,6 +156,23 @@ class OwnedZonesTest extends GroupScenario {
     b.dispatcher.setZoneSource(directory);
 
     assertThat(owns(b, "office")).isTrue();
+  }
+
+  @Test
+  void aRecoveredGroupSavesEveryUnfinishedTaskOfTheZonesThatItGivesUpToAForgottenSite() {
+    group.recover();
+    group.pass(100);
+    Device clerk = open(SITE);
+    List<String> ids = IntStream.range(0, 150).mapToObj(number -> "t" + number).toList();
+    ids.forEach(id -> a.send(in(SITE, clerk.enqueue(id))));
+    a.send(in(SITE, clerk.claim()));
+    a.send(in("yard-kept", open("yard-kept").enqueue("stays")));
+
+    want(new Cession(5, State.MADE, Set.of("yard-kept")));
+
+    assertThat(directory.saved).hasSize(group.nodes.size() * ids.size());
+    assertThat(directory.saved).extracting(task -> task.info().getId()).hasSameElementsAs(ids);
+    assertThat(directory.saved).anyMatch(task -> task.info().hasHolder());
   }
 
   private void want(Cession cession) {

@@ -111,6 +111,11 @@ record NodeAdministration(ClusterConfig cluster, Directory directory, Host host,
   }
 
   @Override
+  public CompletableFuture<List<String>> tasksSetAside() {
+    return host.tasksSetAside();
+  }
+
+  @Override
   public void permitFounding() {
     directory.permitFounding();
   }

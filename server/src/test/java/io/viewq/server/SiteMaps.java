@@ -58,6 +58,7 @@ public final class SiteMaps {
         map.version() + 1,
         nodes,
         map.lastNumber(),
+        map.skippedNumbers(),
         map.ring(),
         groups,
         map.sites(),

@@ -2,10 +2,12 @@ package io.viewq.storage;
 
 import io.viewq.dispatch.store.Store;
 import io.viewq.group.Checkpoint;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * What a node's groups use of its disk. A node has a {@link NodeStorage}, and the simulator has its
@@ -50,6 +52,19 @@ public interface NodeDisk {
    */
   default CompletableFuture<Map<Integer, Checkpoint>> backupsSetAside() {
     return CompletableFuture.completedFuture(Map.of());
+  }
+
+  /**
+   * Makes a durable file of tasks, in place of any of that name, unless there are none. It blocks,
+   * and returns whether there were any.
+   *
+   * @param lines gives each line in turn to its argument
+   */
+  boolean setTasksAside(String name, Consumer<Consumer<byte[]>> lines) throws IOException;
+
+  /** Returns the paths of those files within the data directory. */
+  default CompletableFuture<List<String>> tasksSetAside() {
+    return CompletableFuture.completedFuture(List.of());
   }
 
   /** Copies that backup into the group's store, which must not be in use. */

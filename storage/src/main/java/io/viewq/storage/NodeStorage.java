@@ -180,6 +180,23 @@ public final class NodeStorage implements NodeDisk, AutoCloseable {
   }
 
   @Override
+  public boolean setTasksAside(String name, Consumer<Consumer<byte[]>> lines) throws IOException {
+    return SetAsideTasks.write(disk, name, lines);
+  }
+
+  @Override
+  public CompletableFuture<List<String>> tasksSetAside() {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return SetAsideTasks.in(disk);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e.getMessage(), e);
+          }
+        });
+  }
+
+  @Override
   public CompletableFuture<Void> loadBackupSetAside(int group) {
     return outranked
         .readBackup(group, state -> state.copyTo(store(group).restore(state.checkpoint())))

@@ -60,7 +60,7 @@ final class SetAside {
     return DIRECTORY + "/" + (isUnfinished ? newest : newest + 1);
   }
 
-  private static void createIfMissing(Disk disk, String path, String parent) throws IOException {
+  static void createIfMissing(Disk disk, String path, String parent) throws IOException {
     if (!disk.exists(path)) {
       disk.createDirectory(path);
     }

@@ -19,7 +19,7 @@ public final class AbsentGroups {
   private static final String RISK =
       " cannot be asked, and may know what the recovered directory has forgotten. Until one of"
           + " their nodes is back, a revoked token can work again, and a zone that has moved there"
-          + " can be served here too. What is written to such a zone here is then given up."
+          + " can be served here too. Its tasks here are then set aside, for you to import."
           + " A group that has moved to absent nodes, and is listed to be recovered, loses what they hold.";
 
   @Option(

@@ -37,6 +37,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -69,7 +70,7 @@ final class Nodes implements AutoCloseable {
     }
   }
 
-  private record SetAsidePage(String node, List<Copy> groups) {
+  private record SetAsidePage(String node, List<Copy> groups, List<String> taskFiles) {
     record Copy(int group, long timeMs, String logEnd) {}
   }
 
@@ -233,22 +234,33 @@ final class Nodes implements AutoCloseable {
 
   /** Returns those of the named nodes that say that their disks are low. */
   Set<String> withLowDisks(List<String> names) {
-    List<CompletableFuture<VitalsPage>> pages =
-        map.getNodesList().stream()
-            .filter(node -> names.contains("n" + node.getNumber()))
-            .map(node -> fetch(request(node, "/v1/node/report"), VitalsPage.class))
-            .toList();
-    return pages.stream()
-        .flatMap(page -> page.handle((found, _) -> Stream.ofNullable(found)).join())
+    return askEach(names::contains, "/v1/node/report", VitalsPage.class).stream()
         .filter(page -> page.vitals().diskLow())
         .map(VitalsPage::node)
         .collect(toSet());
   }
 
+  /** Returns the files of tasks that the named nodes have set aside, and who has each. */
+  Map<String, List<String>> taskFilesAt(List<String> names) {
+    Map<String, List<String>> holders = new TreeMap<>();
+    for (SetAsidePage page : askEach(names::contains, "/v1/node/set-aside", SetAsidePage.class)) {
+      page.taskFiles()
+          .forEach(file -> holders.computeIfAbsent(file, _ -> new ArrayList<>()).add(page.node()));
+    }
+    return holders;
+  }
+
   /** Asks all nodes for a page, and returns those that are given. */
   <T> List<T> askEach(String path, Class<T> page) {
+    return askEach(_ -> true, path, page);
+  }
+
+  private <T> List<T> askEach(Predicate<String> names, String path, Class<T> page) {
     List<CompletableFuture<T>> asked =
-        map.getNodesList().stream().map(node -> fetch(request(node, path), page)).toList();
+        map.getNodesList().stream()
+            .filter(node -> names.test("n" + node.getNumber()))
+            .map(node -> fetch(request(node, path), page))
+            .toList();
     return asked.stream()
         .flatMap(it -> it.handle((found, _) -> Stream.ofNullable(found)).join())
         .toList();

@@ -4,6 +4,7 @@ import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.ExitCode;
 import io.viewq.cli.text.Output;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -33,8 +34,15 @@ public final class StatusCommand implements Callable<Integer> {
       Health health =
           hidden.map(it -> it.overview().asHealth()).orElseGet(() -> completed(surveyed, nodes));
       output.print(health, out -> print(out, health));
+      nodes.taskFilesAt(surveyed.running()).forEach(this::warnOfTasks);
       return (health.waiting().isEmpty() ? ExitCode.OK : ExitCode.UNAVAILABLE).number();
     }
+  }
+
+  private void warnOfTasks(String file, List<String> holders) {
+    output.warn(
+        "confirmed tasks are in no queue, but in %s on %s. See \"Tasks of a second owner\" in docs/recovery.md"
+            .formatted(file, String.join(", ", holders)));
   }
 
   private static Health completed(Health surveyed, Nodes nodes) {

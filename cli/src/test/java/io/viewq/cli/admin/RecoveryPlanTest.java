@@ -97,7 +97,17 @@ class RecoveryPlanTest {
             .toList();
     Topology whole =
         new Topology(
-            3, List.of(), 3, nodes, groups, List.of(), List.of(), List.of(split), List.of(), 1);
+            3,
+            List.of(),
+            3,
+            List.of(),
+            nodes,
+            groups,
+            List.of(),
+            List.of(),
+            List.of(split),
+            List.of(),
+            1);
     GroupPlacement onAll = GroupPlacement.newBuilder().addAllReplicas(List.of(1, 2, 3)).build();
     ClusterMap.Builder map = ClusterMap.newBuilder().addGroups(onAll);
     map.addSplitGroups(SplitGroup.newBuilder().setGroup(2).setPlacement(onAll));

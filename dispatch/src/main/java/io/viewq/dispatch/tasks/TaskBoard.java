@@ -14,6 +14,7 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.WorkerInfo;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -207,6 +208,24 @@ public final class TaskBoard {
     cache.trim();
     Task found = tables.peek(Keys.task(zone, task));
     return found == null ? null : tables.states().comingFate(found).queue();
+  }
+
+  /** Returns the {@code reply_to} of an unfinished task, if it has one. */
+  public @Nullable String replyToOf(String zone, String task) {
+    cache.trim();
+    Task found = tables.peek(Keys.task(zone, task));
+    return found == null ? null : found.replyTo;
+  }
+
+  /** Gives the zone and the name of each queue to a visitor, which may read the board. */
+  public void forEachQueue(BiConsumer<String, String> visitor) {
+    Key index = Keys.allQueues();
+    for (IndexEntry entry = tables.indexes().first(index);
+        entry != null;
+        entry = tables.indexes().ceiling(index, entry.rank().next())) {
+      visitor.accept(entry.target().fields().text(), entry.target().secondText());
+      cache.trim();
+    }
   }
 
   /** Returns about how many tasks claims on the queue could take now; 0 only if there is none. */

@@ -2,6 +2,7 @@ package io.viewq.dispatch.zones;
 
 import io.viewq.dispatch.store.Changes;
 import io.viewq.group.Checkpoint;
+import io.viewq.protocol.wire.TaskState;
 import java.util.function.Consumer;
 
 /** What a node's map says of one group's zones. It is for that group's dispatcher. */
@@ -33,6 +34,14 @@ public interface ZoneSource {
 
   /** Like {@link #fork}, for a child that has served. Only a recovery goes on from this clone. */
   void forkBackup(int child, Checkpoint at, Consumer<Changes> childRows);
+
+  /**
+   * Makes a durable copy of tasks that the group gives up at a position. It blocks, and throws if
+   * it cannot, so that the replica does not get past that entry.
+   *
+   * @param tasks gives each of them in turn to its argument
+   */
+  void saveTasks(long position, TaskState state, Consumer<Consumer<SurrenderedTask>> tasks);
 
   /** Hears what this replica owns at a position, when it starts and whenever that changes. */
   void owned(long position, ZoneSet share);

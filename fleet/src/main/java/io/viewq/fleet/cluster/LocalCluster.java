@@ -16,6 +16,7 @@ import io.viewq.server.directory.MapSeed;
 import io.viewq.server.security.Certificates;
 import io.viewq.server.security.SecureDirectory;
 import io.viewq.server.topology.KnownZones;
+import io.viewq.server.topology.NodeNumbers;
 import io.viewq.server.topology.Topology;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -157,8 +158,7 @@ public final class LocalCluster implements AutoCloseable {
     List<NodeId> displaced = map.displaced();
     for (LocalNode node : nodes) {
       NodeId self = node.config().self();
-      if (displaced.contains(self)
-          || (self.number() <= map.lastNumber() && map.find(self).isEmpty())) {
+      if (displaced.contains(self) || NodeNumbers.isRemoved(map, self)) {
         disown(node);
       }
     }

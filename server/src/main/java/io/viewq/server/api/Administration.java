@@ -5,6 +5,7 @@ import io.viewq.server.config.Origin;
 import io.viewq.server.topology.MapPage;
 import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Verdict;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,11 @@ public interface Administration {
   /** Returns, by group, the backups that splits have left in this node's {@code set-aside/}. */
   default CompletableFuture<Map<Integer, Checkpoint>> backupsSetAside() {
     return CompletableFuture.completedFuture(Map.of());
+  }
+
+  /** Returns the files of tasks there. */
+  default CompletableFuture<List<String>> tasksSetAside() {
+    return CompletableFuture.completedFuture(List.of());
   }
 
   /**

@@ -8,6 +8,7 @@ import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.NodeConfig;
 import io.viewq.server.topology.GroupSplit;
 import io.viewq.server.topology.Member;
+import io.viewq.server.topology.NodeNumbers;
 import io.viewq.server.topology.Relearning;
 import io.viewq.server.topology.Revocations;
 import io.viewq.server.topology.Site;
@@ -355,7 +356,7 @@ public final class MapCache implements Supplier<Topology> {
 
   /** From a map from before it was added, the node would take itself for removed. */
   private boolean isRecentEnough(Topology candidate) {
-    return candidate.lastNumber() >= self.number();
+    return NodeNumbers.isUsed(candidate, self);
   }
 
   /**

@@ -204,6 +204,11 @@ public final class Host {
     return node.storage().backupsSetAside();
   }
 
+  /** See {@link NodeDisk#tasksSetAside}. */
+  public CompletableFuture<List<String>> tasksSetAside() {
+    return node.storage().tasksSetAside();
+  }
+
   /** See {@link BackupLoans#ask}. Anything but a split's child on a known node is passed over. */
   public CompletableFuture<RecoveryResult> lendBackups(Map<Integer, NodeId> holders) {
     Topology map = node.directory().map();

@@ -3,18 +3,29 @@ package io.viewq.server.host;
 import io.viewq.dispatch.levels.Program;
 import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.zones.Cession;
+import io.viewq.dispatch.zones.SurrenderedTask;
 import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.dispatch.zones.ZoneSource;
 import io.viewq.group.Checkpoint;
+import io.viewq.protocol.wire.TaskState;
 import io.viewq.server.directory.MapSource;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.ZoneSets;
+import io.viewq.storage.NodeDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Locale;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What the node's newest map says of one group's zones. */
 final class MapZones implements ZoneSource {
+  private static final Logger LOG = LoggerFactory.getLogger(MapZones.class);
+
   private final int group;
+  private final NodeDisk disk;
   private final MapSource maps;
   private final ReplicaTap tap;
   private final Splitter splitter;
@@ -26,6 +37,7 @@ final class MapZones implements ZoneSource {
     this.splitter = splitter;
     this.group = group;
     this.maps = node.directory();
+    this.disk = node.storage();
     this.tap = node.tap();
   }
 
@@ -68,6 +80,27 @@ final class MapZones implements ZoneSource {
   @Override
   public void forkBackup(int child, Checkpoint at, Consumer<Changes> childRows) {
     splitter.forkBackup(group, child, at, childRows);
+  }
+
+  @Override
+  public void saveTasks(long position, TaskState state, Consumer<Consumer<SurrenderedTask>> tasks) {
+    String kind = state.name().toLowerCase(Locale.ROOT);
+    try {
+      if (disk.setTasksAside(
+          "of-group-" + group + "-at-" + position + "-" + kind,
+          lines -> tasks.accept(task -> lines.accept(ImportLines.of(task))))) {
+        LOG.error(
+            "since a recovery, group {} has had {} tasks in zones that belong to another group. They"
+                + " are now only in set-aside/: see \"Tasks of a second owner\" in docs/recovery.md",
+            group,
+            kind);
+      }
+    } catch (IOException | UncheckedIOException e) {
+      // Without the cause, which would halt the node's other groups too.
+      throw new IllegalStateException(
+          "cannot save the tasks of another group's zones in set-aside/ (%s); mend that, and restart the node"
+              .formatted(e.getMessage()));
+    }
   }
 
   @Override

@@ -12,6 +12,7 @@ import io.viewq.server.config.Origin;
 import io.viewq.server.config.PastSplit;
 import io.viewq.server.security.Tls;
 import io.viewq.server.topology.Member;
+import io.viewq.server.topology.NodeNumbers;
 import io.viewq.server.topology.Topology;
 import java.util.Optional;
 import java.util.UUID;
@@ -174,10 +175,7 @@ public record Identity(
   /** Only the directory can say so. A new node's own list is only of some nodes to ask. */
   private boolean isRemoved(NodeId node) {
     Topology known = map.get();
-    return known.isPublished()
-        && node.number() >= 1
-        && node.number() <= known.lastNumber()
-        && known.find(node).isEmpty();
+    return known.isPublished() && node.number() >= 1 && NodeNumbers.isRemoved(known, node);
   }
 
   private long settings() {

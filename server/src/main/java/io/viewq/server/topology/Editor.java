@@ -229,7 +229,7 @@ public final class Editor {
   }
 
   private Topology retire(Topology map, NodeId node, State state) {
-    if (state == State.LEAVING && node.number() <= map.lastNumber() && map.find(node).isEmpty()) {
+    if (state == State.LEAVING && NodeNumbers.isRemoved(map, node)) {
       return map;
     }
     Member member = map.member(node);

@@ -19,6 +19,7 @@ final class MapShape {
     boolean isWhole =
         map.nodes().size() <= ClusterConfig.MAX_NODES
             && isDistinct(map.nodes().stream().map(Member::node).toList())
+            && NodeNumbers.areWhole(map)
             && isDistinct(map.sites().stream().map(Site::name).toList())
             && map.groups().size() <= ClusterConfig.MAX_GROUPS + 1
             && map.groups().stream().allMatch(group -> isWhole(group, cluster.replicas()))

@@ -56,8 +56,7 @@ record NewSites(ClusterConfig cluster) {
                 .formatted(owner, name));
       }
     }
-    return map.with(
-        new PlannedSite(name, map.version() + 1, /* calledOff= */ false, owners, Map.of(), 0));
+    return map.with(new PlannedSite(name, map.version() + 1, /* calledOff= */ false, owners));
   }
 
   static boolean mayHaveZonesOf(Topology map, int group, String site) {
@@ -88,7 +87,8 @@ record NewSites(ClusterConfig cluster) {
               /* calledOff= */ false,
               site.awaited().stream().filter(group -> group != report.group()).toList(),
               adding(site.keptZones(), report),
-              Math.max(site.lastNumber(), report.lastNumber())));
+              Math.max(site.lastNumber(), report.lastNumber()),
+              site.mayHaveServed()));
     }
     return map.site(report.site())
         .filter(site -> site.added() == 0 && report.cession().version() == 0)
@@ -122,8 +122,7 @@ record NewSites(ClusterConfig cluster) {
     List<Member> members = map.membersOf(site.name());
     if (members.stream().allMatch(member -> member.state() == Member.State.LEAVING)) {
       return map.with(
-          new PlannedSite(
-              site.name(), map.version() + 1, /* calledOff= */ true, List.of(), Map.of(), 0));
+          new PlannedSite(site.name(), map.version() + 1, /* calledOff= */ true, List.of()));
     }
     List<Member> hosts = members.stream().filter(Member::takesReplicas).toList();
     if (hosts.size() < cluster.replicas()) {
@@ -131,7 +130,9 @@ record NewSites(ClusterConfig cluster) {
           "%d nodes would be left in the new site %s for each group's %d replicas; replace a node instead, or remove all of them to call the site off"
               .formatted(hosts.size(), site.name(), cluster.replicas()));
     }
-    boolean haveStarted = hosts.stream().allMatch(host -> host.state() == Member.State.ACTIVE);
+    // An unheard node may know that the site has long had its groups.
+    boolean haveStarted =
+        hosts.stream().allMatch(host -> host.state() == Member.State.ACTIVE && !host.unheard());
     return haveStarted && site.awaited().isEmpty() ? open(map, site, hosts) : map;
   }
 
@@ -139,7 +140,8 @@ record NewSites(ClusterConfig cluster) {
     Ring ring = new Ring(hosts, cluster.replicas()).interleaved();
     int count = cluster.groupsOfASite();
     List<Placement> groups = new ArrayList<>(map.groups());
-    groups.addAll(Planner.found(ring, count, /* endsWithDirectory= */ false));
+    Planner.found(ring, count, /* endsWithDirectory= */ false)
+        .forEach(group -> groups.add(site.mayHaveServed() ? group.asFounded() : group));
     return map.with(
             new Site(
                 site.name(),

@@ -89,6 +89,10 @@ public record Placement(Assignment assignment, List<NodeId> target, boolean foun
     return !assignment.equals(Assignment.founding(replicas()));
   }
 
+  Placement asFounded() {
+    return new Placement(assignment, target, /* founded= */ true);
+  }
+
   Placement towards(List<NodeId> newTarget) {
     return new Placement(assignment, newTarget, founded);
   }

@@ -32,12 +32,12 @@ public final class Relearning {
     newest
         .dataGroups()
         .filter(group -> newest.splitOf(group).map(newest::isOver).orElse(true))
-        .forEach(group -> groups.set(group, asFounded(groups.get(group))));
-    return UnheardNodes.marking(newest.withGroups(groups), unheard);
-  }
-
-  private static Placement asFounded(Placement group) {
-    return new Placement(group.assignment(), group.target(), /* founded= */ true);
+        .forEach(group -> groups.set(group, groups.get(group).asFounded()));
+    Topology map = NodeNumbers.skipping(newest.withGroups(groups));
+    for (PlannedSite site : newest.sitesUnderWay()) {
+      map = map.with(site.afterRecovery(map.level()));
+    }
+    return UnheardNodes.marking(map, unheard);
   }
 
   /** Whether the present map lacks something of the older one that it could take back. */
@@ -54,7 +54,7 @@ public final class Relearning {
 
   private Topology merge() {
     Topology map = older.level() > present.level() ? present.withLevel(older.level()) : present;
-    map = withAddedNodes(map);
+    map = NodeNumbers.withThoseOf(withAddedNodes(map), older);
     int shared = Math.min(present.groups().size(), older.groups().size());
     int alike = countGroupsAlike(shared);
     map = withProgress(map, alike);
@@ -64,7 +64,7 @@ public final class Relearning {
   private Topology withAddedNodes(Topology map) {
     Topology next = map;
     for (Member member : older.nodes()) {
-      if (member.node().number() > present.lastNumber()) {
+      if (!NodeNumbers.isUsed(present, member.node())) {
         // One that is leaving would be forgotten before its groups could say that they are there.
         // Nothing may begin to move to the others before then either.
         next = withAdded(next, member.in(member.takesReplicas() ? State.JOINING : State.DRAINING));
@@ -73,7 +73,7 @@ public final class Relearning {
     return next;
   }
 
-  /** One that has another node's address has replaced it, so it gets that node's place. */
+  /** Of two nodes with one address, the later has replaced the earlier, and has its place. */
   private Topology withAdded(Topology map, Member member) {
     Topology next = UnheardNodes.marking(map.with(member), Set.of(member.node()));
     if (!member.takesReplicas()) {
@@ -83,7 +83,9 @@ public final class Relearning {
       if (old.address().overlaps(member.address())
           && old.takesReplicas()
           && old.site().equals(member.site())) {
-        return Editor.passPlaceOn(next.with(old.in(State.LEAVING)), old, member.node());
+        return old.node().compareTo(member.node()) > 0
+            ? next.with(member.in(State.LEAVING))
+            : Editor.passPlaceOn(next.with(old.in(State.LEAVING)), old, member.node());
       }
     }
     int replicas = map.group(0).target().size();
@@ -130,7 +132,7 @@ public final class Relearning {
     for (int group = 0; group < groupsAlike; group++) {
       Placement known = groups.get(group);
       if (!known.founded() && placementOf(group).founded()) {
-        groups.set(group, asFounded(known));
+        groups.set(group, known.asFounded());
       }
       List<NodeId> target = older.group(group).target();
       if (group != map.directory() && hasAddedNode(target, map)) {
@@ -141,7 +143,7 @@ public final class Relearning {
   }
 
   private boolean hasAddedNode(List<NodeId> target, Topology map) {
-    return target.stream().anyMatch(node -> node.number() > present.lastNumber())
+    return target.stream().anyMatch(node -> !NodeNumbers.isUsed(present, node))
         && target.stream()
             .allMatch(node -> map.find(node).filter(Member::takesReplicas).isPresent());
   }
@@ -184,7 +186,7 @@ public final class Relearning {
   private Placement placementOf(int group) {
     Placement placement = older.group(group);
     if (group >= present.groups().size() && older.splitOf(group).isEmpty()) {
-      return asFounded(placement); // As in afterRecovery.
+      return placement.asFounded(); // As in afterRecovery.
     }
     return placement.founded() && wasGivenUp(group)
         ? Placement.at(placement.replicas()).towards(placement.target())
@@ -231,7 +233,7 @@ public final class Relearning {
       if (isNews
           && hasNodesOf(map, site.name())
           && site.awaited().stream().allMatch(group -> group < map.groups().size())) {
-        next = next.with(site);
+        next = next.with(site.afterRecovery(map.level()));
       }
     }
     return next;

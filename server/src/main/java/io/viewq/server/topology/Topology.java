@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * @param version 1 as a first node's configuration implies it. It is 0, with no groups, at a node
  *     that has been added and has not yet heard from the cluster
  * @param nodes in ascending order
- * @param lastNumber the highest that a node has ever had. None is used twice
+ * @param lastNumber the highest that a node has ever had, or that was skipped. None is used twice
+ * @param skippedNumbers see {@link NodeNumbers}
  * @param ring the nodes that take replicas of the shared groups, in the order that {@link Ring}
  *     explains
  * @param groups by number: the shared ones, then the directory, which keeps this map, then each
@@ -48,6 +49,8 @@ public record Topology(
     long version,
     List<Member> nodes,
     int lastNumber,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<NodeNumbers.Gap> skippedNumbers,
     List<NodeId> ring,
     List<Placement> groups,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
@@ -76,6 +79,7 @@ public record Topology(
   public Topology {
     level = Math.max(level, Program.FIRST_LEVEL);
     nodes = nodes.stream().sorted(comparing(Member::node)).toList();
+    skippedNumbers = List.copyOf(skippedNumbers);
     ring = List.copyOf(ring);
     groups = List.copyOf(groups);
     sites = List.copyOf(sites);
@@ -96,6 +100,7 @@ public record Topology(
         version,
         nodes,
         lastNumber,
+        List.of(),
         ring,
         groups,
         List.of(),
@@ -152,6 +157,7 @@ public record Topology(
         1,
         nodes,
         lastNumber,
+        List.of(),
         shared.names(),
         byFirstNumber.values().stream().flatMap(List::stream).toList(),
         sites,
@@ -388,12 +394,32 @@ public record Topology(
 
   public Topology withLevel(int newLevel) {
     return new Topology(
-        version, nodes, lastNumber, ring, groups, sites, plannedSites, splits, revoked, newLevel);
+        version,
+        nodes,
+        lastNumber,
+        skippedNumbers,
+        ring,
+        groups,
+        sites,
+        plannedSites,
+        splits,
+        revoked,
+        newLevel);
   }
 
   public Topology withVersion(long newVersion) {
     return new Topology(
-        newVersion, nodes, lastNumber, ring, groups, sites, plannedSites, splits, revoked, level);
+        newVersion,
+        nodes,
+        lastNumber,
+        skippedNumbers,
+        ring,
+        groups,
+        sites,
+        plannedSites,
+        splits,
+        revoked,
+        level);
   }
 
   Topology withNodes(List<Member> newNodes) {
@@ -402,6 +428,7 @@ public record Topology(
         version,
         newNodes,
         Math.max(lastNumber, highest),
+        skippedNumbers,
         ring,
         groups,
         sites,
@@ -409,6 +436,11 @@ public record Topology(
         splits,
         revoked,
         level);
+  }
+
+  Topology withNumbers(int last, List<NodeNumbers.Gap> skipped) {
+    return new Topology(
+        version, nodes, last, skipped, ring, groups, sites, plannedSites, splits, revoked, level);
   }
 
   /** Adds the member, or replaces the one of that name. */
@@ -419,12 +451,32 @@ public record Topology(
 
   Topology withRing(List<NodeId> newRing) {
     return new Topology(
-        version, nodes, lastNumber, newRing, groups, sites, plannedSites, splits, revoked, level);
+        version,
+        nodes,
+        lastNumber,
+        skippedNumbers,
+        newRing,
+        groups,
+        sites,
+        plannedSites,
+        splits,
+        revoked,
+        level);
   }
 
   public Topology withGroups(List<Placement> newGroups) {
     return new Topology(
-        version, nodes, lastNumber, ring, newGroups, sites, plannedSites, splits, revoked, level);
+        version,
+        nodes,
+        lastNumber,
+        skippedNumbers,
+        ring,
+        newGroups,
+        sites,
+        plannedSites,
+        splits,
+        revoked,
+        level);
   }
 
   /** Puts the site in the place of the one of that name, or else last. It is no longer planned. */
@@ -435,6 +487,7 @@ public record Topology(
         version,
         nodes,
         lastNumber,
+        skippedNumbers,
         ring,
         groups,
         all,
@@ -448,7 +501,17 @@ public record Topology(
   Topology with(PlannedSite site) {
     List<PlannedSite> all = Stream.concat(plannedBut(site.name()), Stream.of(site)).toList();
     return new Topology(
-        version, nodes, lastNumber, ring, groups, sites, all, splits, revoked, level);
+        version,
+        nodes,
+        lastNumber,
+        skippedNumbers,
+        ring,
+        groups,
+        sites,
+        all,
+        splits,
+        revoked,
+        level);
   }
 
   /** Adds the split, or replaces the one with that child. */
@@ -457,7 +520,17 @@ public record Topology(
     splitOf(split.child())
         .ifPresentOrElse(old -> next.set(next.indexOf(old), split), () -> next.add(split));
     return new Topology(
-        version, nodes, lastNumber, ring, groups, sites, plannedSites, next, revoked, level);
+        version,
+        nodes,
+        lastNumber,
+        skippedNumbers,
+        ring,
+        groups,
+        sites,
+        plannedSites,
+        next,
+        revoked,
+        level);
   }
 
   private Stream<PlannedSite> plannedBut(String name) {
@@ -466,7 +539,17 @@ public record Topology(
 
   public Topology withRevoked(List<String> ids) {
     return new Topology(
-        version, nodes, lastNumber, ring, groups, sites, plannedSites, splits, ids, level);
+        version,
+        nodes,
+        lastNumber,
+        skippedNumbers,
+        ring,
+        groups,
+        sites,
+        plannedSites,
+        splits,
+        ids,
+        level);
   }
 
   Member member(NodeId node) {

@@ -14,6 +14,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RelearningTest {
   /** {@code -Dseeds=N} tries more. */
@@ -57,23 +58,25 @@ class RelearningTest {
         () -> {
           List<Topology> history = changeAtRandom(30);
           cluster.map = pick(history).withVersion(1_000_000);
-          changeAtRandom(random.nextInt(10));
-
-          cluster.make(new Change.Remind(history.getLast()));
-
-          assertThat(Relearning.isDue(cluster.map, history.getLast())).isFalse();
-          changeAtRandom(10);
-          cluster.make(new Change.Remind(cluster.map));
+          goOnAndLearnBack(history.getLast());
+          recoverFrom(pick(history));
+          goOnAndLearnBack(history.getLast());
         });
+  }
+
+  private void goOnAndLearnBack(Topology forgotten) {
+    changeAtRandom(random.nextInt(10));
+
+    cluster.make(new Change.Remind(forgotten));
+
+    assertThat(Relearning.isDue(cluster.map, forgotten)).isFalse();
+    changeAtRandom(10);
+    cluster.make(new Change.Remind(cluster.map));
   }
 
   @Test
   void aRecoveredDirectoryLetsNoGroupBeFounded() {
-    cluster.make(addNodes("a", 3)).startNodes();
-    while (cluster.map.sites().isEmpty()) {
-      someReports().forEach(cluster::make);
-    }
-    assertThat(cluster.map.groups()).anyMatch(group -> !group.founded());
+    assertThat(openSite().groups()).anyMatch(group -> !group.founded());
 
     Topology recovered = Relearning.afterRecovery(cluster.map, List.of());
 
@@ -115,6 +118,111 @@ class RelearningTest {
     Topology marked = UnheardNodes.marking(cluster.map.withLevel(1), nodes(3));
 
     assertThat(TopologyJson.MAPPER.writeValueAsString(marked)).doesNotContain("unheard");
+  }
+
+  @Test
+  void nodesThatAreAddedAfterARecoveryKeepNoSiteOut() {
+    cluster.map = cluster.map.withLevel(2).withVersion(2);
+    Topology old = cluster.map;
+    Topology forgotten = openSite();
+    recoverFrom(old);
+    cluster
+        .make(addNodes("", 2))
+        .make(new Change.Replace(new NodeId(2), cluster.newAddress()))
+        .settle();
+
+    cluster.make(new Change.Remind(forgotten));
+
+    assertThat(cluster.map.sites()).isEqualTo(forgotten.sites());
+    assertThat(cluster.map.nodes())
+        .extracting(Member::node)
+        .isEqualTo(nodes(1, 3, 4, 5, 6, 7, 1005, 1006, 1007));
+  }
+
+  @Test
+  void aReplacementThatIsRepeatedAfterARecoveryIsNotUndoneByTheForgottenOne() {
+    cluster.map = cluster.map.withLevel(2).withVersion(2);
+    Topology old = cluster.map;
+    Change replace = new Change.Replace(new NodeId(2), cluster.newAddress());
+    Topology forgotten = cluster.make(replace).settle().map;
+    recoverFrom(old);
+
+    cluster.make(replace).settle().make(new Change.Remind(forgotten)).settle();
+
+    assertThat(cluster.map.nodes()).extracting(Member::node).isEqualTo(nodes(1, 3, 4, 1005));
+  }
+
+  @Test
+  void anOlderMapBringsNoNodeBackThatALaterOneHasRemoved() {
+    Topology old = cluster.map;
+    Topology withNode = cluster.make(addNodes("", 1)).settle().map;
+    Topology without = cluster.make(new Change.Remove(nodes(5))).settle().map;
+    recoverFrom(old);
+
+    cluster.make(new Change.Remind(without)).make(new Change.Remind(withNode));
+
+    assertThat(NodeNumbers.isRemoved(cluster.map, new NodeId(5))).isTrue();
+  }
+
+  /** Its groups would begin empty without a word, and give out their first tokens again. */
+  @Test
+  void aSiteThatARecoveredDirectoryKnowsOnlyAsPlannedIsNotFoundedAgain() {
+    cluster.map = cluster.map.withLevel(2).withVersion(2);
+    Topology old = cluster.map;
+    Topology planned = cluster.make(addNodes("a", 3)).map;
+
+    for (Topology found : List.of(old, planned)) {
+      recoverFrom(found);
+      cluster.make(new Change.Remind(planned));
+
+      assertThat(awaitSite().groups()).allMatch(Placement::founded);
+    }
+  }
+
+  @Test
+  void aPlannedSiteGetsNoGroupsWhileItsNodesAreUnheard() {
+    cluster.map = cluster.map.withLevel(2);
+    cluster.make(addNodes("a", 3)).startNodes();
+    cluster.map = Relearning.afterRecovery(cluster.map, nodes(5));
+    Cession made =
+        new Cession(cluster.map.sitesUnderWay().getFirst().version(), Cession.State.MADE);
+
+    cluster.make(new Change.Ceded(0, "a", made)).make(new Change.Ceded(1, "a", made));
+
+    assertThat(cluster.map.sites()).isEmpty();
+    assertThat(cluster.make(new Change.Started(new NodeId(5))).map.sites()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the move takes the number of the site's first group",
+      withExceptions = AssertionError.class)
+  void aZoneThatIsMovedAfterARecoveryKeepsNoSiteOut() {
+    cluster.map = cluster.map.withLevel(2).withVersion(2);
+    Topology old = cluster.map;
+    Topology forgotten = openSite();
+    recoverFrom(old);
+
+    cluster.make(new Change.MoveZones(List.of("x"), "")).make(new Change.Remind(forgotten));
+
+    assertThat(cluster.map.sites()).hasSize(1);
+  }
+
+  private void recoverFrom(Topology old) {
+    cluster.map = Relearning.afterRecovery(old, List.of()).withVersion(1_000_000);
+  }
+
+  private Topology openSite() {
+    cluster.make(addNodes("a", 3));
+    return awaitSite();
+  }
+
+  private Topology awaitSite() {
+    cluster.startNodes();
+    while (cluster.map.sites().isEmpty()) {
+      someReports().forEach(cluster::make);
+    }
+    return cluster.map;
   }
 
   private void forEachSeed(Runnable check) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** The real log on a simulated disk, and stores in memory. Its room is not measured, but set. */
 final class SimulatedStorage implements NodeDisk, DiskSpace {
@@ -124,6 +125,13 @@ final class SimulatedStorage implements NodeDisk, DiskSpace {
           }
         });
     return copied;
+  }
+
+  /** Nor is one of these. */
+  @Override
+  public boolean setTasksAside(String name, Consumer<Consumer<byte[]>> lines) {
+    lines.accept(_ -> {});
+    return false;
   }
 
   @Override

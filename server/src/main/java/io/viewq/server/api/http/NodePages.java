@@ -7,6 +7,7 @@ import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.viewq.dispatch.validation.Fields;
 import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.group.Checkpoint;
 import io.viewq.group.Checkpoint.DeliveredView;
 import io.viewq.group.NodeId;
 import io.viewq.group.View;
@@ -16,6 +17,7 @@ import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;
+import io.viewq.server.api.Administration;
 import io.viewq.server.api.Backend;
 import io.viewq.server.api.Backend.ReplicaState;
 import io.viewq.server.api.LogEnds;
@@ -171,19 +173,23 @@ final class NodePages {
   }
 
   CompletableFuture<Response> setAside() {
+    Administration node = backend.administration();
     return inTime(
-        backend.administration().backupsSetAside(),
-        backups ->
-            Response.ok(
-                json ->
-                    ownName(json)
-                        .objects(
-                            "groups",
-                            List.copyOf(backups.entrySet()),
-                            (out, it) ->
-                                out.put("group", it.getKey())
-                                    .put("time_ms", it.getValue().timeMillis())
-                                    .put("log_end", LogEnds.format(Mark.of(it.getValue()))))));
+        node.backupsSetAside().thenCombine(node.tasksSetAside(), this::setAside), page -> page);
+  }
+
+  private Response setAside(Map<Integer, Checkpoint> backups, List<String> taskFiles) {
+    return Response.ok(
+        json ->
+            ownName(json)
+                .strings("task_files", taskFiles)
+                .objects(
+                    "groups",
+                    List.copyOf(backups.entrySet()),
+                    (out, it) ->
+                        out.put("group", it.getKey())
+                            .put("time_ms", it.getValue().timeMillis())
+                            .put("log_end", LogEnds.format(Mark.of(it.getValue())))));
   }
 
   CompletableFuture<Response> checkup() {

@@ -45,6 +45,7 @@ class SplitRoomTest {
         List.of(
             new Member(NODES.getFirst(), new Address("host", 7400), "", "", Member.State.ACTIVE)),
         1,
+        List.of(),
         NODES,
         IntStream.range(0, 3 + parents)
             .mapToObj(group -> new Placement(Assignment.founding(NODES), NODES, group < 3))
