@@ -67,6 +67,20 @@ class BusyWorkerTest(ScriptedTest):
 
         eventually(lambda: self.resumed)
 
+    def test_it_looks_for_what_a_recovery_has_given_back_though_nothing_is_refused(self) -> None:
+        back = Step(body={"worker": "w", "held": [*TASKS, TASKS[0] | {"id": "t0", "token": 0}]})
+        self.work(lambda it: back if it.verb == "w" else None, 600)
+
+        eventually(lambda: any(it.verb == "extend" and it.body["task"] == "t0" for it in self.seen))
+
+    def test_it_renews_while_it_reads_all_its_tasks(self) -> None:
+        too_late = refusal(410, "operation_expired")
+        self.work(lambda it: too_late if it.key == "s:2" else {"w": WAITING}.get(it.verb), 600)
+        eventually(lambda: any(it.verb == "w" and it.payloads != "omit" for it in self.seen))
+        before = len(self.seen)
+
+        eventually(lambda: len({it.key for it in self.seen[before:] if it.verb == "extend"}) > 6)
+
     def test_it_completes_all_its_tasks_though_it_may_no_longer_claim(self) -> None:
         has_claimed = threading.Event()
 

@@ -1,6 +1,7 @@
 """A reader from "now" gets its place once, and at once."""
 
 import asyncio
+from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import viewq
@@ -28,6 +29,16 @@ class FeedPlacesTest(ScriptedTest):
         self.play(empty("late"))
 
         self.assertEqual(next(pages).next, "early")
+
+    def test_threads_that_share_a_feed_read_after_each_cursor_once(self) -> None:
+        client = self.enterContext(viewq.Client(self.nodes[:1], discover=False))
+        seen = self.play(Step(body=empty("second").body, delay_s=0.05), empty("third"))
+        pages = client.follow_pages("first")
+
+        with ThreadPoolExecutor() as threads:
+            list(threads.map(next, [pages, pages]))
+
+        self.assertIn("second", str(seen[-1]))
 
     def test_under_asyncio_it_does_so_before_the_next_call(self) -> None:
         async def first_cursor() -> object:

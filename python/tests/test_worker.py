@@ -2,9 +2,12 @@
 
 import threading
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from unittest import mock
 
 import viewq
-from scripted import CLAIM, LOST, OPENED, ScriptedTest, Step, eventually, refusal
+from scripted import CLAIM, LOST, OPENED, ScriptedTest, Seen, Step, eventually, refusal
 
 TASK = CLAIM | {"lease_ms": 600_000}
 CLAIMED = Step(body={"tasks": [TASK]})
@@ -143,6 +146,66 @@ class WorkerTest(ScriptedTest):
 
         self.assertEqual((self.tokens, seen[3].verb), ([], "requeue"))
         self.assertIs(seen[3].body["count_attempt"], False)
+
+    def test_a_stop_that_ends_its_waiting_claim_needs_no_read(self) -> None:
+        aborted = Step(body={"outcome": "aborted"})
+        seen, worker = self.play(OPENED, Step(until_copies=99), aborted, NOTHING_HELD), self.make()
+        threading.Thread(target=worker.run).start()
+        eventually(lambda: len(seen) == 2)
+
+        self.assertTrue(worker.stop(20))
+
+        self.assertEqual(seen[-1].verb, "resolve")
+
+    def test_an_opening_may_take_longer_than_the_timeout(self) -> None:
+        self.zone = self.connect(timeout_s=0.2)
+        slow = Step(body=OPENED.body, delay_s=0.5)
+
+        with mock.patch.object(
+            self.script, "next_step", lambda it: slow if it.verb == "sessions" else SUPERSEDED
+        ):
+            worker = self.make()
+            running = self.enterContext(ThreadPoolExecutor()).submit(worker.run)
+            self.addCleanup(worker.stop)
+
+            self.assertIsInstance(running.exception(60), viewq.SessionEndedError)
+
+    def test_a_restore_cannot_hide_that_another_process_has_had_a_task(self) -> None:
+        overdue, leased = (TASK | {"resumed": 2, "lease_ms": it} for it in (0, 900_000))
+
+        verbs = self.work(opened(overdue), Step(), EXPIRED, opened(leased))
+
+        self.assertEqual(verbs[-3:], ["complete", "sessions", "extend"])
+
+    def test_a_reason_that_a_full_disk_refuses_is_cut_short(self) -> None:
+        reasons = []
+
+        def answer(sent: Seen) -> Step:
+            if sent.verb != "requeue":
+                return {"sessions": OPENED, "claim": CLAIMED}.get(sent.verb, SUPERSEDED)
+            reasons.append(sent.body["reason"])
+            is_refused = len(reasons[-1]) == 50 and len(reasons) < 999
+            return refusal(429, "overloaded") if is_refused else SUPERSEDED
+
+        worker = self.make(mock.Mock(side_effect=viewq.GiveBackError("€" * 50)))
+        with mock.patch.object(self.script, "next_step", answer):
+            self.assertRaises(viewq.SessionEndedError, worker.run)
+
+        self.assertEqual(set(reasons), {"€" * 50, "€" * 42})
+
+    def test_an_exception_without_its_fields_still_requeues_its_task(self) -> None:
+        @dataclass
+        class JammedError(viewq.GiveBackError):
+            aisle: int
+
+        seen = self.play(OPENED, CLAIMED, Step(), SUPERSEDED)
+        worker = self.make(mock.Mock(side_effect=JammedError(7)))
+        with self.assertLogs("viewq"):
+            self.enterContext(ThreadPoolExecutor()).submit(worker.run)
+            self.addCleanup(worker.stop)
+            eventually(lambda: len(seen) > 2)
+
+        self.assertIn("JammedError", seen[2].body["reason"])
 
     def test_a_handler_may_stop_its_worker(self) -> None:
         seen = self.play(OPENED, CLAIMED, Step())

@@ -5,6 +5,7 @@ A cancelled operation is resolved, and the tasks that it has claimed are given b
 
 import asyncio
 import contextlib
+import contextvars
 import functools
 import threading
 import time
@@ -22,9 +23,10 @@ from itertools import islice
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar, cast
 
 import viewq
-from viewq.aio_callbacks import Callbacks
+from viewq.aio_callbacks import ORIGIN, Callbacks
 from viewq.aio_calls import Calls, Turns, on_thread
 from viewq.aio_start import FeedStart
+from viewq.job import LONGEST_NAP_S
 from viewq.outcome import Return
 
 __all__ = ["Client", "Session", "Worker", "Zone"]
@@ -277,7 +279,13 @@ class Worker:
 
     async def stop(self, grace_s: float = 0) -> bool:
         """Like `viewq.Worker.stop`."""
-        if self._blocking._loop.waits_for_caller():
+        origin = ORIGIN.get(None) if self._blocking._loop.waits_for_caller() else None
+        if origin is asyncio.current_task():
             # A handler that was suspended here could be cancelled for its own stop, its task done.
             return self._blocking.stop(grace_s)
-        return await on_thread(lambda: self._blocking.stop(grace_s))
+        self._blocking._loop.stop(grace_s)
+        stopped = on_thread(lambda: contextvars.Context().run(self._blocking.stop, grace_s))
+        # The handler that started this task may be awaiting it, and must go on within the grace.
+        if origin and grace_s > LONGEST_NAP_S:
+            await asyncio.wait([stopped], timeout=grace_s - LONGEST_NAP_S)
+        return (origin is None or origin.done() or stopped.done()) and await stopped

@@ -2,6 +2,7 @@
 
 import asyncio
 import concurrent.futures
+import contextvars
 import inspect
 import math
 from collections.abc import Awaitable, Callable
@@ -9,6 +10,9 @@ from collections.abc import Awaitable, Callable
 from viewq.job import LONGEST_NAP_S, Job, JobStoppedError, StopReason
 from viewq.outcome import LOG
 from viewq.worker_loop import STOP_PATIENCE_S
+
+# The task of the handler or `on_completed` that is the present one, or has started it.
+ORIGIN: contextvars.ContextVar[asyncio.Task[object] | None] = contextvars.ContextVar("origin")
 
 
 class Callbacks:
@@ -24,6 +28,7 @@ class Callbacks:
 
         async def run() -> object:
             tasks.append(asyncio.current_task())
+            ORIGIN.set(tasks[0])
             if (late := job.stop_reason) in ("lost", "lapsed"):  # The loop may have been blocked.
                 raise JobStoppedError(late)
             returned: object = handler(job)  # A plain function has done its work by now.
@@ -69,8 +74,12 @@ class Callbacks:
         So a `stop` in it comes before the next task's handler, and a wait delays no renewal.
         """
 
+        async def run(awaitable: Awaitable[object]) -> object:
+            ORIGIN.set(asyncio.current_task())
+            return await awaitable
+
         async def start(awaitable: Awaitable[object]) -> None:
-            self._begun.add(task := asyncio.ensure_future(awaitable))
+            self._begun.add(task := asyncio.create_task(run(awaitable)))
             task.add_done_callback(self._end)
             await asyncio.sleep(0)
 

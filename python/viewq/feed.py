@@ -1,5 +1,6 @@
 """Iterators over pages. Unlike generators, they go on after an error, and then skip nothing."""
 
+import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
@@ -33,14 +34,16 @@ class EventPages(Iterator[EventPage]):
     def __init__(self, after: str | None, read: Callable[[str | None, int], EventPage]) -> None:
         """`read` takes a cursor and a wait."""
         self._read = read
+        self._turn = threading.Lock()
         self._next = after, 0  # A reader of pages has a cursor to save at once.
         self._present = read(after, 0) if after == "now" else None
 
     def __next__(self) -> EventPage:
-        page = self._present or self._read(*self._next)
-        self._present = None
-        self._next = page.next, _WAIT_MS
-        return page
+        with self._turn:
+            page = self._present or self._read(*self._next)
+            self._present = None
+            self._next = page.next, _WAIT_MS
+            return page
 
 
 class ListingPages(Iterator[Mapping[str, Any]]):
@@ -49,25 +52,29 @@ class ListingPages(Iterator[Mapping[str, Any]]):
     def __init__(self, read: Callable[[dict[str, str]], Mapping[str, Any]]) -> None:
         """`read` takes what to add to the query."""
         self._read = read
+        self._turn = threading.Lock()
         self._cursor: dict[str, str] | None = {}
 
     def __next__(self) -> Mapping[str, Any]:
-        if self._cursor is None:
-            raise StopIteration
-        page = self._read(self._cursor)
-        self._cursor = {"after": page["next"]} if "next" in page else None
-        return page
+        with self._turn:
+            if self._cursor is None:
+                raise StopIteration
+            page = self._read(self._cursor)
+            self._cursor = {"after": page["next"]} if "next" in page else None
+            return page
 
 
 class Flattened(Iterator[_T]):
     def __init__(self, pages: Iterator[Iterable[_T]]) -> None:
         self._pages = pages
+        self._turn = threading.Lock()
         self._rest: deque[_T] = deque()
 
     def __next__(self) -> _T:
-        while not self._rest:
-            self._rest.extend(next(self._pages))
-        return self._rest.popleft()
+        with self._turn:
+            while not self._rest:
+                self._rest.extend(next(self._pages))
+            return self._rest.popleft()
 
 
 def events_in(pages: Iterator[EventPage]) -> Iterator[Event]:

@@ -18,6 +18,7 @@ LOG = logging.getLogger("viewq")
 PLAIN_HANDLER = "The handler must be a plain function. For async, use viewq.aio.Worker."
 
 _REASON_CHARACTERS = 1000  # Of up to 4 bytes each. A node takes 4 KiB.
+_PLAIN_REASON_BYTES = 128  # A node takes this much even while its disk is full.
 
 
 @dataclass(frozen=True)
@@ -34,10 +35,14 @@ class Return:
     is_crash: bool = False
     ends_worker_with: Exception | None = None
 
-    def send(self, session: Session, task: Claim) -> None:
+    def has_long_reason(self) -> bool:
+        return len(self.reason.encode(errors="replace")) > _PLAIN_REASON_BYTES
+
+    def send(self, session: Session, task: Claim, *, is_full: bool = True) -> None:
+        reason = self.reason[:_REASON_CHARACTERS].encode(errors="replace")
         session.requeue(
             task,
-            reason=self.reason[:_REASON_CHARACTERS].encode(errors="replace").decode(),
+            reason=(reason if is_full else reason[:_PLAIN_REASON_BYTES]).decode(errors="ignore"),
             delay_ms=self.delay_ms,
             dead=self.is_dead or None,
             count_attempt=None if self.is_counted else False,
@@ -52,7 +57,10 @@ def outcome_of(handler: Callable[[Job], object], job: Job) -> Completion | Retur
     try:
         result = handler(job)
     except BaseException as raised:
-        return _outcome_of_raising(raised, job)
+        try:
+            return _outcome_of_raising(raised, job)
+        except Exception:  # A subclass of ours may lack the fields.
+            return _crash(raised, job)
     if inspect.isawaitable(result) or inspect.isgenerator(result) or inspect.isasyncgen(result):
         mistake = TypeError(f"It returned {result!r}, which has not run. {PLAIN_HANDLER}")
         return Return("its handler did not run", is_counted=False, ends_worker_with=mistake)
@@ -73,8 +81,17 @@ def _outcome_of_raising(raised: BaseException, job: Job) -> Return | None:
         )
     if len(causes) == 1 and isinstance(asked := causes[0], GiveBackError):
         return Return(str(asked.reason), asked.delay_ms, is_dead=asked.dead)
+    return _crash(raised, job)
+
+
+def _crash(raised: BaseException, job: Job) -> Return:
     LOG.error("The handler of task %r failed.", job.task.id, exc_info=raised)
-    return Return("".join(traceback.format_exception_only(raised)).strip(), is_crash=True)
+    return Return(_described(raised), is_crash=True)
+
+
+def _described(error: BaseException) -> str:
+    """Unlike `str`, this copes with an error whose `__str__` raises."""
+    return "".join(traceback.format_exception_only(error)).strip()
 
 
 def _causes_in(raised: BaseException) -> list[BaseException]:
@@ -86,5 +103,6 @@ def _causes_in(raised: BaseException) -> list[BaseException]:
 
 def refused(task: Claim, error: Exception) -> Return:
     """The work may have been done, so a person must decide whether it is done again."""
-    LOG.error("The outcome of task %r cannot be reported: %s", task.id, error)
-    return Return(f"its outcome cannot be reported: {error}", is_dead=True, is_crash=True)
+    cause = _described(error)
+    LOG.error("The outcome of task %r cannot be reported: %s", task.id, cause)
+    return Return(f"its outcome cannot be reported: {cause}", is_dead=True, is_crash=True)

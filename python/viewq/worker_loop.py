@@ -27,7 +27,8 @@ STOP_PATIENCE_S = 2.0
 _CLAIM_WAIT_MS = 50_000
 _SURE_SHARE = 0.9  # Of a lease. The rest is for a clock that runs slow, and for coming to a halt.
 _RETRY_S = 0.25
-_PLAIN_REPORT_AFTER_S = 1.0  # A completion that also claims is refused while claims are rationed.
+_PLAIN_REPORT_AFTER_S = 1.0  # A full disk refuses a report that claims, or has a long reason.
+_HEARTBEATS_PER_CHECK = 25  # A recovery can give it a task back, and nothing tells it so.
 _MAX_CALLS = 64  # For held tasks, at once. Each takes threads and sockets.
 _FIRST_REST_S = 0.05  # After a crash. A broken device must not use up every task's attempts.
 _LONGEST_REST_S = 10.0
@@ -63,8 +64,8 @@ class _Held(Tenure):
         self.others_halt_by = -math.inf  # Any other process that had the task.
         self.is_running = False
         self.calls = 0
-        self.claiming_report: Scope | None = None  # While it is the only completion under way.
-        self.plain_report_at = math.inf  # Set once a completion has also claimed.
+        self.full_report: Scope | None = None  # While it is the only report under way.
+        self.plain_report_at = math.inf  # Set once a full report has been sent.
         self.is_refused = self.was_forbidden = False
         self.outcome: Completion | Return | None = None
 
@@ -72,6 +73,7 @@ class _Held(Tenure):
 @dataclass(frozen=True)
 class _Holdings:
     session: Session
+    is_new: bool
     tasks: list[Claim]
     is_truncated: bool
     leases_ms: dict[str, int]
@@ -94,12 +96,12 @@ class WorkerLoop:
         self._opening_key = ""
         self._reading = Scope()
         self._held: list[_Held] = []
-        self._calls = 0
+        self._calls = self._renewals = 0
         self._claim: Scope | None = None
-        self._is_unsure = True  # Of what it holds. It then makes no call until it has read that.
+        self._is_unsure = True  # Of what it holds. It then only renews until it has read that.
         self._undecided: list[str] = []
         self._may_inherit = True  # Until it has seen all that was held before its session began.
-        self._wants_read = False  # A recovery may have given it tasks back. There is no hurry.
+        self._check_at = math.inf  # When it looks for tasks that a recovery has given back.
         self._token_read: Scope | None = None
         self._has_claimed = False
         self._newest_begun_token = 0
@@ -149,7 +151,7 @@ class WorkerLoop:
         """Begins all that is due, and returns whether the worker goes on."""
         self._held = [held for held in self._held if held.is_running or "lost" not in held.told]
         self._is_unsure |= self._may_inherit and not (self._held or self._is_stopping)
-        self._start_wanted_read(now)
+        self._start_due_check(now)
         if self._claim is not None and (self._is_stopping or self._is_unsure):
             self._claim.cancel()
         needs_session = not self._is_stopping or (
@@ -162,9 +164,7 @@ class WorkerLoop:
         if self._has_given_up:
             return any(held.is_running for held in self._held)
         if self._is_unsure or (session := self._session) is None:
-            if not self._calls and now >= self._read_at:
-                self._read_at = now + _RETRY_S
-                self._call(lambda: self._reading.run(self._read_holdings), self._take_holdings)
+            self._find_out(self._session, now)
             return True
         for held in sorted(self._held, key=lambda it: it.renew_at):
             if "lost" not in held.told:
@@ -172,6 +172,16 @@ class WorkerLoop:
         if self._claim is None and now >= self._claim_at and (room := self._room()) > 0:
             self._start_claim(session, room, now)
         return not self._is_stopping or self._calls > 0 or any(it.is_running for it in self._held)
+
+    def _find_out(self, session: Session | None, now: float) -> None:
+        """Renewals go on beside the read, since they change nothing that it must tell."""
+        if self._calls == (self._renewals if session else 0) and now >= self._read_at:
+            self._read_at = now + _RETRY_S
+            read = functools.partial(self._read_holdings, session)
+            self._call(lambda: self._reading.run(read), self._take_holdings)
+        for held in sorted(self._held, key=lambda it: it.renew_at):
+            if session and now < held.sure_until and not (held.calls or "lost" in held.told):
+                self._renew_if_due(session, held, now)
 
     def _end_grace(self, now: float) -> None:
         for held in self._held:
@@ -186,23 +196,24 @@ class WorkerLoop:
 
     def _advance(self, session: Session, held: _Held, now: float) -> None:
         if held.calls:
-            if held.claiming_report and held.outcome and now >= held.plain_report_at:
+            if held.full_report and held.outcome and now >= held.plain_report_at:
                 self._report(session, held, held.outcome, now)
             return
         if self._is_stopping and not held.is_begun:
             held.outcome = UNWANTED
         is_due = not held.is_running and now >= held.others_halt_by
-        may_call = self._calls < _MAX_CALLS
         if is_due and held.outcome is not None:
-            if may_call:
+            if self._calls < _MAX_CALLS:
                 self._report(session, held, held.outcome, now)
         elif held.is_running or not self._is_stopping:  # A begun task waits for the next start.
             if is_due and self._may_start(held, now):
                 self._start_handler(held)
-            if may_call and now >= held.renew_at:
-                self._renew(session, held, now)
+            self._renew_if_due(session, held, now)
 
-    def _renew(self, session: Session, held: _Held, now: float) -> None:
+    def _renew_if_due(self, session: Session, held: _Held, now: float) -> None:
+        if now < held.renew_at or self._calls >= _MAX_CALLS:
+            return
+        held.renew_at = now + _RETRY_S
         # A shorter lease than the one that it waits out would let a third process start too soon.
         lease_ms = int(max(held.lease_ms, 1000 * (held.others_halt_by - now)))
         renew = functools.partial(session.extend, held.task, lease_ms=lease_ms)
@@ -250,12 +261,7 @@ class WorkerLoop:
             lease_ms=plan.lease_ms,
             wait_ms=_CLAIM_WAIT_MS,
         )
-
-        def take(tasks: list[Claim]) -> None:
-            self._take_claims(tasks, now)
-            self._wants_read |= not tasks and progress.now() - now > _CLAIM_WAIT_MS / 2000
-
-        self._call(lambda: scope.run(claim), take)
+        self._call(lambda: scope.run(claim), lambda tasks: self._take_claims(tasks, now))
 
     def _take_claims(self, tasks: list[Claim], asked_at: float) -> None:
         for task in tasks:
@@ -279,24 +285,25 @@ class WorkerLoop:
     ) -> None:
         plan, task = self._plan, held.task
         # A claim that is refused must not take a completion with it, so one has to have worked.
-        may_claim = self._has_claimed and self._room() >= 0 and held.plain_report_at == math.inf
-        queues = plan.queues if may_claim and isinstance(outcome, Completion) else ()
-        earlier, scope = held.claiming_report, Scope()
-        held.claiming_report = scope if queues else None
-        if queues:
+        may_claim = self._has_claimed and self._room() >= 0
+        has_more = may_claim if isinstance(outcome, Completion) else outcome.has_long_reason()
+        is_full = has_more and held.plain_report_at == math.inf
+        earlier, scope = held.full_report, Scope()
+        held.full_report = scope if is_full else None
+        if is_full:
             held.plain_report_at = now + _PLAIN_REPORT_AFTER_S
 
         def send() -> list[Claim]:
-            if isinstance(outcome, Return):
-                outcome.send(session, task)
-                return []
-            # Of two completions, the token lets only one apply. The first is given up only
+            # Of two reports, the token lets only one apply. The first is given up only
             # afterwards, since a holder that merely resolves does not keep its task.
             try:
+                if isinstance(outcome, Return):
+                    outcome.send(session, task, is_full=is_full)
+                    return []
                 return session.complete(
                     task,
                     outcome.result,
-                    next_from=queues,
+                    next_from=plan.queues if is_full else (),
                     next_lease_ms=plan.lease_ms,
                     next_order=plan.order,
                 )
@@ -316,9 +323,13 @@ class WorkerLoop:
 
         self._call(lambda: scope.run(send), take, held, is_report=True)
 
-    def _start_wanted_read(self, now: float) -> None:
-        if self._wants_read and not (self._is_stopping or self._is_unsure):
-            if not self._held:
+    def _plan_check(self) -> None:
+        pause_s = min(_HEARTBEATS_PER_CHECK * self._plan.heartbeat_s, _CLAIM_WAIT_MS / 1000)
+        self._check_at = progress.now() + pause_s
+
+    def _start_due_check(self, now: float) -> None:
+        if now >= self._check_at and not (self._is_stopping or self._is_unsure):
+            if not (self._held or self._claim):
                 self._is_unsure = True
             elif self._token_read is None and now >= self._read_at:
                 self._read_tokens(now)
@@ -327,7 +338,8 @@ class WorkerLoop:
         """Goes on beside the calls, since a read of all payloads can outlast a lease."""
         known = {held.task.token for held in self._held if "lost" not in held.told}
         newest = max(known | {self._newest_begun_token})  # Higher ones are of claims under way.
-        self._wants_read, self._read_at = False, now + _RETRY_S
+        self._read_at = now + _RETRY_S
+        self._plan_check()
         self._token_read = scope = Scope()
 
         def read() -> None:
@@ -339,38 +351,41 @@ class WorkerLoop:
         def take(tokens: set[int] | None) -> None:
             self._token_read = None
             if tokens is None:
-                self._wants_read = True
+                self._check_at = -math.inf
             elif not self._is_stopping:
                 self._is_unsure |= any(token <= newest for token in tokens - known)
 
         background.start(read)
 
-    def _read_holdings(self) -> _Holdings:
-        """Runs on another thread, while no other call does."""
+    def _read_holdings(self, opened: Session | None) -> _Holdings:
+        """Runs on another thread. Answers with payloads get no deadline: each try takes as long."""
         zone, plan = self._zone, self._plan
         while self._undecided:  # Or one of them could claim a task after the read.
             try:
-                zone.resolve(self._undecided[-1])
+                zone._resolve(self._undecided[0], math.inf)
             except ViewqError as error:
                 if error.code not in BEYOND_RESOLVING:
                     raise
-            self._undecided.pop()
+            self._undecided.pop(0)
         # Each task has one call at a time, and those of different tasks need no order.
-        session = self._session or zone._open_session(
-            plan.name, self._opening_key, is_ordered=False
+        session = opened or zone._open_session(
+            plan.name, self._opening_key, math.inf, is_ordered=False
         )
         tasks, is_truncated = session.held, session.is_held_truncated
-        if self._session:
-            answer = zone._holdings(plan.name, math.inf)  # Another try would take as long.
+        if opened:
+            answer = zone._holdings(plan.name, math.inf)
             tasks = [Claim.of(claim) for claim in answer["held"]]
             is_truncated = answer.get("held_truncated", False)
         queues = {task.queue for task in tasks}
         leases_ms = {name: plan.lease_ms or zone.queue(name).lease_ms for name in queues}
-        return _Holdings(session, tasks, is_truncated, leases_ms)
+        return _Holdings(session, not opened, tasks, is_truncated, leases_ms)
 
     def _take_holdings(self, found: _Holdings) -> None:
-        is_reopened, self._session = self._session is None, found.session
-        self._is_unsure, self._wants_read, self._read_at = False, False, -math.inf
+        if self._session is None and not found.is_new:
+            return  # A renewal has found the session expired since.
+        is_reopened, self._session = found.is_new, found.session
+        self._is_unsure, self._read_at = False, -math.inf
+        self._plan_check()
         self._may_inherit |= is_reopened
 
         def key(task: Claim) -> object:  # A restore ends the session, and changes the tokens.
@@ -379,8 +394,8 @@ class WorkerLoop:
         unlisted = {key(held.task): held for held in self._held if "lost" not in held.told}
         for task in found.tasks:
             held = unlisted.get(key(task))
-            # After an opening besides its own, another process has had the name, and so the task.
-            if held is not None and not (is_reopened and task.resumed > held.task.resumed + 1):
+            # Any other opening may be another process's, since a restore takes the count back.
+            if held is not None and not (is_reopened and task.resumed > 1):
                 unlisted.pop(key(task)).task = task
             else:
                 self._adopt(task, found.leases_ms[task.queue])
@@ -422,12 +437,14 @@ class WorkerLoop:
             if held is None:
                 self._claim = None
             else:
+                self._renewals -= not is_report
                 held.calls -= 1
-                held.claiming_report = None
+                held.full_report = None
             then()
 
         self._calls += 1
         if held is not None:
+            self._renewals += not is_report
             held.calls += 1
         background.start(make)
 
@@ -436,9 +453,11 @@ class WorkerLoop:
         is_malformed = code in _MALFORMED
         is_not_applied = isinstance(error, TaskError) or is_malformed or code in _CALLED_OFF
         if held is not None and is_not_applied and (held.calls or "lost" in held.told):
-            return  # The task's other completion decides.
+            return  # The task's other report decides.
+        if held is None and code in _CALLED_OFF:
+            return  # The claim has taken nothing, or the read is made again.
         if held is not None and isinstance(error, TaskError):
-            self._wants_read = True
+            self._check_at = -math.inf
             LOG.warning("Task %r has been taken from %r.", held.task.id, self._plan.name)
             held.tell("lost")
         elif held is not None and is_report and is_malformed and not held.is_refused:

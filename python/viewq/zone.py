@@ -33,12 +33,15 @@ class Zone:
 
         `before_send` gets each operation's ID first, so that it can be saved for `resolve`.
         """
-        return self._open_session(worker, str(uuid.uuid4()), before_send)
+        return self._open_session(
+            worker, str(uuid.uuid4()), self._transport.deadline(), before_send
+        )
 
     def _open_session(
         self,
         worker: str | None,
         key: str,
+        deadline: float,
         before_send: Callable[[str], object] = lambda _: None,
         *,
         is_ordered: bool = True,
@@ -49,7 +52,6 @@ class Zone:
         request = Request(
             path, {"worker": worker}, opening_key=key, is_change=bool(worker), gives_tasks=_has_held
         )
-        deadline = self._transport.deadline()
         opened = self._transport.call(request, deadline)
         if opened.get("replayed") and worker:
             try:
@@ -65,8 +67,11 @@ class Zone:
         """Returns an operation's original answer, or None if it did not happen and never will."""
         if not re.fullmatch(r"[!-~]+:[0-9]+", operation_id):
             raise ValueError(f"An operation ID is SESSION:SEQ, not {operation_id!r}.")
+        return self._resolve(operation_id, self._transport.deadline())
+
+    def _resolve(self, operation_id: str, deadline: float) -> Outcome | None:
         request = Request(f"{self._path}/resolve", {}, operation_id, gives_tasks=_has_claimed)
-        answer = self._transport.call(request)
+        answer = self._transport.call(request, deadline)
         return Outcome.of(answer) if answer["outcome"] == "done" else None
 
     def task(self, task_id: str) -> Task:

@@ -5,6 +5,7 @@ import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.ReadEvents;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -35,43 +36,49 @@ public final class EventFeed implements Iterable<Event> {
 
   /** Returns the same as pages, for a reader that saves their cursors. A page may be empty. */
   public Iterable<EventPage> pages() {
-    return Pages::new;
+    return () -> new Reader<>(Collections::singletonList);
   }
 
   @Override
   public Iterator<Event> iterator() {
-    return new Events();
+    return new Reader<>(EventPage::getEventsList);
   }
 
-  private abstract static class Endless<T> implements Iterator<T> {
-    @Override
-    public final boolean hasNext() {
-      return true;
-    }
-  }
-
-  private final class Pages extends Endless<EventPage> {
+  /** Threads that share it each read for themselves, so that an interrupt reaches them. */
+  private final class Reader<T> implements Iterator<T> {
+    private final Function<EventPage, List<T>> itemsOf;
+    private Iterator<T> ofPage = Collections.emptyIterator();
     private ReadEvents request = first;
 
-    @Override
-    public EventPage next() {
-      EventPage page =
-          present != null && request.equals(first) ? present : read.apply(request).run();
-      request = request.toBuilder().setAfter(page.getNext()).setWaitMs(WAIT_MILLIS).build();
-      return page;
+    Reader(Function<EventPage, List<T>> itemsOf) {
+      this.itemsOf = itemsOf;
     }
-  }
-
-  private final class Events extends Endless<Event> {
-    private final Pages pages = new Pages();
-    private Iterator<Event> ofPage = Collections.emptyIterator();
 
     @Override
-    public Event next() {
-      while (!ofPage.hasNext()) {
-        ofPage = pages.next().getEventsList().iterator();
+    public boolean hasNext() {
+      return true;
+    }
+
+    @Override
+    public T next() {
+      while (true) {
+        ReadEvents asked;
+        synchronized (this) {
+          if (ofPage.hasNext()) {
+            return ofPage.next();
+          }
+          asked = request;
+        }
+        offer(asked, present != null && asked.equals(first) ? present : read.apply(asked).run());
       }
-      return ofPage.next();
+    }
+
+    /** Only the first answer for a cursor counts. */
+    private synchronized void offer(ReadEvents asked, EventPage page) {
+      if (request.equals(asked) && !ofPage.hasNext()) {
+        request = asked.toBuilder().setAfter(page.getNext()).setWaitMs(WAIT_MILLIS).build();
+        ofPage = itemsOf.apply(page).iterator();
+      }
     }
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewq.client.FakeNode.Received;
+import io.viewq.client.worker.GiveBackException;
 import io.viewq.client.worker.Job;
 import io.viewq.client.worker.Worker;
 import io.viewq.protocol.wire.ClaimedTask;
@@ -14,7 +15,9 @@ import io.viewq.protocol.wire.Resolved;
 import io.viewq.protocol.wire.WorkerInfo;
 import io.viewq.protocol.wire.Write;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +27,8 @@ import org.junit.jupiter.api.Test;
 /** A worker that meets trouble while it has several tasks. */
 class BusyWorkerTest extends ScriptedTest {
   private static final List<ClaimedTask> TASKS = List.of(task(1), task(2), task(3));
+
+  private Worker worker;
 
   @Test
   void itRenewsWhileItReadsItsTokensAndThenFindsWhatARecoveryHasGivenBack() throws Exception {
@@ -40,6 +45,80 @@ class BusyWorkerTest extends ScriptedTest {
     Received copy = read;
     for (; !renews(copy, 1); copy = next(it -> it.request().hasGetWorker() || renews(it, 1))) {
       copy.answer(Reply.newBuilder().setWorker(all));
+    }
+  }
+
+  @Test
+  void itLooksForWhatARecoveryHasGivenBackThoughNothingIsRefused() throws Exception {
+    var _ = work(BusyWorkerTest::runUntilStopped, Duration.ofMillis(10));
+
+    assertThat(next(copy -> copy.request().hasGetWorker()).request().getWithoutPayloads()).isTrue();
+  }
+
+  @Test
+  void itRenewsWhileItReadsAllItsTasks() throws Exception {
+    var _ = work(BusyWorkerTest::runUntilStopped, Duration.ofMillis(50));
+    next(copy -> renews(copy, 1)).refuse(ErrorCode.OPERATION_EXPIRED);
+
+    next(copy -> copy.request().hasGetWorker() && !copy.request().getWithoutPayloads());
+
+    Set<Long> renewals = new HashSet<>();
+    while (renewals.size() < 3) {
+      Received renewal = next(copy -> renews(copy, 2));
+      renewals.add(renewal.write().getSeq());
+      accept(renewal);
+    }
+  }
+
+  @Test
+  void aStopThatEndsItsWaitingClaimNeedsNoReadBeforeTheReports() throws Exception {
+    var _ =
+        work(job -> job.task().getToken() == 1 ? "1" : runUntilStopped(job), Duration.ofHours(1));
+    next(copy -> copy.request().getWrite().hasClaim());
+
+    Thread.startVirtualThread(new FutureTask<>(() -> worker.stop(Duration.ofSeconds(1))));
+
+    Received then = next(it -> it.request().hasGetWorker() || it.request().getWrite().hasRequeue());
+    assertThat(then.request().hasGetWorker()).isFalse();
+  }
+
+  @Test
+  void aReasonThatAFullDiskRefusesIsCutShort() throws Exception {
+    var _ =
+        work(
+            job -> {
+              throw GiveBackException.dead("€".repeat(50));
+            },
+            Duration.ofHours(1));
+
+    Received requeue = next(copy -> copy.request().getWrite().hasRequeue());
+    assertThat(requeue.write().getRequeue().getReason()).hasSize(50);
+    while (requeue.write().getRequeue().getReason().length() == 50) {
+      requeue.refuse(ErrorCode.OVERLOADED);
+      requeue = next(copy -> copy.request().getWrite().hasRequeue());
+    }
+    assertThat(requeue.write().getRequeue().getReason()).isEqualTo("€".repeat(42));
+  }
+
+  @Test
+  void anExceptionThatCannotBeDescribedStillRequeuesItsTask() throws Exception {
+    var _ =
+        work(
+            job -> {
+              throw new Indescribable();
+            },
+            Duration.ofHours(1));
+
+    assertThat(next(it -> it.request().getWrite().hasRequeue()).write().getRequeue().getReason())
+        .endsWith("Indescribable");
+  }
+
+  private static final class Indescribable extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public String getMessage() {
+      throw new IllegalStateException();
     }
   }
 
@@ -82,7 +161,7 @@ class BusyWorkerTest extends ScriptedTest {
 
   private FutureTask<?> work(Worker.Handler handler, Duration heartbeat) throws Exception {
     cluster.upgrade();
-    Worker worker =
+    worker =
         Worker.builder(cluster.client().build().zone("dock"), "robot", List.of("pick"), handler)
             .concurrency(TASKS.size())
             .lease(Duration.ofMinutes(10))
@@ -107,11 +186,11 @@ class BusyWorkerTest extends ScriptedTest {
     return copy;
   }
 
-  /** A claim is left to wait. */
+  /** A claim or a read is left to wait. */
   private static void accept(Received copy) {
     if (copy.request().hasResolve()) {
       copy.answer(Reply.newBuilder().setResolved(Resolved.getDefaultInstance()));
-    } else if (!copy.request().getWrite().hasClaim()) {
+    } else if (!copy.request().getWrite().hasClaim() && !copy.request().hasGetWorker()) {
       copy.answer(Reply.newBuilder());
     }
   }

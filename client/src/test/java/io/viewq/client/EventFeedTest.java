@@ -9,11 +9,15 @@ import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 
 class EventFeedTest extends ScriptedTest {
@@ -44,6 +48,23 @@ class EventFeedTest extends ScriptedTest {
           .isInstanceOfSatisfying(
               EventsExpiredException.class, e -> assertThat(e.next()).isEqualTo("9"));
       assertThat(waits).containsEntry("now", false).containsEntry("1", true);
+    }
+  }
+
+  @Test
+  void threadsThatShareAnIteratorGetEachEventOnce() throws Exception {
+    try (ViewqClient client = ViewqClient.connect(cluster.node(1).address());
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      cluster.script =
+          copy -> {
+            String after = copy.request().getReadEvents().getAfter();
+            copy.answer(page(after + "+", after).toBuilder());
+          };
+      Iterator<Event> feed = client.follow(ReadEvents.getDefaultInstance()).iterator();
+
+      var taken = threads.invokeAll(Collections.<Callable<Event>>nCopies(20, feed::next));
+
+      assertThat(taken).map(it -> it.get().getTask()).hasSize(20).doesNotHaveDuplicates();
     }
   }
 

@@ -82,6 +82,23 @@ class WorkerDoubtsTest extends ScriptedTest {
     assertThat(nextWrite().write().getExtend().getLeaseMs()).isGreaterThan(800_000);
   }
 
+  @Test
+  void aRestoreCannotHideThatAnotherProcessHasHadATask() throws Exception {
+    cluster.answersOpenings = false;
+    Received write = completion;
+    for (long leaseMillis : new long[] {0, 900_000}) {
+      write.refuse(ErrorCode.SESSION_EXPIRED);
+      var held = TASK.toBuilder().setResumed(2).setLeaseMs(leaseMillis);
+      var opened = SessionOpened.newBuilder().setSession("s" + leaseMillis).addHeld(held);
+      cluster
+          .next(copy -> copy.request().hasOpenSession())
+          .answer(Reply.newBuilder().setSessionOpened(opened));
+      write = cluster.next(it -> it.request().getWrite().getSession().equals(opened.getSession()));
+    }
+
+    assertThat(write.write().getExtend().getLeaseMs()).isGreaterThan(800_000);
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"OVERLOADED", "FORBIDDEN"})
   void aCompletionWhoseClaimIsRationedIsPassedByAPlainOne(ErrorCode refusal) throws Exception {

@@ -58,7 +58,7 @@ final class Pipelines {
   /** Holds the call, and returns true, if an earlier one of its session must be sent first. */
   boolean hold(Call call) {
     Pipeline pipeline = stalled.isEmpty() ? null : pipelineOf(call);
-    if (pipeline == null || !pipeline.hasAnyBefore(call) || mustKeepLease(call)) {
+    if (pipeline == null || !pipeline.hasAnyBefore(call) || mayPass(call) || mustKeepLease(call)) {
       return false;
     }
     pipeline.behind.put(seqOf(call), call);
@@ -79,7 +79,9 @@ final class Pipelines {
     long seq = seqOf(call);
     pipeline.behind.remove(seq);
     pipeline.inFlight.put(seq, call);
-    return Math.max(seqBefore(seq, pipeline.inFlight), seqBefore(seq, pipeline.behind));
+    return mayPass(call)
+        ? 0
+        : Math.max(seqBefore(seq, pipeline.inFlight), seqBefore(seq, pipeline.behind));
   }
 
   /** Notes that the call is not in flight any more, if it was. */
@@ -162,8 +164,16 @@ final class Pipelines {
 
   /** A holder's write keeps its lease only once it has been ordered, if only to be deferred. */
   private static boolean mustKeepLease(Call call) {
-    Write write = call.write();
-    return !call.wasMulticast() && (write.hasComplete() || write.hasRequeue() || write.hasExtend());
+    return !call.wasMulticast() && isHolders(call.write());
+  }
+
+  /** A device halts unless its renewals are answered, and this one has asked for no order. */
+  private static boolean mayPass(Call call) {
+    return call.write().getAfter() == 0 && isHolders(call.write());
+  }
+
+  private static boolean isHolders(Write write) {
+    return write.hasComplete() || write.hasRequeue() || write.hasExtend();
   }
 
   private static long seqBefore(long seq, NavigableMap<Long, Call> calls) {

@@ -117,6 +117,21 @@ class DeferralTest extends GroupScenario {
   }
 
   @Test
+  void aHoldersWriteThatAsksForNoOrderPassesADeferredClaim() {
+    Claim.Builder slow = holdLocksAheadOfTheLastTask();
+    a.send(manager.enqueue("x"));
+    ClaimedTask task = a.send(robot.claim()).tasks().getFirst();
+    c.store.onWrite = () -> group.stall(200);
+    c.send(robot.claim(0, slow));
+    c.store.onWrite = () -> {};
+
+    Client renewal = c.send(robot.extend(task));
+
+    assertThat(renewal.result().hasFailure()).isFalse();
+    assertThat(stateOf("last")).isEqualTo(TaskState.READY);
+  }
+
+  @Test
   void aRetryOnAnotherReplicaGoesOnWhereTheFirstCopyStopped() {
     Request claim = robot.claim(0, holdLocksAheadOfTheLastTask());
     deferOnce(claim);

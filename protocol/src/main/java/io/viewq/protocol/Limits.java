@@ -16,6 +16,9 @@ public final class Limits {
   public static final int WAIT_MILLIS = 60_000;
   public static final int JSON_DEPTH = 64;
 
+  /** Each task has room for a result or a reason of this size, even on a full disk. */
+  public static final int SLIGHT_TEXT_BYTES = 128;
+
   /** The largest integer that every JSON parser reads exactly; bounds priorities and durations. */
   public static final long EXACT_INTEGER = (1L << 53) - 1;
 

@@ -4,6 +4,7 @@ import io.viewq.client.Operation;
 import io.viewq.client.ViewqException;
 import io.viewq.protocol.wire.ErrorCode;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,17 +12,22 @@ import org.jspecify.annotations.Nullable;
  * result after all, or fails as {@code OPERATION_ABORTED}.
  */
 final class DecidedOperation<T> {
-  private final CompletableFuture<T> first;
+  private final CompletableFuture<?> first;
   private final CompletableFuture<T> result;
 
-  /** Starts it out of order, since a report that a full disk refuses must hold up no renewal. */
   DecidedOperation(Operation<T> operation) {
-    CompletableFuture<T> started = operation.unordered().start();
+    this(operation, Function.identity());
+  }
+
+  /** Starts it out of order, since a report that a full disk refuses must hold up no renewal. */
+  <R> DecidedOperation(Operation<R> operation, Function<R, T> convert) {
+    CompletableFuture<R> started = operation.unordered().start();
     first = started;
     result =
         started
             .handle((value, error) -> started.isCancelled() || isInDoubt(error))
-            .thenCompose(mustResolve -> mustResolve ? operation.start() : started);
+            .thenCompose(mustResolve -> mustResolve ? operation.start() : started)
+            .thenApply(convert);
   }
 
   CompletableFuture<T> result() {

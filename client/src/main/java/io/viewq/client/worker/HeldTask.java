@@ -24,11 +24,12 @@ final class HeldTask {
 
   boolean isRunning;
   int calls;
+  boolean isRenewing;
 
-  /** Its completion that also claims, while that is the only one under way. */
-  @Nullable DecidedOperation<?> claimingReport;
+  /** Its report that also claims or has a long reason, while that is the only one under way. */
+  @Nullable DecidedOperation<?> fullReport;
 
-  /** Once a completion has also claimed, when one that does not is due. */
+  /** Once such a report has been sent, when a plain one is due. */
   long plainReportAt = LeaseClock.NEVER;
 
   boolean isRefused;

@@ -11,28 +11,28 @@ import java.util.Map;
 /** What the cluster says that a worker holds. */
 final class Holdings {
   final Session session;
+  final boolean isNew;
   final boolean isTruncated;
   final List<HeldTask> tasks = new ArrayList<>();
 
-  private Holdings(Session session, boolean isTruncated) {
+  private Holdings(Session session, boolean isNew, boolean isTruncated) {
     this.session = session;
+    this.isNew = isNew;
     this.isTruncated = isTruncated;
   }
 
   /** Blocks. A new session has brought the list with it. */
   static Holdings read(Plan plan, Session session, boolean isNew) {
     if (isNew) {
-      return withLeases(plan, session, session.held(), session.isHeldTruncated());
+      return new Holdings(session, isNew, session.isHeldTruncated()).with(session.held(), plan);
     }
     WorkerInfo worker = plan.zone.heldBy(plan.name).wholeReply().run().getWorker();
-    return withLeases(plan, session, worker.getHeldList(), worker.getHeldTruncated());
+    return new Holdings(session, isNew, worker.getHeldTruncated()).with(worker.getHeldList(), plan);
   }
 
-  private static Holdings withLeases(
-      Plan plan, Session session, List<ClaimedTask> tasks, boolean isTruncated) {
-    Holdings found = new Holdings(session, isTruncated);
+  private Holdings with(List<ClaimedTask> held, Plan plan) {
     Map<String, Long> leases = new HashMap<>();
-    for (ClaimedTask task : tasks) {
+    for (ClaimedTask task : held) {
       // A held task has only what remains of its lease.
       long lease =
           plan.claim.hasLeaseMs()
@@ -40,8 +40,8 @@ final class Holdings {
               : leases.computeIfAbsent(
                   task.getQueue(),
                   queue -> plan.zone.queue(queue).run().getSettings().getLeaseMs());
-      found.tasks.add(new HeldTask(task, lease));
+      tasks.add(new HeldTask(task, lease));
     }
-    return found;
+    return this;
   }
 }

@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import io.viewq.client.Session;
+import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Requeue;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.logging.Level;
@@ -44,7 +46,11 @@ final class Outcome {
           ? new Outcome(result, null, /* isCrash= */ false)
           : refused(job.task(), "the result has half of a surrogate pair");
     } catch (Throwable thrown) {
-      return ofThrown(thrown, job);
+      try {
+        return ofThrown(thrown, job);
+      } catch (Throwable inDescribing) { // Its getMessage is the application's code too.
+        return crashed(thrown.getClass().getName());
+      }
     }
   }
 
@@ -66,7 +72,11 @@ final class Outcome {
       return reason == StopReason.STOPPING ? UNWANTED : null;
     }
     LOG.log(Level.SEVERE, "The handler of task " + job.task().getId() + " failed.", thrown);
-    Requeue requeue = Requeue.newBuilder().setReason(fitted(thrown.toString())).build();
+    return crashed(thrown.toString());
+  }
+
+  private static Outcome crashed(String reason) {
+    Requeue requeue = Requeue.newBuilder().setReason(fitted(reason)).build();
     return new Outcome(null, requeue, /* isCrash= */ true);
   }
 
@@ -86,16 +96,35 @@ final class Outcome {
     return requeue == null;
   }
 
-  CompletableFuture<?> send(Session session, ClaimedTask task) {
-    if (requeue == null) {
-      return complete(session, task, null).result();
-    }
-    Requeue whole = requeue.toBuilder().setTask(task.getId()).setToken(task.getToken()).build();
-    return new DecidedOperation<>(session.requeue(whole)).result();
+  boolean hasLongReason() {
+    return requeue != null && requeue.getReasonBytes().size() > Limits.SLIGHT_TEXT_BYTES;
   }
 
-  /** The result is what {@code next} has claimed. */
-  DecidedOperation<List<ClaimedTask>> complete(
+  /** A completion also claims, and has what it claimed as its result. */
+  DecidedOperation<List<ClaimedTask>> sendInFull(Session session, ClaimedTask task, Claim next) {
+    return requeue == null
+        ? complete(session, task, next)
+        : giveBack(session, task, requeue.toBuilder());
+  }
+
+  /** Sends only what a node takes even while its disk is full, but for a long result. */
+  DecidedOperation<?> sendPlainly(Session session, ClaimedTask task) {
+    if (requeue == null) {
+      return complete(session, task, null);
+    }
+    CharBuffer reason = CharBuffer.wrap(requeue.getReason());
+    UTF_8.newEncoder().encode(reason, ByteBuffer.allocate(Limits.SLIGHT_TEXT_BYTES), true);
+    String start = requeue.getReason().substring(0, reason.position());
+    return giveBack(session, task, requeue.toBuilder().setReason(start));
+  }
+
+  private static DecidedOperation<List<ClaimedTask>> giveBack(
+      Session session, ClaimedTask task, Requeue.Builder requeue) {
+    Requeue whole = requeue.setTask(task.getId()).setToken(task.getToken()).build();
+    return new DecidedOperation<>(session.requeue(whole), changed -> List.of());
+  }
+
+  private DecidedOperation<List<ClaimedTask>> complete(
       Session session, ClaimedTask task, @Nullable Claim next) {
     Complete.Builder complete =
         Complete.newBuilder().setTask(task.getId()).setToken(task.getToken());

@@ -44,7 +44,10 @@ final class WorkerLoop {
   private static final Duration CLAIM_WAIT = Duration.ofSeconds(50);
   private static final long RETRY_MILLIS = 250;
 
-  /** A completion that also claims is refused for as long as a full disk rations claims. */
+  /** A recovery can give it a task back, and nothing tells it so. */
+  private static final int HEARTBEATS_PER_CHECK = 25;
+
+  /** A full disk refuses a report that also claims, or has a long reason. */
   private static final long PLAIN_REPORT_AFTER_MILLIS = 1_000;
 
   // After a crash. A broken device must not use up every task's attempts.
@@ -77,18 +80,19 @@ final class WorkerLoop {
   private @Nullable DecidedOperation<?> claim;
   private @Nullable CompletableFuture<?> openingUnderWay;
   private int calls;
+  private int renewals;
 
   /** All tries to open a session share a call, or each would count as a restart of the worker. */
   private Call<Session> opening;
 
-  /** Of what it holds. It then makes no call until it has read that. */
+  /** Of what it holds. It then only renews until it has read that. */
   private boolean isUnsure = true;
 
   /** Until it has seen all that was held before its session began. */
   private boolean mayInherit = true;
 
-  /** Whether a recovery may have given it tasks back. There is no hurry. */
-  private boolean wantsRead;
+  /** When it looks for tasks that a recovery has given back. */
+  private long checkAt = NEVER;
 
   private @Nullable CompletableFuture<?> tokenRead;
   private boolean hasClaimed;
@@ -156,8 +160,8 @@ final class WorkerLoop {
   private boolean step(long now) {
     held.removeIf(task -> task.isLost() && !task.isRunning);
     isUnsure |= mayInherit && held.isEmpty() && !isStopping;
-    if (wantsRead && !isStopping && !isUnsure) {
-      if (held.isEmpty()) {
+    if (now >= checkAt && !isStopping && !isUnsure) {
+      if (held.isEmpty() && claim == null) {
         isUnsure = true;
       } else if (tokenRead == null && now >= readAt) {
         readTokens(now);
@@ -181,16 +185,13 @@ final class WorkerLoop {
       return running() > 0;
     }
     if (isUnsure || open == null) {
-      if (calls == 0 && now >= readAt) {
-        readAt = now + RETRY_MILLIS;
-        readHoldings(open);
-      }
+      findOut(open, now);
       return true;
     }
     for (HeldTask task : held) {
       if (task.calls == 0 && !task.isLost()) {
         advance(open, task, now);
-      } else if (task.claimingReport != null && task.outcome != null && now >= task.plainReportAt) {
+      } else if (task.fullReport != null && task.outcome != null && now >= task.plainReportAt) {
         reportPlainly(open, task, task.outcome);
       }
     }
@@ -200,13 +201,31 @@ final class WorkerLoop {
     return !isStopping || calls > 0 || running() > 0;
   }
 
+  /** Renewals go on beside the read, since they change nothing that it must tell. */
+  private void findOut(@Nullable Session open, long now) {
+    if (calls == (open == null ? 0 : renewals) && now >= readAt) {
+      readAt = now + RETRY_MILLIS;
+      readHoldings(open);
+    }
+    for (HeldTask task : held) {
+      if (open != null && now < task.sureUntil && task.calls == 0 && !task.isLost()) {
+        renewIfDue(open, task, now);
+      }
+    }
+  }
+
+  private void planCheck() {
+    long longestHeartbeat = CLAIM_WAIT.toMillis() / HEARTBEATS_PER_CHECK;
+    checkAt = clock.now() + HEARTBEATS_PER_CHECK * Math.min(plan.heartbeatMillis, longestHeartbeat);
+  }
+
   /** Goes on beside the calls, since a read of all payloads can outlast a lease. */
   private void readTokens(long now) {
     Set<Long> known = new HashSet<>();
     held.stream().filter(it -> !it.isLost()).forEach(it -> known.add(it.task.getToken()));
     // Higher tokens are of claims under way.
     long newest = known.stream().reduce(newestBegunToken, Math::max);
-    wantsRead = false;
+    planCheck();
     readAt = now + RETRY_MILLIS;
     CompletableFuture<List<Long>> read = plan.zone.tokensHeldBy(plan.name).start();
     tokenRead = read;
@@ -214,7 +233,7 @@ final class WorkerLoop {
         () -> {
           tokenRead = null;
           if (read.isCompletedExceptionally()) {
-            wantsRead = true; // Renewals meet any error that lasts.
+            checkAt = 0; // Renewals meet any error that lasts.
           } else if (!isStopping) {
             isUnsure |= read.join().stream().anyMatch(it -> it <= newest && !known.contains(it));
           }
@@ -256,9 +275,7 @@ final class WorkerLoop {
       if (isDue && mayStart(task, now)) {
         startHandler(task);
       }
-      if (now >= task.renewAt) {
-        renew(open, task, now);
-      }
+      renewIfDue(open, task, now);
     }
   }
 
@@ -301,13 +318,7 @@ final class WorkerLoop {
         new DecidedOperation<>(
             open.claim(CLAIM_WAIT, plan.claim.toBuilder().setMax(room()).build()));
     claim = started;
-    call(
-        started.result(),
-        null,
-        tasks -> {
-          takeClaims(tasks, now);
-          wantsRead |= tasks.isEmpty() && clock.now() - now > CLAIM_WAIT.toMillis() / 2;
-        });
+    call(started.result(), null, tasks -> takeClaims(tasks, now));
   }
 
   private void takeClaims(List<ClaimedTask> claimed, long askedAt) {
@@ -319,7 +330,13 @@ final class WorkerLoop {
     }
   }
 
-  private void renew(Session open, HeldTask task, long now) {
+  private void renewIfDue(Session open, HeldTask task, long now) {
+    if (now < task.renewAt) {
+      return;
+    }
+    task.renewAt = now + RETRY_MILLIS;
+    task.isRenewing = true;
+    renewals++;
     Extend.Builder extend =
         Extend.newBuilder().setTask(task.task.getId()).setToken(task.task.getToken());
     // A shorter lease than the one that it waits out would let a third process start too soon.
@@ -337,15 +354,16 @@ final class WorkerLoop {
 
   private void report(Session open, HeldTask task, Outcome outcome, long now) {
     // A claim that is refused must not take a completion with it, so one has to have worked.
-    if (!outcome.isCompletion() || !hasClaimed || room() < 0 || task.plainReportAt != NEVER) {
+    boolean hasMore = outcome.isCompletion() ? hasClaimed && room() >= 0 : outcome.hasLongReason();
+    if (!hasMore || task.plainReportAt != NEVER) {
       reportPlainly(open, task, outcome);
       return;
     }
-    DecidedOperation<List<ClaimedTask>> claiming = outcome.complete(open, task.task, plan.claim);
-    task.claimingReport = claiming;
+    DecidedOperation<List<ClaimedTask>> full = outcome.sendInFull(open, task.task, plan.claim);
+    task.fullReport = full;
     task.plainReportAt = now + PLAIN_REPORT_AFTER_MILLIS;
     call(
-        claiming.result(),
+        full.result(),
         task,
         following -> {
           takeClaims(following, now);
@@ -354,16 +372,16 @@ final class WorkerLoop {
   }
 
   /**
-   * Of two completions, the token lets only one apply. The first is given up only afterwards, since
-   * a holder that merely resolves does not keep its task.
+   * Of two reports, the token lets only one apply. The first is given up only afterwards, since a
+   * holder that merely resolves does not keep its task.
    */
   private void reportPlainly(Session open, HeldTask task, Outcome outcome) {
-    DecidedOperation<?> claiming = task.claimingReport;
-    task.claimingReport = null;
-    CompletableFuture<?> sent = outcome.send(open, task.task);
+    DecidedOperation<?> full = task.fullReport;
+    task.fullReport = null;
+    CompletableFuture<?> sent = outcome.sendPlainly(open, task.task).result();
     call(sent, task, result -> takeReported(task, outcome));
-    if (claiming != null) {
-      var unused = sent.whenComplete((result, error) -> posted.add(claiming::cancel));
+    if (full != null) {
+      var unused = sent.whenComplete((result, error) -> posted.add(full::cancel));
     }
   }
 
@@ -384,13 +402,16 @@ final class WorkerLoop {
   }
 
   private void takeHoldings(Holdings found) {
-    boolean isReopened = session == null;
+    boolean isReopened = found.isNew;
+    if (session == null && !isReopened) {
+      return; // A renewal has found the session expired since.
+    }
     // A restore ends the session, and changes the tokens.
     Function<ClaimedTask, Object> key =
         isReopened ? task -> task.getAttempt() + " " + task.getId() : ClaimedTask::getToken;
     session = found.session;
     isUnsure = false;
-    wantsRead = false;
+    planCheck();
     mayInherit |= isReopened;
     readAt = 0;
     Map<Object, HeldTask> unlisted = new HashMap<>();
@@ -399,8 +420,9 @@ final class WorkerLoop {
       HeldTask known = unlisted.remove(key.apply(listed.task));
       if (known == null) {
         adopt(listed);
-      } else if (isReopened && listed.task.getResumed() > known.task.getResumed() + 1) {
-        known.tell(StopReason.LOST); // Another process has had the name, and so the task.
+      } else if (isReopened && listed.task.getResumed() > 1) {
+        // Any other opening may be another process's, since a restore takes the count back.
+        known.tell(StopReason.LOST);
         adopt(listed);
       } else {
         known.task = listed.task;
@@ -455,8 +477,10 @@ final class WorkerLoop {
     if (task == null) {
       claim = null;
     } else {
+      renewals -= task.isRenewing ? 1 : 0;
+      task.isRenewing = false;
       task.calls--;
-      task.claimingReport = null;
+      task.fullReport = null;
     }
     then.run();
   }
@@ -470,10 +494,13 @@ final class WorkerLoop {
     boolean isNotApplied =
         error instanceof TaskException || isMalformed || code == ErrorCode.OPERATION_ABORTED;
     if (task != null && isNotApplied && (task.calls > 0 || task.isLost())) {
-      return; // The task's other completion decides.
+      return; // The task's other report decides.
+    }
+    if (task == null && code == ErrorCode.OPERATION_ABORTED) {
+      return; // The claim has taken nothing.
     }
     if (task != null && error instanceof TaskException) {
-      wantsRead = true;
+      checkAt = 0;
       Outcome.LOG.warning("Task " + task.task.getId() + " has been taken from " + plan.name + ".");
       task.tell(StopReason.LOST);
     } else if (task != null && task.outcome != null && isMalformed && !task.isRefused) {

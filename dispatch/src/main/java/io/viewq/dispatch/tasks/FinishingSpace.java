@@ -6,6 +6,7 @@ import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.store.Table;
+import io.viewq.protocol.Limits;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FinishingSpace {
   /** Each task has room for a result or a reason of this size. */
-  public static final int SLIGHT_TEXT_BYTES = 128;
+  public static final int SLIGHT_TEXT_BYTES = Limits.SLIGHT_TEXT_BYTES;
 
   /**
    * Times, numbers, the names that events share and the entry in a hash index, and a slight text in
