@@ -9,6 +9,7 @@ import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.store.Table;
 import io.viewq.dispatch.tasks.LogVersion;
+import java.util.function.Consumer;
 
 /**
  * The level whose formats a group's messages, rows and results have. Nodes hear of the cluster's
@@ -36,6 +37,12 @@ final class GroupLevel {
     byte[] row = store.get(Table.ROWS, ROW.bytes());
     writtenLevel = row == null ? Program.FIRST_LEVEL : new RowReader(row).unsignedInt();
     set(writtenLevel, store.checkpoint().position());
+  }
+
+  /** Returns what writes the store's present row again. */
+  static Consumer<Changes> rowIn(Store store) {
+    byte[] row = store.get(Table.ROWS, ROW.bytes());
+    return row == null ? _ -> {} : changes -> changes.put(Table.ROWS, ROW.bytes(), row);
   }
 
   void setSource(LevelSource newSource, long position) {

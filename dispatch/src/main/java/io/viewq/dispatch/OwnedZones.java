@@ -121,8 +121,9 @@ final class OwnedZones {
         && !wanted.cessions().equals(logged);
   }
 
-  long digest() {
-    if (isAtFirstLevel.getAsBoolean() || !share.involvesSites()) {
+  /** The level may rise before a recovered group has logged the map, which aligns its replicas. */
+  long digestIn(long era) {
+    if (isAtFirstLevel.getAsBoolean() || !isConfirmedIn(era) || !share.involvesSites()) {
       return 0;
     }
     CRC32C checksum = new CRC32C();

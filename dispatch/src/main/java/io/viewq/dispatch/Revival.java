@@ -1,11 +1,13 @@
 package io.viewq.dispatch;
 
 import io.viewq.dispatch.sessions.SessionTable;
+import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.tasks.EntryLimits;
 import io.viewq.dispatch.tasks.TaskBoard;
 import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.group.Checkpoint;
+import java.util.function.Consumer;
 
 /**
  * Turns a group's state from a backup into that of a new cluster. The world has moved on since, so
@@ -27,7 +29,9 @@ public final class Revival {
       Store store, Checkpoint seed, ZoneSet founded, int splitsMade, long keepFinishedMillis) {
     OwnedZones zones = new OwnedZones(/* isAtFirstLevel= */ () -> false);
     zones.begin(founded, store, (_, _) -> {});
+    Consumer<Changes> level = GroupLevel.rowIn(store);
     store.write(seed, SessionTable::dropAll);
+    store.write(seed, level); // A job that was running must go on by the same rules.
     // It adds nothing to the hash indexes, so its salt is never stored, and it drops no event.
     TaskBoard board =
         new TaskBoard(

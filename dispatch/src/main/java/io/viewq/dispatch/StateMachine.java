@@ -111,7 +111,7 @@ final class StateMachine {
 
   ResultDigest resultDigest() {
     return new ResultDigest(
-        checkpoint.position(), sessions.digest() ^ board.eventDigest() ^ zones.digest());
+        checkpoint.position(), sessions.digest() ^ board.eventDigest() ^ zones.digestIn(era()));
   }
 
   /** Moves on to a checkpoint. The messages up to it must be applied before the next write-back. */

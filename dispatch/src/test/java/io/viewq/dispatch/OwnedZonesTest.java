@@ -175,6 +175,21 @@ class OwnedZonesTest extends GroupScenario {
     assertThat(directory.saved).anyMatch(task -> task.info().hasHolder());
   }
 
+  @Test
+  void aRecoveredGroupThatRisesBeforeItsReplicasAreAlignedGivesOneDigest() {
+    FakeZoneSource damaged = new FakeZoneSource();
+    damaged.first = new ZoneSet("", 0, 1, Set.of(), Map.of(SITE, new Cession(5, State.MADE)));
+    b.dispatcher.setZoneSource(damaged);
+    directory.isUp = false;
+    group.recover();
+
+    b.dispatcher.setLevelSource(() -> 2);
+    b.send(robot.claim());
+    group.settle();
+
+    assertThat(b.dispatcher.resultDigest()).isEqualTo(a.dispatcher.resultDigest());
+  }
+
   private void want(Cession cession) {
     directory.wanted = new ZoneSet("", 0, 1, Set.of(), Map.of(SITE, cession));
     group.pass(Dispatcher.TICK_MILLIS);

@@ -96,10 +96,15 @@ public record Frozen(
   }
 
   /**
-   * The seed's era is dated, so that the newer of two backups would win a flush. Its id is not the
-   * plain digest, which releases before 0.3.0 gave to the different state that they made of it.
+   * The seed's era is dated, so that the newer of two backups would win a flush. A date that has
+   * yet to come is left out, or each restore until then would begin in one era, with the same
+   * tokens.
+   *
+   * <p>Releases before 0.3.0 used the digest as the id, and 0.3.0 its complement. Each made another
+   * state of the same backup, so a release that changes what a restore writes needs another id.
    */
-  Seed seed(Instant takenAt) {
-    return new Seed(~digest, Math.max(era + 1, takenAt.getEpochSecond()), position + 1, timeMillis);
+  Seed seed(Instant takenAt, Instant now) {
+    long seedEra = Math.max(era + 1, takenAt.isAfter(now) ? 0 : takenAt.getEpochSecond());
+    return new Seed(~digest + seedEra, seedEra, position + 1, timeMillis);
   }
 }

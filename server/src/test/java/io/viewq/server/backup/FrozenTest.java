@@ -1,0 +1,38 @@
+package io.viewq.server.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.group.Epoch;
+import io.viewq.group.NodeId;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FrozenTest {
+  private static final Frozen FROZEN = new Frozen(0, 7, 9, 11, 13, 0, 0, 0);
+  private static final Instant NOW = Instant.parse("2027-01-01T00:00:00Z");
+
+  @Test
+  void noEarlierReleasesRestorePassesForTheSameState() {
+    assertThat(FROZEN.seed(NOW, NOW).id()).isNotIn(FROZEN.digest(), ~FROZEN.digest());
+  }
+
+  @Test
+  void aLaterRestoreHasALaterEraThoughTheBackupsClockWasAhead() {
+    Instant takenAt = NOW.plus(Duration.ofDays(365));
+
+    assertThat(firstEraOf(takenAt, NOW.plusSeconds(60))).isGreaterThan(firstEraOf(takenAt, NOW));
+  }
+
+  private static long firstEraOf(Instant takenAt, Instant restoredAt) {
+    Epoch seed =
+        FROZEN
+            .seed(takenAt, restoredAt)
+            .checkpointFor(List.of(new NodeId(1)))
+            .view()
+            .orElseThrow()
+            .epoch();
+    return seed.nextEra(restoredAt.toEpochMilli(), 0).era();
+  }
+}
