@@ -13,6 +13,7 @@ import io.viewq.group.flush.FlushRules.Cut;
 import io.viewq.group.flush.FlushRules.Verdict;
 import io.viewq.group.flush.FlushRules.Wait;
 import io.viewq.group.local.Local;
+import io.viewq.group.message.Flow;
 import io.viewq.group.message.Message.Probe;
 import io.viewq.group.message.Report;
 import java.util.List;
@@ -56,8 +57,9 @@ public final class Search {
   private static final long SLOW_LINKS_MILLIS = 5_000;
 
   /**
-   * One that lags behind a majority waits this much more. They may all have lost the lead on slow
-   * links, and would still serve sooner than one that has to fetch their log through a bad link.
+   * One that lags behind a majority waits this much more, if any link has been bad in this outage.
+   * They may all have lost the lead on slow links, and would still serve sooner than one that has
+   * to fetch their log through a bad link.
    */
   private static final long NEEDLESS_LAGGARD_MILLIS = 2 * SLOW_LINKS_MILLIS;
 
@@ -90,6 +92,7 @@ public final class Search {
 
   private long backoffMillis;
   private int failures;
+  private boolean hasSeenBadLinks;
   private String waitingFor = "";
 
   public Search(Local local) {
@@ -160,6 +163,7 @@ public final class Search {
     failures = 0;
     backoffMillis = 0;
     firstFeasibleAt = feasibleSince;
+    hasSeenBadLinks = false;
     word.end();
   }
 
@@ -278,11 +282,13 @@ public final class Search {
             .filter(node -> mightBeCandidate(node, reports.get(node), cut))
             .toList();
     boolean lags = laggards.contains(local.self()) && !laggards.containsAll(ahead);
+    hasSeenBadLinks |= reports.keySet().stream().anyMatch(this::hasBadLinks);
     // Not for a slow disk: each node may know only of its own, and all would then wait.
     boolean isNeedless =
         behind.contains(local.self())
             && ahead.stream().filter(node -> !laggards.contains(node)).count()
-                >= cut.lineup().majority();
+                >= cut.lineup().majority()
+            && hasSeenBadLinks;
     boolean awaitsMore =
         cut.cause() == Cause.COLD_START && !reports.keySet().containsAll(cut.lineup().replicas());
     long turnMillis =
@@ -292,6 +298,10 @@ public final class Search {
         + (isNeedless ? NEEDLESS_LAGGARD_MILLIS : slowLinksMillis())
         + backoffMillis
         + (awaitsMore ? COLD_START_WAIT_MILLIS : 0);
+  }
+
+  private boolean hasBadLinks(NodeId node) {
+    return local.isPoorSequencer(node) || local.flowTo(node) != Flow.CLEAR;
   }
 
   private boolean isSlow(NodeId node) {

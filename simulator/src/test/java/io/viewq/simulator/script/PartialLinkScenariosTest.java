@@ -22,7 +22,6 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Over a network that is only partly broken, the group serves and does not keep flushing. */
 final class PartialLinkScenariosTest {
@@ -103,9 +102,6 @@ final class PartialLinkScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "it leaves 10 s to the majority that does not lag, though none of them can lead",
-      withExceptions = AssertionError.class)
   void aHubThatLagsBySecondsLeadsSoon() {
     assertTheHubLeadsSoonAfterMissing(3);
   }
@@ -116,6 +112,7 @@ final class PartialLinkScenariosTest {
       story.runFor(ofSeconds(1));
       story.await(device.enqueue(A, "missed" + second));
     }
+    story.runFor(Duration.ofMillis(100)); // Or the followers would lag by the last write.
     List<NodeId> spokes = List.of(A, B, C, D);
     spokes.forEach(story::partition);
     story.runFor(ofSeconds(3));
