@@ -21,6 +21,8 @@ final class RollingUpgrade {
   private final Cluster cluster;
   private final EditedRegistry registry;
   private final Dice dice;
+  private final Program older;
+  private final Program newer;
   private boolean isOver;
 
   RollingUpgrade(World world, Cluster cluster, EditedRegistry registry) {
@@ -28,6 +30,8 @@ final class RollingUpgrade {
     this.cluster = cluster;
     this.registry = registry;
     dice = world.newDice();
+    older = cluster.setup().firstProgram();
+    newer = older.equals(Program.CURRENT) ? Programs.NEWER : Program.CURRENT;
   }
 
   /** Acts in half of the runs, and ends after that time. */
@@ -36,7 +40,7 @@ final class RollingUpgrade {
       return;
     }
     for (Node node : cluster.nodes()) {
-      after(dice.between(0, millis / 4), () -> restartOn(node, Programs.NEWER));
+      after(dice.between(0, millis / 4), () -> restartOn(node, newer));
     }
     for (int left = dice.between(0, 3); left > 0; left--) {
       after(dice.between(0, millis), this::goBack);
@@ -47,7 +51,7 @@ final class RollingUpgrade {
 
   private void tryToRaise() {
     after(dice.spread(1, PROPOSAL_MILLIS), registry.askForUpgrade(cluster.nodes()));
-    if (registry.map().level() < Programs.NEWER.highestLevel()) {
+    if (registry.map().level() < newer.highestLevel()) {
       after(dice.spread(50, 1_000), this::tryToRaise);
     } else if (dice.chance(0.5)) {
       goBack();
@@ -57,8 +61,8 @@ final class RollingUpgrade {
   private void goBack() {
     Node node = dice.pick(cluster.nodes());
     world.trace().fault(node.id(), "older release");
-    restartOn(node, Programs.OLDER);
-    after(dice.spread(500, 10_000), () -> restartOn(node, Programs.NEWER));
+    restartOn(node, older);
+    after(dice.spread(500, 10_000), () -> restartOn(node, newer));
   }
 
   private void restartOn(Node node, Program program) {
@@ -71,10 +75,10 @@ final class RollingUpgrade {
   /** Below the new level, the nodes may stay as mixed as they are. */
   private void end() {
     isOver = true;
-    if (registry.map().level() > Programs.OLDER.highestLevel()) {
+    if (registry.map().level() > older.highestLevel()) {
       for (Node node : cluster.nodes()) {
-        node.install(Programs.NEWER);
-        if (!node.answeringProgram().equals(Optional.of(Programs.NEWER))) {
+        node.install(newer);
+        if (!node.answeringProgram().equals(Optional.of(newer))) {
           node.crash();
         }
       }

@@ -82,7 +82,7 @@ public final class Simulate implements Callable<Integer> {
       summary.printCoverage(System.out);
     }
     summary.printVerdict(System.out, Duration.ofNanos(System.nanoTime() - beganNanos));
-    return summary.failed() == 0 ? 0 : 1;
+    return summary.failed() == 0 && summary.missingEffects().isEmpty() ? 0 : 1;
   }
 
   private void work(AtomicLong next) {

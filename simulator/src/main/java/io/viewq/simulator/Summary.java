@@ -1,7 +1,9 @@
 package io.viewq.simulator;
 
+import io.viewq.simulator.observe.Effect;
 import java.io.PrintStream;
 import java.time.Duration;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -10,6 +12,7 @@ import java.util.TreeSet;
 /** Adds up the outcomes of many seeds. Any thread may call it. */
 final class Summary {
   private static final int SEEDS_LISTED = 20;
+  private static final int SEEDS_FOR_EVERY_EFFECT = 100;
 
   /** The seeds that failed in one way, and the one that failed soonest. */
   private static final class Kind {
@@ -52,6 +55,11 @@ final class Summary {
     return failed;
   }
 
+  /** Returns what no request has achieved, in so many seeds that some should have. */
+  synchronized List<Effect> missingEffects() {
+    return seeds < SEEDS_FOR_EVERY_EFFECT ? List.of() : Effect.missingFrom(reached.keySet());
+  }
+
   synchronized void printCoverage(PrintStream out) {
     out.printf("%-40s %10s %12s%n", "reached", "seeds", "times");
     reached.forEach(
@@ -67,6 +75,9 @@ final class Summary {
           out.printf("  at %d ms: %s%n", kind.soonest.simulatedMillis(), kind.soonest.failure());
           out.printf("  %s%n", kind.soonest.replayCommand());
         });
+    if (!missingEffects().isEmpty()) {
+      out.printf("%nnever succeeded: %s%n", missingEffects());
+    }
     out.printf(
         "%n%d of %d seeds failed; %d simulated seconds in %d ms%n",
         failed, seeds, simulatedMillis / 1_000, took.toMillis());

@@ -3,8 +3,12 @@ package io.viewq.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.simulator.core.Trace;
+import io.viewq.simulator.observe.Effect;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -64,6 +68,26 @@ final class SeedsTest {
 
     assertThat(traced).isEqualTo(silent);
     assertThat(lines).anyMatch(line -> line.contains("VIEW"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, Outcome.FIRST_SEED_WITH_SITES, Outcome.FIRST_SEED_WITH_SPLITS})
+  void everyVerbSucceedsInSomeSeed(long first) {
+    Set<String> reached = new HashSet<>();
+    for (long seed = first; seed < first + 100 && !Effect.missingFrom(reached).isEmpty(); seed++) {
+      reached.addAll(Outcome.of(seed, Trace.Printing.NONE).reached().keySet());
+    }
+
+    assertThat(Effect.missingFrom(reached)).isEmpty();
+  }
+
+  @Test
+  void seedsInWhichNothingSucceedsDoNotPass() {
+    Summary summary = new Summary();
+    LongStream.range(0, 100)
+        .forEach(seed -> summary.add(new Outcome(seed, 0, 0, new TreeMap<>(), null)));
+
+    assertThat(summary.missingEffects()).containsExactly(Effect.values());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.viewq.simulator.check;
 
+import io.viewq.protocol.wire.Enqueued;
 import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.Event.Kind;
 import io.viewq.protocol.wire.NewTask;
@@ -13,13 +14,16 @@ import java.util.stream.Stream;
 
 /**
  * A task is blocked until all of its {@code after} are completed, and is cancelled if one of them
- * is, whatever fails meanwhile. The {@link EventChecker} hands it one zone's feed. Clients give an
- * {@code after} only to tasks with ids, and never use those again.
+ * is, whatever fails meanwhile. The {@link EventChecker} hands it one zone's feed. Clients never
+ * use an id again.
  */
 final class StepsChecker extends Checker {
   private final Map<String, List<String>> awaited = new HashMap<>();
   private final Map<String, Event> ends = new HashMap<>();
   private final Set<String> blocked = new HashSet<>();
+
+  /** Whether a task with {@code after} may have got an id that no client has heard. */
+  private final boolean hasUnnamedSteps;
 
   StepsChecker(History history, String zone) {
     super(history);
@@ -29,6 +33,19 @@ final class StepsChecker extends Checker {
         .flatMap(request -> request.getWrite().getEnqueue().getTasksList().stream())
         .filter(NewTask::hasId)
         .forEach(task -> awaited.put(task.getId(), task.getAfterList()));
+    for (History.Result result : history.results()) {
+      Enqueued enqueued = result.reply().getEnqueued();
+      boolean isHere = result.operation().request().getZone().equals(zone);
+      for (int i = 0; isHere && i < enqueued.getTasksCount(); i++) {
+        awaited.putIfAbsent(
+            enqueued.getTasks(i).getId(), result.write().getEnqueue().getTasks(i).getAfterList());
+      }
+    }
+    hasUnnamedSteps =
+        history.unknownWrites().stream()
+            .filter(request -> request.getZone().equals(zone))
+            .flatMap(request -> request.getWrite().getEnqueue().getTasksList().stream())
+            .anyMatch(task -> !task.hasId() && task.getAfterCount() > 0);
   }
 
   /** Whether the event follows from another task's outcome. */
@@ -50,6 +67,9 @@ final class StepsChecker extends Checker {
 
   private void follow(Event event) {
     String task = event.getTask();
+    if (hasUnnamedSteps && !awaited.containsKey(task)) {
+      return;
+    }
     switch (event.getKind()) {
       case ENQUEUED -> {
         if (!isFree(task)) {

@@ -13,6 +13,7 @@ import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.GetHistory;
+import io.viewq.protocol.wire.GetLock;
 import io.viewq.protocol.wire.GetQueue;
 import io.viewq.protocol.wire.GetTag;
 import io.viewq.protocol.wire.GetTask;
@@ -100,13 +101,14 @@ final class Commands {
 
   Request.Builder read(String worker) {
     Request.Builder request = Request.newBuilder();
-    return switch (dice.between(0, 8)) {
+    return switch (dice.between(0, 9)) {
       case 0, 1, 2 -> request.setGetTask(GetTask.newBuilder().setTask(task()));
       case 3 -> request.setGetQueue(GetQueue.newBuilder().setQueue(queue()));
       case 4 -> request.setListQueues(ListQueues.getDefaultInstance());
       case 5 -> request.setGetWorker(GetWorker.newBuilder().setWorker(worker));
       case 6 -> request.setGetHistory(GetHistory.newBuilder().setTask(task()));
       case 7 -> request.setGetTag(GetTag.newBuilder().setTag(tag()));
+      case 8 -> request.setGetLock(GetLock.newBuilder().setLock(lock()));
       default ->
           request.setListTasks(
               ListTasks.newBuilder()
@@ -129,9 +131,11 @@ final class Commands {
         while (dice.chance(0.3)) {
           task.addAfter(dice.chance(0.5) ? task() : "t" + (named - 1));
         }
+      } else if (dice.chance(0.1)) {
+        task.addAfter(task());
       }
       if (dice.chance(0.3)) {
-        task.setLock("pallet" + dice.between(1, LOCKS));
+        task.setLock(lock());
       }
       if (dice.chance(0.2)) {
         task.setReplyTo(Queues.OUTCOMES);
@@ -172,6 +176,10 @@ final class Commands {
                   .setState(dice.chance(0.5) ? TaskState.DEAD : TaskState.OVERDUE)
                   .setReason("release " + ++named));
     };
+  }
+
+  private String lock() {
+    return "pallet" + dice.between(1, LOCKS);
   }
 
   private String tag() {

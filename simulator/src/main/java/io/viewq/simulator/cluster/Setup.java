@@ -10,6 +10,7 @@ import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.FirstSites;
 import io.viewq.server.config.Origin;
+import io.viewq.server.config.PastGroups;
 import io.viewq.server.config.Protection;
 import io.viewq.simulator.core.Dice;
 import io.viewq.storage.log.LogLimits;
@@ -34,8 +35,7 @@ import java.util.stream.Stream;
  *     goes to the replica on its node even while that is not serving, which is harder on replicas
  * @param sites if it has any, {@code groups} counts the shared ones, and the directory's rules
  *     place all
- * @param firstProgram the cluster begins at its highest level. One with sites begins on the older
- *     release, so that it can be upgraded
+ * @param firstProgram the cluster begins at its highest level
  */
 public record Setup(
     int size,
@@ -85,7 +85,7 @@ public record Setup(
         List.of(),
         /* isRelayed= */ false,
         Sites.NONE,
-        Programs.OLDER);
+        Program.CURRENT);
   }
 
   /** Returns one group on quick, even hardware, with a log that a few hundred writes outgrow. */
@@ -122,7 +122,7 @@ public record Setup(
         List.of(),
         /* isRelayed= */ dice.chance(0.5),
         Sites.NONE,
-        Program.CURRENT);
+        dice.chance(0.25) ? Programs.OLDER : Program.CURRENT);
   }
 
   /** Draws a cluster with sites. Their groups have three replicas, to keep the nodes few. */
@@ -156,7 +156,7 @@ public record Setup(
         List.of(),
         /* isRelayed= */ true,
         newSites,
-        Programs.OLDER);
+        firstProgram);
   }
 
   public Setup with(EntryLimits changed) {
@@ -256,7 +256,9 @@ public record Setup(
             sites.groups() == 0 ? FirstSites.NONE : new FirstSites(ofNodes),
             /* restored= */ false,
             /* createdSecond= */ 0,
-            /* mayHaveServed= */ false));
+            /* mayHaveServed= */ false,
+            PastGroups.NONE,
+            firstProgram.highestLevel()));
   }
 
   /** Takes what {@link #config()} returned. */

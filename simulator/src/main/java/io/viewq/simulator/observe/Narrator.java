@@ -81,6 +81,11 @@ public final class Narrator implements Observer {
     String kind = (reply.hasFailure() ? answered.code() : reply.getKindCase()).toString();
     trace.mix(Arrays.hashCode(reply.toByteArray()));
     trace.reach(reply.getReplayed() ? "reply: replayed" : "reply: " + kind);
+    for (Effect effect : Effect.values()) {
+      if (effect.isShownBy(answered)) {
+        trace.reach(effect.situation());
+      }
+    }
     trace.print(
         "client",
         () ->

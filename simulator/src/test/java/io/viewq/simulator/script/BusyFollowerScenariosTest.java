@@ -13,18 +13,19 @@ import org.junit.jupiter.api.Test;
 
 /** A follower of a busy group lets deliveries gather, even while a claim waits there. */
 final class BusyFollowerScenariosTest {
-  /** On these disks it takes up to 34 ms if each delivery is applied at once. */
+  /** Less than the dispatcher's tick. */
   private static final Duration PROMPTLY = ofMillis(40);
 
   @Test
   void theClaimDoesNotWaitForTheDispatchersTick() {
     Scenario story = Scenario.ofFive();
+    story.node(B).setApplyPass(Duration.ofNanos(40_000)); // A drawn one can take over 100 ms.
     Session manager = story.openSession("manager");
     Session robot = story.openSession("robot");
     Claim pick = Claim.newBuilder().addQueues(Queues.PICK).build();
-    for (int trial = 0; trial < 20; trial++) {
+    for (int trial = 0; trial < 600; trial++) {
       var claim = robot.write(B, Write.newBuilder().setClaim(pick).setWaitMs(5_000));
-      for (int i = 0; i < 10 + trial; i++) {
+      for (int i = 0; i < 10 + trial % 20; i++) {
         story.await(manager.write(A, Verbs.enqueue("other", Verbs.task(trial + "-" + i))));
       }
 

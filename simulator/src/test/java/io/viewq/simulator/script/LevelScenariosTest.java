@@ -27,7 +27,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A, B and C have the one shared group, and begin on the older release. */
 final class LevelScenariosTest {
-  private final Scenario story = Scenario.founded(Setup.plain(3).with(Sites.FIRST_IS_ADDED));
+  private final Scenario story =
+      Scenario.founded(Setup.plain(3).beginningOn(OLDER).with(Sites.FIRST_IS_ADDED));
   private final Session manager = story.openSession("manager");
   private int tasks;
 

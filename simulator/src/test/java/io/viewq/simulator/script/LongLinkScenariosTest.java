@@ -96,7 +96,9 @@ final class LongLinkScenariosTest extends DeviceStory {
     story.limitBandwidth(A, BYTES_PER_SECOND);
     load(A, 7);
     story.limitBandwidth(0);
+    var handBack = story.intercept(packets().of(Message.Handover.class));
     story.runFor(Duration.ofSeconds(30));
+    handBack.lift();
     assertThat(story.sequencer()).contains(B);
   }
 

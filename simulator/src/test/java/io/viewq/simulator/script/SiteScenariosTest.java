@@ -20,7 +20,6 @@ import io.viewq.protocol.wire.Write;
 import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.clients.Settler;
 import io.viewq.simulator.cluster.Node;
-import io.viewq.simulator.cluster.Programs;
 import io.viewq.simulator.cluster.Setup;
 import io.viewq.simulator.cluster.Sites;
 import io.viewq.simulator.observe.Observation.Multicast;
@@ -135,13 +134,7 @@ final class SiteScenariosTest {
 
   @Test
   void theSitesPositionsAndTokensBeginAboveThoseOfTheFormerOwner() {
-    for (Node node : story.cluster().nodes()) {
-      node.crash();
-      node.install(Programs.NEWER);
-      node.start();
-    }
     awaitSite();
-    story.sites().askForUpgrade(story.cluster().nodes()).run();
 
     Reply before = claimIn("office", /* tasks= */ 100);
 

@@ -27,7 +27,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class WrongZonesScenariosTest {
   private static final String KEPT = "new-a";
 
-  private final Scenario story = Scenario.founded(Setup.plain(3).with(Sites.FIRST_IS_ADDED));
+  private final Scenario story =
+      Scenario.founded(Setup.plain(3).beginningOn(Programs.OLDER).with(Sites.FIRST_IS_ADDED));
   private final Node.Image beforeTheSite = story.node(C).image();
   private final Session manager = story.openSession("manager");
 
