@@ -15,6 +15,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+import tomllib
+
 ROOT = Path(__file__).resolve().parent.parent
 PATIENCE_S = 120
 
@@ -75,14 +77,14 @@ class Cluster:
         for node in self.addresses:
             if node in self._processes:
                 self._processes[node].send_signal(signal.SIGCONT)
-                continue
-            with (self.directory / f"{node}.log").open("ab") as log:
-                self._processes[node] = subprocess.Popen(
-                    [ROOT / "viewq", "node", self.directory / node],
-                    env={**os.environ, "VIEWQ_JAVA_OPTS": "-Xmx512m"},
-                    stderr=log,
-                )
-        eventually(lambda: all(map(self._is_ready, self.addresses)))
+            else:
+                self._launch(node)
+        eventually(lambda: all(self._says(node, "ready") for node in self.addresses))
+
+    def start(self, node: str) -> None:
+        """Waits only until it runs."""
+        self._launch(node)
+        eventually(lambda: self._says(node, "live"))
 
     def add_site(self, name: str) -> None:
         """Gives a cluster of single replicas a site of one node, and waits until that serves."""
@@ -95,6 +97,12 @@ class Cluster:
         process = self._processes.pop(node)
         process.kill()
         process.wait()
+
+    def cut_power(self, node: str) -> None:
+        """A reboot also loses the witness, which would tell the node that its disk is old."""
+        self.kill(node)
+        cluster_id = tomllib.loads((self.directory / "client.toml").read_text())["cluster_id"]
+        Path(f"/dev/shm/viewq-{cluster_id}-{node}.witness").unlink()
 
     def silence(self, node: str) -> None:
         """Freezes the process. Its connections stay open, and nothing comes out of them."""
@@ -123,11 +131,19 @@ class Cluster:
         trust = ssl.create_default_context(cafile=self.ca)
         return http.client.HTTPSConnection(address, timeout=PATIENCE_S, context=trust)
 
-    def _is_ready(self, node: str) -> bool:
+    def _launch(self, node: str) -> None:
+        with (self.directory / f"{node}.log").open("ab") as log:
+            self._processes[node] = subprocess.Popen(
+                [ROOT / "viewq", "node", self.directory / node],
+                env={**os.environ, "VIEWQ_JAVA_OPTS": "-Xmx512m"},
+                stderr=log,
+            )
+
+    def _says(self, node: str, word: str) -> bool:
         if self._processes[node].poll() is not None:
             raise RuntimeError((self.directory / f"{node}.log").read_text())
         try:
-            return "ready" in self.get("/ready", node)
+            return word in self.get(f"/{word}", node)
         except OSError:
             return False
 

@@ -4,6 +4,7 @@ import copy
 import itertools
 import json
 import re
+import shutil
 import subprocess
 import unittest
 from collections.abc import Iterator
@@ -15,24 +16,11 @@ from urllib.parse import quote, urlencode
 import yaml
 from openapi_spec_validator import validate
 
-from cluster import ROOT, Cluster, eventually, viewq
+from cluster import ROOT, Cluster, eventually, free_ports, viewq
 from contract import FILE, Contract, Json
 
 HTTP_SOURCES = ROOT / "server/src/main/java/io/viewq/server/api/http"
 SEQS = itertools.count(1)
-
-# These occur only after a recovery that has lost history, or for a moment while a site is added.
-BEYOND_THE_TOURS = (
-    *(
-        f"set-aside/get/responses/200/content/application/json/schema/properties/groups/items/{it}"
-        for it in ("group", "time_ms", "log_end")
-    ),
-    "groups/items/set_aside_at",
-    "nodes/items/unheard",
-    "planned_sites/items/last_number",
-    "planned_sites/items/may_have_served",
-    "skipped_numbers",
-)
 
 
 class OpenApiTest(unittest.TestCase):
@@ -92,10 +80,10 @@ class OpenApiTest(unittest.TestCase):
         self.tour_inspection()
         self.tour_a_node_without_data()
         self.tour_sites()
+        self.tour_lost_history()
         self.tour_a_revocation()
         self.tour_outage()
-        uncovered = self.contract.uncovered()
-        self.assertEqual([it for it in uncovered if not it.endswith(BEYOND_THE_TOURS)], [])
+        self.assertEqual(self.contract.uncovered(), [])
 
     def tour_writes(self) -> None:
         settings = {"paused": False, "lease_ms": 9_000, "max_attempts": 9, "on_overdue": "hold"}
@@ -280,6 +268,36 @@ class OpenApiTest(unittest.TestCase):
             move = {"change": {"action": "move_zones", "zones": ["wh01"], "site": "wh02"}}
             eventually(lambda: "map" in self.call("changeCluster", move))
             eventually(lambda: "decided" in str(self.call("getMap")))
+
+    def tour_lost_history(self) -> None:
+        """n1, which has the directory, goes back to before a move, and then loses its data."""
+        cluster = Cluster(2, "--sites", "e,w", "--replicas", "1", "--site-groups", "1")
+        with cluster, patch.object(self, "cluster", cluster):
+            home, image = cluster.directory / "n1", cluster.directory / "image"
+            there = "--cluster", cluster.directory
+            viewq("enqueue", "e-dock", "q", "0", *there)
+            cluster.kill("n1")
+            shutil.copytree(home, image)
+            cluster.mend()
+            viewq("zone", "move", "e-dock", "--site", "w", *there)
+            viewq("cluster", "add", f"127.0.0.1:{free_ports(3)}", "--site", "planned", *there)
+            eventually(
+                lambda: "last_number" in str(self.call("getMap")["map"].get("planned_sites"))
+            )
+            cluster.kill("n2")
+            cluster.cut_power("n1")
+            shutil.copy(home / "data/map", image / "data")
+            shutil.rmtree(home)
+            image.rename(home)
+            cluster.start("n1")
+            eventually(lambda: self.call("getSetAside")["groups"])
+            self.call("recover", {"groups": [{"group": 0, "set_aside_at": "n1"}]})
+            cluster.cut_power("n1")
+            for part in "log", "store":
+                shutil.rmtree(home / "data" / part)
+            cluster.start("n1")
+            viewq("cluster", "recover", *there)
+            eventually(lambda: "unheard" in str(self.call("getMap")))
 
     def tour_a_revocation(self) -> None:
         with Cluster(1, "--secure") as cluster, patch.object(self, "cluster", cluster):
