@@ -136,7 +136,7 @@ class Session:
     def update(
         self, task_id: str, *, priority: int | None = None, queue: str | None = None
     ) -> Change:
-        """Changes the priority or the queue of a ready or delayed task."""
+        """Changes the priority or the queue of a ready, delayed or blocked task."""
         return self._change("update", task=task_id, priority=priority, queue=queue)
 
     def cancel_all(self, *, tag: str | None = None, queue: str | None = None) -> Recalled:

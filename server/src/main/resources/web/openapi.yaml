@@ -34,6 +34,7 @@ paths:
       summary: Open a session, superseding the worker's earlier one in this zone
       parameters:
         - $ref: "#/components/parameters/Zone"
+        - $ref: "#/components/parameters/Payloads"
         - name: Idempotency-Key
           in: header
           description: |
@@ -79,6 +80,7 @@ paths:
       parameters: &write
         - $ref: "#/components/parameters/Zone"
         - $ref: "#/components/parameters/OperationId"
+        - $ref: "#/components/parameters/Payloads"
       requestBody: { $ref: "#/components/requestBodies/Empty" }
       responses:
         "200":
@@ -376,7 +378,7 @@ paths:
     post:
       tags: [Writes]
       operationId: update
-      summary: Change a ready or delayed task's priority or queue
+      summary: Change a ready, delayed or blocked task's priority or queue
       parameters: *write
       requestBody:
         required: true
@@ -1641,8 +1643,8 @@ components:
         claimed: { $ref: "#/components/schemas/Count" }
         overdue: { $ref: "#/components/schemas/Count" }
         dead: { $ref: "#/components/schemas/Count" }
-        completed: { $ref: "#/components/schemas/Count", description: Since its creation. }
-        cancelled: { $ref: "#/components/schemas/Count", description: Since its creation. }
+        completed: { $ref: "#/components/schemas/Count", description: Until the queue is forgotten. }
+        cancelled: { $ref: "#/components/schemas/Count", description: Until the queue is forgotten. }
         arrivals: { $ref: "#/components/schemas/Count", description: "For `where`, with the header `Viewq-Episodes: true`." }
         deaths: { $ref: "#/components/schemas/Count", description: Likewise. }
         blocked: { $ref: "#/components/schemas/Count" }

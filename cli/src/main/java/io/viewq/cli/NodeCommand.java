@@ -35,7 +35,7 @@ final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--data",
       paramLabel = "PATH",
-      description = "Holds all that the node stores (default: DIR/data).")
+      description = "Holds the log and the tasks (default: DIR/data). A few records stay in DIR.")
   private Optional<Path> data;
 
   @Override

@@ -212,7 +212,7 @@ public final class Session {
     return operation(Write.newBuilder().setRelease(release), Reply::getChanged);
   }
 
-  /** Changes the priority or the queue of a ready or delayed task. */
+  /** Changes the priority or the queue of a ready, delayed or blocked task. */
   public Operation<Changed> update(Update update) {
     if (update.hasWhere()) {
       throw new IllegalArgumentException("give an update with a `where` to updateAll()");

@@ -54,7 +54,7 @@ public final class QueryCommands {
 
     @Option(
         names = "--state",
-        paramLabel = "ready|delayed|claimed|overdue|dead",
+        paramLabel = "ready|delayed|blocked|claimed|overdue|dead",
         description = "Default: ready.")
     private TaskState state = TaskState.READY;
 
