@@ -81,6 +81,13 @@ class BusyWorkerTest(ScriptedTest):
 
         eventually(lambda: len({it.key for it in self.seen[before:] if it.verb == "extend"}) > 6)
 
+    def test_a_task_whose_report_waits_behind_refused_ones_is_renewed(self) -> None:
+        self.enterContext(mock.patch("viewq.worker_loop._MAX_CALLS", 1))
+
+        self.work(lambda it: refusal(429, "overloaded") if it.verb == "complete" else None, 0)
+
+        eventually(lambda: len({it.key for it in self.seen if it.verb == "extend"}) > 20)
+
     def test_it_completes_all_its_tasks_though_it_may_no_longer_claim(self) -> None:
         has_claimed = threading.Event()
 

@@ -29,7 +29,7 @@ _SURE_SHARE = 0.9  # Of a lease. The rest is for a clock that runs slow, and for
 _RETRY_S = 0.25
 _PLAIN_REPORT_AFTER_S = 1.0  # A full disk refuses a report that claims, or has a long reason.
 _HEARTBEATS_PER_CHECK = 25  # A recovery can give it a task back, and nothing tells it so.
-_MAX_CALLS = 64  # For held tasks, at once. Each takes threads and sockets.
+_MAX_CALLS = 64  # Renewals at once, and as many reports. Each takes threads and sockets.
 _FIRST_REST_S = 0.05  # After a crash. A broken device must not use up every task's attempts.
 _LONGEST_REST_S = 10.0
 _LONGEST_NAP_S = 1.0  # A wait does not count the time for which the device sleeps.
@@ -203,15 +203,17 @@ class WorkerLoop:
             held.outcome = UNWANTED
         is_due = not held.is_running and now >= held.others_halt_by
         if is_due and held.outcome is not None:
-            if self._calls < _MAX_CALLS:
+            if self._calls - self._renewals < _MAX_CALLS:
                 self._report(session, held, held.outcome, now)
+            else:
+                self._renew_if_due(session, held, now)
         elif held.is_running or not self._is_stopping:  # A begun task waits for the next start.
             if is_due and self._may_start(held, now):
                 self._start_handler(held)
             self._renew_if_due(session, held, now)
 
     def _renew_if_due(self, session: Session, held: _Held, now: float) -> None:
-        if now < held.renew_at or self._calls >= _MAX_CALLS:
+        if now < held.renew_at or self._renewals >= _MAX_CALLS:
             return
         held.renew_at = now + _RETRY_S
         # A shorter lease than the one that it waits out would let a third process start too soon.

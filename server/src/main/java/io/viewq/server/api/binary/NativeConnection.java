@@ -331,7 +331,7 @@ public final class NativeConnection extends Connection {
   }
 
   private Throttles.Sender senderOf(Exchange exchange) {
-    return new Throttles.Sender(number, exchange.request().getWrite().getSession());
+    return new Throttles.Sender(number, exchange.request().getWrite());
   }
 
   /**

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Write;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
@@ -26,8 +27,15 @@ public final class Throttles {
   /** Further sessions are left to their groups to refuse. */
   private static final int MAX_SESSIONS = 8_192;
 
-  /** Anybody can name any session, so a throttle holds on one connection only. */
-  record Sender(long connection, String session) {}
+  /**
+   * Anybody can name any session, so a throttle holds on one connection only. It holds for one
+   * verb, or completions that a full disk refuses would keep a device from renewing its leases.
+   */
+  record Sender(long connection, String session, Write.CommandCase verb) {
+    Sender(long connection, Write write) {
+      this(connection, write.getSession(), write.getCommandCase());
+    }
+  }
 
   private static final class Throttle {
     final long sinceNanos;

@@ -1,5 +1,7 @@
 package io.viewq.server.api.binary;
 
+import static io.viewq.protocol.wire.Write.CommandCase.ENQUEUE;
+import static io.viewq.protocol.wire.Write.CommandCase.EXTEND;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,7 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 final class ThrottlesTest {
-  private static final Sender FLOOD = new Sender(1, "flood");
+  private static final Sender FLOOD = new Sender(1, "flood", ENQUEUE);
   private static final int OFFERED = 1_000;
 
   private final Throttles throttles = new Throttles();
@@ -25,8 +27,9 @@ final class ThrottlesTest {
   @Test
   void onlyTheRefusedSessionIsThrottled() {
     assertThat(roundTrip(FLOOD, 1)).isEqualTo(Throttles.FIRST_LIMIT);
-    assertThat(roundTrip(new Sender(1, "device"), 1)).isEqualTo(OFFERED);
-    assertThat(roundTrip(new Sender(2, "flood"), 1)).isEqualTo(OFFERED);
+    assertThat(roundTrip(new Sender(1, "device", ENQUEUE), 1)).isEqualTo(OFFERED);
+    assertThat(roundTrip(new Sender(2, "flood", ENQUEUE), 1)).isEqualTo(OFFERED);
+    assertThat(roundTrip(new Sender(1, "flood", EXTEND), 1)).isEqualTo(OFFERED);
   }
 
   @Test
