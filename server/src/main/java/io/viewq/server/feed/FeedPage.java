@@ -1,10 +1,7 @@
 package io.viewq.server.feed;
 
-import static java.util.stream.Collectors.toSet;
-
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.events.EventRefusals;
-import io.viewq.dispatch.events.Place;
 import io.viewq.dispatch.events.Scope;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.protocol.Limits;
@@ -16,15 +13,12 @@ import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
-import io.viewq.server.gather.MapCheck;
+import io.viewq.server.feed.Source.State;
 import io.viewq.server.relay.Refusals;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,10 +28,6 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A group's place moves only when its events go on the page. So any answer may be dropped, be
  * late or never come, and the next page asks for the same events again.
- *
- * <p>A zone that has moved has its earlier events in the parent, and its later ones in the child.
- * So a reader begins a child only once it has passed the split in the parent. One that begins at
- * the present can do without a parent that all its zones have left.
  */
 final class FeedPage {
   /** A round waits this long for a group, which is longer than a failover usually takes. */
@@ -58,55 +48,11 @@ final class FeedPage {
   /** A further round would fill the page more evenly, but take more time than a further page. */
   private static final int MOST_ROUNDS = 3;
 
-  private enum State {
-    /** It may have more events. */
-    BEHIND,
-    ASKED,
-    /** It has no more, as of its last answer. */
-    LEVEL,
-    /** It is level, and has been asked to wait for its next event. */
-    WAITING,
-    FAILED,
-    /** The reader has not begun it, and is not known to have passed its split. */
-    BEHIND_PARENT,
-    /** All the reader's zones have left it, and it did not say where its present is. */
-    PASSED_OVER
-  }
-
   /** What the groups have said of the reader's token during this page. */
   private enum Token {
     UNJUDGED,
     AWAITED,
     TAKEN
-  }
-
-  private static final class Source {
-    final int group;
-    State state = State.BEHIND;
-    long sinceMillis;
-    int events;
-
-    /** When it last answered, or was last known to be waiting. */
-    long wellMillis;
-
-    boolean hasSaidWhatItGaveAway;
-
-    /**
-     * Whether the reader has had all its zones' events there, so that none can have been dropped.
-     */
-    boolean isReadToItsEnd;
-
-    /** How many of its own splits the reader has passed, as of its last answer. */
-    int childrenPassed;
-
-    /** The group behind whose events on this page its own must come, or else itself. */
-    int mergedWith;
-
-    Source(int group, long nowMillis) {
-      this.wellMillis = nowMillis;
-      this.group = group;
-      this.mergedWith = group;
-    }
   }
 
   private final ClusterFeed feed;
@@ -116,15 +62,10 @@ final class FeedPage {
   private final int limit;
   private final long beganMillis;
   private final long waitEndMillis;
-  private final List<Source> sources = new ArrayList<>();
-  private final Set<Integer> known = new HashSet<>();
+  private final Sources sources;
   private final Gathered gathered;
 
   private final ReaderPlaces places;
-  private final MapCheck mapCheck;
-
-  /** The groups that the map lacks, and of which the reader has passed events. */
-  private final List<Integer> unmapped = new ArrayList<>();
 
   private @Nullable Failure expiry;
   private Token token = Token.UNJUDGED;
@@ -144,30 +85,15 @@ final class FeedPage {
     this.waitEndMillis = beganMillis + read.getWaitMs();
     this.gathered = new Gathered(feed.memory);
     this.places = places;
-    this.mapCheck = new MapCheck(feed.map, feed.clock);
+    this.sources =
+        new Sources(feed.map, feed.clock, scope, places, child -> ask(child, share(), 0));
   }
 
   void begin() {
-    List<Integer> groups = feed.map.groupsWithPrefix(scope.name());
-    known.addAll(groups);
     if (places.dropGroupsOfOtherCluster(feed.map)) {
       expiry = EventRefusals.LOST;
     }
-    places.groups().stream()
-        .filter(group -> !feed.map.hasGroup(group) && places.hasPassedEvents(group))
-        .forEach(unmapped::add);
-    if (!Requests.lacksCursor(request) && meetsNewSite(groups)) {
-      places.raise(ReaderPlaces.Doubt.UNDONE_OR_DROPPED);
-    } else if (!unmapped.isEmpty()) {
-      places.raise(ReaderPlaces.Doubt.UNDONE);
-    }
-    groups.forEach(places::include);
-    Set<Integer> present = Set.copyOf(feed.map.presentGroupsWithPrefix(scope.name()));
-    groups.stream()
-        .filter(group -> present.contains(group) || leadsToUnbegun(group, present))
-        .forEach(this::addSource);
-    holdBackChildrenAmong(sources);
-    addFormerOwners();
+    sources.choose(!Requests.lacksCursor(request));
     sources.stream().filter(source -> source.state == State.BEHIND).forEach(this::takeLatePart);
     if (waitEndMillis > beganMillis && sources.size() >= MANY_GROUPS) {
       feed.timer.after(PROMPT_PATIENCE_MILLIS, this::losePatience);
@@ -176,86 +102,9 @@ final class FeedPage {
     advance();
   }
 
-  private boolean meetsNewSite(List<Integer> groups) {
-    Set<Integer> children = childrenOfAll(groups.stream());
-    return groups.stream().anyMatch(group -> !places.has(group) && !children.contains(group));
-  }
-
-  private void addFormerOwners() {
-    if (places.doubt() == ReaderPlaces.Doubt.NONE) {
-      return;
-    }
-    Set<Integer> needed = sources.stream().map(source -> source.group).collect(toSet());
-    for (int group : places.groups()) {
-      if (!needed.contains(group) && feed.map.hasGroup(group) && !places.isPassedOver(group)) {
-        addSource(group);
-        sources.getLast().isReadToItsEnd = places.doubt() == ReaderPlaces.Doubt.UNDONE;
-      }
-    }
-    // By a newer map, any of them may be a former owner.
-    sources.forEach(source -> places.awaitJudgement(source.group));
-  }
-
-  private Set<Integer> childrenOfAll(Stream<Integer> groups) {
-    return groups.flatMap(group -> feed.map.childrenOf(group).stream()).collect(toSet());
-  }
-
-  private void addSource(int group) {
-    known.add(group);
-    sources.add(new Source(group, feed.clock.monotonicMillis()));
-  }
-
-  /** A page that is waiting must not miss the first events of a site that has just been added. */
+  /** See {@link Sources#addNewGroups}. */
   void addNewGroups() {
-    int before = sources.size();
-    for (int group : feed.map.groupsWithPrefix(scope.name())) {
-      if (!known.contains(group)) {
-        places.include(group);
-        addSource(group);
-      }
-    }
-    holdBackChildrenAmong(sources.subList(before, sources.size()));
-    sources.stream().filter(source -> source.childrenPassed > 0).forEach(this::beginChildrenOf);
-  }
-
-  /** A group that all the zones have left has no more events for a reader of all its children. */
-  private boolean leadsToUnbegun(int group, Set<Integer> present) {
-    return !places.isPassedOver(group)
-        && feed.map.childrenOf(group).stream()
-            .anyMatch(
-                child ->
-                    !places.isBegun(child)
-                        && (present.contains(child) || leadsToUnbegun(child, present)));
-  }
-
-  private void holdBackChildrenAmong(List<Source> added) {
-    Set<Integer> children = childrenOfAll(sources.stream().map(source -> source.group));
-    for (Source source : added) {
-      if (children.contains(source.group) && !places.isBegun(source.group)) {
-        source.state = State.BEHIND_PARENT;
-      }
-    }
-  }
-
-  private void beginChildrenOf(Source parent) {
-    List<Integer> children = feed.map.childrenOf(parent.group);
-    for (Source child : children.isEmpty() ? List.<Source>of() : sources) {
-      int index = children.indexOf(child.group);
-      if (index < 0 || child.state != State.BEHIND_PARENT) {
-        continue;
-      }
-      if (index >= parent.childrenPassed) {
-        // A reader that begins at the present gets all events of a group that is yet to be made.
-        places.putIfAbsent(child.group, Place.ORIGIN);
-        beginChildrenOf(child);
-        continue;
-      }
-      child.mergedWith = parent.mergedWith;
-      child.state = State.BEHIND;
-      if (!places.has(child.group)) {
-        ask(child, share(), 0);
-      }
-    }
+    sources.addNewGroups();
   }
 
   void tick() {
@@ -266,7 +115,7 @@ final class FeedPage {
     }
     long nowMillis = feed.clock.monotonicMillis();
     boolean isLongUnavailable =
-        nowMillis >= beganMillis + UNAVAILABLE_MILLIS && !groupsInDoubt().isEmpty();
+        nowMillis >= beganMillis + UNAVAILABLE_MILLIS && !sources.groupsInDoubt().isEmpty();
     for (Source source : sources) {
       if (source.state != State.FAILED && source.state != State.ASKED) {
         source.wellMillis = nowMillis;
@@ -278,27 +127,13 @@ final class FeedPage {
         askAgain(source);
       } else if (isLate(source)) {
         feed.noteFailed(source.group);
-        passOverIfLeft(source);
+        sources.passOverIfLeft(source);
       }
     }
     if (isLongUnavailable && mayWait()) {
-      end(page(groupsInDoubt()));
+      end(page(sources.groupsInDoubt()));
     } else {
       advance();
-    }
-  }
-
-  /**
-   * A site that is cut off can then begin its feed. If a node with an older map asks that group
-   * after all, the reader is told that it has lost its place.
-   */
-  private void passOverIfLeft(Source source) {
-    if (!places.has(source.group)
-        && !feed.map.presentGroupsWithPrefix(scope.name()).contains(source.group)) {
-      source.state = State.PASSED_OVER;
-      places.putIfAbsent(source.group, Place.OF_LOST_GROUP);
-      source.childrenPassed = feed.map.childrenOf(source.group).size();
-      beginChildrenOf(source);
     }
   }
 
@@ -365,11 +200,10 @@ final class FeedPage {
     }
     source.sinceMillis = feed.clock.monotonicMillis();
     if (hasFailed) {
-      passOverIfLeft(source);
+      sources.passOverIfLeft(source);
     } else {
       token = Token.TAKEN; // If it was refused, the page ends here.
-      mapCheck.note(source.group, reply);
-      source.hasSaidWhatItGaveAway |= reply.hasGivenAway();
+      sources.noteAnswer(source, reply);
     }
     if (source.state == State.PASSED_OVER) {
       gathered.giveBack(heldBytes);
@@ -426,14 +260,16 @@ final class FeedPage {
     places.moveTo(source.group, part.getNext());
     source.state = part.getMore() ? State.BEHIND : State.LEVEL;
     source.childrenPassed = part.getChildren();
-    beginChildrenOf(source);
+    sources.beginChildrenOf(source);
   }
 
   private void advance() {
     if (isOver || token == Token.AWAITED) {
       return;
     }
-    judgeUnmapped();
+    if (sources.dropUndoneGroups()) {
+      expiry = EventRefusals.LOST;
+    }
     boolean isRoundOver = sources.stream().noneMatch(this::isAwaited);
     if (mayWait()) {
       for (Source source : sources) {
@@ -443,7 +279,7 @@ final class FeedPage {
       }
     } else if (isRoundOver) {
       endRound();
-    } else if (isImpatient && gathered.count() > 0 && expiry == null && unmapped.isEmpty()) {
+    } else if (isImpatient && gathered.count() > 0 && expiry == null && !sources.hasUnmapped()) {
       endWithoutSlowGroups();
     }
   }
@@ -453,34 +289,12 @@ final class FeedPage {
       end(expired(expiry));
       return;
     }
-    boolean awaitsMap = mapCheck.isPending();
-    SortedSet<Integer> inDoubt = groupsInDoubt();
+    boolean awaitsMap = sources.awaitsMap();
+    SortedSet<Integer> inDoubt = sources.groupsInDoubt();
     addNewGroups();
     if (!beginRound() && !awaitsMap) {
       end(page(inDoubt));
     }
-  }
-
-  /** Once all groups have said that the map lacks nothing, the unmapped ones do not exist. */
-  private void judgeUnmapped() {
-    if (unmapped.isEmpty()) {
-      return;
-    }
-    boolean isMapWhole =
-        sources.stream().allMatch(source -> source.hasSaidWhatItGaveAway)
-            && mapCheck.groupsInDoubt().isEmpty();
-    unmapped.removeIf(feed.map::hasGroup);
-    if (isMapWhole && !unmapped.isEmpty()) {
-      expiry = EventRefusals.LOST;
-      unmapped.forEach(places::noteUndone);
-      unmapped.clear();
-    }
-  }
-
-  private SortedSet<Integer> groupsInDoubt() {
-    SortedSet<Integer> groups = mapCheck.groupsInDoubt();
-    groups.addAll(unmapped);
-    return groups;
   }
 
   /**
@@ -489,10 +303,10 @@ final class FeedPage {
    */
   private void endWithoutSlowGroups() {
     List<Source> slow = sources.stream().filter(this::isAwaited).toList();
-    if (!mapCheck.isPending()
+    if (!sources.awaitsMap()
         && slow.stream().allMatch(it -> places.has(it.group) && feed.isUsuallyPrompt(it.group))) {
       slow.forEach(source -> source.state = State.BEHIND);
-      end(page(groupsInDoubt()));
+      end(page(sources.groupsInDoubt()));
     }
   }
 
@@ -603,9 +417,7 @@ final class FeedPage {
     }
     // A part that is still under way keeps this page in memory, which is no longer charged.
     sources.clear();
-    known.clear();
     places.clear();
-    unmapped.clear();
     caller.reply(reply);
   }
 
