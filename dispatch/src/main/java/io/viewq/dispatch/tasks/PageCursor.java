@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.HexFormat;
-import java.util.Random;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -71,12 +70,11 @@ record PageCursor(Rank frame, Rank task) {
     return Hashing.komihash5_0().hashBytesToLong(ranks);
   }
 
-  /** It is its own inverse. Java specifies the numbers of {@link Random}, so all nodes agree. */
+  /** It is its own inverse. */
   private static byte[] masked(byte[] bytes, long seed) {
     byte[] masked = new byte[bytes.length];
-    new Random(seed).nextBytes(masked);
     for (int i = 0; i < bytes.length; i++) {
-      masked[i] ^= bytes[i];
+      masked[i] = (byte) (bytes[i] ^ Hashing.komihash5_0().hashLongLongToLong(seed, i));
     }
     return masked;
   }
