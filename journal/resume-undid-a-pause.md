@@ -6,6 +6,6 @@ While `viewq resume` ran, a supervisor paused a queue that it had not reached. T
 
 The command lists up to 1,000 queues, and unpauses them over some seconds with a plain `configure`. It now reads each queue again just before, which costs a read for each.
 
-That narrows the window to one round trip, and does not close it. Closing it needs a condition in the write. That is a new field, which nodes of 0.3.0 must never be sent, and it was not added.
+That left a window of one round trip. So from level 2 the write also has a condition, `if_paused_by_restore`, which the group judges as it applies it. Nodes of 0.3.0 must never be sent that field.
 
-`ZoneCommandsTest` shows the read, and an expected failure in `QuarantineTest` what is left.
+`ZoneCommandsTest` shows the read, and `QuarantineTest.aPauseJustBeforeTheWriteOfAResumeStays` the condition.

@@ -37,6 +37,7 @@ public final class Requests {
   public static boolean needsSecondLevel(Request request) {
     Write write = request.getWrite();
     return write.getEnqueue().hasLabel()
+        || write.getConfigure().getIfPausedByRestore()
         || request.getGetQueue().hasLabel()
         || whereOf(write).filter(where -> where.hasArrivals() || where.hasDeaths()).isPresent();
   }

@@ -37,6 +37,9 @@ import picocli.CommandLine.Parameters;
 public final class ResumeCommand implements Runnable {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
+  /** Nodes give it from level 2 on. */
+  private static final int CONDITION_REVISION = 2;
+
   private record Tally(long resumed, long leftPaused, SortedSet<Integer> unavailableGroups) {}
 
   @Parameters(
@@ -50,12 +53,14 @@ public final class ResumeCommand implements Runnable {
   @Mixin private Output output;
 
   private final SortedSet<Integer> unavailable = new TreeSet<>();
+  private boolean hasCondition;
   private long resumed;
   private long leftPaused;
 
   @Override
   public void run() {
     try (ViewqClient client = cluster.client()) {
+      hasCondition = ClusterOptions.reach(client).getRevision() >= CONDITION_REVISION;
       resumeAll(client);
     } catch (ViewqException e) {
       throw new CommandException(
@@ -111,9 +116,16 @@ public final class ResumeCommand implements Runnable {
         continue;
       }
       Configure unpause =
-          Configure.newBuilder().setQueue(queue.getQueue()).setPaused(false).build();
-      session.configure(unpause).deadline(TIMEOUT).run();
-      resumed++;
+          Configure.newBuilder()
+              .setQueue(queue.getQueue())
+              .setPaused(false)
+              .setIfPausedByRestore(hasCondition)
+              .build();
+      if (session.configure(unpause).deadline(TIMEOUT).run().getPaused()) {
+        leftPaused++;
+      } else {
+        resumed++;
+      }
     }
   }
 }

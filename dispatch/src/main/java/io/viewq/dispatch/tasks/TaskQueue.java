@@ -92,7 +92,7 @@ final class TaskQueue {
   /** Changes the settings that the command names. */
   void configure(Configure command) {
     QueueSettings.Builder changed = settings.toBuilder();
-    if (command.hasPaused()) {
+    if (command.hasPaused() && (pausedByRestore || !command.getIfPausedByRestore())) {
       changed.setPaused(command.getPaused());
       pausedByRestore = false;
     }

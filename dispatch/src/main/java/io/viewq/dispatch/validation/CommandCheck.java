@@ -342,6 +342,9 @@ final class CommandCheck {
     if (configure.hasMaxBackoffMs()) {
       backoff("max_backoff_ms", Configure.MAX_BACKOFF_MS_FIELD_NUMBER, configure.getMaxBackoffMs());
     }
+    if (configure.getIfPausedByRestore()) {
+      fingerprint.add(Configure.IF_PAUSED_BY_RESTORE_FIELD_NUMBER);
+    }
   }
 
   private void backoff(String field, int number, long millis) throws InvalidRequestException {

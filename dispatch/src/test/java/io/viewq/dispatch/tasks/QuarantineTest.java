@@ -20,7 +20,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class QuarantineTest {
   private static final int QUEUES = 300;
@@ -143,13 +142,11 @@ class QuarantineTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "`viewq resume` reads, and then writes without a condition",
-      withExceptions = AssertionError.class)
   void aPauseJustBeforeTheWriteOfAResumeStays() {
     board.enqueue("pick", task());
     quarantine();
-    Configure.Builder resume = Configure.newBuilder().setQueue("pick").setPaused(false);
+    Configure.Builder resume =
+        Configure.newBuilder().setQueue("pick").setPaused(false).setIfPausedByRestore(true);
     board.apply(Configure.newBuilder().setQueue("pick").setPaused(true));
     board.apply(resume);
     assertThat(board.claim(1, "pick")).isEmpty();
