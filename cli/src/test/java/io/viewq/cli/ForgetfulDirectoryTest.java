@@ -213,6 +213,31 @@ class ForgetfulDirectoryTest extends InProcessClusterScenario {
     }
   }
 
+  @Test
+  void filesThatAreFoundAfterTheRecoveryCanStillBeGiven() throws Exception {
+    loseANewSite();
+    succeed(withOldFiles("recover --yes"));
+
+    succeed(cluster.viewq("cluster recover"));
+
+    await(() -> cluster.statusOf(1, QUEUES, stolen) == 401);
+    await(() -> !cluster.mapAt(1).sites().isEmpty());
+  }
+
+  @Test
+  void noGroupIsRecoveredAheadOfADirectoryThatMustFirstHaveTheFiles() throws Exception {
+    serve(2, "--replicas=1", "--groups=2");
+    int other = 3 - cluster.mapAt(1).directoryReplicas().getFirst().number();
+    keepOldCopies();
+    await(() -> cluster.viewq("revoke --name=stolen").exitCode() == 0);
+    cluster.crash(1, 2);
+    cluster.install(other, oldFiles);
+    cluster.start(other);
+    await(() -> !cluster.get(other, "/v1/node").path("groups").isEmpty());
+
+    assertThat(cluster.viewq("recover --yes --start-empty").err()).contains("must have them first");
+  }
+
   /** Returns zones that have one task each. */
   private List<String> moveGroupsToAddedNodesAndLoseTheFirst() throws Exception {
     serve(3, "--groups=1");

@@ -42,7 +42,7 @@ public record FiledMaps(List<Topology> maps, Consumer<String> warn) {
     return new FiledMaps(List.copyOf(byVersion.values()), warn);
   }
 
-  boolean knowMoreThan(Topology present) {
+  public boolean knowMoreThan(Topology present) {
     return maps.stream().anyMatch(filed -> knowsMore(filed, present));
   }
 

@@ -47,6 +47,9 @@ public final class RecoverCommand implements Callable<Integer> {
       "recovery needs a majority of each group's nodes to be running, if only with empty disks."
           + " One that is being removed or replaced counts, and its successor does not. Start more"
           + " of them, and run this again.";
+  private static final String DIRECTORY_FIRST =
+      "the maps under --cluster know more than the nodes, and the directory must have them first, so"
+          + " nothing was recovered. Start most of its nodes, if only with empty disks, and run this again.";
   private static final String STUCK =
       "the recovery has got no further; the table says what each group waits for. A group goes on"
           + " only from the log that was listed or a newer one, and only while most of its nodes"
@@ -119,8 +122,11 @@ public final class RecoverCommand implements Callable<Integer> {
 
       out.println(RISK);
       requireConsentToStartEmpty(plan, out);
-      if ((plan.recoversDirectory() || health.directory().serves())
-          && filed.knowMoreThan(plan.map())) {
+      if (filed.knowMoreThan(plan.map())) {
+        // A recovered group would serve as soon as the directory did, before that had those maps.
+        if (!plan.recoversDirectory() && !health.directory().serves()) {
+          throw new CommandException(ExitCode.UNAVAILABLE, DIRECTORY_FIRST);
+        }
         out.println(
             "The maps under --cluster know more than the nodes, so the directory comes first.");
         requireConfirmation(out);

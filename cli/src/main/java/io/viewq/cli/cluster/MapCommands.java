@@ -114,6 +114,14 @@ final class MapCommands {
         }
         refusal = answer.refusal().isEmpty() ? refusal : answer.refusal();
       }
+      Topology known = directory.map(0).map();
+      if (refusal.isEmpty() && filed.knowMoreThan(known)) {
+        // An earlier run was interrupted, or had older files.
+        conclude(
+            filed.remind(directory, known),
+            "The directory has what the maps under --cluster know.");
+        return;
+      }
       throw new CommandException(
           ExitCode.REFUSED,
           refusal.isEmpty()
