@@ -4,11 +4,13 @@ import { guarded } from "./aim.js";
 import { ApiError, messageOf } from "./api.js";
 import { BulkWrite, MORE_HAVE_COME } from "./bulk-write.js";
 import { announce, confirm } from "./confirm.js";
+import { countDependants } from "./dependants.js";
 import { byId, el } from "./dom.js";
 import { counted, number } from "./format.js";
 import { planTakeBack } from "./take-back.js";
 import { nameOf, readCounts } from "./task-set.js";
 
+/** @typedef {import("./dependants.js").Dependants} Dependants */
 /** @typedef {import("./task-set.js").TaskSet} TaskSet */
 /** @typedef {import("./write-once.js").Outcome} Outcome */
 
@@ -16,6 +18,7 @@ import { nameOf, readCounts } from "./task-set.js";
  * @typedef {object} Plan what a dialog offers to do
  * @property {number} size
  * @property {import("./dom.js").Child[]} consequences
+ * @property {(now: Counts) => Promise<boolean>} [reachesFurther] than its consequences said
  * @property {(reason: string) => Promise<Outcome>} write never rejects
  */
 
@@ -32,6 +35,7 @@ import { nameOf, readCounts } from "./task-set.js";
 
 const unheld = (/** @type {Counts} */ it) => it.ready + it.delayed + (it.blocked ?? 0) + it.dead;
 const held = (/** @type {Counts} */ it) => it.claimed + it.overdue;
+const mostOf = (/** @type {Dependants} */ it) => it.certain + it.possible;
 
 /** @type {Action[]} */
 const ACTIONS = [
@@ -96,7 +100,9 @@ async function ask(action, set, failure, reason = "") {
   }
   let hasBegun = false;
   const countAgain = () =>
-    readCounts(set).then((now) => action.size(now) > action.size(counts) && MORE_HAVE_COME, unread);
+    readCounts(set)
+      .then((now) => action.size(now) > action.size(counts) || plan.reachesFurther?.(now))
+      .then((hasGrown) => hasGrown && MORE_HAVE_COME, unread);
   confirm({
     verb: action.title,
     subject: () => nameOf(set),
@@ -120,8 +126,10 @@ function unread(error) {
   return { kind: "refused", text: `${messageOf(error)} Nothing was changed.`, mayRetry };
 }
 
-/** @param {TaskSet} set @param {Counts} counts @returns {Plan} */
-function planRecall(set, counts) {
+/** @param {TaskSet} set @param {Counts} counts @returns {Promise<Plan>} */
+async function planRecall(set, counts) {
+  const shown = await countDependants(set, counts);
+  let latest = shown;
   const write = new BulkWrite(set, "cancel", { arrivals: counts.arrivals });
   return {
     size: unheld(counts) + held(counts),
@@ -138,21 +146,33 @@ function planRecall(set, counts) {
           {},
           `Devices hold ${counted(held(counts), "more task")}. They are asked to stop, and may still finish.`,
         ),
-      el(
-        "p",
-        {},
-        el("b", {}, "Any task that waits for one of these will be cancelled too,"),
-        " whatever its wave and its queue. Those are not counted here.",
-      ),
+      mostOf(shown) > 0 && el("p", {}, el("b", {}, describeDependants(shown))),
     ],
+    reachesFurther: async (now) => {
+      latest = await countDependants(set, now);
+      return (
+        shown.isExact && (latest.isExact || mostOf(shown) === 0) && mostOf(latest) > mostOf(shown)
+      );
+    },
     write: () =>
-      write.finish(
-        {},
-        "cancelled",
-        (result) =>
-          `${counted(result.cancelled, "task")} cancelled, and ${number(result.cancel_requested)} held and asked to stop. Any that waited for those are cancelled too.`,
+      write.finish({}, "cancelled", (result) =>
+        `${counted(result.cancelled, "task")} cancelled, and ${number(result.cancel_requested)} held and asked to stop. ${describeDependants(latest)}`.trim(),
       ),
   };
+}
+
+/** @param {Dependants} dependants */
+function describeDependants({ certain, possible, isExact }) {
+  const others = (/** @type {number} */ count) => counted(count, "other task");
+  if (!isExact) {
+    return `The recall also cancels all that wait for its tasks: up to ${others(possible)}.`;
+  }
+  return [
+    certain > 0 && `The recall also cancels ${others(certain)} waiting for its own.`,
+    possible > 0 && `If the holders stop, it also cancels ${others(possible)} waiting for theirs.`,
+  ]
+    .filter(Boolean)
+    .join(" ");
 }
 
 /** @param {TaskSet} set @param {Counts} counts @returns {Plan} */

@@ -1,5 +1,7 @@
 // Keeps each task of a list in its place from one refresh to the next.
 
+import { byId } from "./dom.js";
+
 const GAP_MS = 30_000;
 
 /** @typedef {{gapPx: number, untilMs: number}} Gap */
@@ -23,7 +25,8 @@ export function isGap(row) {
 }
 
 /**
- * Returns the rows for a panel. New tasks come last, and one that has gone leaves a gap for a while.
+ * Returns the rows for a panel. New tasks come last, and one that has gone leaves a gap for a while,
+ * if a row in view would otherwise move.
  * @param {string} panel @param {Task[]} tasks
  */
 export function arrange(panel, tasks) {
@@ -40,12 +43,27 @@ export function arrange(panel, tasks) {
     const gapPx = shown[index]?.getBoundingClientRect().height ?? 0;
     return task ?? { gapPx, untilMs: nowMs + GAP_MS };
   });
-  const rows = [...kept.filter((row) => !isGap(row) || row.untilMs > nowMs), ...unplaced.values()];
-  if (rows.every(isGap)) {
-    rows.length = 0;
-  }
+  const list = byId(panel);
+  const lastInView = kept.findLastIndex(
+    (row, index) => !isGap(row) && isInView(shown[index], list),
+  );
+  // A list that is scrolled slides down when its end comes nearer.
+  const needed = lastInView >= 0 && list.scrollTop > 0 ? kept.length : lastInView;
+  const rows = [
+    ...kept.filter((row, index) => !isGap(row) || (index < needed && row.untilMs > nowMs)),
+    ...unplaced.values(),
+  ];
   arranged.set(panel, rows);
   return rows;
+}
+
+/** @param {HTMLElement | undefined} row @param {HTMLElement} list */
+function isInView(row, list) {
+  const box = row?.getBoundingClientRect();
+  const { top, bottom } = list.getBoundingClientRect();
+  return (
+    box !== undefined && box.bottom > Math.max(0, top) && box.top < Math.min(innerHeight, bottom)
+  );
 }
 
 /** Begins a new list in the panel. @param {string} panel */

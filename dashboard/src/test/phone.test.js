@@ -129,6 +129,17 @@ test("no row slides under the finger when the last one leaves", async (t) => {
   assert.equal(await neighbour.isEnabled(), false, "it slid when the gap closed");
 });
 
+test("tasks that leave make no blank rows unless one in view would move", async (t) => {
+  const page = await openWithStranded(t, "blank", [1, 2, 3]);
+  await page.locator("#stranded-filter").fill("blank-");
+  await aimAt(releaseButton(page, "blank-1"));
+
+  cluster.run("release", "blank", "blank-3");
+  await releaseButton(page, "blank-3").waitFor({ state: "detached" });
+
+  assert.equal(await page.locator("#stranded .gap").count(), 0);
+});
+
 test("no row slides as its task grows older", async (t) => {
   const page = await openWithStranded(t, "older", [1]);
   await aimAt(releaseButton(page, "older-1"));

@@ -261,17 +261,40 @@ test("below level 2, a recall is still counted twice, and works", async (t) => {
   await sees(page, "#notices", "2 tasks cancelled");
 });
 
-test("a recall says that it cancels the tasks that wait for its own", async (t) => {
+test("a recall counts the tasks that wait for its own", async (t) => {
+  enqueue("chain", 1, "--id", "held", "--tag", "M");
+  cluster.run("claim", "chain", "pick");
   enqueue("chain", 1, "--id", "m", "--tag", "M");
-  enqueue("chain", 3, "--after", "m", "--tag", "N");
+  enqueue("chain", 1, "--id", "n", "--after", "m", "--after", "held", "--tag", "N");
+  enqueue("chain", 2, "--after", "n", "--tag", "N");
+  enqueue("chain", 1, "--after", "held", "--tag", "N");
+  enqueue("chain", 1, "--id", "apart");
+  enqueue("chain", 5, "--after", "apart", "--tag", "N");
   const page = await open(t, "#zone=chain&tag=M");
 
   await tap(page, "Recall all");
-  await sees(page, "dialog", "waits for one of these will be cancelled too");
-  await press(page, "Recall 1 task");
+  await sees(page, "dialog", /cancels 3 other tasks.*holders stop, it also cancels 1 other task/);
+  await photograph(page, "recall-dependants");
+  enqueue("chain", 1, "--after", "n", "--tag", "N");
+  await press(page, "Recall 2 tasks");
+  await sees(page, "dialog", /more such tasks have come/);
+  await sees(page, "dialog", "cancels 4 other tasks");
+  await press(page, "Recall 2 tasks");
 
-  await sees(page, "#notices", "Any that waited for those are cancelled too");
-  assert.equal(cluster.run("tag", "chain", "N").cancelled, 3);
+  await sees(page, "#notices", /1 task cancelled.*also cancels 4 other tasks/);
+  assert.equal(cluster.run("tag", "chain", "N").cancelled, 4);
+});
+
+test("among too many blocked tasks, it gives a bound", async (t) => {
+  enqueue("web", 1, "--id", "m", "--tag", "M");
+  for (const count of [1000, 1000, 1]) {
+    enqueue("web", count, "--after", "m");
+  }
+  const page = await open(t, "#zone=web&tag=M");
+
+  await tap(page, "Recall all");
+
+  await sees(page, "dialog", "up to 2,001 other tasks");
 });
 
 test("a search has a link, and says what a blocked task waits for", async (t) => {
