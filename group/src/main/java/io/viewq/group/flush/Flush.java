@@ -200,7 +200,8 @@ public final class Flush {
       Answer first = firstAnswers.get(from);
       if (asking == 1
           || (first != null && first.report().incarnation().equals(report.incarnation()))) {
-        answers.put(from, new Answer(report, local.environment().clock().monotonicMillis()));
+        long nowMillis = local.environment().clock().monotonicMillis();
+        answers.put(from, new Answer(report, nowMillis, local.awake().since(wedgedAt)));
       }
     }
   }

@@ -39,11 +39,14 @@ public final class GroupClock {
    */
   private static final long WALL_DRIFT_MILLIS = 20;
 
-  /** One machine's uptime adds no more than this to what a majority says, in case it is wrong. */
+  /** One machine's clock adds no more than this to what a majority says, in case it is wrong. */
   private static final long LONGEST_WAY_MILLIS = 500;
 
-  /** A replica's report, and when it arrived by the monotonic clock. */
-  public record Answer(Report report, long receivedMillis) {}
+  /**
+   * A replica's report, when it arrived by the monotonic clock, and how long after it was asked
+   * for.
+   */
+  public record Answer(Report report, long receivedMillis, long roundTripMillis) {}
 
   private final Clock clock;
   private final DurableState state;
@@ -159,13 +162,27 @@ public final class GroupClock {
             last == null ? 0 : last.downtimeMillis(),
             Downtime.missedBy(new Reading(previous, timeMillis), elapsed, unbroken, majority));
     if (unbroken.isEmpty() && last != null && state.wallAnchor().epoch().equals(previous)) {
-      // The others' readings lack their time on the way.
-      long ownMillis = elapsedByUptime().orElse(0L) - timeMillis;
-      missedMillis = Math.clamp(ownMillis, missedMillis, missedMillis + LONGEST_WAY_MILLIS);
+      // The others' readings lack their time on the way. This machine's own does not, but a wall
+      // clock may have jumped, so it can make up for no more than a round trip.
+      long wayMillis =
+          elapsedByUptime().isPresent()
+              ? LONGEST_WAY_MILLIS
+              : Math.min(LONGEST_WAY_MILLIS, roundTripTo(majority, answers));
+      long ownMillis = elapsedReading().timeMillis() - timeMillis;
+      missedMillis = Math.clamp(ownMillis, missedMillis, missedMillis + wayMillis);
     }
     expectedMillis = timeMillis;
     begin(next, new Times(timeMillis, missedMillis, servedMillis));
     return missedMillis;
+  }
+
+  private static long roundTripTo(int majority, Collection<Answer> answers) {
+    return answers.stream()
+        .mapToLong(Answer::roundTripMillis)
+        .sorted()
+        .limit(majority)
+        .max()
+        .orElse(0);
   }
 
   /**

@@ -147,12 +147,24 @@ final class RetryWindowScenariosTest extends DeviceStory {
     theWindowEndsOnTimeAfterMany(() -> story.crash(ALL));
   }
 
-  @ExpectedToFail(
-      value = "each power cut loses the time that the clocks' readings were on their way",
-      withExceptions = AssertionError.class)
   @Test
   void afterManyPowerCutsOverSlowLinks() {
     theWindowEndsOnTimeAfterMany(() -> story.reboot(ALL));
+  }
+
+  @Test
+  void notEarlyAfterManyPowerCutsInEachOfWhichTheSequencersClockJumpsAhead() {
+    story.dismissCheckers();
+    story.lengthen(Duration.ofMillis(200));
+    for (int restart = 0; restart < 10; restart++) {
+      story.reboot(ALL);
+      story.node(A).jumpWallClock(60_000);
+      story.start(ALL);
+      story.awaitView(ALL);
+    }
+    runTo(claimedAt.plus(Duration.ofMinutes(10)));
+
+    assertThat(story.resend(claim, A).getReplayed()).isTrue();
   }
 
   private void theWindowEndsOnTimeAfterMany(Runnable stop) {
