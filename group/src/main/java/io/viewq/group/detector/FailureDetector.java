@@ -100,7 +100,12 @@ public final class FailureDetector {
   private WaitReports waitReports = WaitReports.NONE;
   private LinkMeter meter = LinkMeter.NONE;
   private BooleanSupplier isHeldUp = () -> false;
-  private OwnLinks ownLinks = new OwnLinks(1);
+
+  // Judged apart, and each verdict is told only to the peers that it is about. So a bad uplink
+  // moves no sequencer of its site's own groups.
+  private OwnLinks linksAtSite = new OwnLinks(1);
+  private OwnLinks linksToOtherSites = new OwnLinks(1);
+
   private Waits waits = Waits.NONE;
   private long waitsMillis;
   private Pace ownPace = Pace.GOOD;
@@ -143,7 +148,8 @@ public final class FailureDetector {
   public void setLinkMeter(LinkMeter meter, int replicas, BooleanSupplier isHeldUp) {
     this.isHeldUp = isHeldUp;
     this.meter = meter;
-    ownLinks = new OwnLinks(replicas);
+    linksAtSite = new OwnLinks(replicas);
+    linksToOtherSites = new OwnLinks(replicas);
   }
 
   /** Watches these peers from now on. No verdict is given on a former one. */
@@ -181,7 +187,8 @@ public final class FailureDetector {
     paces.tick();
     long nowMillis = clock.monotonicMillis();
     List<PeerHealth> trusted = new ArrayList<>(peers.size());
-    int judges = 0;
+    List<PeerHealth> atSite = new ArrayList<>(peers.size());
+    List<PeerHealth> elsewhere = new ArrayList<>();
     int critics = 0;
     for (Peer peer : peers.values()) {
       if (peer.measured.isTrusted()) {
@@ -193,19 +200,22 @@ public final class FailureDetector {
             peer.last.sentMillis());
         trusted.add(peer.measured);
         peer.measured.setAtAnotherSite(atOtherSites.contains(peer.node));
-        if (!peer.measured.isAtAnotherSite()) {
-          judges++;
+        if (peer.measured.isAtAnotherSite()) {
+          elsewhere.add(peer.measured);
+        } else {
+          atSite.add(peer.measured);
           critics += peer.last.findsYouSlow() ? 1 : 0;
         }
       }
     }
     paces.judge(trusted);
     peers.values().forEach(Peer::reportPace);
-    ownLinks.judge(
-        trusted, health.stuck() || isHeldUp.getAsBoolean(), paces.now(), paces.stepMillis());
+    boolean isLate = health.stuck() || isHeldUp.getAsBoolean();
+    linksAtSite.judge(atSite, isLate, paces.now(), paces.stepMillis());
+    linksToOtherSites.judge(elsewhere, isLate, paces.now(), paces.stepMillis());
     peers.values().forEach(Peer::sendPadding);
-    Pace byPeers = 2 * critics > judges ? Pace.SLOW : Pace.GOOD;
-    Pace pace = ownLinks.areSlow() ? Pace.SLOW_LINKS : byPeers;
+    Pace byPeers = 2 * critics > atSite.size() ? Pace.SLOW : Pace.GOOD;
+    Pace pace = linksAtSite.areSlow() ? Pace.SLOW_LINKS : byPeers;
     if (pace != ownPace) {
       ownPace = pace;
       output.paceChanged(self, pace);
@@ -275,6 +285,7 @@ public final class FailureDetector {
     void beat() {
       long now = clock.monotonicMillis();
       long echoMillis = last.sentMillis() + now - lastArrivedMillis;
+      OwnLinks ownLinks = atOtherSites.contains(node) ? linksToOtherSites : linksAtSite;
       Heartbeat heartbeat =
           new Heartbeat(
               milestone(),

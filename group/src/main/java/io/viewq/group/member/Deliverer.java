@@ -212,8 +212,11 @@ public final class Deliverer {
    * far behind with what it was given. A window of small entries can be minutes of work.
    */
   public boolean lags() {
-    return goalIndex == Long.MAX_VALUE
-        || (!unapplied.isEmpty()
-            && local.awake().since(unapplied.element().deliveredAt) > LAG_MILLIS);
+    return goalIndex == Long.MAX_VALUE || unappliedMillis() > LAG_MILLIS;
+  }
+
+  /** Returns for how long the application has had the oldest entry that it has yet to apply. */
+  public long unappliedMillis() {
+    return unapplied.isEmpty() ? 0 : local.awake().since(unapplied.element().deliveredAt);
   }
 }

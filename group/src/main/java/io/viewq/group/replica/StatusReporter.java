@@ -29,6 +29,12 @@ final class StatusReporter {
   /** A follower's estimate of group time moves with every message; less than this is not news. */
   private static final long CLOCK_NEWS_MILLIS = 40;
 
+  /**
+   * A follower that is further behind could answer nothing in time. A sequencer that lags hands
+   * over, unless no other replica is any better.
+   */
+  private static final long LONGEST_APPLY_LAG_MILLIS = 3_000;
+
   private final Local local;
   private final Application application;
   private final Deliverer deliverer;
@@ -123,6 +129,8 @@ final class StatusReporter {
       return "a state transfer";
     }
     return switch (phase) {
+      case Following _ when deliverer.unappliedMillis() > LONGEST_APPLY_LAG_MILLIS ->
+          "its node to apply what it has been given";
       case Following(Follower follower) -> obstacleInEpoch(follower.sequencerStable());
       case Sequencing _ -> obstacleInEpoch(local.log().stable());
       case Wedged _, Flushing _, Unattached _ -> "a flush";

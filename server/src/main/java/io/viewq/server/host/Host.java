@@ -17,6 +17,7 @@ import io.viewq.server.loop.QuickTimers;
 import io.viewq.server.loop.Scheduler;
 import io.viewq.server.loop.Workers;
 import io.viewq.server.topology.KnownZones;
+import io.viewq.server.topology.Member;
 import io.viewq.server.topology.Topology;
 import io.viewq.storage.NodeDisk;
 import io.viewq.storage.log.SharedLog;
@@ -162,11 +163,24 @@ public final class Host {
 
   /**
    * Whether the node is ready, or has any replica that is. Groups that have lost their majority
-   * leave every node unready, and must not take the other groups from behind a load balancer.
+   * leave every node unready, and must not take the other groups from behind a load balancer. A
+   * slow node leaves that while another of its site can take its clients. It stays ready, since it
+   * votes, and one in a distant room would otherwise hold up every rolling restart.
    */
   public boolean isServing() {
-    return isReady()
-        || (!isRetiring && !isStuck() && groups.stream().anyMatch(Host::takesRequests));
+    return (isReady()
+            || (!isRetiring && !isStuck() && groups.stream().anyMatch(Host::takesRequests)))
+        && !hasQuickerNeighbour();
+  }
+
+  private boolean hasQuickerNeighbour() {
+    Suspicions verdicts = suspicions();
+    Topology map = node.directory().map();
+    Optional<String> site = map.find(node.self()).map(Member::site);
+    return verdicts.isSlow(node.self())
+        && verdicts.watched().stream()
+            .filter(peer -> map.find(peer).map(Member::site).equals(site))
+            .anyMatch(peer -> !verdicts.isSlow(peer) && !verdicts.isSuspected(peer));
   }
 
   /** See {@link io.viewq.server.api.Backend#findTrouble}. */

@@ -3,12 +3,14 @@ package io.viewq.server.host;
 import io.viewq.group.Clock;
 import io.viewq.group.Status;
 
-/** A replica's status as its dispatcher last heard it. Any thread may read it. */
+/** A replica's status as its dispatcher last heard it, or a newer lapse. Any thread may read it. */
 final class Standing {
   private record Heard(Status status, long lapsedMillis) {}
 
   private final Clock clock;
   private volatile Heard heard = new Heard(Status.STARTING, Long.MIN_VALUE);
+
+  private volatile Status newest = Status.STARTING;
 
   Standing(Clock clock) {
     this.clock = clock;
@@ -20,8 +22,14 @@ final class Standing {
     heard = new Heard(status, old.status.serving() ? clock.monotonicMillis() : old.lapsedMillis);
   }
 
+  /** Takes a status at once. The dispatcher may hear it only behind a long backlog. */
+  void announce(Status status) {
+    newest = status;
+  }
+
   Status status() {
-    return heard.status;
+    Status announced = newest;
+    return announced.serving() ? heard.status : announced;
   }
 
   boolean servedWithin(long millis) {

@@ -171,6 +171,7 @@ final class ToDispatcher implements Application {
   @Override
   public void statusChanged(Status status) {
     isServing = status.serving();
+    standing.announce(status);
     views.statusChanged(status);
     flushes.statusChanged(status);
     post(

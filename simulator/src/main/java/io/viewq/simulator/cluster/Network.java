@@ -168,6 +168,11 @@ public final class Network {
     mendAll();
   }
 
+  /** Whether no link has a queue. One that has been mended still empties at its old speed. */
+  public boolean isDrained() {
+    return Stream.of(links).flatMap(Stream::of).noneMatch(this::isLate);
+  }
+
   public void mendAll() {
     for (NodeId from : cluster.setup().nodes()) {
       for (NodeId to : cluster.setup().nodes()) {

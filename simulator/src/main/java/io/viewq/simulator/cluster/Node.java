@@ -124,6 +124,11 @@ public final class Node {
     return observed(group).map(ObservedReplica::status).orElse(Status.STARTING);
   }
 
+  /** Returns what the node tells a load balancer. */
+  public boolean isServing() {
+    return process != null && process.host.isServing();
+  }
+
   /** Returns the running replica's last delivered view. */
   public Optional<View> view(int group) {
     return delivered(group).view();

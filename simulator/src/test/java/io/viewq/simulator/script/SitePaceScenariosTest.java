@@ -22,7 +22,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three sites are 60 ms apart, and each node shares a group with two nodes of the other sites. */
 final class SitePaceScenariosTest {
@@ -79,9 +78,6 @@ final class SitePaceScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a node judges its links to other sites together with those at home",
-      withExceptions = AssertionError.class)
   void aLossyUplinkMovesNoSequencerOfItsSite() {
     int group = story.sites().map().site("a").orElseThrow().firstGroup();
     Optional<View> before = story.node(A).view(group);
@@ -102,16 +98,27 @@ final class SitePaceScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "being ready does not depend on a node's pace",
-      withExceptions = AssertionError.class)
-  void aNodeThatItsPeersFindSlowIsNotReady() {
+  void aNodeThatItsPeersFindSlowLeavesItsBalancerUntilItKeepsUp() {
     lengthen(DISTANCE_MILLIS, 20);
     work(1);
     lengthen(DISTANCE_MILLIS, 40);
     work(25);
 
-    assertThat(story.isReady(A)).isFalse();
+    assertThat(ALL).filteredOn(node -> !story.node(node).isServing()).containsExactly(A);
+    assertThat(story.isReady(A)).as("it still votes").isTrue();
+
+    lengthen(DISTANCE_MILLIS, 0);
+    story.runUntil("A is back", story.node(A)::isServing);
+  }
+
+  @Test
+  void aSlowUplinkCostsASharedGroupsSequencerItsRole() {
+    for (NodeId from : ALL.subList(0, 3)) {
+      ALL.subList(3, 9).forEach(to -> story.limitBandwidth(from, to, 1_000));
+    }
+    work(100);
+
+    assertThat(story.sequencer()).get().isNotEqualTo(A);
   }
 
   private void lengthen(int betweenSitesMillis, int moreToAMillis) {

@@ -97,6 +97,18 @@ final class SlowApplyScenariosTest extends DeviceStory {
     story.finish();
   }
 
+  @Test
+  void aFollowerThatIsSecondsBehindInApplyingIsNotReadyUntilItHasCaughtUp() {
+    beginRecall();
+    story.node(C).setApplyPass(Duration.ofMillis(200));
+    story.runFor(Duration.ofSeconds(5));
+    assertThat(story.node(C).isServing()).isFalse();
+
+    story.node(C).setApplyPass(QUICK);
+    story.runUntil("C serves", story.node(C)::isServing);
+    story.finish();
+  }
+
   private Call beginRecall() {
     Enqueue.Builder wave = Enqueue.newBuilder().setQueue(Queues.PUT);
     IntStream.range(0, TASKS).forEach(i -> wave.addTasks(Verbs.task("w" + i, 1)));

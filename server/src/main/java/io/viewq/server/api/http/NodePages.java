@@ -72,7 +72,8 @@ final class NodePages {
     return backend.isServing()
         ? Response.ok(json -> json.put("serving", true))
         : Errors.notReady(
-            "None of the node's replicas is ready, or it has none and reaches no group, or it is stopping."
+            "None of the node's replicas is ready, or it has none and reaches no group, or it is stopping"
+                + " or much slower than the others."
                 + " GET /v1/node says what each group is waiting for.");
   }
 

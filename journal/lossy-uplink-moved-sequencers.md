@@ -1,0 +1,13 @@
+# A lossy uplink moved its site's own sequencers
+
+**Found** in a [rehearsal of the chain](the-chain.md).
+
+**Cause.** A node judged all its links together. Two late links to other sites, and a neighbour at home that showed its own to be quick, made it one with slow links for every group.
+
+**Fix.** Links within the site and links to other sites are judged apart, and each verdict goes only to the peers that it is about (`FailureDetector`). Heartbeats keep their format.
+Judging only the links at home would have been simpler, but a shared group would then keep a sequencer behind a thin uplink.
+
+**Cost.** Only a third site can show that an uplink is slower than others. With two sites, a shared group's sequencer stays where it is.
+
+**Tests.** `SitePaceScenariosTest.aLossyUplinkMovesNoSequencerOfItsSite` was expected to fail. `aSlowUplinkCostsASharedGroupsSequencerItsRole` guards the other half.
+Both then met a fault of the simulator: a mended link still empties its queue at the old speed, so the checkers judged while messages were held in it. A run now waits for that, within the same two minutes.
