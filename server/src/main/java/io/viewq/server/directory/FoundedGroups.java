@@ -24,4 +24,7 @@ public interface FoundedGroups {
 
   /** Adds a group. The future is complete once that is durable, or there is an obstacle. */
   CompletableFuture<Void> add(int group);
+
+  /** Gives up a founding that {@link #awaitsDirectory}. */
+  default void withdraw(int group) {}
 }

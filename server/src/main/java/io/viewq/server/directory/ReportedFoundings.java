@@ -51,6 +51,11 @@ public final class ReportedFoundings implements FoundedGroups {
     return reported.thenCompose(_ -> record.add(group));
   }
 
+  @Override
+  public void withdraw(int group) {
+    awaited.remove(group);
+  }
+
   /** Call it whenever the map has changed. */
   public void check() {
     Topology known = map.get();

@@ -112,6 +112,9 @@ final class Mover {
       RosterStatus status = host.peek().rosterStatus();
       if (status.departed()) {
         tenants.evict(host);
+      } else if (isOfFormerFounders(host, status)) {
+        node.founded().withdraw(host.group());
+        tenants.evict(host);
       } else {
         guardFounding(host);
         peers.addAll(status.peers());
@@ -121,6 +124,18 @@ final class Mover {
     }
     peers.addAll(neighboursInUnsavedMap());
     link(peers);
+  }
+
+  /**
+   * Whether the replica began before the directory changed the founders. The directory never
+   * records that founding, so the replica has delivered nothing, and must make way for the new one.
+   */
+  private boolean isOfFormerFounders(ReplicaHost host, RosterStatus status) {
+    Placement group = map.group(host.group());
+    return group.hasOtherFounders()
+        && !node.founded().forbidsFounding(host.group())
+        && host.peek().delivered().view().filter(View::founded).isEmpty()
+        && !(seatsThisNode(host.group()) && group.replicas().containsAll(status.peers()));
   }
 
   /** Starts the stored groups and those assigned ones, each parent before its children. */

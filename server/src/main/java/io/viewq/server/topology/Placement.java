@@ -89,6 +89,11 @@ public record Placement(Assignment assignment, List<NodeId> target, boolean foun
     return !assignment.equals(Assignment.founding(replicas()));
   }
 
+  /** Whether it has yet to be founded, and by other nodes than at first. */
+  public boolean hasOtherFounders() {
+    return !founded && hasSetOut();
+  }
+
   Placement asFounded() {
     return new Placement(assignment, target, /* founded= */ true);
   }

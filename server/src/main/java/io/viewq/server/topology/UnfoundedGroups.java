@@ -6,7 +6,6 @@ import io.viewq.group.NodeId;
 import io.viewq.group.Wish;
 import io.viewq.server.config.ClusterConfig;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 
 /**
@@ -33,11 +32,9 @@ record UnfoundedGroups(ClusterConfig cluster) {
     return map.withGroups(groups);
   }
 
-  /** Whether the founding is that of nodes which have all been replaced since. */
+  /** Whether the founding is from before the founders changed. Its nodes then give it up. */
   static boolean isByFormerFounders(Placement group, Lineup reported) {
-    return !group.founded()
-        && reported.generation() == 0
-        && Collections.disjoint(reported.replicas(), group.replicas());
+    return group.hasOtherFounders() && !group.replicas().containsAll(reported.replicas());
   }
 
   private boolean beginsEmpty(Topology map, int group) {
@@ -46,17 +43,9 @@ record UnfoundedGroups(ClusterConfig cluster) {
             || map.site(map.siteOf(group)).filter(site -> site.added() > 0).isPresent());
   }
 
-  /**
-   * Founders that stay may have begun under the first roster. They must remain a majority of it, so
-   * this is done only once. The new wish then moves the group, as it would any other.
-   */
   private static Placement without(List<NodeId> leaving, Placement group) {
     List<NodeId> gone = Placement.without(group.replicas(), group.target());
-    int seats = group.replicas().size();
-    boolean mayChange =
-        gone.size() == seats
-            || (!group.hasSetOut() && Majority.spare(seats - gone.size(), seats) >= 0);
-    if (gone.isEmpty() || !leaving.containsAll(gone) || !mayChange) {
+    if (gone.isEmpty() || !leaving.containsAll(gone)) {
       return group;
     }
     Wish wish = new Wish(group.assignment().wish().version() + 1, group.target());

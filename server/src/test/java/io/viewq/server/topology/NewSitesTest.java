@@ -84,9 +84,6 @@ class NewSitesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the founder that stays may have begun under the first roster",
-      withExceptions = AssertionError.class)
   void mostOfAGroupsFoundersCanBeReplacedBeforeItIsFounded() {
     cluster.map = cluster.map.withLevel(2);
     open("a", List.of());
@@ -143,6 +140,18 @@ class NewSitesTest {
     assertThat(cluster.map.nodes()).hasSize(3);
     assertThat(cluster.map.isSettled()).isTrue();
     assertThat(ownedBy(owner).owns("a")).isTrue();
+  }
+
+  /** The group would seat a node that the map has forgotten, and so have no replica to spare. */
+  @Test
+  void aFoundingByAFounderThatHasBeenReplacedSinceIsNotRecorded() {
+    cluster.map = cluster.map.withLevel(2);
+    open("a", List.of());
+    Change late = new Change.Moved(3, cluster.map.group(3).assignment().lineup());
+
+    cluster.make(new Change.Replace(new NodeId(4), cluster.newAddress())).make(late);
+
+    assertThat(cluster.map.showsFounded(3)).isFalse();
   }
 
   private Change add(String site, int count) {
