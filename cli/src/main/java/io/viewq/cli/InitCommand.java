@@ -88,7 +88,7 @@ final class InitCommand implements Runnable {
       paramLabel = "N",
       description =
           "Copies of each group: 1, 3 or 5 (default: the most that the nodes, or those of the smallest site, can hold; two nodes need it spelled out).")
-  private Optional<Integer> replicas;
+  private List<Integer> replicas = List.of();
 
   @Option(
       names = "--retry-window",
@@ -195,7 +195,8 @@ final class InitCommand implements Runnable {
             addresses,
             groups,
             first.isEmpty() ? 0 : siteGroups.orElse(DEFAULT_SITE_GROUPS),
-            replicas.orElseGet(() -> defaultReplicas(first)),
+            // A script may give its own beside the one that a backup prints.
+            replicas.stream().max(Integer::compare).orElseGet(() -> defaultReplicas(first)),
             // A script may add its own to those that a backup prints, so the last counts.
             Durations.parse(retryWindow.getLast()),
             Durations.parse(keepFinished),

@@ -8,15 +8,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.cli.text.Json;
+import io.viewq.server.config.NodeFile;
+import io.viewq.server.directory.FoundingRecord;
 import io.viewq.server.topology.Member;
 import java.net.URLEncoder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** A running cluster gains a site. */
@@ -24,32 +30,42 @@ import tools.jackson.databind.JsonNode;
 @Timeout(180)
 class NewSiteTest extends InProcessClusterScenario {
   @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void aNodeThatDiesBeforeItsSiteHasServedIsReplaced(int replicas) throws Exception {
+  @CsvSource({"1, 4", "3, 4", "3, 4 5", "3, 4 7"})
+  void aNodeThatDiesBeforeItsSiteHasServedIsReplaced(int replicas, String replaced)
+      throws Exception {
     serve(3, "--groups=1", "--replicas=" + replicas);
     String site = String.join(",", cluster.address(4), cluster.address(5), cluster.address(6));
     succeed(cluster.viewq("cluster add %s --site=west".formatted(site)));
     for (int node = 4; node <= 6; node++) {
       cluster.install(node, cluster.files());
     }
-    cluster.start(4);
-    await(
-        () ->
-            cluster.mapAt(1).nodes().stream()
-                    .filter(it -> it.state() == Member.State.ACTIVE)
-                    .count()
-                == 4);
-    cluster.crash(4);
-    cluster.start(5, 6);
+    List<Integer> dead = Stream.of(replaced.split(" ", -1)).map(Integer::valueOf).toList();
+    for (int node : List.of(4, 5, 6)) {
+      cluster.start(node);
+      await(
+          () ->
+              cluster.mapAt(1).nodes().stream()
+                      .filter(it -> it.state() == Member.State.ACTIVE)
+                      .count()
+                  == node);
+      if (dead.contains(node)) {
+        cluster.crash(node);
+      }
+    }
     await(() -> !cluster.mapAt(1).sites().isEmpty());
 
-    succeed(cluster.viewq("cluster replace n4 " + cluster.address(7)));
-    cluster.install(7, cluster.files());
-    cluster.start(7);
+    int heir = 6;
+    for (int node : dead) {
+      succeed(cluster.viewq("cluster replace n%d %s".formatted(node, cluster.address(++heir))));
+      if (!dead.contains(heir)) {
+        cluster.install(heir, cluster.files());
+        cluster.start(heir);
+      }
+    }
 
     await(() -> cluster.mapAt(1).isSettled());
     cluster.enqueue("west-dock");
-    assertThat(cluster.readyIn("west-dock", 7)).isOne();
+    assertThat(cluster.readyIn("west-dock", heir)).isOne();
   }
 
   @Test
@@ -153,6 +169,65 @@ class NewSiteTest extends InProcessClusterScenario {
 
     cluster.enqueue("wh2");
     assertThat(cluster.readyIn("wh2", 1)).isOne();
+  }
+
+  @Test
+  void aNewNodeKeepsEventsAsLongAsOthersThoughTheOneThatAnswersHasShortenedThat() throws Exception {
+    cluster.init(3, "--groups=1", "--keep-events=168h");
+    for (int node : List.of(1, 2)) {
+      Path settings = cluster.home(node).resolve("node.toml");
+      Files.writeString(
+          settings,
+          Files.readString(settings).replaceFirst("(?m)^keep_events.*", "keep_events = '1h'"));
+    }
+    Path client = cluster.files().resolve("client.toml");
+    Files.writeString(
+        client, Files.readString(client).replace(cluster.address(3), cluster.address(1)));
+    cluster.start(1, 2, 3);
+    awaitFounded();
+
+    succeed(cluster.viewq("cluster add " + cluster.address(4)));
+
+    assertThat(NodeFile.read(cluster.files().resolve("n4")).cluster().keepEvents()).hasDays(7);
+  }
+
+  @Test
+  void aFoundingThatTheDirectoryMissedIsMadeAgainWithAReplacedFoundersHeir() throws Exception {
+    serve(3, "--groups=1");
+    String site = String.join(",", cluster.address(4), cluster.address(5), cluster.address(6));
+    succeed(cluster.viewq("cluster add %s --site=west".formatted(site)));
+    for (int node = 4; node <= 6; node++) {
+      cluster.install(node, cluster.files());
+    }
+    // This holds the founding back until the directory has allowed it, and is down.
+    List<Path> obstacles = new ArrayList<>();
+    for (int node = 4; node <= 6; node++) {
+      obstacles.add(
+          Files.createDirectory(cluster.home(node).resolve(FoundingRecord.NAME + ".new")));
+    }
+    cluster.start(4, 5, 6);
+    for (int node : List.of(4, 5, 6)) {
+      await(() -> cluster.get(node, "/v1/node/groups/2").has("role"));
+      String nothing = "{\"change\": {\"action\": \"drain\", \"nodes\": []}}";
+      await(() -> cluster.post(node, "/v1/cluster/changes", nothing).has("map"));
+    }
+    cluster.crash(1, 2, 3);
+    for (Path obstacle : obstacles) {
+      Files.delete(obstacle);
+    }
+    await(() -> cluster.get(5, "/v1/node/groups/2").hasNonNull("log_end"));
+    cluster.crash(4, 5, 6);
+    cluster.reboot(5);
+    cluster.start(1, 2, 3);
+    cluster.awaitReady();
+
+    succeed(cluster.viewq("cluster replace n4 " + cluster.address(7)));
+    cluster.install(7, cluster.files());
+    cluster.start(5, 6, 7);
+
+    await(() -> cluster.mapAt(1).isSettled());
+    cluster.enqueue("west-dock");
+    assertThat(cluster.readyIn("west-dock", 7)).isOne();
   }
 
   /** A page ends after a quarter of a second, however few groups it has asked. */

@@ -128,7 +128,7 @@ class WholeBackupTest extends InProcessClusterScenario {
     cluster.close();
     cluster = new InProcessCluster(scratch.resolve("restored"));
     String options = Json.MAPPER.readTree(summary).get("init_options").asString();
-    cluster.init(nodes, ("--replicas=1 " + options).split(" ", -1));
+    cluster.init(nodes, options.split(" ", -1));
   }
 
   private void restore() throws Exception {

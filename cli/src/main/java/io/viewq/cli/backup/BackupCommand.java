@@ -5,6 +5,7 @@ import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
 import io.viewq.cli.FileErrors;
 import io.viewq.cli.text.Output;
+import io.viewq.group.NodeId;
 import io.viewq.protocol.Placements;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.NodeAddress;
@@ -13,8 +14,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,6 +32,8 @@ import picocli.CommandLine.Spec;
     description = "Copies a running cluster's tasks and queues to a new directory.")
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class BackupCommand implements Callable<Integer> {
+  private static final Duration PROBE_PATIENCE = Duration.ofSeconds(2);
+
   @Spec private CommandSpec spec;
 
   @Parameters(paramLabel = "BACKUP", description = "The directory to create.")
@@ -85,23 +90,29 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   /** Returns the map with only the nodes that the command can copy from, at working addresses. */
-  static ClusterMap sourcesIn(ClusterOptions.Reached reached) {
+  static ClusterMap sourcesIn(ClusterOptions.Reached reached) throws InterruptedException {
     ClusterMap map = reached.map();
     if (reached.tunnel().isEmpty()) {
       return map;
+    }
+    Address tunnel = reached.contact();
+    List<NodeAddress> nodes =
+        map.getNodesList().stream()
+            .map(it -> it.toBuilder().setHost(tunnel.host()).setPort(tunnel.port()).build())
+            .toList();
+    try (SourceConnection probe =
+        new SourceConnection(tunnel, reached.credentials(), PROBE_PATIENCE)) {
+      if (probe.leadsBeyond(new NodeId(map.getNode()))) {
+        return map.toBuilder().clearNodes().addAllNodes(nodes).build();
+      }
     }
     if (!Placements.all(map).values().stream()
         .allMatch(it -> it.getReplicasList().contains(map.getNode()))) {
       reached.requireNoTunnel("That node has no replica of some groups");
     }
-    Address tunnel = reached.contact();
     return map.toBuilder()
         .clearNodes()
-        .addNodes(
-            NodeAddress.newBuilder()
-                .setNumber(map.getNode())
-                .setHost(tunnel.host())
-                .setPort(tunnel.port()))
+        .addAllNodes(nodes.stream().filter(it -> it.getNumber() == map.getNode()).toList())
         .build();
   }
 }

@@ -10,7 +10,6 @@ import io.viewq.fleet.link.Credentials;
 import io.viewq.protocol.Placements;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.server.config.Address;
-import io.viewq.server.config.ClusterConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -40,9 +39,9 @@ public record BackupWriter(Path target, Credentials credentials, Instant began, 
    * be copied again: one that was frozen before it gave zones up does not say which it has kept.
    */
   private Optional<ClusterMap> tryWith(ClusterMap map) throws IOException, InterruptedException {
+    Download download =
+        new Download(map, older -> ClusterOptions.mapAfter(older, credentials), credentials);
     try (Draft draft = new Draft(target);
-        Download download =
-            new Download(map, older -> ClusterOptions.mapAfter(older, credentials), credentials);
         var _ = new Parting(err, "no backup was written; delete " + draft.directory())) {
       ClusterMap unsplit = map.toBuilder().clearSplitGroups().build();
       Contents contents =
@@ -71,10 +70,7 @@ public record BackupWriter(Path target, Credentials credentials, Instant began, 
             .map(it -> new Address(it.getHost(), it.getPort()))
             .toList();
     try (DirectoryClient directory = new DirectoryClient(nodes, credentials, PATIENCE)) {
-      long own = directory.map(0).settings().keepEventsMs();
-      return own != 0
-          ? own
-          : ClusterConfig.impliedKeepEvents(Duration.ofMillis(map.getKeepFinishedMs())).toMillis();
+      return directory.withLongestKeptEvents(directory.map(0)).settings().keepEvents().toMillis();
     } catch (FleetException _) {
       throw new CommandException(
           ExitCode.UNAVAILABLE,

@@ -2,11 +2,11 @@ package io.viewq.cli.backup;
 
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
+import io.viewq.cli.backup.SourceConnection.NodeFailure;
 import io.viewq.cli.text.Json;
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.fleet.link.Credentials;
-import io.viewq.fleet.link.WholeAnswer;
 import io.viewq.protocol.Placements;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
@@ -20,11 +20,7 @@ import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Topology;
 import io.viewq.storage.store.SnapshotCheck;
 import java.io.IOException;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
-import java.net.http.HttpTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -35,12 +31,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.concurrent.ExecutionException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /** Copies each group from one of its replicas, and starts again at the next if that one fails. */
-final class Download implements AutoCloseable {
+final class Download {
   /** How long a node may send nothing. A chunk may take longer, since the link may be slow. */
   private static final Duration SILENCE = Duration.ofSeconds(15);
 
@@ -48,15 +43,6 @@ final class Download implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
   private static final Duration PAUSE = Duration.ofMillis(500);
-
-  /** A node failed. Failures of the local disk are of another type, and end the backup. */
-  private static final class NodeFailure extends Exception {
-    private static final long serialVersionUID = 1;
-
-    NodeFailure(String why) {
-      super(why);
-    }
-  }
 
   /** Asks the cluster for its map, beginning with the nodes of an older one. */
   interface MapSource {
@@ -66,7 +52,7 @@ final class Download implements AutoCloseable {
   private final MapSource maps;
   private final Credentials credentials;
   private final Duration silence;
-  private final HttpClient http;
+  private final boolean isBalanced;
   private final Set<Integer> failedNodes = ConcurrentHashMap.newKeySet();
   private final Set<String> cededSites = new ConcurrentSkipListSet<>();
   private volatile ClusterMap newest;
@@ -81,7 +67,7 @@ final class Download implements AutoCloseable {
     this.newest = first;
     this.maps = maps;
     this.credentials = credentials;
-    this.http = credentials.httpClient();
+    this.isBalanced = first.getNodesCount() > 1 && addressesIn(first).size() == 1;
   }
 
   Frozen copy(int group, Path directory) throws IOException, InterruptedException {
@@ -216,15 +202,29 @@ final class Download implements AutoCloseable {
   }
 
   private DirectoryClient directory() {
-    List<Address> nodes =
-        newest.getNodesList().stream().map(it -> new Address(it.getHost(), it.getPort())).toList();
-    return new DirectoryClient(nodes, credentials, PATIENCE);
+    return new DirectoryClient(addressesIn(newest), credentials, PATIENCE);
   }
 
+  private static List<Address> addressesIn(ClusterMap map) {
+    return map.getNodesList().stream()
+        .map(it -> new Address(it.getHost(), it.getPort()))
+        .distinct()
+        .toList();
+  }
+
+  /** A node keeps the address at which this command reaches it, which may be a tunnel's. */
   private synchronized void renewMap() throws InterruptedException {
-    ClusterMap map = maps.after(newest);
+    ClusterMap.Builder map = maps.after(newest).toBuilder();
     if (map.getVersion() > newest.getVersion()) {
-      newest = map;
+      for (int i = 0; i < map.getNodesCount(); i++) {
+        NodeAddress.Builder node = map.getNodes(i).toBuilder();
+        newest.getNodesList().stream()
+            .filter(known -> isBalanced || known.getNumber() == node.getNumber())
+            .findFirst()
+            .ifPresent(known -> node.setHost(known.getHost()).setPort(known.getPort()));
+        map.setNodes(i, node);
+      }
+      newest = map.build();
     }
   }
 
@@ -244,10 +244,15 @@ final class Download implements AutoCloseable {
 
   private Frozen copy(int group, Address node, Path directory)
       throws IOException, InterruptedException, NodeFailure {
-    try (GroupFile file = new GroupFile(directory, group)) {
+    try (GroupFile file = new GroupFile(directory, group);
+        SourceConnection source = new SourceConnection(node, credentials, silence)) {
       // The nodes of earlier releases, which have no sites, would refuse the field.
       String ask = newest.getRevision() == 0 ? "{}" : "{\"sites\": true}";
-      JsonNode begun = Json.MAPPER.readTree(post(node, "/v1/node/backup/" + group, ask).body());
+      JsonNode begun =
+          Json.MAPPER.readTree(
+              source
+                  .post("/v1/node/backup/" + group, ask, status -> isBalanced && status == 503)
+                  .body());
       Frozen frozen = Json.MAPPER.treeToValue(begun, Frozen.class);
       // A node of an earlier release sends no checksum.
       if (frozen.group() != group
@@ -258,7 +263,9 @@ final class Download implements AutoCloseable {
       SnapshotCheck check = frozen.chunkCheck(cededSites::add);
       String cursor = begun.path("next").asString("");
       while (true) {
-        HttpResponse<byte[]> chunk = post(node, "/v1/node/chunks/" + cursor, "{}");
+        // A node that does not know a cursor leaves it unused.
+        HttpResponse<byte[]> chunk =
+            source.post("/v1/node/chunks/" + cursor, "{}", status -> status == 404);
         file.add(chunk.body());
         if (chunk.body().length == 0) {
           check.end();
@@ -270,36 +277,5 @@ final class Download implements AutoCloseable {
     } catch (IllegalArgumentException | JacksonException e) {
       throw new NodeFailure("Its answer was damaged on the way: " + e.getMessage() + ".");
     }
-  }
-
-  private HttpResponse<byte[]> post(Address node, String path, String body)
-      throws InterruptedException, NodeFailure {
-    HttpRequest request =
-        credentials
-            .request(node, path)
-            .header("Content-Type", "application/json")
-            .POST(BodyPublishers.ofString(body))
-            .timeout(silence)
-            .build();
-    HttpResponse<byte[]> response;
-    try {
-      response = WholeAnswer.to(request, http).get();
-    } catch (ExecutionException e) {
-      throw new NodeFailure(
-          e.getCause() instanceof HttpTimeoutException ? "It is silent." : "It cannot be reached.");
-    }
-    if (response.statusCode() == 200) {
-      return response;
-    }
-    String why = Json.MAPPER.readTree(response.body()).at("/error/message").asString("");
-    if (response.statusCode() == 401 || response.statusCode() == 403) {
-      throw new CommandException(ExitCode.DENIED, why);
-    }
-    throw new NodeFailure(why);
-  }
-
-  @Override
-  public void close() {
-    http.shutdownNow();
   }
 }

@@ -25,6 +25,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -200,7 +201,15 @@ record Manifest(
             .collect(joining(","));
     return sites.isEmpty()
         ? options
-        : "%s --site-groups %s --sites %s".formatted(options, siteGroups(), ofNodes);
+        : "%s%s --site-groups %s --sites %s"
+            .formatted(options, hasSmallSite() ? " --replicas 1" : "", siteGroups(), ofNodes);
+  }
+
+  /** By default, {@code init} takes such a site for a misspelling. */
+  private boolean hasSmallSite() {
+    return IntStream.concat(
+            IntStream.of(nodesWithoutSite), sites.stream().mapToInt(site -> site.nodes().size()))
+        .anyMatch(nodes -> nodes == 1 || nodes == 2);
   }
 
   private static String unlessDefault(String option, Duration value, String byDefault) {

@@ -54,7 +54,7 @@ final class ArrivalCommands {
 
     @Override
     void follow(DirectoryClient directory, MapPage made) throws IOException, InterruptedException {
-      writeDirectories(made);
+      writeDirectories(directory.withLongestKeptEvents(made));
       output.print(Layout.of(made.map()), out -> printNextSteps(out, made));
     }
 
@@ -165,7 +165,7 @@ final class ArrivalCommands {
       NewSite added = NewSite.await(site, directory, made);
       updateFiles(added.page());
       added.requireNotCalledOff();
-      writeDirectories(made);
+      writeDirectories(directory.withLongestKeptEvents(made));
       added.requireAllOwnersHeard();
       output.print(
           Layout.of(added.page().map()),

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class BackupSourcesTest {
   @Test
-  void behindATunnelOnlyTheReachedNodeIsAskedAndAtTheTunnelsAddress() {
+  void behindATunnelOnlyTheReachedNodeIsAskedAndAtTheTunnelsAddress() throws InterruptedException {
     ClusterMap map =
         ClusterMap.newBuilder()
             .setNode(2)

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import io.viewq.cli.CommandException;
 import io.viewq.cli.text.Json;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.protocol.wire.ClusterMap;
@@ -30,7 +29,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The first map has the group on a node that fails, and the next on one that does not. */
@@ -64,9 +62,8 @@ class DownloadTest {
   void onlyAWholeAndIntactCopyIsKept(Fault fault, @TempDir Path directory) throws Exception {
     ClusterMap moved = mapOf(2, Fault.NONE);
 
-    try (Download download = new Download(mapOf(1, fault), _ -> moved, Credentials.NONE, SILENCE)) {
-      assertThat(download.copy(0, directory)).isEqualTo(FROZEN);
-    }
+    Download download = new Download(mapOf(1, fault), _ -> moved, Credentials.NONE, SILENCE);
+    assertThat(download.copy(0, directory)).isEqualTo(FROZEN);
 
     List<byte[]> chunks = new ArrayList<>();
     GroupFile.read(directory.resolve(GroupFile.nameOf(0)), chunks::add);
@@ -78,16 +75,12 @@ class DownloadTest {
   void aChunkMayTakeLongWhileItsBytesKeepComing(@TempDir Path directory) throws Exception {
     ClusterMap map = mapOf(1, Fault.TRICKLES);
 
-    try (Download download = new Download(map, _ -> map, Credentials.NONE, SILENCE)) {
-      assertThat(download.copy(0, directory)).isEqualTo(FROZEN);
-    }
+    Download download = new Download(map, _ -> map, Credentials.NONE, SILENCE);
+    assertThat(download.copy(0, directory)).isEqualTo(FROZEN);
   }
 
   @Test
   @Tag("slow")
-  @ExpectedToFail(
-      value = "A chunk is asked of a node that did not freeze its group",
-      withExceptions = CommandException.class)
   void aGroupIsCopiedThroughABalancerThatSpreadsConnections(@TempDir Path directory)
       throws Exception {
     HttpServer balancer = newServer();
@@ -96,9 +89,8 @@ class DownloadTest {
         "/", call -> answerOnceAs("n" + (connections.getAndIncrement() % 2 + 1), call));
     ClusterMap map = startAs(1, balancer);
 
-    try (Download download = new Download(map, _ -> map, Credentials.NONE)) {
-      assertThat(download.copy(0, directory)).isEqualTo(FROZEN);
-    }
+    Download download = new Download(map, _ -> map, Credentials.NONE);
+    assertThat(download.copy(0, directory)).isEqualTo(FROZEN);
   }
 
   /** Answers as a node that knows only its own cursors, and closes the connection. */

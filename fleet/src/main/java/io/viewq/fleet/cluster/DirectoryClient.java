@@ -17,12 +17,15 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -30,6 +33,8 @@ import tools.jackson.databind.JsonNode;
 /** Reads and changes a cluster's map, through whichever of some nodes answers. */
 public final class DirectoryClient implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final int SETTINGS_COMPARED = 5;
+  private static final Duration SETTINGS_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration PAUSE = Duration.ofMillis(200);
 
   /** The cluster's final word against a request. */
@@ -109,6 +114,36 @@ public final class DirectoryClient implements AutoCloseable {
             json -> mapIn(json, Math.max(1, leastVersion)));
     moveOn();
     return page;
+  }
+
+  /**
+   * Returns the page with the settings of whichever of a few nodes keeps events longest. One node's
+   * time may have been shortened for its own disk, and would have others delete events.
+   */
+  public MapPage withLongestKeptEvents(MapPage page) {
+    List<CompletableFuture<MapPage.Settings>> asked =
+        nodes.stream()
+            .limit(SETTINGS_COMPARED)
+            .map(
+                node ->
+                    credentials.request(node, "/v1/cluster/map").timeout(SETTINGS_TIMEOUT).build())
+            .map(
+                request ->
+                    WholeAnswer.to(request, http)
+                        .thenApply(
+                            answer ->
+                                MapPage.read(TopologyJson.MAPPER.readTree(answer.body()))
+                                    .settings())
+                        .exceptionally(_ -> page.settings()))
+            .toList();
+    MapPage.Settings longest =
+        asked.stream()
+            .map(CompletableFuture::join)
+            .filter(settings -> settings.clusterId().equals(page.settings().clusterId()))
+            .reduce(
+                page.settings(),
+                BinaryOperator.maxBy(Comparator.comparing(MapPage.Settings::keepEvents)));
+    return new MapPage(longest, page.map());
   }
 
   /** Returns the map with the change in it. */

@@ -35,7 +35,13 @@ public record MapPage(Settings settings, Topology map) {
       long keepFinishedMs,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
           long keepEventsMs,
-      Protection protection) {}
+      Protection protection) {
+    public Duration keepEvents() {
+      return keepEventsMs == 0
+          ? ClusterConfig.impliedKeepEvents(Duration.ofMillis(keepFinishedMs))
+          : Duration.ofMillis(keepEventsMs);
+    }
+  }
 
   public static MapPage of(ClusterConfig cluster, Topology map) {
     return new MapPage(
@@ -108,9 +114,7 @@ public record MapPage(Settings settings, Topology map) {
             settings.replicas(),
             Duration.ofMillis(settings.retryWindowMs()),
             Duration.ofMillis(settings.keepFinishedMs()),
-            settings.keepEventsMs() == 0
-                ? ClusterConfig.impliedKeepEvents(Duration.ofMillis(settings.keepFinishedMs()))
-                : Duration.ofMillis(settings.keepEventsMs()),
+            settings.keepEvents(),
             settings.protection(),
             new Origin.Added(nodes.stream().map(Member::node).toList(), founder)));
   }
