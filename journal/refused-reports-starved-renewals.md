@@ -6,6 +6,6 @@ Found by a model testing the clients.
 
 **Cause.** In Python the waiting reports used up all 64 calls. In Java the node took the refusals for a flood, and throttled the whole session.
 
-**Fix.** Python bounds renewals and reports apart, and renews a task whose report must wait its turn. The node throttles each verb of a session by itself.
+**Fix.** Python bounds the calls that a full disk refuses first apart from the others, and renews a task whose report must wait its turn. The node throttles each verb of a session by itself.
 
 **Test.** `test_a_task_whose_report_waits_behind_refused_ones_is_renewed` and `ThrottlesTest`.

@@ -15,6 +15,8 @@ FORBIDDEN = refusal(403, "forbidden")
 
 
 class BusyWorkerTest(ScriptedTest):
+    result: object = None
+
     def work(self, trouble: Callable[[Seen], Step | None], work_s: float, **settings: Any) -> None:
         """Its first claim gets the tasks, and later ones wait."""
 
@@ -24,10 +26,11 @@ class BusyWorkerTest(ScriptedTest):
                 return Step(body={"tasks": TASKS})
             return trouble(sent) or {"sessions": OPENED, "claim": WAITING}.get(sent.verb, Step())
 
-        def handle(job: viewq.Job) -> None:
+        def handle(job: viewq.Job) -> object:
             if job.is_resumed:
                 self.resumed.append(job.task.id)
             job.sleep(work_s)
+            return self.result
 
         self.seen: list[Seen] = []
         self.resumed: list[str] = []
@@ -82,11 +85,19 @@ class BusyWorkerTest(ScriptedTest):
         eventually(lambda: len({it.key for it in self.seen[before:] if it.verb == "extend"}) > 6)
 
     def test_a_task_whose_report_waits_behind_refused_ones_is_renewed(self) -> None:
+        self.result = "long" * 50
         self.enterContext(mock.patch("viewq.worker_loop._MAX_CALLS", 1))
 
         self.work(lambda it: refusal(429, "overloaded") if it.verb == "complete" else None, 0)
 
         eventually(lambda: len({it.key for it in self.seen if it.verb == "extend"}) > 20)
+
+    def test_a_plain_completion_passes_however_many_others_are_refused(self) -> None:
+        self.enterContext(mock.patch("viewq.worker_loop._MAX_CALLS", 1))
+
+        self.work(lambda it: refusal(429, "overloaded") if "next" in str(it.body) else None, 0)
+
+        eventually(lambda: len(self.completed) == len(TASKS))
 
     def test_it_completes_all_its_tasks_though_it_may_no_longer_claim(self) -> None:
         has_claimed = threading.Event()

@@ -1,6 +1,7 @@
 """A worker after long losses of Wi-Fi, timeouts and a restore. acceptance/ has the usual cases."""
 
 import threading
+import unittest
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -93,7 +94,8 @@ class WorkerTest(ScriptedTest):
         self.assertTrue(worker.stop(20))
 
         self.assertEqual([sent.verb for sent in seen[4:]], ["extend"])
-        self.assertGreater(seen[4].body["lease_ms"], 800_000)  # Its own is 600,000.
+        # Its own is 600,000, and a restart can hide a fifteenth of the other's.
+        self.assertGreater(seen[4].body["lease_ms"], 910_000)
 
     def test_the_renewals_of_many_tasks_overlap(self) -> None:
         held = [TASK | {"id": str(number), "token": number} for number in range(20)]
@@ -169,6 +171,19 @@ class WorkerTest(ScriptedTest):
             self.addCleanup(worker.stop)
 
             self.assertIsInstance(running.exception(60), viewq.SessionEndedError)
+
+    def test_an_earlier_task_of_the_same_id_is_not_completed_undone_after_a_restore(self) -> None:
+        earlier = TASK | {"enqueued_at": "2027-01-01T00:00:00.000Z"}
+
+        self.assertEqual(self.work(OPENED, CLAIMED, EXPIRED, opened(earlier))[-1], "extend")
+
+    @unittest.expectedFailure
+    def test_it_leaves_its_name_to_a_process_that_took_it_over_a_day_ago(self) -> None:
+        taken = Step(
+            409, {"error": {"code": "generation_mismatch", "message": "", "generation": 9}}
+        )
+
+        self.assertEqual(self.work(OPENED, EXPIRED, taken, OPENED).count("claim"), 1)
 
     def test_a_restore_cannot_hide_that_another_process_has_had_a_task(self) -> None:
         overdue, leased = (TASK | {"resumed": 2, "lease_ms": it} for it in (0, 900_000))

@@ -22,7 +22,7 @@ _COPY_S = 0.005
 
 _MAX_LEARNED_NODES = 8
 _MAX_PREPARED_NODES = 16
-_MAX_IDLE_CONNECTIONS = 16  # One more closes the longest unused.
+_MAX_IDLE_CONNECTIONS = 128  # As many as a worker uses at once. One more closes the longest unused.
 _REDIAL_AFTER_S = 2.0  # A fleet's retries must not become a flood of handshakes.
 
 

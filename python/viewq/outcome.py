@@ -18,12 +18,13 @@ LOG = logging.getLogger("viewq")
 PLAIN_HANDLER = "The handler must be a plain function. For async, use viewq.aio.Worker."
 
 _REASON_CHARACTERS = 1000  # Of up to 4 bytes each. A node takes 4 KiB.
-_PLAIN_REASON_BYTES = 128  # A node takes this much even while its disk is full.
+_SHORT_TEXT_BYTES = 128  # A node takes this much even while its disk is full.
 
 
 @dataclass(frozen=True)
 class Completion:
     result: object
+    is_long: bool
 
 
 @dataclass(frozen=True)
@@ -36,13 +37,13 @@ class Return:
     ends_worker_with: Exception | None = None
 
     def has_long_reason(self) -> bool:
-        return len(self.reason.encode(errors="replace")) > _PLAIN_REASON_BYTES
+        return len(self.reason.encode(errors="replace")) > _SHORT_TEXT_BYTES
 
     def send(self, session: Session, task: Claim, *, is_full: bool = True) -> None:
         reason = self.reason[:_REASON_CHARACTERS].encode(errors="replace")
         session.requeue(
             task,
-            reason=(reason if is_full else reason[:_PLAIN_REASON_BYTES]).decode(errors="ignore"),
+            reason=(reason if is_full else reason[:_SHORT_TEXT_BYTES]).decode(errors="ignore"),
             delay_ms=self.delay_ms,
             dead=self.is_dead or None,
             count_attempt=None if self.is_counted else False,
@@ -65,10 +66,10 @@ def outcome_of(handler: Callable[[Job], object], job: Job) -> Completion | Retur
         mistake = TypeError(f"It returned {result!r}, which has not run. {PLAIN_HANDLER}")
         return Return("its handler did not run", is_counted=False, ends_worker_with=mistake)
     try:
-        exact.encode(result)
+        encoded = exact.encode(result)
     except Exception as error:  # A mapping of the application's may raise anything.
         return refused(job.task, error)
-    return Completion(result)
+    return Completion(result, is_long=len(encoded) > _SHORT_TEXT_BYTES)
 
 
 def _outcome_of_raising(raised: BaseException, job: Job) -> Return | None:

@@ -29,7 +29,7 @@ _SURE_SHARE = 0.9  # Of a lease. The rest is for a clock that runs slow, and for
 _RETRY_S = 0.25
 _PLAIN_REPORT_AFTER_S = 1.0  # A full disk refuses a report that claims, or has a long reason.
 _HEARTBEATS_PER_CHECK = 25  # A recovery can give it a task back, and nothing tells it so.
-_MAX_CALLS = 64  # Renewals at once, and as many reports. Each takes threads and sockets.
+_MAX_CALLS = 64  # Light ones at once, and as many others. Each takes threads and sockets.
 _FIRST_REST_S = 0.05  # After a crash. A broken device must not use up every task's attempts.
 _LONGEST_REST_S = 10.0
 _LONGEST_NAP_S = 1.0  # A wait does not count the time for which the device sleeps.
@@ -97,6 +97,7 @@ class WorkerLoop:
         self._reading = Scope()
         self._held: list[_Held] = []
         self._calls = self._renewals = 0
+        self._light_calls = 0  # Those that a full disk refuses last, such as renewals.
         self._claim: Scope | None = None
         self._is_unsure = True  # Of what it holds. It then only renews until it has read that.
         self._undecided: list[str] = []
@@ -203,9 +204,8 @@ class WorkerLoop:
             held.outcome = UNWANTED
         is_due = not held.is_running and now >= held.others_halt_by
         if is_due and held.outcome is not None:
-            if self._calls - self._renewals < _MAX_CALLS:
-                self._report(session, held, held.outcome, now)
-            else:
+            self._report(session, held, held.outcome, now)
+            if not held.calls:
                 self._renew_if_due(session, held, now)
         elif held.is_running or not self._is_stopping:  # A begun task waits for the next start.
             if is_due and self._may_start(held, now):
@@ -213,13 +213,13 @@ class WorkerLoop:
             self._renew_if_due(session, held, now)
 
     def _renew_if_due(self, session: Session, held: _Held, now: float) -> None:
-        if now < held.renew_at or self._renewals >= _MAX_CALLS:
+        if now < held.renew_at or not self._may_call(is_light=True):
             return
         held.renew_at = now + _RETRY_S
         # A shorter lease than the one that it waits out would let a third process start too soon.
         lease_ms = int(max(held.lease_ms, 1000 * (held.others_halt_by - now)))
         renew = functools.partial(session.extend, held.task, lease_ms=lease_ms)
-        self._call(renew, lambda change: self._take_renewal(held, change, now), held)
+        self._call(renew, lambda change: self._take_renewal(held, change, now), held, is_light=True)
 
     def _may_start(self, held: _Held, now: float) -> bool:
         """The handler of a lost task may still be at the pallet that this one is for."""
@@ -289,7 +289,10 @@ class WorkerLoop:
         # A claim that is refused must not take a completion with it, so one has to have worked.
         may_claim = self._has_claimed and self._room() >= 0
         has_more = may_claim if isinstance(outcome, Completion) else outcome.has_long_reason()
-        is_full = has_more and held.plain_report_at == math.inf
+        is_full = has_more and held.plain_report_at == math.inf and self._may_call(is_light=False)
+        is_light = not (is_full or (isinstance(outcome, Completion) and outcome.is_long))
+        if not self._may_call(is_light=is_light):
+            return
         earlier, scope = held.full_report, Scope()
         held.full_report = scope if is_full else None
         if is_full:
@@ -323,7 +326,7 @@ class WorkerLoop:
                 except BaseException:  # `sys.exit` would end only this thread, and hang `run`.
                     LOG.exception("on_completed failed for task %r.", task.id)
 
-        self._call(lambda: scope.run(send), take, held, is_report=True)
+        self._call(lambda: scope.run(send), take, held, is_report=True, is_light=is_light)
 
     def _plan_check(self) -> None:
         pause_s = min(_HEARTBEATS_PER_CHECK * self._plan.heartbeat_s, _CLAIM_WAIT_MS / 1000)
@@ -391,7 +394,7 @@ class WorkerLoop:
         self._may_inherit |= is_reopened
 
         def key(task: Claim) -> object:  # A restore ends the session, and changes the tokens.
-            return (task.id, task.attempt) if is_reopened else task.token
+            return (task.id, task.enqueued_at, task.attempt) if is_reopened else task.token
 
         unlisted = {key(held.task): held for held in self._held if "lost" not in held.told}
         for task in found.tasks:
@@ -414,10 +417,15 @@ class WorkerLoop:
         self._held.append(held := _Held(task, lease_ms, is_begun=is_begun))
         if self._may_inherit:
             # The last process of this name may be cut off, and then only its lease halts it.
-            held.others_halt_by = progress.now() + task.lease_ms / 1000
-            LOG.info("Task %r waits %d ms for an earlier session's lease.", task.id, task.lease_ms)
+            # Just after a restart of all replicas, a node shows up to this much less than is left.
+            wait_ms = task.lease_ms + max(1000, task.lease_ms // 14) + 300
+            held.others_halt_by = progress.now() + wait_ms / 1000
+            LOG.info("Task %r waits %d ms for an earlier session's lease.", task.id, wait_ms)
             if task.resumed > self._plan.max_resumes:
                 held.outcome = Return(f"its worker restarted {task.resumed} times while holding it")
+
+    def _may_call(self, *, is_light: bool) -> bool:
+        return (self._light_calls if is_light else self._calls - self._light_calls) < _MAX_CALLS
 
     def _call(
         self,
@@ -426,6 +434,7 @@ class WorkerLoop:
         held: _Held | None = None,
         *,
         is_report: bool = False,
+        is_light: bool = False,
     ) -> None:
         def make() -> None:
             try:
@@ -436,6 +445,7 @@ class WorkerLoop:
 
         def end(then: Callable[[], None]) -> None:
             self._calls -= 1
+            self._light_calls -= is_light
             if held is None:
                 self._claim = None
             else:
@@ -445,6 +455,7 @@ class WorkerLoop:
             then()
 
         self._calls += 1
+        self._light_calls += is_light
         if held is not None:
             self._renewals += not is_report
             held.calls += 1

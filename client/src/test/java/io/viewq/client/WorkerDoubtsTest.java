@@ -79,7 +79,22 @@ class WorkerDoubtsTest extends ScriptedTest {
         .next(copy -> copy.request().hasOpenSession())
         .answer(Reply.newBuilder().setSessionOpened(opened));
 
-    assertThat(nextWrite().write().getExtend().getLeaseMs()).isGreaterThan(800_000);
+    // A restart can hide a fifteenth of the lease.
+    assertThat(nextWrite().write().getExtend().getLeaseMs()).isGreaterThan(910_000);
+  }
+
+  @Test
+  void anEarlierTaskOfTheSameIdThatARestoreBringsBackIsNotCompletedUndone() throws Exception {
+    cluster.answersOpenings = false;
+    completion.refuse(ErrorCode.SESSION_EXPIRED);
+
+    var earlier = TASK.toBuilder().setEnqueuedAtMs(1).setResumed(1);
+    var opened = SessionOpened.newBuilder().setSession("second").addHeld(earlier);
+    cluster
+        .next(copy -> copy.request().hasOpenSession())
+        .answer(Reply.newBuilder().setSessionOpened(opened));
+
+    assertThat(nextWrite().write().hasExtend()).isTrue();
   }
 
   @Test

@@ -58,10 +58,10 @@ public final class Job {
 
   /** Waits, but throws {@link JobStoppedException} as soon as there is a reason to stop. */
   public void sleep(Duration time) throws InterruptedException {
-    long end = clock.now() + LeaseClock.millisOf(time);
+    long end = clock.awake() + LeaseClock.millisOf(time);
     check();
-    for (long now = clock.now(); now < end; now = clock.now()) {
-      long nap = Math.min(Math.min(end, held.sureUntil) - now, LONGEST_NAP_MILLIS);
+    for (long now = clock.awake(); now < end; now = clock.awake()) {
+      long nap = Math.min(Math.min(end - now, held.sureUntil - clock.now()), LONGEST_NAP_MILLIS);
       held.woken.await(nap, MILLISECONDS);
       check();
     }

@@ -3,6 +3,7 @@ package io.viewq.client.worker;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /**
  * Milliseconds that also pass while the device sleeps, when the monotonic clock stands still and
@@ -15,8 +16,14 @@ final class LeaseClock {
   private static final long LEAST_SLEEP_MILLIS = 10;
 
   private final long startNanos = System.nanoTime();
-  private long wallLead = System.currentTimeMillis();
+  private final LongSupplier wallMillis;
+  private long wallLead;
   private long slept;
+
+  LeaseClock(LongSupplier wallMillis) {
+    this.wallMillis = wallMillis;
+    this.wallLead = wallMillis.getAsLong();
+  }
 
   /** Returns from 0 to {@link #NEVER}, whatever the application has passed. */
   static long millisOf(Duration time) {
@@ -37,7 +44,7 @@ final class LeaseClock {
   /** Returns a time that begins at 0. */
   synchronized long now() {
     long awake = awake();
-    long lead = System.currentTimeMillis() - awake;
+    long lead = wallMillis.getAsLong() - awake;
     if (lead - wallLead >= LEAST_SLEEP_MILLIS) {
       slept += lead - wallLead;
     }

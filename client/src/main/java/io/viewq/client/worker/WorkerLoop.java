@@ -71,7 +71,7 @@ final class WorkerLoop {
   volatile boolean hasLeftTasks;
 
   private final Plan plan;
-  private final LeaseClock clock = new LeaseClock();
+  private final LeaseClock clock = new LeaseClock(System::currentTimeMillis);
   private final BlockingQueue<Runnable> posted = new LinkedBlockingQueue<>();
   private final ExecutorService threads = Executors.newCachedThreadPool(WorkerLoop::daemon);
   private final Set<Thread> handlers = ConcurrentHashMap.newKeySet();
@@ -408,7 +408,9 @@ final class WorkerLoop {
     }
     // A restore ends the session, and changes the tokens.
     Function<ClaimedTask, Object> key =
-        isReopened ? task -> task.getAttempt() + " " + task.getId() : ClaimedTask::getToken;
+        isReopened
+            ? task -> List.of(task.getId(), task.getEnqueuedAtMs(), task.getAttempt())
+            : ClaimedTask::getToken;
     session = found.session;
     isUnsure = false;
     planCheck();
@@ -442,7 +444,9 @@ final class WorkerLoop {
     task.isBegun = mayInherit || task.task.getToken() <= newestBegunToken;
     if (mayInherit) {
       // The last process of this name may be alive and cut off, and then only its lease halts it.
-      long leaseMillis = task.task.getLeaseMs();
+      // Just after a restart of all replicas, a node shows up to this much less than is left.
+      long shownMillis = task.task.getLeaseMs();
+      long leaseMillis = shownMillis + Math.max(1_000, shownMillis / 14) + 300;
       task.othersHaltBy = clock.awake() + leaseMillis;
       Outcome.LOG.info(
           "Task "

@@ -1,0 +1,23 @@
+package io.viewq.client.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.protocol.wire.ClaimedTask;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class JobTest {
+  @Test
+  void aWallClockThatIsSetForwardEndsNoSleep() throws InterruptedException {
+    AtomicLong wallMillis = new AtomicLong();
+    LeaseClock clock = new LeaseClock(() -> wallMillis.addAndGet(60_000));
+    HeldTask held = new HeldTask(ClaimedTask.getDefaultInstance(), LeaseClock.NEVER);
+    held.sureUntil = LeaseClock.NEVER;
+    long before = clock.awake();
+
+    new Job(held, clock).sleep(Duration.ofMillis(300));
+
+    assertThat(clock.awake() - before).isGreaterThanOrEqualTo(300);
+  }
+}
