@@ -8,6 +8,9 @@ Found by a model testing the core. During a recall of 600,000 tasks, these waite
 | The `next` of a task with a dependant | All its queues were taken to get a task | Only the queues of the dependants that are unblocked |
 | The `next` of a lock in 17 queues, or of 600 locks | Looking at a lane took a step, and each try began again | It looks at the claim's queues and the most urgent task, and only a cancellation takes a step |
 
-A claim during a recall now reads up to eight tasks for each that it asks for. It still waits if more than that stand ahead of the wave, and their locks keep it from all of them.
+A second model found two more. A queue that a completion refills had no end, and now ends behind the new task's priority. And the end was sought only among eight tasks for each that a claim asked for.
+It is now sought among 1,000, but only once the claim has met a recalled task. The claim still waits if more than that stand ahead of the wave, and their locks keep it from all of them.
+
+A `next` also passed over a queue to which the dependant of a recalled dependant replied in the same step. Such a dependant is now taken to refill every queue.
 
 `ClaimsDuringRecallTest` shows each under both versions.

@@ -86,6 +86,7 @@ final class ClaimSearch {
     if (claim.max() != 1
         || claim.queues().isEmpty()
         || claim.isByPriority()
+        || !ends.isEmpty()
         || tables.locks().hasLanesToReopen()) {
       return null;
     }

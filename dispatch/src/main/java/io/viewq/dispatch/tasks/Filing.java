@@ -55,6 +55,7 @@ final class Filing {
     TaskQueue queue = tables.queues().of(task);
     if (!isSurelyUnused && tables.runs().addBehindLock(queue, task, task.lock)) {
       enter(queue, task);
+      tables.offers().announce(queue); // Those ahead of it may be being recalled.
       return true;
     }
     long sinceTicket = tables.recentKeys().trusted(lockUnusedAtTicket);

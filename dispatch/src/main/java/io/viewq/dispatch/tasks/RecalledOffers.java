@@ -5,9 +5,7 @@ import io.viewq.group.Invariant;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.TaskState;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,6 +24,9 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, String zone, long nowM
   /** A completion with more dependants is taken to refill every queue. */
   private static final int MOST_DEPENDANTS = 1_024;
 
+  private static final long REPLY_PRIORITY = 0;
+  private static final long ANY_PRIORITY = Long.MAX_VALUE;
+
   /**
    * A claim that finds no recalled task. It lacks the queues that have no others to offer.
    *
@@ -43,7 +44,8 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, String zone, long nowM
       return new Cleared(claim, Map.of());
     }
     tables.budget().allowSteps(STEPS_PER_TASK * (claim.max() + completing.size()));
-    Set<String> refilled = new HashSet<>();
+    // The queues that may get tasks, each with the highest priority that one may have.
+    Map<String, Long> refilled = new HashMap<>();
     List<IndexEntry> dependants = new ArrayList<>();
     for (String id : completing) {
       tables.room().make();
@@ -54,20 +56,20 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, String zone, long nowM
         dependants.addAll(
             tables.indexes().list(Keys.dependants(task.dependants), Rank.LOWEST, most));
         if (!isExact() || dependants.size() > MOST_DEPENDANTS) {
-          refilled.addAll(claim.queues());
+          claim.queues().forEach(queue -> refilled.put(queue, ANY_PRIORITY));
         }
       }
       if (task.replyTo != null) {
-        refilled.add(task.replyTo);
+        refilled.merge(task.replyTo, REPLY_PRIORITY, Math::max);
       }
       String lock = task.lock;
       if (lock != null && !(isExact() ? clearLock(lock, claim) : clearFrontsOf(lock))) {
         return null;
       }
     }
-    if (!refilled.containsAll(claim.queues())) {
+    if (isExact() && dependants.size() <= MOST_DEPENDANTS) {
       Set<String> ids = Set.copyOf(completing);
-      dependants.forEach(link -> refilled.addAll(refilledBy(link, ids)));
+      dependants.forEach(link -> noteRefills(link, ids, claim, refilled));
     }
     return rehearse(claim, refilled);
   }
@@ -77,35 +79,44 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, String zone, long nowM
     return tables.budget().version().isAtLeast(LogVersion.V7);
   }
 
-  /** Returns the queues that may get a task as the completions reach that dependant. */
-  private List<String> refilledBy(IndexEntry link, Set<String> completing) {
+  /** Adds the queues that may get a task as the completions reach that dependant. */
+  private void noteRefills(
+      IndexEntry link, Set<String> completing, Instruction.Take claim, Map<String, Long> refilled) {
     tables.budget().spendOnTask();
     Task task = tables.live().peek(link);
     Fate fate = tables.states().comingFate(task);
     if (fate.isCancelRequested()) {
-      return task.replyTo == null ? List.of() : List.of(task.replyTo);
+      for (String queue : claim.queues()) {
+        // Its own dependants are cancelled too, and may reply to any queue.
+        if (task.dependants != 0 || queue.equals(task.replyTo)) {
+          refilled.merge(queue, REPLY_PRIORITY, Math::max);
+        }
+      }
+    } else if (Invariant.present(task.prerequisites).tasks().stream()
+        .allMatch(it -> completing.contains(it.id()))) {
+      refilled.merge(fate.queue(), task.priority, Math::max);
+      for (BulkOperation next : tables.bulk().newerThan(task)) {
+        if (next.command.getUpdate().hasPriority() && next.takesTag(task.tag)) {
+          refilled.merge(fate.queue(), next.command.getUpdate().getPriority(), Math::max);
+        }
+      }
     }
-    boolean isUnblocked =
-        Invariant.present(task.prerequisites).tasks().stream()
-            .allMatch(it -> completing.contains(it.id()));
-    return isUnblocked ? List.of(fate.queue()) : List.of();
   }
 
   /** A cancellation may send a reply to one of the queues, so each round chooses them anew. */
-  private @Nullable Cleared rehearse(Instruction.Take whole, Set<String> refilled) {
+  private @Nullable Cleared rehearse(Instruction.Take whole, Map<String, Long> refilled) {
     while (true) {
       Instruction.Take claim =
           whole.from(
               whole.queues().stream()
-                  .filter(name -> refilled.contains(name) || hasReadyTask(name))
+                  .filter(name -> refilled.containsKey(name) || hasReadyTask(name))
                   .toList());
-      Map<String, Rank> ends = new HashMap<>();
-      for (String name : claim.queues()) {
-        if (isExact() && !refilled.contains(name)) {
-          endOfSpared(name, STEPS_PER_TASK * claim.max()).ifPresent(end -> ends.put(name, end));
-        }
-      }
+      Map<String, Rank> ends = Map.of();
       List<IndexEntry> offers = new ClaimSearch(tables, zone, ends).find(claim);
+      if (isExact() && (offers == null || offers.stream().anyMatch(this::isRecalled))) {
+        ends = endsOf(claim, refilled);
+        offers = ends.isEmpty() ? offers : new ClaimSearch(tables, zone, ends).find(claim);
+      }
       if (offers == null) {
         return null;
       }
@@ -127,18 +138,34 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, String zone, long nowM
     return queue != null && tables.tallies().of(queue).of(TaskState.READY) > 0;
   }
 
-  /**
-   * Returns the rank of the queue's last ready task, if so few all rank before its recalled ones.
-   */
-  private Optional<Rank> endOfSpared(String name, int most) {
-    TaskQueue queue = tables.queues().get(Keys.queue(zone, name));
-    long ready = tables.tallies().of(queue).of(TaskState.READY);
-    if (ready > Math.min(most, Limits.TASKS_PER_REQUEST)
-        || tables.tallies().recalledIn(queue).of(TaskState.READY) == 0) {
+  private Map<String, Rank> endsOf(Instruction.Take claim, Map<String, Long> refilled) {
+    Map<String, Rank> ends = new HashMap<>();
+    for (String name : claim.queues()) {
+      Long priority = refilled.get(name);
+      Rank lastNew =
+          priority == null
+              ? Rank.LOWEST
+              : Rank.of(priority, Long.MAX_VALUE).readyAt(Long.MAX_VALUE);
+      endOfSpared(name).ifPresent(end -> ends.put(name, end.isBefore(lastNew) ? lastNew : end));
+    }
+    return ends;
+  }
+
+  /** Returns the rank of the queue's last ready task, if all rank before its recalled ones. */
+  private Optional<Rank> endOfSpared(String name) {
+    TaskQueue queue = tables.queues().find(zone, name);
+    if (queue == null || tables.tallies().recalledIn(queue).of(TaskState.READY) == 0) {
       return Optional.empty();
     }
-    List<IndexEntry> first = tables.offers().list(queue, Rank.LOWEST, (int) ready);
-    for (IndexEntry entry : first) {
+    long ready = tables.tallies().of(queue).of(TaskState.READY);
+    if (ready > Limits.TASKS_PER_REQUEST) {
+      return Optional.empty();
+    }
+    Rank end = Rank.LOWEST;
+    for (IndexEntry entry :
+        ready == 0
+            ? List.<IndexEntry>of()
+            : tables.offers().list(queue, Rank.LOWEST, (int) ready)) {
       tables.room().make();
       tables.budget().spendOnTask();
       if (tables
@@ -146,8 +173,9 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, String zone, long nowM
           .isCancelledByRecall(Linked.row(tables.peek(entry.target()), entry.target()))) {
         return Optional.empty();
       }
+      end = entry.rank();
     }
-    return first.stream().map(IndexEntry::rank).max(Comparator.naturalOrder());
+    return Optional.of(end);
   }
 
   /**
@@ -200,18 +228,21 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, String zone, long nowM
   }
 
   /**
-   * Returns whether it is recalled, or would be but for an earlier update that takes it out of its
-   * queue. It stays as it is if no step is left.
+   * Whether it is recalled, or would be but for an earlier update that takes it out of its queue.
    */
-  private boolean cancelIfRecalled(IndexEntry offer) {
+  private boolean isRecalled(IndexEntry offer) {
     tables.room().make();
     Task task = tables.live().get(offer);
-    boolean isRecalled =
-        tables.bulk().has(it -> it.isRecall() && it.isPending(task))
-            || tables.states().isCancelledByRecall(task);
+    return tables.bulk().has(it -> it.isRecall() && it.isPending(task))
+        || tables.states().isCancelledByRecall(task);
+  }
+
+  /** Returns whether it {@link #isRecalled}. It stays as it is if no step is left. */
+  private boolean cancelIfRecalled(IndexEntry offer) {
+    boolean isRecalled = isRecalled(offer);
     if (isRecalled && tables.budget().takeStep()) {
       tables.budget().spendOnSteps(1);
-      lifecycle.catchUp(task, nowMillis);
+      lifecycle.catchUp(tables.live().get(offer), nowMillis);
     }
     return isRecalled;
   }

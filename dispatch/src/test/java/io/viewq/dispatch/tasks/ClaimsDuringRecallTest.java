@@ -9,9 +9,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.MessageLite;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Where;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -51,9 +53,66 @@ class ClaimsDuringRecallTest {
     assertThat(takenBy(completion(held).setNext(claimOf("door-3")))).containsExactly("t3");
   }
 
+  @Test
+  void theNextOfATaskWhoseUrgentDependantIsInTheWavesQueue() {
+    board.enqueue("pick", task("a"), task("b").addAfter("a"));
+    ClaimedTask held = board.take("pick");
+
+    assertThat(takenBy(completion(held).setNext(claimOf("pick").setMax(2)))).containsExactly("b");
+  }
+
+  @Test
+  void oneThatAHeldLockKeepsFromManyTasksAheadOfTheWave() {
+    for (int i = 0; i < 100; i++) {
+      board.enqueue("pick", task().setLock("pallet"));
+    }
+    board.take("pick");
+    board.enqueue("pack", task("a"));
+
+    assertThat(takenBy(claimOf("pick", "pack"))).containsExactly("a");
+  }
+
+  @Test
+  void aNextFindsTheReplyOfATaskThatWaitedForARecalledDependant() {
+    board.enqueue(
+        "ship",
+        task("a"),
+        task("b").addAfter("a").setTag("wave"),
+        task("c").addAfter("b").setReplyTo("replies"));
+    ClaimedTask held = board.take("ship");
+    recall();
+
+    assertThat(
+            board
+                .apply(completion(held).setNext(claimOf("replies")))
+                .getCompleted()
+                .getNext()
+                .getTasksList())
+        .hasSize(1);
+  }
+
+  @Test
+  void waitingClaimsHearOfATaskBehindARecalledOneInARun() {
+    board.enqueue(
+        "pack",
+        IntStream.range(0, 500)
+            .mapToObj(i -> task().setTag("wave").setLock("pallet-" + i))
+            .toArray(NewTask.Builder[]::new));
+    recall();
+    board.announced.clear();
+
+    board.enqueue("pack", task().setLock("pallet-499"));
+
+    assertThat(board.announced).isNotEmpty();
+  }
+
+  private void recall() {
+    board.apply(Cancel.newBuilder().setWhere(Where.newBuilder().setTag("wave")));
+  }
+
   /** An entry of the former version is still deferred. */
   private List<String> takenBy(MessageLite.Builder command) {
-    board.apply(Cancel.newBuilder().setWhere(Where.newBuilder().setTag("wave")));
+    recall();
     assertThat(applyOnce(command, LogVersion.V6)).isNull();
     Reply reply = applyOnce(command, LogVersion.V7);
     assertThat(reply).isNotNull();
