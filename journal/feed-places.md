@@ -20,7 +20,7 @@ Answering 410 for every group that missed the first page and had ever dropped an
 ## Cost
 
 A cursor is about 14 characters longer. If a group that missed the first page has ever dropped events, a restart of its replica can give a needless 410. The first read after a new site needs the former owners.
-Whether events expired since a reader began is judged by the wall clocks of the two nodes that it asked.
+[Later fixes](feed-after-moves-and-sites.md) add to this.
 
 A reader that is away while a restored cluster is backed up and restored again gets its 410, but the `next` may be past the point where the histories part.
 

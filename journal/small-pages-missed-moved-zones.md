@@ -13,8 +13,10 @@ A page asks a new group only in a later round, once it has passed the split in t
 ## Fix
 
 A page that is still empty always has room for another round.
-Still open: while other groups fill every page, a new group waits until the reader has caught up with them. Mending that takes a cursor that records the passed split, also for a reader that began at the oldest events.
+A new group still waited while others filled every page. So the cursor now records a passed split, and later pages ask that group in their first round.
+
+With more groups than room, the nearest also won every page. Such a round now keeps its answers until it ends, and takes the oldest events first.
 
 ## Tests
 
-`ClusterFeedTest.pagesThatAreSmallerThanTheNumberOfNewChildrenReachThemAll`. `aGroupThatFillsEveryPageDoesNotCrowdOutANewChild` is expected to fail.
+`ClusterFeedTest.pagesThatAreSmallerThanTheNumberOfNewChildrenReachThemAll`, and the two after it.

@@ -242,7 +242,7 @@ final class FakeGroup implements Clock {
     int appliedReports;
 
     private final NodeId id;
-    private final DispatchConfig config;
+    private DispatchConfig config;
     private final Queue<Barrier> barriers = new ArrayDeque<>();
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private int delivered;
@@ -253,6 +253,16 @@ final class FakeGroup implements Clock {
     Node(int number, long cacheBytes, RequestMemory memory, long keepEventsMillis) {
       this.memory = memory;
       id = new NodeId(number);
+      configure(cacheBytes, keepEventsMillis);
+      start();
+    }
+
+    void restartKeepingEventsFor(Duration time) {
+      configure(config.cacheBytes(), time.toMillis());
+      restart();
+    }
+
+    private void configure(long cacheBytes, long keepEventsMillis) {
       config =
           new DispatchConfig(
               42,
@@ -265,7 +275,6 @@ final class FakeGroup implements Clock {
               0,
               keepEventsMillis,
               Program.CURRENT);
-      start();
     }
 
     /** Submits a request, and lets all that follows from it happen. */

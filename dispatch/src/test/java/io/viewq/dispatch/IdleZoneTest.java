@@ -6,6 +6,7 @@ import io.viewq.dispatch.zones.Cession;
 import io.viewq.dispatch.zones.Cession.State;
 import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Request;
@@ -61,6 +62,26 @@ class IdleZoneTest {
     oldDisks.pass(2_500);
 
     assertThat(opening.answer().hasSessionOpened()).isFalse();
+  }
+
+  @Test
+  void aReplicaThatKeptItsEventsForLongerThenTellsTheirReaderThatTheyAreGone() {
+    owner.a.restartKeepingEventsFor(Duration.ofDays(1));
+    Device robot = enqueue(owner);
+    ReadEvents.Builder read = ReadEvents.newBuilder().setZonePrefix(ZONE).setAfter("now");
+    read.setAfter(readAtFollower(read).answer().getEvents().getNext());
+    finishAndIdle(owner, robot);
+    owner.b.dispatcher.writeBack();
+    owner.b.restart();
+    assertThat(readAtFollower(read).answer().getEvents().getEventsList()).hasSize(2);
+
+    assertThat(addSite(owner)).containsEntry(ZONE, new Cession(5, State.MADE));
+
+    assertThat(readAtFollower(read).error()).isEqualTo(ErrorCode.EVENTS_EXPIRED);
+  }
+
+  private Client readAtFollower(ReadEvents.Builder read) {
+    return owner.b.send(Request.newBuilder().setReadEvents(read).build());
   }
 
   private List<Event> events() {

@@ -271,6 +271,12 @@ public final class ZoneTable {
     return Collections.unmodifiableList(new ArrayList<>(found));
   }
 
+  /** Whether a group that was split off may have taken zones with that prefix. */
+  public boolean mayHaveTaken(int child, String prefix) {
+    Child split = children.get(child);
+    return split != null && split.zones.mayHavePrefix(prefix);
+  }
+
   public int sharedGroups() {
     return shared.count;
   }

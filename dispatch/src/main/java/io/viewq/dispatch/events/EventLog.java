@@ -24,6 +24,9 @@ public final class EventLog {
   /** The number of a group's first event. */
   static final long FIRST = Block.SLOTS;
 
+  /** The time of a drop, until the next {@link #dropExpired} gives it one. */
+  private static final long UNDATED = Long.MAX_VALUE;
+
   /** With n, events are kept up to 1/n longer than they must be. */
   private static final int SPANS_PER_WINDOW = 32;
 
@@ -126,14 +129,26 @@ public final class EventLog {
   }
 
   public void dropExpired(long nowMillis) {
+    lastDropMillis = lastDropMillisAt(nowMillis);
     while (nextDropMillis() <= nowMillis) {
       spans.removeFirst();
       lastDropMillis = nowMillis;
     }
   }
 
-  long lastDropMillis() {
-    return lastDropMillis;
+  /** Drops the events before that one, which is at most the {@link #end}, ahead of their time. */
+  public void dropBefore(long number) {
+    while (first() < number) {
+      Span oldest = spans.removeFirst();
+      lastDropMillis = UNDATED;
+      if (first() > number) {
+        spans.addFirst(new Span(number, oldest.fromMillis, oldest.toMillis));
+      }
+    }
+  }
+
+  long lastDropMillisAt(long nowMillis) {
+    return lastDropMillis == UNDATED ? nowMillis : lastDropMillis;
   }
 
   /** Returns the time of the oldest event that is kept, or {@link Long#MAX_VALUE}. */

@@ -60,9 +60,7 @@ public record EventReads(EventLog log, Change.LargeResults largeResults) {
           .setFailure(
               EventRefusals.LOST.toBuilder().setNext(EventCursor.format(scope, Place.ORIGIN)));
     }
-    // A reader that comes from the parent has seen tasks there that an empty child has lost.
-    boolean isLost =
-        isUndone || (scope.isPrefix() && place.equals(Place.ORIGIN) && splits.hasLostInheritance());
+    boolean isLost = isUndone || (scope.isPrefix() && isUnawareOfLoss(place, splits));
     unread = Math.max(unread, firstOwn);
     if (isLost || unread < log.first()) {
       Failure.Builder failure =
@@ -73,8 +71,8 @@ public record EventReads(EventLog log, Change.LargeResults largeResults) {
     EventPage.Builder page = EventPage.newBuilder();
     if (scope.isPrefix() && place.equals(Place.OLDEST)) {
       page.setStart(cursorAt(scope, splits, unread));
-      if (log.first() > Math.max(firstOwn, EventLog.FIRST)) {
-        page.setDroppedAgoMs(nowMillis - log.lastDropMillis());
+      if (log.first() > Math.max(firstOwn, EventLog.FIRST) || splits.childrenBeforeLoss() > 0) {
+        page.setDroppedAgoMs(nowMillis - log.lastDropMillisAt(nowMillis));
       }
     }
     long next =
@@ -84,9 +82,31 @@ public record EventReads(EventLog log, Change.LargeResults largeResults) {
             splits,
             unread,
             request.hasLimit() ? request.getLimit() : Limits.DEFAULT_EVENTS_PER_PAGE);
-    page.setChildren(scope.isPrefix() ? splits.childrenBefore(next) : 0);
+    if (scope.isPrefix()) {
+      page.setChildren(splits.childrenBefore(next)).setClockMs(nowMillis);
+    }
     return Reply.newBuilder()
         .setEvents(page.setNext(cursorAt(scope, splits, next)).setMore(next < log.end()));
+  }
+
+  /**
+   * A group that was started empty concerns even a reader that had passed none of its events. In an
+   * empty child, tasks are gone that the reader saw in the parent. An empty parent has lost the
+   * events of tasks that its children still have.
+   */
+  private static boolean isUnawareOfLoss(Place place, SplitHistory splits) {
+    if (splits.childrenBeforeLoss() > 0) {
+      return place.next() == EventLog.FIRST && !place.equals(originIn(splits));
+    }
+    return place.equals(Place.ORIGIN) && splits.hasLostInheritance();
+  }
+
+  /** Returns the place before all events, for a reader that knows what the group has lost. */
+  private static Place originIn(SplitHistory splits) {
+    if (splits.childrenBeforeLoss() > 0) {
+      return Place.emptiedAfter(splits.childrenBeforeLoss());
+    }
+    return splits.hasLostInheritance() ? Place.BEGUN_EMPTY : Place.ORIGIN;
   }
 
   private @Nullable Place placeOf(Scope scope, ReadEvents request) {
@@ -123,8 +143,8 @@ public record EventReads(EventLog log, Change.LargeResults largeResults) {
 
   private String cursorAt(Scope scope, SplitHistory splits, long number) {
     Place place = log.stretches().placeBefore(number);
-    boolean isAfterLoss = place.equals(Place.ORIGIN) && splits.hasLostInheritance();
-    return EventCursor.format(scope, siteLength(scope), isAfterLoss ? Place.BEGUN_EMPTY : place);
+    return EventCursor.format(
+        scope, siteLength(scope), place.equals(Place.ORIGIN) ? originIn(splits) : place);
   }
 
   /** The cursor of a prefix names its groups. */

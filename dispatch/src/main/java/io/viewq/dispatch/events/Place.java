@@ -25,11 +25,22 @@ public record Place(long mark, long start, long next) {
   /** Stands for the oldest event that was kept when the reader began, until the group answers. */
   public static final Place OLDEST = new Place(0, 0, 0);
 
+  /** The same, in a child whose split the reader has passed. */
+  public static final Place OLDEST_PAST_SPLIT = new Place(3, EventLog.FIRST, EventLog.FIRST);
+
   /**
    * No group has it, so a read from here is told that events are gone. It stands for a place in a
    * history that a restore undid, or in a group that the reader's zones had left when it began.
    */
   public static final Place OF_LOST_GROUP = new Place(0, EventLog.FIRST, Long.MAX_VALUE);
+
+  /**
+   * Returns {@link #ORIGIN} for a reader that knows that the group was started empty after that
+   * many splits, which are at least one.
+   */
+  static Place emptiedAfter(int splits) {
+    return new Place(OLDEST_PAST_SPLIT.mark + splits, EventLog.FIRST, EventLog.FIRST);
+  }
 
   /** If not, and the group is a child, the reader must first pass the split in the parent. */
   public boolean isBegun() {

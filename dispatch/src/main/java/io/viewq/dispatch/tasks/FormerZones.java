@@ -1,6 +1,8 @@
 package io.viewq.dispatch.tasks;
 
 import io.viewq.dispatch.events.EventLog;
+import io.viewq.dispatch.zones.Cession;
+import io.viewq.dispatch.zones.ZoneSet;
 
 /**
  * The zones of forgotten queues, for as long as events of those queues may be kept. Events have no
@@ -14,9 +16,11 @@ final class FormerZones {
 
   private final Indexes indexes;
   private final EventLog log;
+  private final Ledger ledger;
   private final HeapRoom room;
 
-  FormerZones(Indexes indexes, EventLog log, HeapRoom room) {
+  FormerZones(Indexes indexes, EventLog log, Ledger ledger, HeapRoom room) {
+    this.ledger = ledger;
     this.byEvent = new WatchedIndex(Keys.formerZonesByEvent(), indexes);
     this.indexes = indexes;
     this.log = log;
@@ -43,12 +47,27 @@ final class FormerZones {
     for (int left = Timers.ALARMS_PER_RUN; left > 0 && hasAnyBefore(firstKeptEvent); left--) {
       IndexEntry oldest = Linked.row(byEvent.first(), byEvent.key);
       byEvent.remove(oldest.rank());
+      ledger.eventsOfDroppedZonesEnd = oldest.rank().value();
       Rank rank = rank(zoneOf(oldest), oldest.rank().ticket());
       if (indexes.contains(Keys.formerZones(), rank)) {
         indexes.remove(Keys.formerZones(), rank);
       }
       room.make();
     }
+  }
+
+  /**
+   * A new site takes the zones that have been dropped, and feeds then look for their events there.
+   * A replica that has kept those for longer must now drop them too, so that it tells their
+   * readers.
+   */
+  void noteSites(ZoneSet zones) {
+    long sites =
+        zones.cessions().values().stream().filter(it -> it.state() == Cession.State.MADE).count();
+    if (sites > ledger.sitesGivenTo) {
+      log.dropBefore(ledger.eventsOfDroppedZonesEnd);
+    }
+    ledger.sitesGivenTo = sites;
   }
 
   private boolean hasAnyBefore(long event) {

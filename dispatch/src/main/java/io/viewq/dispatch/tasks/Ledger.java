@@ -60,6 +60,10 @@ final class Ledger {
    */
   long lastTicketOfFirstLevel = Long.MAX_VALUE;
 
+  // See FormerZones.noteSites.
+  long eventsOfDroppedZonesEnd;
+  long sitesGivenTo;
+
   long lastRunNumber;
   long liveRuns;
   long tasksInRuns;
@@ -189,7 +193,12 @@ final class Ledger {
     out.unsigned(downtimeMillis).flag(countsDowntime).unsigned(countedDowntimeMillis);
     wallClock.write(restoredTokens.write(out)).flag(forgetsQueues).flag(purge != null);
     (purge == null ? out : purge.write(out)).flag(true); // See needsLockRepair.
-    return wallClock.writeBreaks(out).unsigned(lastTicketOfFirstLevel).finish();
+    return wallClock
+        .writeBreaks(out)
+        .unsigned(lastTicketOfFirstLevel)
+        .unsigned(eventsOfDroppedZonesEnd)
+        .unsigned(sitesGivenTo)
+        .finish();
   }
 
   private void decode(RowReader in) {
@@ -234,6 +243,8 @@ final class Ledger {
       if (in.hasMore()) {
         wallClock.readBreaks(in);
         lastTicketOfFirstLevel = in.unsigned();
+        eventsOfDroppedZonesEnd = in.unsigned();
+        sitesGivenTo = in.unsigned();
       }
     }
   }

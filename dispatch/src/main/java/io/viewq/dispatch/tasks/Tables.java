@@ -61,7 +61,7 @@ record Tables(
         finished,
         new TaskEvents(log, ledger, finished, listener),
         queues,
-        new FormerZones(indexes, log, room),
+        new FormerZones(indexes, log, ledger, room),
         delays,
         leases,
         offers,

@@ -259,6 +259,7 @@ public final class TaskBoard {
   /** Must hear of the group's splits at its start, and of each further one. */
   public void noteSplits(SplitHistory splits) {
     tables.ledger().splits = splits;
+    tables.formerZones().noteSites(splits.zones());
   }
 
   /** Stops counting the tasks of zones that have been split off, and begins to delete them. */

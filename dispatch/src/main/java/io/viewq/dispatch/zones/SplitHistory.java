@@ -28,6 +28,11 @@ public record SplitHistory(ZoneSet zones, Lineage lineage) {
     return (int) splits.reversed().stream().takeWhile(split -> !split.isChild()).count();
   }
 
+  /** Counts the splits that the group made before a recovery started it empty. */
+  public int childrenBeforeLoss() {
+    return children() - lineage.children().size();
+  }
+
   /** Counts the children that were split off before the event with that number. */
   public int childrenBefore(long event) {
     return children() - lineage.childrenAfter(event);

@@ -15,7 +15,11 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.server.feed.Source.State;
 import io.viewq.server.relay.Refusals;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -55,6 +59,8 @@ final class FeedPage {
     TAKEN
   }
 
+  private record Offer(Source source, EventPage part, long heldBytes) {}
+
   private final ClusterFeed feed;
   private final Request request;
   private final Caller caller;
@@ -67,6 +73,15 @@ final class FeedPage {
 
   private final ReaderPlaces places;
 
+  /**
+   * The answers of a round that has asked for more than there is room for. The oldest events go
+   * first, or the nearest groups would fill every page.
+   */
+  private final Queue<Offer> offers =
+      new PriorityQueue<>(
+          1, Comparator.comparingLong(offer -> offer.part().getEvents(0).getAtMs()));
+
+  private boolean hasAskedForTooMany;
   private @Nullable Failure expiry;
   private Token token = Token.UNJUDGED;
   private int rounds;
@@ -207,6 +222,9 @@ final class FeedPage {
     }
     if (source.state == State.PASSED_OVER) {
       gathered.giveBack(heldBytes);
+    } else if (hasAskedForTooMany && reply.getEvents().getEventsCount() > 0) {
+      source.state = State.OFFERED;
+      offers.add(new Offer(source, reply.getEvents(), heldBytes));
     } else if (reply.hasEvents()) {
       take(source, reply.getEvents(), heldBytes);
     } else if (reply.getFailure().getCode() == ErrorCode.EVENTS_EXPIRED) {
@@ -226,11 +244,13 @@ final class FeedPage {
    * reader gets the page, and the expiry with the next.
    */
   private void noteGone(Source source, Failure gone) {
-    if (source.isReadToItsEnd && gone.getMessage().equals(EventRefusals.DROPPED.getMessage())) {
+    if (places.isFinished(source.group)
+        && gone.getMessage().equals(EventRefusals.DROPPED.getMessage())) {
       places.moveTo(source.group, gone.getNext());
       source.state = State.LEVEL;
+    } else if (sources.mayBeNeedless(source)) {
+      source.state = State.PASSED_OVER;
     } else if (source.mergedWith != source.group && gathered.count() > 0) {
-      places.passSplitOf(source.group);
       source.state = State.BEHIND;
       rounds = MOST_ROUNDS;
     } else {
@@ -241,7 +261,7 @@ final class FeedPage {
   }
 
   private void take(Source source, EventPage part, long heldBytes) {
-    if (places.missesEventsIn(part, feed.clock.wallMillis())) {
+    if (places.missesEventsIn(source.group, part, feed.clock.wallMillis())) {
       gathered.giveBack(heldBytes);
       noteGone(source, EventRefusals.DROPPED.toBuilder().setNext(part.getStart()).build());
       return;
@@ -270,17 +290,36 @@ final class FeedPage {
     if (sources.dropUndoneGroups()) {
       expiry = EventRefusals.LOST;
     }
+    if (!offers.isEmpty() && sources.stream().noneMatch(this::isAwaited)) {
+      takeOffers();
+    }
     boolean isRoundOver = sources.stream().noneMatch(this::isAwaited);
     if (mayWait()) {
       for (Source source : sources) {
-        if (source.state == State.LEVEL || source.state == State.BEHIND) {
+        if (source.state == State.LEVEL) {
           ask(source, share(), waitEndMillis - feed.clock.monotonicMillis());
+        } else if (source.state == State.BEHIND) {
+          ask(source, share(), 0); // A page may end without a group that waits, and say no more.
         }
       }
     } else if (isRoundOver) {
       endRound();
-    } else if (isImpatient && gathered.count() > 0 && expiry == null && !sources.hasUnmapped()) {
+    } else if (isImpatient
+        && gathered.count() > 0
+        && offers.isEmpty()
+        && expiry == null
+        && !sources.hasUnmapped()) {
       endWithoutSlowGroups();
+    }
+  }
+
+  private boolean hasEvents() {
+    return gathered.count() > 0 || !offers.isEmpty();
+  }
+
+  private void takeOffers() {
+    for (Offer offer; (offer = offers.poll()) != null; ) {
+      take(offer.source(), offer.part(), offer.heldBytes());
     }
   }
 
@@ -317,7 +356,7 @@ final class FeedPage {
 
   /** Whether the page is to wait for its first event. */
   private boolean mayWait() {
-    return gathered.count() == 0
+    return !hasEvents()
         && expiry == null
         && sources.stream().allMatch(source -> places.has(source.group))
         && feed.clock.monotonicMillis() < waitEndMillis;
@@ -326,11 +365,11 @@ final class FeedPage {
   private boolean isAwaited(Source source) {
     if (source.state == State.WAITING) {
       // An empty page says that nothing has happened, which only the group can tell.
-      return gathered.count() == 0 && expiry == null && !isLate(source);
+      return !hasEvents() && expiry == null && !isLate(source);
     }
     return source.state == State.ASKED
         && (!places.has(source.group)
-            || !(isLate(source) || (gathered.count() > 0 && feed.isLaggard(source.group))));
+            || !(isLate(source) || (hasEvents() && feed.isLaggard(source.group))));
   }
 
   private boolean isLate(Source source) {
@@ -352,11 +391,15 @@ final class FeedPage {
     rounds++;
     // Half of the room goes by what each group gave last time, so a busy one needs no second round.
     long usual = behind.stream().mapToLong(source -> feed.lastCountOf(source.group)).sum();
+    int asked = 0;
     for (Source source : behind) {
       long even = room / behind.size();
       long weighted = usual == 0 ? even : (long) room * feed.lastCountOf(source.group) / usual;
-      ask(source, Math.clamp((even + weighted) / 2, 1, limit), 0);
+      int most = Math.clamp((even + weighted) / 2, 1, limit);
+      asked += most;
+      ask(source, most, 0);
     }
+    hasAskedForTooMany = asked > room;
     return true;
   }
 
@@ -387,6 +430,9 @@ final class FeedPage {
   }
 
   private Reply page(Set<Integer> inDoubt) {
+    if (!places.partsThatMissEvents(feed.clock.wallMillis()).isEmpty()) {
+      return expired(EventRefusals.DROPPED);
+    }
     SortedSet<Integer> unavailable = new TreeSet<>(inDoubt);
     EventPage.Builder page =
         EventPage.newBuilder().addAllEvents(gathered.inOrderOfTime()).setNext(places.next());
@@ -401,7 +447,14 @@ final class FeedPage {
   }
 
   private Reply expired(Failure ofGroup) {
-    String next = places.nextAfterExpiry(feed.clock.wallMillis());
+    Map<Integer, EventPage> missing = places.partsThatMissEvents(feed.clock.wallMillis());
+    for (Source source : sources) {
+      EventPage part = missing.get(source.group);
+      if (part != null && source.mergedWith == source.group) {
+        places.noteGone(source.group, part.getStart());
+      }
+    }
+    String next = places.nextAfterExpiry();
     return Reply.newBuilder().setFailure(ofGroup.toBuilder().setNext(next)).build();
   }
 
@@ -409,6 +462,8 @@ final class FeedPage {
     isOver = true;
     feed.forget(this);
     gathered.clear();
+    offers.forEach(offer -> gathered.giveBack(offer.heldBytes()));
+    offers.clear();
     for (Source source : sources) {
       feed.noteCount(source.group, source.events);
       if (source.state == State.ASKED && places.has(source.group)) {

@@ -5,10 +5,15 @@ import io.viewq.dispatch.events.Place;
 import io.viewq.dispatch.events.Scope;
 import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.ReadEvents;
+import io.viewq.server.feed.ReaderAge.Beginning;
 import io.viewq.server.gather.NodeMap;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -26,7 +31,7 @@ final class ReaderPlaces {
     UNDONE_OR_DROPPED
   }
 
-  // A cursor says three more things, as its places in groups that no cluster has. Release 0.3.0
+  // A cursor says more things, as its places in groups that no cluster has. Release 0.3.0
   // passes those on unread.
 
   /** While it has {@link Place#OLDEST}: the wall time at which the reader began. */
@@ -37,6 +42,13 @@ final class ReaderPlaces {
 
   /** The {@link NodeMap#clusterMark} of the cluster whose groups it names. */
   private static final int CLUSTER = 60_002;
+
+  // With BEGAN_AT: a group's number plus one, and the time by its clock.
+  private static final int BEGAN_BY_GROUP = 60_003;
+  private static final int BEGAN_AT_GROUP_TIME = 60_004;
+
+  /** The first of those that hold {@link #finished}, as a word of bits each. */
+  private static final int FINISHED = 60_005;
 
   private static final List<Doubt> DOUBTS =
       List.of(Doubt.NONE, Doubt.UNDONE, Doubt.UNDONE_OR_DROPPED);
@@ -52,38 +64,59 @@ final class ReaderPlaces {
   /** The place in a group that the cursor lacks. */
   private final @Nullable Place initial;
 
-  private final long beganWallMillis;
+  private final ReaderAge age;
+
+  /** The first answers of the groups that have dropped events, and missed the first page. */
+  private final Map<Integer, EventPage> lateStarts = new HashMap<>();
 
   /** The groups that have yet to judge the reader's place, since there is a doubt. */
   private final Set<Integer> unjudged = new HashSet<>();
 
+  /** The groups that the reader's zones have left, and in which it has had all their events. */
+  private final BitSet finished;
+
+  /** The groups that the cursor lacked. */
+  private final BitSet added = new BitSet();
+
   private Doubt doubt;
   private long cluster;
+  private boolean isAheadOfMap;
 
   private ReaderPlaces(
-      Scope scope, SortedMap<Integer, Place> given, @Nullable Place initial, long beganWallMillis) {
+      Scope scope, SortedMap<Integer, Place> given, @Nullable Place initial, ReaderAge age) {
     this.scope = scope;
     this.doubt = DOUBTS.get(Math.clamp(takeNote(given, DOUBT), 0, DOUBTS.size() - 1));
     this.cluster = takeNote(given, CLUSTER);
+    long[] words = new long[given.tailMap(FINISHED).size()];
+    Arrays.setAll(words, word -> takeNote(given, FINISHED + word));
+    this.finished = BitSet.valueOf(words);
     this.places = given;
     this.pastGone = new TreeMap<>(given);
     this.initial = initial;
-    this.beganWallMillis = beganWallMillis;
+    this.age = age;
   }
 
   /** Returns null if the read's cursor is not one of this feed. */
   static @Nullable ReaderPlaces of(Scope scope, ReadEvents read, long wallMillis) {
     if (!read.hasAfter() || read.getAfter().equals(EventCursor.NOW)) {
       return new ReaderPlaces(
-          scope, new TreeMap<>(), read.hasAfter() ? null : Place.OLDEST, wallMillis);
+          scope,
+          new TreeMap<>(),
+          read.hasAfter() ? null : Place.OLDEST,
+          new ReaderAge(Beginning.at(wallMillis), wallMillis));
     }
     SortedMap<Integer, Place> given = EventCursor.parse(scope, read.getAfter());
     if (given == null) {
       return null;
     }
 
+    Beginning began =
+        new Beginning(
+            takeNote(given, BEGAN_AT),
+            (int) takeNote(given, BEGAN_BY_GROUP) - 1,
+            takeNote(given, BEGAN_AT_GROUP_TIME));
     // A group that the cursor lacks has been made since, so all its events are to come.
-    return new ReaderPlaces(scope, given, Place.ORIGIN, takeNote(given, BEGAN_AT));
+    return new ReaderPlaces(scope, given, Place.ORIGIN, new ReaderAge(began, wallMillis));
   }
 
   private static long takeNote(SortedMap<Integer, Place> given, int key) {
@@ -104,6 +137,10 @@ final class ReaderPlaces {
     boolean hadPassedEvents = false;
     if (present != 0 && cluster != 0 && cluster != present) {
       raise(Doubt.UNDONE);
+      finished.clear();
+      // After several restores, even a group of the backup may have another split behind it.
+      places.replaceAll((_, place) -> beforeSplit(place));
+      pastGone.replaceAll((_, place) -> beforeSplit(place));
       for (int group : List.copyOf(places.keySet())) {
         if (!map.isFirstGroup(group)) {
           hadPassedEvents |= hasPassedEvents(group);
@@ -124,7 +161,8 @@ final class ReaderPlaces {
 
   /** Gives the group its first place, unless the cursor had one. */
   void include(int group) {
-    if (initial != null) {
+    if (initial != null && !has(group)) {
+      added.set(group);
       putIfAbsent(group, initial);
     }
   }
@@ -132,6 +170,19 @@ final class ReaderPlaces {
   void putIfAbsent(int group, Place place) {
     places.putIfAbsent(group, place);
     pastGone.putIfAbsent(group, place);
+  }
+
+  boolean isNew(int group) {
+    return added.get(group);
+  }
+
+  void compareWith(NodeMap map) {
+    isAheadOfMap = !places.keySet().stream().allMatch(map::hasGroup);
+  }
+
+  /** Whether the cursor named a group that the node's map lacked. */
+  boolean isAheadOfMap() {
+    return isAheadOfMap;
   }
 
   Doubt doubt() {
@@ -145,6 +196,14 @@ final class ReaderPlaces {
   /** Keeps the doubt in the cursor until the group has answered. */
   void awaitJudgement(int group) {
     unjudged.add(group);
+  }
+
+  void setFinished(int group, boolean isFinished) {
+    finished.set(group, isFinished);
+  }
+
+  boolean isFinished(int group) {
+    return finished.get(group);
   }
 
   Set<Integer> groups() {
@@ -171,17 +230,35 @@ final class ReaderPlaces {
   /** Returns the {@code after} with which to ask the group. */
   String cursorFor(int group) {
     Place place = places.get(group);
-    return place == null
-        ? EventCursor.NOW
-        : EventCursor.format(scope, place.equals(Place.PAST_SPLIT) ? Place.ORIGIN : place);
+    return place == null ? EventCursor.NOW : EventCursor.format(scope, beforeSplit(place));
+  }
+
+  /** Undoes {@link #passSplitOf}. */
+  private static Place beforeSplit(Place place) {
+    if (place.equals(Place.OLDEST_PAST_SPLIT)) {
+      return Place.OLDEST;
+    }
+    return place.equals(Place.PAST_SPLIT) ? Place.ORIGIN : place;
   }
 
   /** Whether a group's first answer begins behind events that it had when the reader began. */
-  boolean missesEventsIn(EventPage part, long wallMillis) {
-    boolean isFirstPage = Place.OLDEST.equals(initial);
-    return !isFirstPage
-        && part.hasDroppedAgoMs()
-        && wallMillis - part.getDroppedAgoMs() >= beganWallMillis;
+  boolean missesEventsIn(int group, EventPage part, long wallMillis) {
+    if (part.hasClockMs()) {
+      age.noteClock(group, part.getClockMs(), wallMillis);
+    }
+    if (!part.hasDroppedAgoMs() || Place.OLDEST.equals(initial)) {
+      return false;
+    } else if (part.getDroppedAgoMs() <= age.millisAt(wallMillis)) {
+      return true;
+    }
+    lateStarts.put(group, part.toBuilder().clearEvents().build());
+    return false;
+  }
+
+  /** Returns the answers that another group's clock has shown to do so only afterwards. */
+  Map<Integer, EventPage> partsThatMissEvents(long wallMillis) {
+    lateStarts.values().removeIf(part -> part.getDroppedAgoMs() > age.millisAt(wallMillis));
+    return lateStarts;
   }
 
   /** Takes a cursor from the group's answer. */
@@ -193,8 +270,10 @@ final class ReaderPlaces {
     pastGone.putIfAbsent(group, place);
   }
 
+  /** Later pages then ask the child in their first round, even if this one has no room for it. */
   void passSplitOf(int child) {
-    places.put(child, Place.PAST_SPLIT);
+    places.replace(child, Place.ORIGIN, Place.PAST_SPLIT);
+    places.replace(child, Place.OLDEST, Place.OLDEST_PAST_SPLIT);
   }
 
   /** Takes the cursor with which the group has said that events are gone. */
@@ -209,12 +288,12 @@ final class ReaderPlaces {
   }
 
   String next() {
-    return format(places, beganWallMillis);
+    return format(places, age.beginning());
   }
 
   /** The reader begins afresh, and the events that have been gathered come again. */
-  String nextAfterExpiry(long wallMillis) {
-    return format(pastGone, wallMillis);
+  String nextAfterExpiry() {
+    return format(pastGone, age.present());
   }
 
   void clear() {
@@ -222,15 +301,25 @@ final class ReaderPlaces {
     pastGone.clear();
   }
 
-  private String format(SortedMap<Integer, Place> byGroup, long beganMillis) {
+  private String format(SortedMap<Integer, Place> byGroup, Beginning began) {
     SortedMap<Integer, Place> all = new TreeMap<>(byGroup);
-    if (all.containsValue(Place.OLDEST)) {
-      all.put(BEGAN_AT, noteOf(beganMillis));
+    if (isAheadOfMap) {
+      // It means the same without those, and a newer map does not take them for former owners.
+      all.keySet().removeIf(group -> isNew(group) && Place.ORIGIN.equals(byGroup.get(group)));
+    }
+    if (all.containsValue(Place.OLDEST) || all.containsValue(Place.OLDEST_PAST_SPLIT)) {
+      all.put(BEGAN_AT, noteOf(began.wallMillis()));
+      all.put(BEGAN_BY_GROUP, noteOf(began.group() + 1L));
+      all.put(BEGAN_AT_GROUP_TIME, noteOf(began.groupMillis()));
     }
     if (!unjudged.isEmpty()) {
       all.put(DOUBT, noteOf(DOUBTS.indexOf(doubt)));
     }
     all.put(CLUSTER, noteOf(cluster));
+    long[] words = finished.toLongArray();
+    for (int word = 0; word < words.length; word++) {
+      all.put(FINISHED + word, noteOf(words[word]));
+    }
     return EventCursor.format(scope, all);
   }
 

@@ -6,6 +6,8 @@ final class Source {
     /** It may have more events. */
     BEHIND,
     ASKED,
+    /** It has answered with events, which wait for the end of the round. */
+    OFFERED,
     /** It has no more, as of its last answer. */
     LEVEL,
     /** It is level, and has been asked to wait for its next event. */
@@ -26,9 +28,6 @@ final class Source {
   long wellMillis;
 
   boolean hasSaidWhatItGaveAway;
-
-  /** Whether the reader has had all its zones' events there, so that none can have been dropped. */
-  boolean isReadToItsEnd;
 
   /** How many of its own splits the reader has passed, as of its last answer. */
   int childrenPassed;

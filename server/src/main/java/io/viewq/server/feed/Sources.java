@@ -50,6 +50,7 @@ final class Sources implements Iterable<Source> {
   }
 
   void choose(boolean hasCursor) {
+    places.compareWith(map);
     List<Integer> groups = map.groupsWithPrefix(scope.name());
     known.addAll(groups);
     places.groups().stream()
@@ -99,6 +100,17 @@ final class Sources implements Iterable<Source> {
     return mapCheck.isPending();
   }
 
+  /** Whether the reader has done without the group, and only an old map may have led to it. */
+  boolean mayBeNeedless(Source source) {
+    int group = source.group;
+    return (places.isPassedOver(group) || (places.isAheadOfMap() && places.isNew(group)))
+        && (mapCheck.groupsInDoubt().contains(group) || !isPresent(source));
+  }
+
+  private boolean isPresent(Source source) {
+    return map.presentGroupsWithPrefix(scope.name()).contains(source.group);
+  }
+
   boolean hasUnmapped() {
     return !unmapped.isEmpty();
   }
@@ -132,7 +144,12 @@ final class Sources implements Iterable<Source> {
   /** A page that is waiting must not miss the first events of a site that has just been added. */
   void addNewGroups() {
     int before = sources.size();
-    for (int group : map.groupsWithPrefix(scope.name())) {
+    List<Integer> groups = map.groupsWithPrefix(scope.name());
+    if (!known.containsAll(groups) && meetsNewSite(groups)) {
+      places.raise(ReaderPlaces.Doubt.UNDONE_OR_DROPPED);
+      sources.forEach(source -> places.awaitJudgement(source.group));
+    }
+    for (int group : groups) {
       if (!known.contains(group)) {
         places.include(group);
         addSource(group);
@@ -157,19 +174,16 @@ final class Sources implements Iterable<Source> {
       }
       child.mergedWith = parent.mergedWith;
       child.state = State.BEHIND;
+      places.passSplitOf(child.group);
       if (!places.has(child.group)) {
         askForPlace.accept(child);
       }
     }
   }
 
-  /**
-   * A site that is cut off can then begin its feed. If a node with an older map asks that group
-   * after all, the reader is told that it has lost its place.
-   */
+  /** A site that is cut off can then begin its feed. */
   void passOverIfLeft(Source source) {
-    if (!places.has(source.group)
-        && !map.presentGroupsWithPrefix(scope.name()).contains(source.group)) {
+    if (!places.has(source.group) && !isPresent(source)) {
       source.state = State.PASSED_OVER;
       places.putIfAbsent(source.group, Place.OF_LOST_GROUP);
       source.childrenPassed = map.childrenOf(source.group).size();
@@ -183,18 +197,39 @@ final class Sources implements Iterable<Source> {
   }
 
   private void addFormerOwners() {
-    if (places.doubt() == ReaderPlaces.Doubt.NONE) {
-      return;
-    }
+    boolean hasDoubt = places.doubt() != ReaderPlaces.Doubt.NONE;
     Set<Integer> needed = sources.stream().map(source -> source.group).collect(toSet());
-    for (int group : places.groups()) {
-      if (!needed.contains(group) && map.hasGroup(group) && !places.isPassedOver(group)) {
-        addSource(group);
-        sources.getLast().isReadToItsEnd = places.doubt() == ReaderPlaces.Doubt.UNDONE;
+    if (!places.isAheadOfMap()) {
+      needed.forEach(group -> places.setFinished(group, false));
+    }
+    for (int group : List.copyOf(places.groups())) {
+      if (needed.contains(group) || !map.hasGroup(group) || places.isPassedOver(group)) {
+        continue;
+      }
+      if (places.doubt() != ReaderPlaces.Doubt.UNDONE_OR_DROPPED) {
+        places.setFinished(group, true);
+      }
+      if (hasDoubt) {
+        addFormerOwner(group);
       }
     }
-    // By a newer map, any of them may be a former owner.
-    sources.forEach(source -> places.awaitJudgement(source.group));
+    if (hasDoubt) {
+      // By a newer map, any of them may be a former owner.
+      sources.forEach(source -> places.awaitJudgement(source.group));
+    }
+  }
+
+  /** The reader's zones may also have been in children that it has never heard of. */
+  private void addFormerOwner(int group) {
+    addSource(group);
+    for (int child : map.childrenOf(group)) {
+      if (!places.isFinished(group)
+          && !places.has(child)
+          && map.table().mayHaveTaken(child, scope.name())) {
+        places.include(child);
+        addFormerOwner(child);
+      }
+    }
   }
 
   private Set<Integer> childrenOfAll(Stream<Integer> groups) {

@@ -32,7 +32,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads made-up groups, whose delays and failures the test sets, on a clock of its own. */
 class ClusterFeedTest {
@@ -425,14 +424,33 @@ class ClusterFeedTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a page that has no room for a new child forgets that it has passed the split",
-      withExceptions = AssertionError.class)
   void aGroupThatFillsEveryPageDoesNotCrowdOutANewChild() {
     List<Group> children = List.of(split(a), split(b));
     children.forEach(child -> child.add(1, 0));
 
     assertThat(readSmallPages(() -> c.add(5, 0))).containsAll(children.getFirst().events);
+  }
+
+  @Test
+  void norDoNearGroupsCrowdOutADistantOne() {
+    c.delayMillis = 40;
+    c.add(1, 0);
+
+    assertThat(readSmallPages(() -> List.of(a, b).forEach(it -> it.add(1, 0))))
+        .containsAll(c.events);
+  }
+
+  @Test
+  void aWaitingPageDoesNotEndWithoutANewChildsEventsAndSayNoMore() {
+    String after = page(ReadEvents.newBuilder().setAfter("now")).getNext();
+    Group near = split(a);
+    Group far = split(b);
+    far.delayMillis = 40;
+    near.add(1, 0);
+    far.add(1, 0);
+
+    assertThat(page(ReadEvents.newBuilder().setAfter(after).setWaitMs(1_000)).getEventsList())
+        .containsAll(far.events);
   }
 
   private List<Event> readSmallPages(Runnable beforeEach) {

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.events.EventCursor;
-import io.viewq.dispatch.events.Place;
 import io.viewq.dispatch.events.Scope;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Clock;
 import io.viewq.protocol.Replies;
+import io.viewq.protocol.Requests;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Event;
@@ -31,6 +31,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Compares readers by zone, by prefix and of all zones with the groups' own events, through splits,
@@ -40,6 +41,7 @@ class FeedModelTest {
   private static final List<String> ZONES = List.of("a-1", "a-2", "a-3", "b-1", "b-2", "office");
 
   private final Set<String> seen = new HashSet<>();
+  private boolean excusesMissedClusters = true;
 
   @Test
   void noReaderMissesOrRepeatsAnEventUntold() {
@@ -57,6 +59,15 @@ class FeedModelTest {
       }
     }
     assertThat(seen).contains("event", "whole page", "named group", "expiry", "undone event");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a cursor names only the last stretch of each group's history",
+      withExceptions = AssertionError.class)
+  void aReaderThatWasAwayOverTwoRestoresIsToldWhereTheHistoriesPart() {
+    excusesMissedClusters = false;
+    new Story(667).run();
   }
 
   private record Line(Caller reader, String text) {}
@@ -160,7 +171,7 @@ class FeedModelTest {
           if (random.nextInt(4) == 0) {
             int group = random.nextInt(2);
             tell("start empty", group);
-            groups.startEmpty(group, step);
+            groups.startEmpty(group, step, nowMillis);
             feed = newNode();
             // An earlier backup would bring undone events back, which rightly come again.
             backUp(step);
@@ -212,10 +223,6 @@ class FeedModelTest {
       private final Set<Made> excused = new HashSet<>();
       private Reply reply;
       private int lastCluster = Integer.MAX_VALUE;
-
-      /**
-       * A group's number may then have been given out anew, and nobody knows where histories part.
-       */
       private boolean hasMissedACluster;
 
       Reader(Scope scope, boolean isFromNow) {
@@ -243,14 +250,13 @@ class FeedModelTest {
               .filter(event -> nowMillis - event.atMillis() > ModelGroups.KEEP_MILLIS)
               .forEach(excused::add);
         }
+        if (Requests.lacksCursor(Request.newBuilder().setReadEvents(read).build())
+            || reply.hasFailure()) {
+          inForce.stream().filter(event -> !truth.contains(event)).forEach(excused::add);
+        }
         if (reply.hasFailure()) {
           assertThat(reply.getFailure().getCode()).isEqualTo(ErrorCode.EVENTS_EXPIRED);
-          // A node with an older map asks a group that the reader passed over as it began.
-          boolean hasPassedOver =
-              EventCursor.parse(scope, read.getAfter()).containsValue(Place.OF_LOST_GROUP);
-          assertThat(losesEvents || (hasPassedOver && table.equals(oldTable)))
-              .as("a cause for the expiry of %s", scope)
-              .isTrue();
+          assertThat(losesEvents).as("a cause for the expiry of %s", scope).isTrue();
           seen.add(believed.retainAll(inForce) ? "undone event" : "expiry");
           read.setAfter(reply.getFailure().getNext());
           return false;
@@ -262,7 +268,7 @@ class FeedModelTest {
           seen.add(page.getMore() ? "more" : "named group");
           return false;
         }
-        assertThat(truth.stream().filter(this::isOwed)).as("what %s has missed", scope).isEmpty();
+        assertThat(inForce.stream().filter(this::isOwed)).as("what %s has missed", scope).isEmpty();
         assertThat(believed).as("what %s believes", scope).isSubsetOf(inForce);
         seen.add("whole page");
         return true;
@@ -288,7 +294,7 @@ class FeedModelTest {
       }
 
       private void ask() {
-        hasMissedACluster |= cluster - 1 > lastCluster;
+        hasMissedACluster |= excusesMissedClusters && cluster - 1 > lastCluster;
         lastCluster = cluster;
 
         read.setLimit(random.nextBoolean() ? 1 + random.nextInt(3) : 100);

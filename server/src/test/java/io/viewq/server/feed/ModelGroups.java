@@ -44,7 +44,15 @@ final class ModelGroups {
     Lineage lineage;
     long era;
 
+    /** When its own clock, which begins again if it is started empty, showed 0. */
+    long originMillis;
+
     Group(List<Made> events, ZoneSet share, Lineage lineage, long era) {
+      this(events, share, lineage, era, 0);
+    }
+
+    Group(List<Made> events, ZoneSet share, Lineage lineage, long era, long originMillis) {
+      this.originMillis = originMillis;
       this.share = share;
       this.lineage = lineage;
       this.era = era;
@@ -73,7 +81,7 @@ final class ModelGroups {
               null,
               null,
               0),
-          event.atMillis());
+          event.atMillis() - originMillis);
     }
   }
 
@@ -97,7 +105,8 @@ final class ModelGroups {
   ModelGroups(ModelGroups source, long era) {
     this.cluster = era;
     source.groups.forEach(
-        (number, it) -> groups.put(number, new Group(it.history, it.share, it.lineage, era)));
+        (number, it) ->
+            groups.put(number, new Group(it.history, it.share, it.lineage, era, it.originMillis)));
     sites.putAll(source.sites);
     keptZones.putAll(source.keptZones);
     children.addAll(source.children);
@@ -122,7 +131,11 @@ final class ModelGroups {
     groups.put(
         number,
         new Group(
-            parent.history, parent.share.with(split), parent.lineage.ofChild(point), parent.era));
+            parent.history,
+            parent.share.with(split),
+            parent.lineage.ofChild(point),
+            parent.era,
+            parent.originMillis));
     parent.share = parent.share.with(split.made(/* isForChild= */ false));
     parent.lineage = parent.lineage.withChild(point);
     children.add(new ZoneTable.Child(number, parentNumber, choice, "", /* isFounded= */ true));
@@ -154,8 +167,8 @@ final class ModelGroups {
   }
 
   /** Recovers a group that no split has made from empty disks. */
-  void startEmpty(int group, long era) {
-    groups.put(group, new Group(List.of(), groups.get(group).share, Lineage.NONE, era));
+  void startEmpty(int group, long era, long nowMillis) {
+    groups.put(group, new Group(List.of(), groups.get(group).share, Lineage.NONE, era, nowMillis));
   }
 
   /** Returns what a feed should have of the zone, had nothing expired. */
@@ -174,10 +187,10 @@ final class ModelGroups {
 
   Reply read(int number, Scope scope, ReadEvents read, long nowMillis) {
     Group group = groups.get(number);
-    group.log.dropExpired(nowMillis);
+    group.log.dropExpired(nowMillis - group.originMillis);
     SplitHistory splits = new SplitHistory(group.share, group.lineage);
     return new EventReads(group.log, (_, _, _) -> ByteString.EMPTY)
-        .page(scope, read, splits, nowMillis)
+        .page(scope, read, splits, nowMillis - group.originMillis)
         .setGivenAway(splits.givenAway(scope.name()))
         .build();
   }
