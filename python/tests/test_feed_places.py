@@ -1,6 +1,8 @@
 """A reader from "now" gets its place once, and at once."""
 
 import asyncio
+import dataclasses
+import itertools
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
@@ -29,6 +31,17 @@ class FeedPlacesTest(ScriptedTest):
         self.play(empty("late"))
 
         self.assertEqual(next(pages).next, "early")
+
+    def test_a_wait_outlasts_any_number_of_revoked_tokens(self) -> None:
+        self.enterContext(mock.patch("viewq.exchange._MAX_TOKEN_CHANGES", 0))
+        self.enterContext(mock.patch("viewq.exchange._FRESH_S", 1))
+        client = self.enterContext(viewq.Client(self.nodes[:1], discover=False))
+        tokens = ({"Authorization": f"Bearer {number}"} for number in itertools.count())
+        self.enterContext(mock.patch.object(client._transport, "_credentials", side_effect=tokens))
+        revoked = dataclasses.replace(refusal(401, "unauthenticated"), delay_s=1.1)
+        self.play(revoked, empty("late"))
+
+        self.assertEqual(client.events("early", wait_ms=60_000).next, "late")
 
     def test_threads_that_share_a_feed_read_after_each_cursor_once(self) -> None:
         client = self.enterContext(viewq.Client(self.nodes[:1], discover=False))

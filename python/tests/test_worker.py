@@ -222,6 +222,19 @@ class WorkerTest(ScriptedTest):
 
         self.assertIn("JammedError", seen[2].body["reason"])
 
+    def test_a_result_is_reported_as_it_was_returned(self) -> None:
+        status, play = {"picked": 2}, self.script.next_step
+        seen = self.play(OPENED, CLAIMED, LOST, TOO_LATE, TOO_LATE, HOLDING, SUPERSEDED)
+
+        def answer(sent: Seen) -> Step:
+            status["picked"] -= sent.verb == "complete"
+            return play(sent)
+
+        with mock.patch.object(self.script, "next_step", answer):
+            self.assertRaises(viewq.SessionEndedError, self.make(lambda: status).run)
+
+        self.assertEqual({it.body["result"]["picked"] for it in seen if it.verb == "complete"}, {2})
+
     def test_a_handler_may_stop_its_worker(self) -> None:
         seen = self.play(OPENED, CLAIMED, Step())
         worker: viewq.Worker = self.make(lambda: worker.stop(600))

@@ -275,7 +275,9 @@ class Exchange:
             answer.status == 401
             and self._credentials().get("Authorization") != attempt.authorization
         ):
-            self._token_changes += 1
+            # A token under which a copy has waited was good, and has been revoked since.
+            has_waited = attempt.progress.age_s() > _FRESH_S and time.monotonic() < self._wait_ends
+            self._token_changes += not has_waited
             return self._token_changes <= _MAX_TOKEN_CHANGES
         return answer.status in _TRY_ELSEWHERE + _SLOW_DOWN
 

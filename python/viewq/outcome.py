@@ -69,7 +69,8 @@ def outcome_of(handler: Callable[[Job], object], job: Job) -> Completion | Retur
         encoded = exact.encode(result)
     except Exception as error:  # A mapping of the application's may raise anything.
         return refused(job.task, error)
-    return Completion(result, is_long=len(encoded) > _SHORT_TEXT_BYTES)
+    # A copy, since the application may change its object before the report is sent.
+    return Completion(exact.decode(encoded), is_long=len(encoded) > _SHORT_TEXT_BYTES)
 
 
 def _outcome_of_raising(raised: BaseException, job: Job) -> Return | None:

@@ -1,5 +1,6 @@
 """What a call asks, and how each of its copies is worded."""
 
+import functools
 import math
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
@@ -32,6 +33,11 @@ class Request:
     # Whether an answer's body tells a device that it holds a task, which may cease to be true.
     gives_tasks: Callable[[Mapping[str, Any]], bool] = lambda _: False
 
+    @functools.cached_property
+    def _encoded(self) -> bytes:
+        """Every copy must be the same, though the application may change its objects meanwhile."""
+        return exact.encode(self.body)
+
     def message(self, credentials: Credentials, wait_s: float, *, wants_receipt: bool) -> Message:
         """`wait_s` is what remains of its wait. A receipt is an interim response."""
         key = self.operation_id or self.opening_key
@@ -49,7 +55,7 @@ class Request:
             joint = "&" if "?" in self.path else "?"
             path = self.path + joint + urlencode(wait) if wait else self.path
             return Message("GET", path, headers, wait_s=wait_s)
-        body = exact.encode({**self.body, **wait})
+        body = exact.encode({**self.body, **wait}) if wait else self._encoded
         if len(body) > _MAX_BODY_BYTES:
             # A node would hang up before all of it was sent, and its refusal could be lost.
             advice = "Send fewer tasks at once."
