@@ -18,7 +18,8 @@ The main thread wakes four times a second. Other threads do not, since a client 
 A task was reported as "restarted 5 times" after four restarts. The server counts only new sessions, and was right. A worker drew a new key whenever its opening timed out, or the read of its queues failed afterwards.
 So a poor network could use up `max_resumes`. Both workers now keep one key until its session expires. The acceptance test is unchanged.
 
-A program that itself calls `open_session` again after a timeout still opens a second session, which counts.
+A program that itself calls `open_session` again after a timeout still opens a second session, which counts. That stays, since `resumed` is promised to count openings.
+The server cannot tell an unheard session from one whose device crashed on reading its task. A client that reused the key would hand a later call a session that another process may have superseded.
 
 ## A tap that opened no dialog
 

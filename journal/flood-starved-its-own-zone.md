@@ -20,3 +20,6 @@ A notice from each of those places would be more work for a node that has no roo
 ## Since then
 
 The holders' lane and its tests are gone. A holder's completion may now be refused in a flood, but its task is not requeued meanwhile; see [holders that wait](holders-that-wait.md).
+
+Only 64 waiting sessions got a turn in each pass, while the same few hundred took the rest. After a pass has left sessions out, the next now refuses those of that zone that have had their turn, unless they are holders.
+In `BulkyRequestsTest` a round of 10,000 sessions takes 10 s, which is the time to decode one batch of each. This was not measured on a real node.

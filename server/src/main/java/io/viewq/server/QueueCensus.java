@@ -14,21 +14,34 @@ import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.Sought;
 import io.viewq.server.api.Backend;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
 /**
  * Reads some groups' queues for one scrape of the metrics. It asks the groups all at once, in
- * rounds that share the remaining room equally. So a silent group hides no other, and with too many
- * queues each scrape reports the same ones, whichever group answers first.
+ * rounds, so a silent group hides no other. Of too many queues it keeps those that alerts are
+ * about: first those whose tasks need a person, and then the deepest.
  */
 final class QueueCensus {
   /** Each is six series, which Prometheus must store. */
   static final int MAX_QUEUES = 2_000;
 
+  private static final int QUEUES_PER_ROUND = 4 * MAX_QUEUES;
+
   /** A round takes no longer, and none begins later, so the rest of the scrape is still in time. */
   static final long PATIENCE_MILLIS = 1_000;
+
+  /** The names settle ties, so that scrapes agree whichever group answers first. */
+  private static final Comparator<QueueInfo> WORST_FIRST =
+      Comparator.comparingLong(
+              (QueueInfo it) -> it.getOverdue() + it.getDead() + it.getCrashLooping())
+          .thenComparingLong(
+              it -> it.getReady() + it.getDelayed() + it.getBlocked() + it.getClaimed())
+          .reversed()
+          .thenComparing(QueueInfo::getZone)
+          .thenComparing(QueueInfo::getQueue);
 
   private final BiConsumer<ValidRequest, Caller> router;
   private final Clock clock;
@@ -53,11 +66,10 @@ final class QueueCensus {
   }
 
   private CompletableFuture<Backend.Queues> round(List<Search> unread) {
-    int room = MAX_QUEUES - queues.size();
-    if (unread.isEmpty() || room < unread.size() || clock.monotonicMillis() > lastRoundMillis) {
+    if (unread.isEmpty() || clock.monotonicMillis() > lastRoundMillis) {
       return completedFuture(new Backend.Queues(queues, isWhole && unread.isEmpty()));
     }
-    int share = Math.min(room / unread.size(), Limits.TASKS_PER_REQUEST);
+    int share = Math.min(Math.ceilDiv(QUEUES_PER_ROUND, unread.size()), Limits.TASKS_PER_REQUEST);
     List<CompletableFuture<Reply>> replies =
         unread.stream().map(search -> ask(search.toBuilder().setLimit(share))).toList();
     // The last reply comes on a thread that orders requests, which has better things to do.
@@ -75,6 +87,11 @@ final class QueueCensus {
       if (reply.getFound().hasNext()) {
         unread.add(asked.get(i).toBuilder().setAfter(reply.getFound().getNext()).build());
       }
+    }
+    if (queues.size() > MAX_QUEUES) {
+      isWhole = false;
+      queues.sort(WORST_FIRST);
+      queues.subList(MAX_QUEUES, queues.size()).clear();
     }
     return unread;
   }

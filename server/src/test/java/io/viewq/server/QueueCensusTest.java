@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class QueueCensusTest {
   private static final int SILENT = -1;
@@ -34,11 +33,11 @@ class QueueCensusTest {
   }
 
   @Test
-  void groupsWithTooManyQueuesShareTheRoom() {
+  void ofTooManyQueuesItKeepsTheDeepestOfAllGroupsAndThoseWithDeadTasks() {
     Backend.Queues found = census(50_000, 10, 50_000);
 
     assertThat(found.isWhole()).isFalse();
-    assertThat(countsByGroup(found)).isEqualTo(Map.of("0", 995L, "1", 10L, "2", 995L));
+    assertThat(countsByGroup(found)).isEqualTo(Map.of("0", 1_000L, "1", 1L, "2", 999L));
   }
 
   @Test
@@ -65,9 +64,6 @@ class QueueCensusTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "it reports the first queues of each group, whatever they hold",
-      withExceptions = AssertionError.class)
   void theDeepestOfTooManyQueuesIsReported() {
     assertThat(census(QueueCensus.MAX_QUEUES + 1).queues())
         .extracting(QueueInfo::getReady)
@@ -99,6 +95,7 @@ class QueueCensusTest {
           QueueInfo.newBuilder()
               .setZone(Integer.toString(search.getGroup()))
               .setQueue("q" + queue)
+              .setDead(queue == 0 ? 1 : 0)
               .setReady(queue));
     }
     if (to < count) {

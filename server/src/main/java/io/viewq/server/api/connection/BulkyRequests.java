@@ -50,6 +50,12 @@ public final class BulkyRequests {
   /** Those of the sessions that have had one in this round, which lasts until none is left out. */
   private final Set<Integer> sessions = new HashSet<>();
 
+  /** The zones in which the last pass left out a session that has had no turn in this round. */
+  private Set<Integer> crowded = Set.of();
+
+  private Set<Integer> crowdedNow = new HashSet<>();
+
+  private boolean isInPass;
   private long beganNanos;
   private int taken;
   private int lateZones;
@@ -64,12 +70,20 @@ public final class BulkyRequests {
    * Whether to decode a request that is not small. A busy sender does not use up another's turn.
    */
   public boolean admit(Envelope request) {
-    if (taken == 0) {
+    if (!isInPass) {
+      isInPass = true;
       beganNanos = nanoTime.getAsLong();
       afterPass.execute(this::reset);
     }
     boolean isLate = taken >= FEW && nanoTime.getAsLong() - beganNanos >= LONG_PASS_NANOS;
+    boolean hasHadTurn = sessions.contains(request.sender());
+    if (hasHadTurn && !request.isHolders() && crowded.contains(request.zone().hashCode())) {
+      return false; // The pass's time goes to those that are still waiting.
+    }
     if (isLate && !takeLateTurn(request)) {
+      if (!hasHadTurn && crowdedNow.size() < FEW) {
+        crowdedNow.add(request.zone().hashCode());
+      }
       return false;
     }
     taken++;
@@ -96,6 +110,9 @@ public final class BulkyRequests {
     if (lateSessions < FEW || sessions.size() == MAX_SESSIONS) {
       sessions.clear();
     }
+    crowded = crowdedNow;
+    crowdedNow = new HashSet<>();
+    isInPass = false;
     taken = 0;
     lateZones = 0;
     lateSessions = 0;

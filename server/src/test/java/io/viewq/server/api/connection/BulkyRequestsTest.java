@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BulkyRequestsTest {
   private static final int FLOOD = 10_000;
@@ -75,9 +74,6 @@ class BulkyRequestsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "it waits for a turn behind each of the flood's sessions",
-      withExceptions = AssertionError.class)
   void aFloodOfSessionsLeavesAnotherProducerATurnWithinTenSeconds() {
     boolean isServed = false;
     while (nowNanos < 20 * LONG_PASS_NANOS) {
