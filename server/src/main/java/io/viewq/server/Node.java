@@ -38,6 +38,7 @@ import io.viewq.server.peer.Purpose;
 import io.viewq.server.peer.SavedAddresses;
 import io.viewq.server.peer.SocketRelayLinks;
 import io.viewq.server.relay.Router;
+import io.viewq.server.relay.SavedHolderZones;
 import io.viewq.server.security.LoadingSecurity;
 import io.viewq.server.security.NodeSecurity;
 import io.viewq.server.security.Renewal;
@@ -193,6 +194,8 @@ public final class Node implements AutoCloseable {
     router =
         new Router(
             config, cache, new HostedReplicas(host), sizing.memory(), clock, relay, relayLinks);
+    SavedHolderZones holderZones = router.keepHolderZonesIn(storage.holderZonesFile());
+    directory.every(SavedHolderZones.PERIOD_MILLIS, holderZones::update);
     host.passWaitsTo(router::submit);
     new Balancer(Balancer.Tuning.DEFAULT, surroundings, host, router::submit, directory.scheduler())
         .start();

@@ -39,6 +39,8 @@ final class Layout {
           WholeFile.MAP,
           WholeFile.MAP + WholeFile.DRAFT_SUFFIX,
           WholeFile.ADDRESSES,
+          WholeFile.HOLDER_ZONES,
+          WholeFile.HOLDER_ZONES + WholeFile.DRAFT_SUFFIX,
           WholeFile.RESTORED,
           WholeFile.RESTORED + WholeFile.DRAFT_SUFFIX,
           WholeFile.ADDRESSES + WholeFile.DRAFT_SUFFIX,

@@ -211,6 +211,10 @@ public final class NodeStorage implements NodeDisk, AutoCloseable {
     return addressFile;
   }
 
+  public WholeFile holderZonesFile() {
+    return WholeFile.holderZones(disk);
+  }
+
   @Override
   public Store store(int group) {
     return state.stores().store(group);

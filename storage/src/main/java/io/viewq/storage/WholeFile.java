@@ -10,6 +10,7 @@ import java.util.Optional;
 public final class WholeFile {
   static final String MAP = "map";
   static final String ADDRESSES = "addresses";
+  static final String HOLDER_ZONES = "holder-zones";
   static final String RESTORED = "restored";
   static final String DRAFT_SUFFIX = ".new";
 
@@ -29,6 +30,11 @@ public final class WholeFile {
   /** Returns the file in which a node notes where its peers' host names led. */
   public static WholeFile addresses(Disk disk) {
     return new WholeFile(disk, ADDRESSES);
+  }
+
+  /** Returns the file in which a node notes the zones in which its clients have held tasks. */
+  public static WholeFile holderZones(Disk disk) {
+    return new WholeFile(disk, HOLDER_ZONES);
   }
 
   /** Returns the file that says when a restore made the directory. */

@@ -57,6 +57,8 @@ public final class HolderWaits implements WaitReports {
   /** When a holder's command was last refused here, by group. */
   private final Map<Integer, Long> refusedMillis = new ConcurrentHashMap<>();
 
+  private volatile long crowdedUntilMillis = Long.MIN_VALUE;
+
   /** From heartbeats, by node. */
   private final Reports<NodeId> reports = new Reports<>();
 
@@ -143,7 +145,7 @@ public final class HolderWaits implements WaitReports {
       all = all.and(intake.waitsAt(nowMillis));
       heldUpMillis += intake.heldUpMillis(); // A new connection passes through several threads.
     }
-    all = all.after(heldUpMillis);
+    all = all.after(heldUpMillis + (nowMillis < crowdedUntilMillis ? SILENCE_MILLIS : 0));
     if (refusedMillis.isEmpty()) {
       return all;
     }
@@ -163,6 +165,14 @@ public final class HolderWaits implements WaitReports {
   /** Notes that what may be a holder's command must be sent again. Its zone may be unknown. */
   public void refused(@Nullable String zone) {
     refusedMillis.put(zone == null ? ANY_GROUP : groupOf(zone), clock.monotonicMillis());
+  }
+
+  /**
+   * Notes that a connection was closed after it had had time to show a token. Were it a holder's,
+   * that gets as long to come again as after a node's failure. So strangers cannot stop requeues.
+   */
+  public void crowdedOut() {
+    crowdedUntilMillis = clock.monotonicMillis() + SILENCE_MILLIS;
   }
 
   int groupOf(String zone) {

@@ -8,6 +8,7 @@ import io.viewq.protocol.wire.Write;
 import io.viewq.server.topology.Member;
 import io.viewq.server.topology.SiteNodes;
 import io.viewq.server.topology.Topology;
+import java.util.Collections;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
@@ -23,7 +24,7 @@ import java.util.function.Supplier;
  *
  * <p>A task may be held while its zone moves to another group or site. So this remembers zones,
  * wherever they are, and finds their groups again with each map. A lease may be of any length, so
- * none is forgotten.
+ * none is forgotten, {@linkplain SavedHolderZones even in a restart}.
  */
 final class OtherSites {
   /** Further zones are remembered by their groups, which then stand for all their descendants. */
@@ -57,10 +58,28 @@ final class OtherSites {
       return;
     }
     if (usedZones.size() >= MAX_ZONES) {
-      groupsOfFurtherZones.add(group);
-    } else if (usedZones.add(zone)) {
+      noteGroup(group);
+    } else {
+      noteZone(zone);
+    }
+  }
+
+  void noteZone(String zone) {
+    if (usedZones.add(zone)) {
       newlyUsedZones.add(zone);
     }
+  }
+
+  void noteGroup(int group) {
+    groupsOfFurtherZones.add(group);
+  }
+
+  Set<String> usedZones() {
+    return Collections.unmodifiableSet(usedZones);
+  }
+
+  Set<Integer> groupsOfFurtherZones() {
+    return Collections.unmodifiableSet(groupsOfFurtherZones);
   }
 
   boolean has(NodeId node) {

@@ -20,6 +20,7 @@ import io.viewq.server.loop.Scheduler;
 import io.viewq.server.peer.RelayLinks;
 import io.viewq.server.topology.KnownZones;
 import io.viewq.server.topology.Topology;
+import io.viewq.storage.WholeFile;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -138,6 +139,11 @@ public final class Router {
       boolean isStale = caller.waitedMillis() > 0 && !request.request().hasOpenSession();
       passOn(group, request, dated, isStale ? stale::add : this::begin);
     }
+  }
+
+  /** Takes up the zones in that file, and returns what keeps it current. */
+  public SavedHolderZones keepHolderZonesIn(WholeFile file) {
+    return new SavedHolderZones(otherSites, file);
   }
 
   /** Returns the table by which requests are routed. */

@@ -51,7 +51,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SecurePortsTest {
   private static final int MANY = 1_000;
@@ -108,9 +107,6 @@ class SecurePortsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a stranger that has spoken and loses its seat is taken for a holder",
-      withExceptions = AssertionError.class)
   void strangersThatSpeakAndLoseTheirSeatsStopNoRequeues() throws Exception {
     open(new PortLimits(4, 1 << 20, 1 << 20, LONG, MANY, LONG, MANY, MANY));
 

@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The ports report each way in which they keep a holder waiting. */
 class WaitingHoldersTest {
@@ -57,9 +56,6 @@ class WaitingHoldersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "any request behind a waiting one is taken for a holder's",
-      withExceptions = AssertionError.class)
   void norIsAPipelinedRead() throws Exception {
     assertHoldsNothingBehindAWaitingClaim(HttpSocket.head("GET /live"));
   }
@@ -235,6 +231,22 @@ class WaitingHoldersTest {
     eventually(() -> waitOf(OTHER_GROUP) < LONG_MILLIS);
     assertThat(waitOf(GROUP)).isGreaterThan(LONG_MILLIS);
     completion.reply(DONE);
+  }
+
+  @Test
+  void aCommandThatComesInPiecesBehindAWaitAndAReadCountsOnlyForItsOwnGroup() throws Exception {
+    String claim = write("claim", "{\"queues\":[\"q\"],\"wait_ms\":50000}");
+    String completion = write("complete", COMPLETE);
+    HttpSocket client =
+        node.http().send(claim + HttpSocket.head("GET /live") + completion.substring(0, 10));
+    Call waiting = node.backend.nextCall();
+
+    client.send(completion.substring(10));
+    eventually(() -> waitOf(GROUP) > LONG_MILLIS && waitOf(OTHER_GROUP) < LONG_MILLIS);
+
+    waiting.reply(DONE);
+    node.backend.nextCall().reply(DONE);
+    eventually(() -> waitOf(GROUP) < LONG_MILLIS);
   }
 
   @Test

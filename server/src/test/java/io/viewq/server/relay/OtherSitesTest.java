@@ -11,11 +11,16 @@ import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.KnownZones;
 import io.viewq.server.topology.Topology;
+import io.viewq.storage.WholeFile;
+import io.viewq.storage.disk.RealDisk;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Robots claim through n1, which is at site a unless a test says otherwise. n2 is at site b. */
 class OtherSitesTest {
@@ -59,14 +64,18 @@ class OtherSitesTest {
     assertThat(sites.groupsWithHolders()).isEmpty();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The zones of a node's holders are kept only in memory",
-      withExceptions = AssertionError.class)
-  void aRestartedNodeStillReportsToTheSitesOfItsHolders() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, OtherSites.MAX_ZONES})
+  void aRestartedNodeStillReportsToTheSitesOfItsHolders(int earlierZones, @TempDir Path data)
+      throws IOException {
+    WholeFile file = WholeFile.holderZones(new RealDisk(data));
+    SavedHolderZones saved = new SavedHolderZones(sites, file);
+    IntStream.range(0, earlierZones).forEach(i -> claimIn("shared" + i));
     claimIn("b-dock");
+    saved.update();
 
     OtherSites restarted = new OtherSites(new NodeId(1), () -> map, zones);
+    var _ = new SavedHolderZones(restarted, file);
 
     assertThat(restarted.groupsWithHolders()).contains(groupOf("b-dock"));
   }

@@ -32,8 +32,8 @@ import org.slf4j.LoggerFactory;
  * of its pipeline, takes and gives plain bytes, and runs on its loop's thread.
  *
  * <p>Bytes stay undecoded until there is room for their request, and the socket is not read while
- * any wait so. Epoll reports a client's departure even then. An idle connection holds no buffer and
- * no timer.
+ * any wait so, except for a few behind a long wait. Epoll reports a client's departure even then.
+ * An idle connection holds no buffer and no timer.
  */
 public abstract class Connection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
@@ -87,6 +87,11 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   private int sweepsWithInput;
 
   private boolean isPaused;
+
+  /** Whether the socket is read on, though input waits for room. */
+  private boolean isReadingAhead;
+
+  private boolean hasTakenRequest;
   private boolean hasNewInput;
   private boolean hasNewReplies;
   private boolean isStranger;
@@ -142,6 +147,19 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
 
   /** Whether the client may be waiting for an answer before it sends its first real request. */
   protected boolean isOpening() {
+    return false;
+  }
+
+  /** Whether the input that has no room is behind a request that may wait for long. */
+  protected boolean isBehindLongWait() {
+    return false;
+  }
+
+  /**
+   * Has the holders' commands in input that has no room counted as waiting, until each is answered.
+   * Returns false if the protocol cannot tell them from other requests.
+   */
+  protected boolean watchHoldersIn(ByteBuf input) {
     return false;
   }
 
@@ -252,9 +270,9 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     return inputDate;
   }
 
-  /** Nobody can tell what waits for room, so anything but a stranger's may be a holder's. */
+  /** Nobody can tell what waits in a socket, so anything but a stranger's may be a holder's. */
   final boolean keepsHoldersWaiting() {
-    return isServing() && !closed && isBackedUp() && !gate.isStranger();
+    return isServing() && !closed && isBackedUp() && !isReadingAhead && !gate.isStranger();
   }
 
   final boolean isUnreachable() {
@@ -378,7 +396,9 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void take(ByteBuf bytes) {
-    inputDate.noteRead();
+    if (!isReadingAhead) { // Else the requests that wait would seem younger than they are.
+      inputDate.noteRead();
+    }
     input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(channel.alloc(), input, bytes);
     // What gathered in a pause is taken when the read ends, since its end may call its start off.
     if (unreachable || !hasLittleOldInput()) {
@@ -387,7 +407,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void end() {
-    if (isBackedUp() && !gate.isStranger()) {
+    if (isBackedUp() && !gate.isStranger() && !watchBacklog()) {
       loop.intake().refused(null);
     } else if (isUnfinished()) {
       holdup.noteHangUp(loop.clock().monotonicMillis());
@@ -405,6 +425,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
       sweepsAwaitingInput = 0;
       if (!isOpening()) {
         holdup.noteRequest();
+        hasTakenRequest = true;
       }
       if (outbox.batchBytes() >= BATCH_BYTES) {
         outbox.send();
@@ -416,7 +437,8 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     } else {
       discardInput();
     }
-    boolean isBackedUp = isBackedUp();
+    isReadingAhead = isBackedUp() && isBehindLongWait() && !gate.isStranger() && watchBacklog();
+    boolean isBackedUp = isBackedUp() && !isReadingAhead;
     boolean wasBackedUp = isPaused;
     if (isBackedUp != isPaused) {
       isPaused = isBackedUp;
@@ -430,6 +452,10 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     if (keepsHoldersWaiting()) {
       loop.progress().leftUnread(this);
     }
+  }
+
+  private boolean watchBacklog() {
+    return input.readableBytes() <= BATCH_BYTES && watchHoldersIn(input);
   }
 
   private boolean isBackedUp() {
@@ -464,6 +490,9 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     if (isStranger != gate.isStranger()) {
       isStranger = !isStranger;
       seat.setStranger(isStranger);
+    }
+    if (isStranger && hasTakenRequest) {
+      seat.setAnswered(!owesReplies());
     }
   }
 

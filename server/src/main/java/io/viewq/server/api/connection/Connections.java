@@ -64,7 +64,9 @@ public final class Connections {
     this.acceptor = acceptor.next();
     this.clock = clock;
     newcomers = holders.newIntake();
-    seats = new Seats(open, metrics, this::reviewTokens, () -> newcomers.refused(null));
+    seats =
+        new Seats(
+            open, metrics, this::reviewTokens, () -> newcomers.refused(null), holders::crowdedOut);
     for (EventExecutor thread : threads) {
       loops.put(
           thread, new Loop(thread, limits, buffers, backlog, metrics, holders.newIntake(), clock));

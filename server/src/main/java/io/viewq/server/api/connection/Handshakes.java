@@ -149,9 +149,7 @@ public final class Handshakes implements Executor, AutoCloseable {
       desk.inProgress.add(this);
       if (desk.inProgress.size() > maxPerThread) {
         Handshake oldest = desk.inProgress.getFirst();
-        if (oldest.hasSpoken) {
-          connections.newcomers.refused(null);
-        }
+        Seats.of(oldest.channel).noteSentAway();
         oldest.displace(Drop.SLOW_HANDSHAKE);
       }
     }

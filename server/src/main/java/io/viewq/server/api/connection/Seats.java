@@ -1,6 +1,7 @@
 package io.viewq.server.api.connection;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -10,6 +11,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.Ticker;
 import io.viewq.server.loop.Budget;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -36,6 +38,12 @@ final class Seats extends ChannelInboundHandlerAdapter {
   private static final long REVIEW_GAP_NANOS = SECONDS.toNanos(1);
   private static final long SHELTER_NANOS = SECONDS.toNanos(2);
 
+  /** A client gets at least this long to show its token before it is taken to have none. */
+  private static final long LEAST_CHANCE_NANOS = MILLISECONDS.toNanos(500);
+
+  /** For how long a client that was slow to show its token lengthens the others' chance. */
+  private static final long SLOWEST_KEPT_NANOS = SECONDS.toNanos(20);
+
   /** A newcomer is let in before the stranger's own thread has closed that, and both are files. */
   private static final int MAX_LEAVING = 128;
 
@@ -46,6 +54,7 @@ final class Seats extends ChannelInboundHandlerAdapter {
   private final PortMetrics metrics;
   private final Runnable reviewTokens;
   private final Runnable refused;
+  private final Runnable crowdedOut;
   private long accepted;
   private long nextWarningNanos = System.nanoTime();
   private long nextReviewNanos = System.nanoTime();
@@ -54,14 +63,23 @@ final class Seats extends ChannelInboundHandlerAdapter {
   private final SequencedSet<Seat> strangers = new LinkedHashSet<>();
   private final SequencedSet<Seat> sheltered = new LinkedHashSet<>();
   private int leaving;
+  private long slowestNanos;
+  private long slowestAtNanos;
 
   /**
    * Makes the seats.
    *
    * @param reviewTokens finds the connections whose tokens have expired while they were idle
    * @param refused runs whenever a client is sent away before it has had time to show its token
+   * @param crowdedOut runs instead if it has had that time, but less than a sheltered one gets
    */
-  Seats(Budget seats, PortMetrics metrics, Runnable reviewTokens, Runnable refused) {
+  Seats(
+      Budget seats,
+      PortMetrics metrics,
+      Runnable reviewTokens,
+      Runnable refused,
+      Runnable crowdedOut) {
+    this.crowdedOut = crowdedOut;
     this.refused = refused;
     this.seats = seats;
     this.metrics = metrics;
@@ -100,7 +118,7 @@ final class Seats extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object connection) {
     accepted++;
     Channel channel = (Channel) connection;
-    Seat seat = takeSeat(context.executor().ticker().nanoTime());
+    Seat seat = takeSeat(context.executor().ticker());
     if (seat != null) {
       channel.attr(SEAT).set(seat);
       var _ = channel.closeFuture().addListener(_ -> seat.vacate());
@@ -113,7 +131,8 @@ final class Seats extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private synchronized @Nullable Seat takeSeat(long nowNanos) {
+  private synchronized @Nullable Seat takeSeat(Ticker ticker) {
+    long nowNanos = ticker.nanoTime();
     boolean isFull = seats.isUsedUp();
     if (isFull) {
       SequencedSet<Seat> exposed = isShelteredNext(nowNanos) ? sheltered : strangers;
@@ -121,13 +140,20 @@ final class Seats extends ChannelInboundHandlerAdapter {
         return null;
       }
       Seat oldest = exposed.removeFirst();
-      if (!oldest.isSilent && nowNanos - oldest.takenNanos < SHELTER_NANOS) {
-        refused.run();
-      }
+      oldest.noteSentAway();
       oldest.evict();
     }
     seats.take(1);
-    return new Seat(nowNanos, isFull);
+    return new Seat(ticker, isFull);
+  }
+
+  /** In a herd, or on slow links, those that get in show how long the others would have needed. */
+  private long chanceNanosAt(long nowNanos) {
+    return Math.max(LEAST_CHANCE_NANOS, 2 * slowestNanosAt(nowNanos));
+  }
+
+  private long slowestNanosAt(long nowNanos) {
+    return nowNanos - slowestAtNanos < SLOWEST_KEPT_NANOS ? slowestNanos : 0;
   }
 
   /** Once its shelter is over, a seat takes its turn by age like any other. */
@@ -157,15 +183,18 @@ final class Seats extends ChannelInboundHandlerAdapter {
 
   /** One connection's place. For any thread. */
   final class Seat {
+    private final Ticker ticker;
     private final long takenNanos;
     private boolean seeksShelter;
     private Runnable closer = () -> {};
     private boolean isSilent;
+    private boolean isAnswered;
     private boolean isEvicted;
     private boolean isVacated;
 
-    private Seat(long takenNanos, boolean seeksShelter) {
-      this.takenNanos = takenNanos;
+    private Seat(Ticker ticker, boolean seeksShelter) {
+      this.ticker = ticker;
+      this.takenNanos = ticker.nanoTime();
       this.seeksShelter = seeksShelter;
     }
 
@@ -186,8 +215,38 @@ final class Seats extends ChannelInboundHandlerAdapter {
       }
     }
 
+    /** Says whether it has made requests without a good token, and all have been answered. */
+    void setAnswered(boolean isAnswered) {
+      synchronized (Seats.this) {
+        this.isAnswered = isAnswered;
+      }
+    }
+
+    /** Judges whether it may be a holder that is kept out, as it makes room for a newcomer. */
+    void noteSentAway() {
+      synchronized (Seats.this) {
+        long nowNanos = ticker.nanoTime();
+        long ageNanos = nowNanos - takenNanos;
+        if (!isSilent && ageNanos < SHELTER_NANOS) {
+          (isAnswered || ageNanos >= chanceNanosAt(nowNanos) ? crowdedOut : refused).run();
+        }
+      }
+    }
+
+    private void noteToken() {
+      long nowNanos = ticker.nanoTime();
+      long tookNanos = nowNanos - takenNanos;
+      if (!isAnswered && tookNanos < SHELTER_NANOS && tookNanos >= slowestNanosAt(nowNanos)) {
+        slowestNanos = tookNanos;
+        slowestAtNanos = nowNanos;
+      }
+    }
+
     void setStranger(boolean isStranger) {
       synchronized (Seats.this) {
+        if (!isStranger) {
+          noteToken();
+        }
         if (!isStranger || isEvicted || isVacated) {
           unlist();
         } else if (seeksShelter && sheltered.size() < strangers.size()) {

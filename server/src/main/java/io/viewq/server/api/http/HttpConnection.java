@@ -73,6 +73,8 @@ public final class HttpConnection extends Connection {
   private @Nullable Received awaitingCheck;
 
   private boolean hasRouted;
+  private long consumedBytes;
+  private @Nullable PipelinedHolders pipelined;
 
   public HttpConnection(
       SocketChannel channel,
@@ -104,7 +106,37 @@ public final class HttpConnection extends Connection {
   }
 
   @Override
+  protected boolean isBehindLongWait() {
+    return waiting != null || longPoll != null;
+  }
+
+  @Override
+  protected boolean watchHoldersIn(ByteBuf input) {
+    if (pipelined == null) {
+      pipelined = new PipelinedHolders(loop().intake());
+    }
+    pipelined.watch(input, consumedBytes);
+    return reader == null; // Otherwise a request's first line has left the input.
+  }
+
+  @Override
   protected boolean takeRequest(ByteBuf input) {
+    long endBytes = consumedBytes + input.readableBytes();
+    try {
+      return readAndServe(input);
+    } finally {
+      consumedBytes = endBytes - input.readableBytes();
+      endWatchesIfAnswered();
+    }
+  }
+
+  private void endWatchesIfAnswered() {
+    if (pipelined != null && current == null && reader == null) {
+      pipelined.answeredUpTo(consumedBytes);
+    }
+  }
+
+  private boolean readAndServe(ByteBuf input) {
     if (reader == null) {
       skipLineEnds(input);
       if (!input.isReadable()) {
@@ -122,7 +154,7 @@ public final class HttpConnection extends Connection {
       if (received != null) {
         currentHeadBytes = reader.headBytes();
         reader = null;
-        skipLineEnds(input); // Left behind a long wait, they would hold requeues back.
+        skipLineEnds(input);
         serve(received);
       }
 
@@ -172,6 +204,9 @@ public final class HttpConnection extends Connection {
 
   @Override
   protected void forgetUnfinished() {
+    if (pipelined != null) {
+      pipelined.refuseAll();
+    }
     if (longPoll != null) {
       longPoll.cancel(/* mayInterruptIfRunning= */ false);
     }
@@ -284,6 +319,7 @@ public final class HttpConnection extends Connection {
     current = null;
     waiting = null;
     longPoll = null;
+    endWatchesIfAnswered();
     if (request != null && !HttpUtil.isKeepAlive(request)) {
       finish();
     }

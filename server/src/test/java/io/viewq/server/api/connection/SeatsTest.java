@@ -12,20 +12,21 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SeatsTest {
   private static final int FREE = 10;
 
   private final Budget seats = new Budget(FREE);
   private final AtomicInteger refusals = new AtomicInteger();
+  private final AtomicInteger crowdedOut = new AtomicInteger();
   private final EmbeddedChannel port =
       new EmbeddedChannel(
           new Seats(
               seats,
               new PortMetrics(new PrometheusRegistry(), seats, new Budget(0)),
               () -> {},
-              refusals::incrementAndGet));
+              refusals::incrementAndGet,
+              crowdedOut::incrementAndGet));
 
   @BeforeEach
   void fillWithStrangers() {
@@ -64,9 +65,6 @@ class SeatsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "until it shows a token, a stranger that speaks looks like a holder",
-      withExceptions = AssertionError.class)
   void norDoStrangersThatSpeakWhileAnyHolderWouldGetIn() {
     port.advanceTimeBy(2, SECONDS);
     for (int i = 0; i < 100 * FREE; i++) {
@@ -75,6 +73,22 @@ class SeatsTest {
     }
 
     assertThat(refusals).hasValue(0);
+  }
+
+  @Test
+  void thoseOnlyDelayRequeuesUnlessAClientWithATokenHasLatelyNeededAsLong() {
+    port.advanceTimeBy(2, SECONDS);
+    Seats.Seat slow = Seats.of(arrive());
+    Seats.Seat other = Seats.of(arrive());
+    port.advanceTimeBy(1, SECONDS);
+
+    other.noteSentAway();
+    assertThat(crowdedOut).hasValue(1);
+    assertThat(refusals).hasValue(0);
+
+    slow.setStranger(false);
+    other.noteSentAway();
+    assertThat(refusals).hasValue(1);
   }
 
   @Test

@@ -1,0 +1,14 @@
+# A read behind a waiting claim held up all requeues
+
+Found by a model testing the core, on real nodes. It is the rest of [the line end's bug](line-end-held-requeues.md).
+
+**How it showed.** An HTTP client pipelined `GET /live` behind a waiting claim. Another group's task was requeued only when that wait ended.
+
+**Cause.** The node stopped reading the socket, and so had to take whatever might be in it for any group's holder.
+
+**Fix.** Behind a long wait a connection reads on, up to 64 KiB, and looks for the request lines of holders' commands (`PipelinedHolders`). Each counts for its own group until it is answered, and nothing else counts. The same goes for what a client leaves behind as it hangs up.
+Ending the wait early would have been simpler, but a client that pipelines waiting claims would then spin.
+
+**Cost.** Up to 64 KiB for such a connection, within the node's share for buffers. A longer backlog counts for all groups, as before.
+
+**Tests.** In `WaitingHoldersTest`, `norIsAPipelinedRead` and `aCommandThatComesInPiecesBehindAWaitAndAReadCountsOnlyForItsOwnGroup`.
