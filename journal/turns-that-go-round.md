@@ -14,7 +14,10 @@ With neither condition, a restart of the new node held serving groups up for as 
 
 **Tried.** Doubling the wait whenever a group took a call-off up. Slow nodes reported that over a minute late, and 20 moves had been called off by then.
 
-**Cost.** Each two groups whose nodes run without serving, as on empty disks, delay a node's other arrivals by a minute: twelve such groups made a replacement take 370 s instead of 36. That is open, since a heartbeat does not say whether a node has its data, and `aGroupWhoseNodesRunWithoutTheirDataLosesItsTurnSoon` is expected to fail. Two that stop between taking their move up and calling delay them by five.
+At first, each two groups whose nodes ran without serving, as on empty disks, delayed a node's other arrivals by a minute: twelve such groups made a replacement take 370 s instead of 36.
+A heartbeat does not say whether a node has its data, but the answers to the new replica's probes do. A group whose replicas have said for 5 s that they cannot flush now loses its turn.
+
+**Cost.** Two groups that stop between taking their move up and calling delay the others by five minutes.
 While a link is blocked, the moves to that node stop, and two groups still give up their turns every five minutes: the new node cannot tell them from stopped ones.
 
 **Tests.** `ArrivalWatchTest`, and a case in `monitoring/alerts.test.yml`.

@@ -94,6 +94,7 @@ public final class Search {
   private int failures;
   private boolean hasSeenBadLinks;
   private String waitingFor = "";
+  private boolean isBlocked;
 
   public Search(Local local) {
     this.local = local;
@@ -102,6 +103,11 @@ public final class Search {
 
   public String waitingFor() {
     return waitingFor;
+  }
+
+  /** Whether most replicas say that they have no sequencer, and their reports allow no flush. */
+  public boolean isBlocked() {
+    return isBlocked;
   }
 
   public void onProbe(NodeId from, Probe probe) {
@@ -143,6 +149,7 @@ public final class Search {
       beganAt = NOT_YET;
       feasibleSince = NOT_YET;
       heard.clear();
+      isBlocked = false;
     }
   }
 
@@ -201,7 +208,9 @@ public final class Search {
     }
     NavigableMap<NodeId, Report> reports = reports(willing);
     Consent consent = word.consent();
-    return switch (judge(reports, consent)) {
+    Verdict verdict = judge(reports, consent);
+    isBlocked = verdict instanceof Wait && mostHaveNoSequencer(verdict.lineup());
+    return switch (verdict) {
       case Wait wait -> {
         waitingFor = wait.forWhat();
         feasibleSince = NOT_YET;

@@ -471,6 +471,11 @@ public final class Replica implements Group {
     return new Inheritance(local, child);
   }
 
+  /** See {@link Search#isBlocked}. */
+  public boolean isGroupBlocked() {
+    return search.isBlocked();
+  }
+
   /** Says that no later assignment will come, and that none will ever name this node again. */
   public void dismiss() {
     local.whereabouts().dismiss();

@@ -34,7 +34,9 @@ final class ArrivalWatch {
   private enum Sign {
     NONE,
     MAJORITY_RUNS,
-    CALLED
+    CALLED,
+    /** Its replicas answer, and say that they cannot go on, as when they lack its data. */
+    BLOCKED
   }
 
   /** A move that was already taken up when the wait began, as at a restart, shows nothing new. */
@@ -51,7 +53,12 @@ final class ArrivalWatch {
 
   /** Takes the state of a replica here, and returns a report if its group should lose its turn. */
   Optional<Change.Stalled> check(
-      Topology map, int group, boolean hasSequencer, boolean hasData, long nowMillis) {
+      Topology map,
+      int group,
+      boolean hasSequencer,
+      boolean hasData,
+      boolean isBlocked,
+      long nowMillis) {
     Placement placement = map.group(group);
     if (!placement.arriving().contains(self)) {
       waits.remove(group);
@@ -61,9 +68,12 @@ final class ArrivalWatch {
     boolean isTakenUp =
         placement.assignment().lineup().wish().equals(placement.assignment().wish());
     Wait wait = waits.get(group);
-    if (hasSequencer || wait == null || !wait.report().equals(report)) {
-      wait =
-          new Wait(report, nowMillis, isTakenUp, hasSequencer || hasData ? Sign.CALLED : Sign.NONE);
+    if (hasSequencer
+        || wait == null
+        || !wait.report().equals(report)
+        || isBlocked != (wait.sign() == Sign.BLOCKED)) {
+      Sign sign = hasSequencer || hasData ? Sign.CALLED : Sign.NONE;
+      wait = new Wait(report, nowMillis, isTakenUp, isBlocked ? Sign.BLOCKED : sign);
     }
     if (wait.sign() == Sign.NONE
         && (hasRunningMajority(placement) || (isTakenUp && !wait.wasTakenUp()))) {
@@ -88,6 +98,6 @@ final class ArrivalWatch {
     if (sign == Sign.MAJORITY_RUNS && isTakenUp) {
       return OUT_OF_REACH_MILLIS;
     }
-    return sign == Sign.NONE ? FIRST_CALL_MILLIS : SILENCE_MILLIS;
+    return sign == Sign.NONE || sign == Sign.BLOCKED ? FIRST_CALL_MILLIS : SILENCE_MILLIS;
   }
 }

@@ -283,6 +283,7 @@ final class Mover {
             host.group(),
             /* hasSequencer= */ host.peek().status().sequencer() != null,
             /* hasData= */ host.peek().logEnd().isPresent(),
+            host.peek().isGroupBlocked(),
             node.clock().monotonicMillis())
         .ifPresent(node.directory()::report);
   }

@@ -18,7 +18,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ArrivalWatchTest {
   private static final NodeId HEIR = new NodeId(4);
@@ -29,6 +28,7 @@ class ArrivalWatchTest {
   private Topology map;
   private boolean hasSequencer;
   private boolean hasData;
+  private boolean isBlocked;
 
   @Test
   void aGroupThatNeverCallsLosesItsTurnSoon() {
@@ -93,10 +93,8 @@ class ArrivalWatchTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a node that runs on an empty disk counts towards the group's majority",
-      withExceptions = AssertionError.class)
   void aGroupWhoseNodesRunWithoutTheirDataLosesItsTurnSoon() {
+    isBlocked = true;
     replaceANodeOf(4);
     trusted.addAll(List.of(new NodeId(1), new NodeId(2)));
 
@@ -140,7 +138,7 @@ class ArrivalWatchTest {
   }
 
   private boolean isReportedAt(long millis) {
-    return watch.check(map, 0, hasSequencer, hasData, millis).isPresent();
+    return watch.check(map, 0, hasSequencer, hasData, isBlocked, millis).isPresent();
   }
 
   private void takeTheMoveUp() {
