@@ -268,6 +268,10 @@ class OpenApiTest(unittest.TestCase):
             move = {"change": {"action": "move_zones", "zones": ["wh01"], "site": "wh02"}}
             eventually(lambda: "map" in self.call("changeCluster", move))
             eventually(lambda: "decided" in str(self.call("getMap")))
+            add = {"action": "add", "nodes": [{"address": "127.0.0.1:1100", "site": "wh01"}]}
+            self.call("changeCluster", {"change": add})
+            drain = {"action": "drain", "nodes": ["n1"]}
+            self.call("changeCluster", {"change": drain, "dry_run": True})
 
     def tour_lost_history(self) -> None:
         """n1, which has the directory, goes back to before a move, and then loses its data."""

@@ -13,8 +13,8 @@ restart during its first copy would bar it for good. That `synced` now names its
 **Cost.** A new disk looks the same, so such a node comes back through `cluster replace`, under a new name.
 
 **Without that file.** A node whose own directory was installed anew, or is read-only, has no `synced`. A first node needs none: `node.toml` shows that it
-began with groups, and those could only have been copied from it. For an added node this stays open. Its files and the map are those of a node that has never
-started, which takes groups on whatever path it is given. A fix needs a mark for each node in the map, so a new format that the earlier commands would have to read, and was not built.
+began with groups, and those could only have been copied from it. An added node's files are those of one that has never started.
+So from level 2 the map marks a node that is drained of only copies, as `emptied`.
 
 **Tests.** In `ChangingClusterTest`, `aDrainedNodeOnAnotherDiskTakesNoOnlyCopyAndSaysHowToGoOn`, `aDrainedFirstNodeThatWasInstalledAnewTakesNoOnlyCopyOnAWrongPath`,
-and its twin for an added node, which is expected to fail.
+and its twin for an added node.

@@ -1774,6 +1774,7 @@ components:
                   site: { type: string }
                   state: { enum: [joining, active, draining, leaving] }
                   unheard: { type: boolean, description: Since the directory was recovered. }
+                  emptied: { type: boolean, description: It has been drained of groups' only copies. }
             last_number: { type: integer, description: No node's number is used twice. }
             skipped_numbers: { type: array, description: "The `first` and `last` of those that nodes may have which a recovery forgot." }
             level: { type: integer, description: Absent at level 1. }

@@ -74,7 +74,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Secure nodes in one process, which an operator changes from the command line. */
 @Timeout(120)
@@ -210,9 +209,6 @@ class ChangingClusterTest {
     assertThat(nodes.get(2).backend().replicas().join()).isEmpty();
   }
 
-  @ExpectedToFail(
-      value = "nothing that is left on the node shows that it has had another disk",
-      withExceptions = AssertionError.class)
   @Test
   void aDrainedAddedNodeThatWasInstalledAnewTakesNoOnlyCopyOnAWrongPath() throws Exception {
     found(1, "--groups=4");

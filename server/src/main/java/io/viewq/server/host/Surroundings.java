@@ -7,6 +7,7 @@ import io.viewq.server.config.NodeConfig;
 import io.viewq.server.directory.FoundedGroups;
 import io.viewq.server.directory.MapSource;
 import io.viewq.server.peer.Peers;
+import io.viewq.server.topology.Member;
 import io.viewq.storage.Admissions;
 import io.viewq.storage.NodeDisk;
 import io.viewq.storage.log.SharedLog;
@@ -65,8 +66,10 @@ public record Surroundings(
    */
   private boolean isOnAnotherDisk() {
     Admissions admissions = storage.directory().admissions();
-    return admissions.isSubstitute()
-        || (!admissions.hasAny() && !directory.firstMap().groupsOf(self()).isEmpty());
+    boolean hasServed =
+        !directory.firstMap().groupsOf(self()).isEmpty()
+            || directory.map().find(self()).filter(Member::emptied).isPresent();
+    return admissions.isSubstitute() || (!admissions.hasAny() && hasServed);
   }
 
   SharedLog log() {

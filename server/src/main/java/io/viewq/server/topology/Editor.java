@@ -1,5 +1,6 @@
 package io.viewq.server.topology;
 
+import io.viewq.dispatch.levels.Program;
 import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
 import io.viewq.server.config.Address;
@@ -241,7 +242,12 @@ public final class Editor {
           member.rack(),
           member.site()); // Another node may have its address by now.
     }
-    return without.with(member.in(state));
+    // Maps of the first level cannot hold the mark.
+    boolean marks =
+        map.level() > Program.FIRST_LEVEL
+            && map.groups().stream()
+                .anyMatch(it -> it.founded() && it.replicas().equals(List.of(node)));
+    return without.with((marks ? member.asEmptied() : member).in(state));
   }
 
   private Topology takeOffRing(Topology map, Pool pool, NodeId node) {

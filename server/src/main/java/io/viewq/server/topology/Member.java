@@ -12,6 +12,7 @@ import io.viewq.server.config.Address;
  * @param rack names what fails together; empty in a cluster without racks
  * @param site empty in a cluster without sites
  * @param unheard see {@link UnheardNodes}
+ * @param emptied whether it has been told to give up groups of which it had the only copy
  */
 public record Member(
     NodeId node,
@@ -19,7 +20,8 @@ public record Member(
     String rack,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) String site,
     State state,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unheard) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unheard,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean emptied) {
   /** A node cannot see for itself that its groups serve elsewhere, so the operator must look. */
   public static final String ADVICE_IF_REMOVED =
       "Keep it stopped, and its directory and data until 'viewq status' shows that every group serves";
@@ -37,7 +39,7 @@ public record Member(
 
   /** Makes one that the directory has heard. */
   public Member(NodeId node, Address address, String rack, String site, State state) {
-    this(node, address, rack, site, state, /* unheard= */ false);
+    this(node, address, rack, site, state, /* unheard= */ false, /* emptied= */ false);
   }
 
   /** Whether replicas are to be placed on it. */
@@ -46,10 +48,14 @@ public record Member(
   }
 
   Member in(State next) {
-    return new Member(node, address, rack, site, next, unheard);
+    return new Member(node, address, rack, site, next, unheard, emptied);
   }
 
   Member withUnheard(boolean isUnheard) {
-    return new Member(node, address, rack, site, state, isUnheard);
+    return new Member(node, address, rack, site, state, isUnheard, emptied);
+  }
+
+  Member asEmptied() {
+    return new Member(node, address, rack, site, state, unheard, /* emptied= */ true);
   }
 }
