@@ -9,7 +9,8 @@ Found by a model testing the operator's tools.
 **Fix.** A comment above the list has the checksum of the addresses that viewq wrote. An earlier release's list has none, and counts as edited if it has an address that no `node.toml` in the directory names,
 or if it is not in the order of the nodes' numbers, as those releases wrote it.
 
-**Still open.** In such a list, an edit that only removed addresses goes unnoticed once. It looks like a list from which a command took a node, or that was written before
-one was added from another copy of the directory. To take those for edits would leave them stale for good.
+It also counts as edited if it lacks a present node whose files are in the directory. A node that a command took out is not present, and one that was added from another copy has no files there.
+
+**Cost.** If the first command after the upgrade gives a removed node's address to a new one, the list counts as edited too. The command warns of that.
 
 **Test.** `ClientFileTest`.

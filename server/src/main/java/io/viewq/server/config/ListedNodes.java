@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.viewq.group.NodeId;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -45,11 +46,11 @@ final class ListedNodes {
     List<String> listed =
         setting.group("lines").lines().map(line -> line.replaceAll("^  \"|\",$", "")).toList();
     String checksum = setting.group("checksum");
-    // Earlier releases wrote no checksum, so there only a strange address or order shows an edit.
+    // Earlier releases wrote no checksum, so there only the addresses can show an edit.
     boolean isUnedited =
         listed.equals(spell(nodes))
             || (checksum == null
-                ? followsNodesIn(directory, listed)
+                ? followsNodesIn(directory, listed) && !omitsANodeOf(directory, listed, nodes)
                 : checksum.equals(checksumOf(listed)));
     return isUnedited
         ? Optional.of(setting.replaceFirst(Matcher.quoteReplacement(setting(nodes))))
@@ -67,23 +68,42 @@ final class ListedNodes {
     return matched == listed.size();
   }
 
+  /**
+   * Whether the list lacks a present node that has its files here. Whichever command wrote those
+   * put it on the list.
+   */
+  private static boolean omitsANodeOf(Path directory, List<String> listed, List<Address> present)
+      throws IOException {
+    return configsIn(directory).stream()
+        .map(NodeConfig::address)
+        .anyMatch(address -> present.contains(address) && !listed.contains(address.toString()));
+  }
+
   /** Returns every address that the nodes' own files give for each node. */
   private static SortedMap<NodeId, Set<String>> addressesIn(Path directory) throws IOException {
     SortedMap<NodeId, Set<String>> addresses = new TreeMap<>();
+    for (NodeConfig config : configsIn(directory)) {
+      ClusterConfig cluster = config.cluster();
+      List<NodeId> names = cluster.names();
+      for (int i = 0; i < names.size(); i++) {
+        addresses
+            .computeIfAbsent(names.get(i), _ -> new HashSet<>())
+            .add(cluster.nodes().get(i).toString());
+      }
+    }
+    return addresses;
+  }
+
+  private static List<NodeConfig> configsIn(Path directory) throws IOException {
+    List<NodeConfig> configs = new ArrayList<>();
     for (NodeId node : ClusterDirectory.nodesIn(directory)) {
       try {
-        ClusterConfig cluster = NodeFile.read(directory.resolve(node.toString())).cluster();
-        List<NodeId> names = cluster.names();
-        for (int i = 0; i < names.size(); i++) {
-          addresses
-              .computeIfAbsent(names.get(i), _ -> new HashSet<>())
-              .add(cluster.nodes().get(i).toString());
-        }
+        configs.add(NodeFile.read(directory.resolve(node.toString())));
       } catch (ConfigException _) {
         // The other nodes' files name most of the same.
       }
     }
-    return addresses;
+    return configs;
   }
 
   private static List<String> spell(List<Address> nodes) {

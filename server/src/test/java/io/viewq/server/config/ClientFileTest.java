@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How commands keep the nodes in {@code client.toml} current. */
 class ClientFileTest {
@@ -88,9 +87,6 @@ class ClientFileTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Without a checksum it looks like a list from which a command has taken a node",
-      withExceptions = AssertionError.class)
   void anEarlierReleasesListThatWasShortenedStays() throws IOException {
     listAsAnEarlierRelease(FIRST.subList(0, 1));
 
