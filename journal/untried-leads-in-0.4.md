@@ -4,7 +4,6 @@ Models that tested or mended 0.4.0 suspected these from reading the code. None h
 
 ## Replicas and disks
 
-- A recovered group that has yet to align its zones may be raised to level 2 by any replica, which would put differing zones under the digest.
 - A crash after a repair has installed a snapshot, but before its verdict is cleared, may keep the node from starting.
 - While 0.3.0's damage to a lock is latent, a mended replica may answer unlike two older ones, and be outvoted. [Two replays](level-2.md) point the same way.
 - A stopped replica never departs or forks, so it may hold up a drain or a split. A throw in the directory's replica still halts its node.
@@ -13,14 +12,7 @@ Models that tested or mended 0.4.0 suspected these from reading the code. None h
 
 ## Recoveries, backups and sites
 
-- `recover` recovers the directory before it reminds it, so a group may take a revoked token in between.
-- A removed node's older map may bring it back. A site that is learned back may begin its tokens again.
-- A node of 0.3.0 that knows a revocation by id, where the map has its digest, may propose it for ever.
-- A restored group runs at level 1 until its first tick, so a running job may take a step by the old rules.
-- A restore's era comes from the clock of the machine that ran `backup`. If that is ahead, two restores may share tokens.
-- With one replica, a restored cluster whose skipped host has the directory loses that when the host is emptied for `restore`. Its groups then wait without naming `recover`. A test met this once, on a loaded machine.
 - A cursor of 0.3.0 that has yet to begin in a group may get a needless 410.
-- `backup --check` prints no `--replicas`. `cluster add` copies `keep_events` from whichever node answers.
 - A parent that is split and then started empty may hide events from a reader that had passed none of its events.
 
 ## Tasks and Workers

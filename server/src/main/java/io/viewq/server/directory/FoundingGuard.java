@@ -116,8 +116,12 @@ final class FoundingGuard {
     if (!map.get().isPublished() && !permit.isValid()) {
       return lackOfPermit();
     }
-    return absent().isEmpty() || map.get().isPublished()
-        ? "the directory's word that the group is new, which may need every node to be up"
+    String word = "the directory's word that the group is new, which may need every node to be up";
+    if (map.get().isPublished()) {
+      return word + ", or 'viewq recover' if the directory's data is lost";
+    }
+    return absent().isEmpty()
+        ? word
         : "%s to start, so that the directory can tell whether the cluster is new"
             .formatted(absent());
   }
