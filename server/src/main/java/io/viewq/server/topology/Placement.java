@@ -91,7 +91,8 @@ public record Placement(Assignment assignment, List<NodeId> target, boolean foun
 
   /** Whether it has yet to be founded, and by other nodes than at first. */
   public boolean hasOtherFounders() {
-    return !founded && hasSetOut();
+    Lineup lineup = assignment.lineup();
+    return !founded && lineup.generation() == 0 && lineup.wish().version() > 0;
   }
 
   Placement asFounded() {
