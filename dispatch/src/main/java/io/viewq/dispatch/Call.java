@@ -43,11 +43,16 @@ final class Call {
   private boolean over;
 
   Call(ValidRequest valid, Caller caller, Admission admission, long nowMillis) {
+    this(valid, caller, admission, nowMillis, caller.waitedMillis());
+  }
+
+  private Call(
+      ValidRequest valid, Caller caller, Admission admission, long nowMillis, long waitedMillis) {
     this.valid = valid;
     this.caller = caller;
     this.admission = admission;
     this.waitEndMillis = nowMillis + Requests.waitMillis(request());
-    this.waitedMillis = caller.waitedMillis();
+    this.waitedMillis = waitedMillis;
     this.askedMillis = nowMillis - waitedMillis;
     this.work = Requests.work(request());
     admission.take(request());
@@ -213,6 +218,15 @@ final class Call {
     if (!isAbandoned()) {
       other.accept(valid.waitingUntil(waitEndMillis, nowMillis), caller);
     }
+  }
+
+  /**
+   * Ends a call that was never sent, so that no other waits behind it, and returns one with the
+   * same deadline that has only to be answered.
+   */
+  Call withdraw() {
+    end();
+    return new Call(valid, caller, admission, askedMillis + waitedMillis, waitedMillis);
   }
 
   /** Ends the call without an answer. */

@@ -113,6 +113,10 @@ final class DiskGate {
     return !room.admits(Growth.PAGES);
   }
 
+  boolean admitsSlight() {
+    return room.admits(Growth.SLIGHT);
+  }
+
   /** Whether the cache holds more changes than the disk could take by surprise. */
   boolean needsWriteBack() {
     return state.unwrittenTaskBytes() > room.mostUnwrittenBytes();

@@ -2,6 +2,7 @@ package io.viewq.dispatch;
 
 import io.viewq.dispatch.access.RevokedTokens;
 import io.viewq.dispatch.store.RowWriter;
+import io.viewq.dispatch.tasks.Instruction.Hold;
 import io.viewq.dispatch.tasks.Novelty;
 import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.group.Clock;
@@ -141,6 +142,19 @@ final class Flights {
       group.multicast(
           LogMessage.encode(new Ordered.Level(state.level().logVersion(), levelTag, level)));
     }
+  }
+
+  /** Returns the notice's tag. */
+  long sendLeaseNotice(String zone, Hold hold) {
+    group.multicast(
+        LogMessage.encode(
+            new Ordered.LeaseNotice(state.level().logVersion(), ++sentTag, zone, hold)));
+    return sentTag;
+  }
+
+  /** Whether the message with that tag has been delivered, or lost. */
+  boolean hasEnded(long tag) {
+    return tag <= endedTag;
   }
 
   boolean hasZonesInFlight() {

@@ -66,6 +66,11 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
     return begin(LEVEL, message).unsigned(message.level()).finish();
   }
 
+  static byte[] encode(Ordered.LeaseNotice notice) {
+    RowWriter out = begin(LEASE_NOTICE, notice).text(notice.zone());
+    return out.text(notice.hold().task()).unsigned(notice.hold().token()).finish();
+  }
+
   private static RowWriter begin(int form, Ordered message) {
     return new RowWriter()
         .unsigned(message.version().number)
@@ -184,7 +189,7 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
               ? new Ordered.Level(version, tag, in.unsignedInt())
               : null;
       case LEASE_NOTICE ->
-          version == LogVersion.V5
+          version == LogVersion.V5 || version.isAtLeast(LogVersion.V7)
               ? new Ordered.LeaseNotice(version, tag, in.text(), new Hold(in.text(), in.unsigned()))
               : null;
       case ABOUT_SESSION -> {

@@ -75,7 +75,7 @@ sealed interface Ordered {
       long wallOffsetMillis)
       implements Ordered {}
 
-  /** Keeps the lease of a holder whose command the disks had no room for. Only in version 5. */
+  /** Keeps the lease of a holder whose command the disks had no room for. Not in version 6. */
   record LeaseNotice(LogVersion version, long tag, String zone, Instruction.Hold hold)
       implements Ordered {}
 }

@@ -2,6 +2,7 @@ package io.viewq.dispatch;
 
 import io.viewq.dispatch.LogMessage.Kind;
 import io.viewq.dispatch.access.RevocationSource;
+import io.viewq.dispatch.holders.Intake;
 import io.viewq.dispatch.sessions.Verdict;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.dispatch.zones.ZoneSource;
@@ -64,6 +65,7 @@ final class Service {
   private final Timekeeper timekeeper;
 
   private final DiskGate disk;
+  private final RefusedHolders refusedHolders;
   private final Runnable wake;
 
   /** Calls on their way in, in order of arrival. They stay here while the replica cannot serve. */
@@ -117,6 +119,7 @@ final class Service {
     this.moves = new MoveNotices(state);
     this.fetching = new FetchingCalls(state, wake);
     this.reads = new Reads(group, state.zones(), clock);
+    this.refusedHolders = new RefusedHolders(state, flights, reads, disk, this::groupMillis);
     this.feeds =
         new Feeds(
             reads,
@@ -384,6 +387,7 @@ final class Service {
   void drain() {
     if (!standing.isRestoring()) {
       waiters.readers.wake();
+      refusedHolders.answerThoseNoticed();
       reads.answerPassed();
     }
     // What is stuck in a group without a quorum must not shut out the groups that can serve.
@@ -590,7 +594,7 @@ final class Service {
     } else if (lacksRoomForAnswer(call) || (call.isLargeWrite() && flights.hasLeftWithout(call))) {
       shed(call);
     } else if (!disk.admit(call.request())) {
-      refuse(call, call.write().hasEnqueue() ? Refusals.DISK_FULL : Refusals.DISK_RESERVE_USED);
+      refuseForDisk(call);
     } else if (Call.isWaitingClaim(call.request())) {
       routeWaitingClaim(call);
     } else {
@@ -598,6 +602,15 @@ final class Service {
     }
     disk.setReserved(flights.diskBytes());
     pipelines.releaseAfter(call, this::enqueue);
+  }
+
+  private void refuseForDisk(Call call) {
+    if (Intake.isHolders(call.request()) && !call.wasMulticast()) {
+      largeCalls.end(call);
+      refusedHolders.refuse(call.withdraw());
+    } else {
+      refuse(call, call.write().hasEnqueue() ? Refusals.DISK_FULL : Refusals.DISK_RESERVE_USED);
+    }
   }
 
   /** Behind a barrier, a session that is still unknown is not merely new. */
@@ -729,6 +742,7 @@ final class Service {
   private void giveUp(Predicate<Call> hopeless) {
     Call.giveUpIn(pending, call -> call, hopeless);
     reads.giveUp(hopeless);
+    refusedHolders.giveUp(hopeless);
     waiters.results.giveUp(hopeless);
     flights.forEachCall(
         call -> {

@@ -7,6 +7,7 @@ import io.viewq.dispatch.sessions.SessionTable;
 import io.viewq.dispatch.sessions.Verdict;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Store;
+import io.viewq.dispatch.tasks.EndingLeases;
 import io.viewq.dispatch.tasks.Instruction;
 import io.viewq.dispatch.tasks.Instruction.Hold;
 import io.viewq.dispatch.tasks.LogVersion;
@@ -360,6 +361,28 @@ final class StateMachine {
             ? check(request.getZone(), resolve.getSession(), resolve.getSeq())
             : check(request.getZone(), write.getSession(), write.getSeq());
     return !(verdict instanceof Verdict.Undecided) && verdict != Verdict.Barred.SESSION_EXPIRED;
+  }
+
+  /** Returns the sender's leases that end soon, unless the request cannot be a holder's. */
+  EndingLeases endingLeasesOfSender(Request request, long nowMillis) {
+    String zone = request.getZone();
+    Write write = request.getWrite();
+    String session = request.hasResolve() ? request.getResolve().getSession() : write.getSession();
+    String worker = sessions.workerOf(zone, session, checkpoint.elapsedMillis());
+    if (worker == null || isForeign(request.getActingAs(), zone, session)) {
+      return EndingLeases.NONE;
+    }
+    // A task may be finished through another session than its holder's.
+    Stream<String> holders =
+        request.hasResolve()
+            ? Stream.of(worker)
+            : Hold.allOf(write).stream()
+                .filter(it -> !Ownership.usesForeignClaim(request.getActingAs(), zone, it, board))
+                .flatMap(it -> Stream.ofNullable(board.holderWith(zone, it.task(), it.token())));
+    List<String> workers = holders.distinct().limit(2).toList();
+    return workers.size() == 1
+        ? board.endingLeasesOf(zone, workers.getFirst(), nowMillis)
+        : new EndingLeases(List.of(), /* mayHaveOthers= */ !workers.isEmpty());
   }
 
   private static boolean hasBegun(Verdict verdict) {

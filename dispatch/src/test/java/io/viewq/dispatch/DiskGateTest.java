@@ -23,7 +23,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskGateTest extends GroupScenario {
   private static final class Room implements DiskRoom {
@@ -328,9 +327,58 @@ class DiskGateTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "any refused command of a holder's kind stops all of its group's requeues",
-      withExceptions = AssertionError.class)
+  void aRefusedHolderKeepsAllItsOwnTasksAndNoOthers() {
+    group.nodes.forEach(node -> node.dispatcher.setLevelSource(() -> 2));
+    group.watchHolders();
+    Request completion = complete(claimInAQueueThatRequeues("x", "behind"), 1_000);
+    loseATask();
+    room.refuseUpTo(Growth.LASTING);
+
+    for (int tries = 0; tries < 10; tries++) {
+      assertThat(b.send(completion).error()).isEqualTo(ErrorCode.OVERLOADED);
+      group.pass(5_000);
+      assertThat(stateOf("lost")).isEqualTo(TaskState.READY);
+      assertThat(heldByRobot()).isEqualTo(2);
+    }
+
+    group.pass(6_000);
+    assertThat(heldByRobot()).isZero();
+  }
+
+  @Test
+  void aReplicaThatHasYetToLearnOfAClaimDoesNotTakeItsHolderForNone() {
+    group.watchHolders();
+    c.hearing = false;
+    Request completion = complete(claimInAQueueThatRequeues("x"), 1_000);
+    c.dispatcher.setDiskRoom(room);
+    room.refuseUpTo(Growth.LASTING);
+
+    Client refused = c.send(completion);
+    c.hearing = true;
+    group.pass(5_000);
+
+    assertThat(refused.error()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(stateOf("x")).isEqualTo(TaskState.CLAIMED);
+  }
+
+  @Test
+  void aRefusedResolveHoldsRequeuesOnlyIfItsWorkerHasALeaseToLose() {
+    group.watchHolders();
+    claimInAQueueThatRequeues("x");
+    room.refuseUpTo(Growth.SLIGHT);
+
+    for (Device device : List.of(robot, manager)) {
+      assertThat(stateOf("x")).isEqualTo(TaskState.CLAIMED);
+      for (int tries = 0; tries < 4; tries++) {
+        assertThat(b.send(Device.resolve(device.claim())).error()).isEqualTo(ErrorCode.OVERLOADED);
+        group.pass(5_000);
+      }
+    }
+
+    assertThat(stateOf("x")).isEqualTo(TaskState.READY);
+  }
+
+  @Test
   void noRefusalKeepsALeaseThatItsWriteCouldNotExtend() {
     group.watchHolders();
     ClaimedTask held = claimInAQueueThatRequeues("x");
@@ -408,6 +456,12 @@ class DiskGateTest extends GroupScenario {
     b.send(manager.enqueue(ids));
     Claim.Builder all = Claim.newBuilder().addQueues(Device.QUEUE).setMax(ids.length);
     return b.send(robot.claim(0, all.setLeaseMs(LEASE_MILLIS))).tasks().getFirst();
+  }
+
+  private void loseATask() {
+    b.send(manager.enqueue("lost"));
+    Claim.Builder claim = Claim.newBuilder().addQueues(Device.QUEUE).setLeaseMs(LEASE_MILLIS);
+    assertThat(b.send(group.open("lost-robot").claim(0, claim)).tasks()).hasSize(1);
   }
 
   private int heldByRobot() {

@@ -30,7 +30,8 @@ class RequeuesTest extends GroupScenario {
 
   @Test
   @ExpectedToFail(
-      value = "a refusal stops all of its group's requeues, whatever it names",
+      value =
+          "a refusal for overload or delay stops all of its group's requeues, whatever it names",
       withExceptions = AssertionError.class)
   void noRefusalKeepsALeaseThatItsWriteCouldNotExtend() {
     ClaimedTask held = claim(LAPSING, "x");

@@ -128,6 +128,22 @@ class SplitTest extends GroupScenario {
   }
 
   @Test
+  void neitherSideKeepsRoomForFinishingTheTasksThatItHasYetToDelete() {
+    a.send(
+        manager.enqueue(IntStream.range(0, 1_000).mapToObj(n -> "t" + n).toArray(String[]::new)));
+    long bytesBefore = b.store.finishingBytes;
+
+    FakeGroup child = split();
+
+    b.dispatcher.writeBack();
+    assertThat(b.store.finishingBytes).isZero();
+    assertThat(child.b.store.finishingBytes).isEqualTo(bytesBefore);
+    b.restart();
+    assertThat(b.store.finishingBytes).isZero();
+    assertThat(b.storedTasks()).isPositive();
+  }
+
+  @Test
   void aZonesCursorGoesOnInTheChildAndTheParentKeepsEarlierEventsForAllZones() {
     a.send(manager.enqueue("x"));
     String cursor = feed(group, ZONE, null).getNext();

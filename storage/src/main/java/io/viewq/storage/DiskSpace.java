@@ -15,6 +15,11 @@ public interface DiskSpace {
     return lackingBytes() > 0 ? 0 : roomBytes();
   }
 
+  /** Whether the disk would be low even if it kept no room for finishing its tasks. */
+  default boolean isNearItsReserve() {
+    return lackingBytes() > 0;
+  }
+
   /** See {@link Reserve#shortageAt}. */
   int shortage();
 

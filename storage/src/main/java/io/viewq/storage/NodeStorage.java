@@ -111,7 +111,9 @@ public final class NodeStorage implements NodeDisk, AutoCloseable {
     space = own(new SpaceWatch(disk, directory.log(), state.stores(), headroom));
     threads.start("space-watch", 1).execute(space::run);
     outranked =
-        own(new OutrankedCopies(config, disk, clock, space::isLow, threads.start("set-aside", 1)));
+        own(
+            new OutrankedCopies(
+                config, disk, clock, space::isNearItsReserve, threads.start("set-aside", 1)));
   }
 
   /**

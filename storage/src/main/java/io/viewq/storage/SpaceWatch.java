@@ -201,6 +201,12 @@ public final class SpaceWatch implements DiskSpace, Closeable {
   }
 
   @Override
+  public boolean isNearItsReserve() {
+    Measurement measured = last;
+    return low && measured.roomBytes() < lowBytes() - measured.store().finishingBytes();
+  }
+
+  @Override
   public int shortage() {
     return reserve.shortageAt(roomBytes());
   }

@@ -169,6 +169,7 @@ class FullDiskTest {
         node.storage.store(0).noteFinishingBytes(DISK_BYTES);
         node.runUntil(node.storage::isDiskLow);
         assertThat(room.admits(Growth.LASTING)).as("beside an earlier release's tasks").isTrue();
+        assertThat(node.storage.space().isNearItsReserve()).as("copies must go on").isFalse();
         node.storage.store(0).notePromisedBytes(DISK_BYTES);
         node.runUntil(() -> !room.admits(Growth.LASTING));
         assertThat(room.admits(Growth.PAYLOADS)).isTrue();

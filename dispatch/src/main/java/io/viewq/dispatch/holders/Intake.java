@@ -31,6 +31,20 @@ public final class Intake {
   /** A client that gives up after the node has held it up for less had some other reason. */
   private static final long DISCOURAGING_MILLIS = 150;
 
+  /**
+   * A replica's word that the sender's leases outlast its next try, so that no requeue need wait.
+   * It is known by its text, since it also passes through nodes that know no such refusal.
+   */
+  public static final Reply REFUSED_WITH_LEASES_KEPT =
+      Replies.retryAfter(
+          500,
+          ErrorCode.OVERLOADED,
+          "The disks are nearly full, so work is slowed until space comes back. Retry the same ID"
+              + " within 5 seconds.");
+
+  /** That word may be out of date if the command has been in the cluster for longer. */
+  private static final long PROMPT_MILLIS = 2_000;
+
   private record Progress(Waits waits, long atMillis) {}
 
   private final HolderWaits node;
@@ -193,7 +207,7 @@ public final class Intake {
 
     @Override
     public void reply(Reply reply) {
-      if (isRefusal(reply)) {
+      if (isRefusal(reply) && !keepsLeases(reply)) {
         node.refused(zone);
       }
       Caller waiting = caller;
@@ -202,6 +216,11 @@ public final class Intake {
       if (waiting != null) {
         waiting.reply(reply);
       }
+    }
+
+    private boolean keepsLeases(Reply refusal) {
+      return refusal.getFailure().equals(REFUSED_WITH_LEASES_KEPT.getFailure())
+          && clock.monotonicMillis() - sinceMillis <= PROMPT_MILLIS;
     }
 
     /** A holder that has hung up will try again, so the fate of its command matters even then. */

@@ -45,6 +45,10 @@ public final class FinishingSpace {
   private long measuredTasks;
   private long measuredBytes;
   private long tasks;
+
+  /** Those of them that a split has given to another group. They will leave nothing here. */
+  private long splitOffTasks;
+
   private byte @Nullable [] written;
 
   FinishingSpace(Store store, Ledger ledger, long tasks) {
@@ -80,6 +84,11 @@ public final class FinishingSpace {
     }
   }
 
+  void leaveOut(long splitOffTasks) {
+    this.splitOffTasks = splitOffTasks;
+    report();
+  }
+
   void writeBack(Changes changes) {
     byte[] row =
         measuredTasks == 0
@@ -101,6 +110,9 @@ public final class FinishingSpace {
 
   private void count(Task task, int sign) {
     tasks += sign;
+    if (splitOffTasks > 0 && ledger.splits.isSplitOff(task.zone)) {
+      splitOffTasks += sign;
+    }
     if (task.enqueuedAtMillis >= measuredSinceMillis) {
       measuredTasks += sign;
       measuredBytes += sign * bytesOf(task);
@@ -109,8 +121,14 @@ public final class FinishingSpace {
   }
 
   private void report() {
-    store.noteFinishingBytes(Math.max(0, measuredBytes + FIXED_BYTES * (tasks - measuredTasks)));
-    store.notePromisedBytes(Math.max(0, measuredBytes));
+    store.noteFinishingBytes(ownPartOf(measuredBytes + FIXED_BYTES * (tasks - measuredTasks)));
+    store.notePromisedBytes(ownPartOf(measuredBytes));
+  }
+
+  /** It takes all tasks to be alike, so the parts of a split's two sides add up to the whole. */
+  private long ownPartOf(long bytes) {
+    return Math.max(
+        0, splitOffTasks == 0 ? bytes : bytes / Math.max(1, tasks) * (tasks - splitOffTasks));
   }
 
   /** It goes only by what never changes in a task, so that the task takes away what it added. */

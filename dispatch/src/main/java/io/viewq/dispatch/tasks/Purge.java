@@ -41,6 +41,17 @@ record Purge(Rank from, boolean hasFound, long dueMillis) {
     tables.ledger().purge = new Purge(Rank.LOWEST, /* hasFound= */ false, 0);
   }
 
+  /** Counts the tasks that are yet to be deleted. */
+  static long countLeft(Tables tables) {
+    long count = 0;
+    IndexEntry next = tables.indexes().first(Keys.allQueues());
+    for (; next != null; next = tables.indexes().ceiling(Keys.allQueues(), next.rank().next())) {
+      tables.room().make();
+      count += isSplitOff(tables, next) ? tables.queues().peek(next.target()).unfinished() : 0;
+    }
+    return count;
+  }
+
   private static long countOwn(Tables tables, TaskState state) {
     Key index = Keys.queuesWith(state);
     long count = 0;

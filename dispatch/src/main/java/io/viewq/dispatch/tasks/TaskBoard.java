@@ -138,6 +138,11 @@ public final class TaskBoard {
     }
   }
 
+  public EndingLeases endingLeasesOf(String zone, String worker, long nowMillis) {
+    cache.trim();
+    return waitingHolders.endingLeasesOf(zone, worker, nowMillis);
+  }
+
   private void keepLeaseOfDeferred(
       String zone, List<Hold> holds, LogVersion version, long nowMillis) {
     if (version.isAtLeast(LogVersion.V5)) {
@@ -258,7 +263,11 @@ public final class TaskBoard {
 
   /** Must hear of the group's splits at its start, and of each further one. */
   public void noteSplits(SplitHistory splits) {
+    int known = tables.ledger().splits.zones().splits().size();
     tables.ledger().splits = splits;
+    if (splits.zones().splits().size() != known) {
+      tables.live().finishingSpace().leaveOut(Purge.countLeft(tables));
+    }
     tables.formerZones().noteSites(splits.zones());
   }
 

@@ -137,12 +137,16 @@ final class TaskQueue {
 
   /** Whether it has no unfinished task, and the default settings. */
   boolean isIdle() {
+    return unfinished() == 0 && settings.equals(DEFAULT_SETTINGS);
+  }
+
+  long unfinished() {
     long unfinished =
         -count(TaskState.OVERDUE) - count(TaskState.COMPLETED) - count(TaskState.CANCELLED);
     for (long count : counts) {
       unfinished += count;
     }
-    return unfinished == 0 && settings.equals(DEFAULT_SETTINGS);
+    return unfinished;
   }
 
   long passedMillis(TaskState timed) {

@@ -1,7 +1,10 @@
 package io.viewq.dispatch.tasks;
 
+import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.tasks.Instruction.Hold;
 import io.viewq.protocol.wire.OnOverdue;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * A holder whose command is in the log, but is deferred or ahead of its turn, has asked in time. So
@@ -10,6 +13,35 @@ import io.viewq.protocol.wire.OnOverdue;
 record WaitingHolders(Tables tables, Lifecycle lifecycle) {
   /** Twice what a node spends on a request, so it lasts until the client's retry has arrived. */
   static final long KEPT_LEASE_MILLIS = 10_000;
+
+  /** Five seconds for a retry to come, and the rest for the refusal to reach its client. */
+  private static final long ENDING_MILLIS = 7_500;
+
+  /** Each refusal looks through its worker's tasks, and each of those may be getting refusals. */
+  private static final int MOST_TASKS = 256;
+
+  EndingLeases endingLeasesOf(String zone, String worker, long nowMillis) {
+    tables.room().settleClaimsOf(worker);
+    List<Hold> toBeRequeued = new ArrayList<>();
+    boolean hasOthers = false;
+    Key index = Keys.heldBy(zone, worker);
+    IndexEntry entry = tables.indexes().first(index);
+    for (int seen = 0; entry != null && seen < MOST_TASKS; seen++) {
+      tables.room().make();
+      Task task = tables.live().peek(entry);
+      TaskQueue queue = tables.queues().of(task);
+      if (!queue.isOverdue(task)
+          && Deadlines.remainingMillis(task.dueMillis, nowMillis) < ENDING_MILLIS) {
+        if (queue.settings.getOnOverdue() == OnOverdue.REQUEUE) {
+          toBeRequeued.add(new Hold(task.id(), tables.ledger().tokenOf(task)));
+        } else {
+          hasOthers = true;
+        }
+      }
+      entry = tables.indexes().ceiling(index, entry.rank().next());
+    }
+    return new EndingLeases(toBeRequeued, hasOthers || entry != null);
+  }
 
   void keepLease(String zone, Hold hold, LogVersion version, long nowMillis) {
     Task task = tables.live().findHeld(Keys.task(zone, hold.task()), hold.token());

@@ -93,7 +93,7 @@ final class OverflowGuard {
       return;
     }
     steeredMillis = nowMillis;
-    boolean isFilledByStore = storage.isDiskLow() && storage.space().isStoreLarge();
+    boolean isFilledByStore = storage.space().isNearItsReserve() && storage.space().isStoreLarge();
     for (HostedGroup group : groups) {
       group.limitDeliveries(deliveryBytes);
       // Where the others' disks are low too, a replica is worth more than the reserve.
