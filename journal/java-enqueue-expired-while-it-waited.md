@@ -7,13 +7,19 @@ One retry window later the enqueue failed with `OutcomeUnknownException`, though
 
 **Cause.** Once a session's record has aged out, the cluster takes all lower numbers for expired. The client reported every `OPERATION_EXPIRED` as unknown.
 
-**Fix, in part.** If all its earlier copies were turned away, a session's operation now fails with a plain `ViewqException`, which means "not applied".
+**First fix.** If all its earlier copies were turned away, a session's operation now fails with a plain `ViewqException`, which means "not applied".
 A request to `ViewqClient.call` stays unknown, since an earlier call may have used its ID.
 
-**Still open.** The enqueue expires. Holding the `resolve` and the waiting claim back was weighed: they would then hang for as long as the disk is low, and claims are what frees it.
-Sending the enqueue again under a new number would void an ID that the application may have saved.
+**Second fix.** Such an operation takes its session's next number and goes on, if all of this holds:
 
-**Cost.** None.
+- Every copy was refused, the last within two seconds, so that none can have been applied and forgotten.
+- Nobody has asked for its ID or run it again. An ID that the application may have saved still expires, as the manual says.
+- No operation that was started after it can have been applied.
 
-**Tests.** `RunningAgainTest.anOperationThatExpiresWhileItIsTurnedAwayWasNotApplied` and `butAnIdThatItsCallerChoseMayHaveBeenUsedBefore`.
-`SessionOrderTest.anOperationThatWaitsForSpaceOutlastsTheRetryWindowOfAWaitingClaim` is expected to fail.
+Holding back the `resolve` and the waiting claim was weighed too. They would hang for as long as the disk is low, and claims are what frees it.
+On a real node with a window of 5 s and a disk that was full for 20 s, two pipelined enqueues failed before, and are now added once each and in order.
+
+**Cost.** Renumbered operations are sent one at a time.
+
+**Tests.** In `SessionOrderTest`, `anOperationThatWaitsForSpaceOutlastsTheRetryWindowOfAWaitingClaim` and the three after it. Its scripted node used to call every number expired, and now only those below the claim's, as a real one does.
+`RunningAgainTest.anOperationThatExpiresWhileItIsTurnedAwayWasNotApplied` now takes the ID first.

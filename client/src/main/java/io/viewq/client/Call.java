@@ -98,8 +98,7 @@ public class Call<T> {
   }
 
   private CallFuture<T> send() {
-    CallFuture<T> future =
-        new CallFuture<>(engine, request(), fate, check.andThen(result), deadline);
+    CallFuture<T> future = new CallFuture<>(engine, request, fate, check.andThen(result), deadline);
     future.send();
     return future;
   }

@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a call. It turns the end of the run's exchange into a typed result or exception. */
@@ -25,11 +26,12 @@ final class CallFuture<T> extends ResultFuture<T> implements Exchange.Listener {
           "The operation was given up, and was not applied. Make a new one if you still want it.");
 
   private final Engine engine;
-  private final Request request;
+  private final Supplier<Request> source;
   private final Fate fate;
   private final Function<Reply, T> result;
   private final long dueAt;
   private final long waitEndNanos;
+  private volatile Request request;
   private volatile Exchange exchange;
 
   /** Whether it is a waiting read of events that first gets a cursor, without waiting. */
@@ -37,12 +39,13 @@ final class CallFuture<T> extends ResultFuture<T> implements Exchange.Listener {
 
   CallFuture(
       Engine engine,
-      Request request,
+      Supplier<Request> source,
       Fate fate,
       Function<Reply, T> result,
       @Nullable Duration deadline) {
     this.engine = engine;
-    this.request = request;
+    this.source = source;
+    this.request = source.get();
     this.fate = fate;
     this.result = result;
     this.dueAt = Engine.dueAt(deadline);
@@ -77,6 +80,18 @@ final class CallFuture<T> extends ResultFuture<T> implements Exchange.Listener {
         super.completeExceptionally(e);
       }
     }
+  }
+
+  @Override
+  public @Nullable Request renumber() {
+    Request next =
+        source instanceof NumberedOnce && !fate.isAbandoned()
+            ? ((NumberedOnce) source).renumber()
+            : null;
+    if (next != null) {
+      request = next;
+    }
+    return next;
   }
 
   private void onResolved(Resolved resolved) {

@@ -13,6 +13,7 @@ final class NumberedOnce implements Supplier<Request> {
   private final Session session;
   private final Write.Builder write;
   private @Nullable Request request;
+  private boolean isShared;
 
   NumberedOnce(Session session, Write.Builder write) {
     this.session = session;
@@ -22,9 +23,20 @@ final class NumberedOnce implements Supplier<Request> {
   @Override
   public synchronized Request get() {
     if (request == null) {
-      write.setSession(session.id()).setSeq(session.nextSeq());
-      request = session.zone().request().setWrite(write).build();
+      return takeNumber();
     }
+    isShared = true;
+    return request;
+  }
+
+  /** Takes a new number, unless the application or a second run may rely on the present one. */
+  synchronized @Nullable Request renumber() {
+    return isShared ? null : takeNumber();
+  }
+
+  private Request takeNumber() {
+    write.setSession(session.id()).setSeq(session.nextSeq());
+    request = session.zone().request().setWrite(write).build();
     return request;
   }
 }

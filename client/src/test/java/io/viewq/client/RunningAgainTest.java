@@ -145,6 +145,7 @@ class RunningAgainTest extends ScriptedTest {
   @Test
   void anOperationThatExpiresWhileItIsTurnedAwayWasNotApplied() throws Exception {
     Operation<?> enqueue = open(cluster.client()).enqueue("pick", "{}");
+    var _ = enqueue.id(); // Otherwise it would take a new one.
     assertThat(expireOnAFullDisk(enqueue)).isExactlyInstanceOf(ViewqException.class);
   }
 

@@ -19,7 +19,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SessionOrderTest extends ScriptedTest {
   @Test
@@ -127,9 +126,6 @@ class SessionOrderTest extends ScriptedTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A later number that is decided out of turn starts the retry window of all below it",
-      withExceptions = AssertionError.class)
   void anOperationThatWaitsForSpaceOutlastsTheRetryWindowOfAWaitingClaim() {
     AtomicBoolean isOvertaken = new AtomicBoolean();
     AtomicBoolean hasSpace = new AtomicBoolean();
@@ -140,7 +136,7 @@ class SessionOrderTest extends ScriptedTest {
             copy.answer(claimed());
           } else if (!hasSpace.get()) {
             copy.refuse(ErrorCode.DISK_FULL);
-          } else if (isOvertaken.get()) {
+          } else if (isOvertaken.get() && copy.write().getSeq() < 2) {
             copy.refuse(ErrorCode.OPERATION_EXPIRED);
           } else {
             copy.answer(Reply.newBuilder());
@@ -154,6 +150,54 @@ class SessionOrderTest extends ScriptedTest {
     hasSpace.set(true);
 
     assertThat(enqueue).succeedsWithin(Duration.ofSeconds(30));
+  }
+
+  @Test
+  void operationsThatExpiredUnusedTakeNewNumbersInTheirOrder() throws Exception {
+    Session session = open(cluster.client());
+    var _ = session.cancel("a").start();
+    var _ = session.cancel("b").start();
+    Received first = turnedAwayOnce();
+    Received second = expect(2, 1);
+
+    first.refuse(ErrorCode.OPERATION_EXPIRED);
+    second.refuse(ErrorCode.OPERATION_EXPIRED);
+
+    Received again = expect(3, 0);
+    assertThat(again.write().getCancel().getTask()).isEqualTo("a");
+    again.answer(cancelled());
+    assertThat(expect(4, 0).write().getCancel().getTask()).isEqualTo("b");
+  }
+
+  @Test
+  void butNotOneThatItsSuccessorHasOvertaken() throws Exception {
+    Session session = open(cluster.client());
+    var overtaken = session.cancel("a").start();
+    var _ = session.cancel("b").start();
+    Received first = turnedAwayOnce();
+
+    expect(2, 1).answer(cancelled());
+    first.refuse(ErrorCode.OPERATION_EXPIRED);
+
+    assertThatThrownBy(overtaken::get).cause().isExactlyInstanceOf(ViewqException.class);
+  }
+
+  @Test
+  void norOneThatMayHaveBeenApplied() throws Exception {
+    var doubtful = open(cluster.client()).cancel("a").start();
+
+    expect(1, 0).refuse(ErrorCode.OUTCOME_UNKNOWN);
+    expect(1, 0).refuse(ErrorCode.OPERATION_EXPIRED);
+
+    assertThatThrownBy(doubtful::get).cause().isInstanceOf(OutcomeUnknownException.class);
+  }
+
+  /** Refuses the first of two operations for want of space, and returns its next copy. */
+  private Received turnedAwayOnce() throws Exception {
+    Received first = expect(1, 0);
+    expect(2, 1).refuse(ErrorCode.OUT_OF_ORDER);
+    first.refuse(ErrorCode.DISK_FULL);
+    return expect(1, 0);
   }
 
   @Test

@@ -26,9 +26,11 @@ final class Courier implements Link.Listener {
 
   private static final long TIDY_INTERVAL_MILLIS = 4_000;
   private static final long PARTING_CHECK_MILLIS = 50;
-  private static final long CANVASS_CHECK_MILLIS = 100;
+  private static final long ANSWERS_CHECK_MILLIS = 100;
   // How long a refusal waits for the answers to hedged copies, which mostly are the same refusal.
   private static final long OTHER_COPIES_MILLIS = 2_000;
+  // A copy that is answered this soon cannot have been applied, and forgotten since.
+  private static final long PROMPT_MILLIS = 2_000;
 
   private final EventLoop loop;
   private final Runnable onFinished;
@@ -98,7 +100,7 @@ final class Courier implements Link.Listener {
     }
     Exchange exchange = pending.get(Exchange.numberOf(reply));
     Copy latest = exchange == null ? null : exchange.copy;
-    if (exchange == null || latest == null) {
+    if (exchange == null || latest == null || exchange.state == State.EXPIRED) {
       return;
     }
     if (exchange.canvass != null) {
@@ -120,6 +122,11 @@ final class Courier implements Link.Listener {
     boolean ofLatest = latest.id == reply.getId();
     if (reply.getFailure().hasGeneration() && exchange.seeksGeneration()) {
       onGeneration(exchange, latest, from, reply.getFailure().getGeneration());
+    } else if (ofLatest && hasExpiredUnused(exchange, latest, reply)) {
+      exchange.state = State.EXPIRED;
+      exchange.finalRefusal = reply;
+      exchange.restUntil = EventLoop.now() + OTHER_COPIES_MILLIS;
+      alarm.ringNow();
     } else if (!Replies.asksForRetry(reply.getFailure().getCode())) {
       latest.route.onServedBy(from);
       boolean isDecided = !Fate.refusesOneCopy(reply);
@@ -300,7 +307,31 @@ final class Courier implements Link.Listener {
       finish(exchange);
       exchange.report(canvass.conclude());
     } else {
-      alarm.ringBy(Math.min(exchange.deadline, loop.polledAt() + CANVASS_CHECK_MILLIS));
+      alarm.ringBy(Math.min(exchange.deadline, loop.polledAt() + ANSWERS_CHECK_MILLIS));
+    }
+  }
+
+  /** A number expires with the first higher one, which a waiting claim may have used long ago. */
+  private static boolean hasExpiredUnused(Exchange exchange, Copy latest, Reply reply) {
+    return reply.getFailure().getCode() == ErrorCode.OPERATION_EXPIRED
+        && exchange.state == State.SENT
+        && exchange.isOrdered()
+        && (exchange.refusals > 0 || exchange.wasHeld)
+        && !exchange.fate.mayBeApplied()
+        && EventLoop.now() - latest.sentAt < PROMPT_MILLIS;
+  }
+
+  private void reviewExpired(Exchange exchange) {
+    if (exchange.predecessor != null || exchange.isReported()) {
+      return;
+    }
+    boolean isInTurn = order.isStillInTurn(exchange);
+    if (isInTurn && exchange.renumber()) {
+      sender.send(exchange);
+    } else if (!isInTurn && loop.polledAt() < exchange.restUntil) {
+      alarm.ringBy(loop.polledAt() + ANSWERS_CHECK_MILLIS); // Its successors may be refused too.
+    } else {
+      refuse(exchange, Objects.requireNonNull(exchange.finalRefusal));
     }
   }
 
@@ -364,6 +395,8 @@ final class Courier implements Link.Listener {
     Exchange successor = order.remove(exchange);
     if (successor != null && successor.state == State.HELD) {
       sender.send(successor);
+    } else if (successor != null && successor.state == State.EXPIRED) {
+      alarm.ringNow();
     }
   }
 
@@ -398,6 +431,7 @@ final class Courier implements Link.Listener {
     new ArrayList<>(pending.values()).stream().filter(Exchange::isNeedless).forEach(this::finish);
     List<Exchange> expired = new ArrayList<>();
     List<Exchange> refused = new ArrayList<>();
+    List<Exchange> unnumbered = new ArrayList<>();
     List<Exchange> canvassing = new ArrayList<>();
     for (Exchange exchange : pending.values()) {
       if (exchange.state == State.CANVASSING) {
@@ -408,12 +442,15 @@ final class Courier implements Link.Listener {
         alarm.ringBy(exchange.deadline);
         if (exchange.state == State.REFUSED) {
           refused.add(exchange);
+        } else if (exchange.state == State.EXPIRED) {
+          unnumbered.add(exchange);
         } else {
           sender.review(exchange);
         }
       }
     }
     refused.forEach(this::reviewRefused);
+    unnumbered.forEach(this::reviewExpired);
     canvassing.forEach(each -> reviewCanvass(each, Objects.requireNonNull(each.canvass)));
     expired.forEach(this::expire);
   }

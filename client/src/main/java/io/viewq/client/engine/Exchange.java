@@ -29,6 +29,11 @@ public final class Exchange {
     void onOutcomeUnknown(Reply refusal);
 
     void onNoAnswer(String cause);
+
+    /** Returns the operation under a new ID, or null if anyone else knows its present one. */
+    default @Nullable Request renumber() {
+      return null;
+    }
   }
 
   /** What the exchange is waiting for. */
@@ -41,6 +46,8 @@ public final class Exchange {
     SENT,
     /** For the other copies' answers, until {@link #restUntil}, since one was refused for good. */
     REFUSED,
+    /** For its turn to take a new number, since its own expired without having been used. */
+    EXPIRED,
     /** For the other nodes' answers to its {@link #canvass}. */
     CANVASSING
   }
@@ -89,6 +96,8 @@ public final class Exchange {
   SessionOrder.@Nullable Line line;
   // Whether an earlier run of the operation has been in the line, and so may have decided it.
   boolean isRerun;
+  // Whether it has ever waited behind another operation.
+  boolean wasHeld;
 
   public Exchange(Request request, Fate fate, Listener listener) {
     this.request = request;
@@ -323,6 +332,18 @@ public final class Exchange {
     request = resolving(request);
     check = null;
     deadline = EventLoop.NEVER;
+  }
+
+  /** Gives an operation that was never applied a new ID, if it can. */
+  boolean renumber() {
+    Request next = listener == null ? null : listener.renumber();
+    if (next == null) {
+      return false;
+    }
+    request = next;
+    refusals = 0;
+    wasHeld = false;
+    return true;
   }
 
   boolean isReported() {

@@ -107,6 +107,7 @@ final class Link implements Connection.Listener {
   private boolean wasReached;
   private boolean isForeign;
   private boolean hasFailedUnanswered;
+  private long refusedAt = Long.MIN_VALUE;
   private long probedAt = Long.MIN_VALUE;
 
   Link(
@@ -166,6 +167,15 @@ final class Link implements Connection.Listener {
   /** Whether the present attempt to connect, or else the last, has had no answer of any kind. */
   boolean isOutOfReach() {
     return connection == null ? hasFailedUnanswered : !connection.isConnected();
+  }
+
+  long openedAt() {
+    return openedAt;
+  }
+
+  /** Returns when the node was last found not to be running. */
+  long refusedAt() {
+    return refusedAt;
   }
 
   long probedAt() {
@@ -536,6 +546,9 @@ final class Link implements Connection.Listener {
   @Override
   public void onLost(String cause) {
     hasFailedUnanswered = connection != null && connection.isUnanswered();
+    if (connection != null && connection.isRefused()) {
+      refusedAt = loop.polledAt();
+    }
     setbacks.onFailure(cause);
     close();
   }

@@ -30,6 +30,7 @@ final class Route {
   private final boolean keepsStandby;
   // A node can fail one group, by being out of its view, and serve the others well.
   private final Map<Link, Long> avoidedUntil = new HashMap<>();
+  private final DialPace pace;
   private List<Link> replicas = Collections.emptyList();
   private @Nullable Link sequencer;
   // It lost the role for a reason, and may go on answering, but slowly.
@@ -45,6 +46,7 @@ final class Route {
 
   Route(List<Link> seeds, boolean keepsStandby) {
     this.seeds = seeds;
+    this.pace = new DialPace(seeds);
     this.keepsStandby = keepsStandby;
   }
 
@@ -179,7 +181,21 @@ final class Route {
 
   /** Counts the connections that a node may be working on. */
   int openLinks() {
-    return (int) replicasAndSeeds().filter(link -> link.isOpen() && !link.isUnreachable()).count();
+    return (int) reachableOpenLinks().count();
+  }
+
+  private Stream<Link> reachableOpenLinks() {
+    return replicasAndSeeds().filter(link -> link.isOpen() && !link.isUnreachable());
+  }
+
+  /** Whether another connection may be opened now. */
+  boolean mayDial() {
+    return pace.allowsAnother(replicas, reachableOpenLinks().collect(Collectors.toList()));
+  }
+
+  /** Whether a link for which no request waits may be opened, or kept open. */
+  private boolean mayBeSpare(Link link) {
+    return link.isOpen() || (!pace.areReturning(replicas) && (isHeard() || mayDial()));
   }
 
   /** Asks the silent nodes for a sign of life, which tells a view change from their death. */
@@ -223,7 +239,7 @@ final class Route {
         ways.stream().filter(Link::isOutOfReach).min(comparingLong(Link::probedAt));
     if (next.isPresent()) {
       next.get().probe();
-    } else if (ways.stream().allMatch(Link::isOpen)) {
+    } else if (ways.stream().allMatch(Link::isOpen) && !pace.areReturning(replicas)) {
       ways.stream().max(comparingLong(Link::owedMillis)).ifPresent(Link::redialIfUnheard);
     }
   }
@@ -257,9 +273,9 @@ final class Route {
     return first(this::isReady) != null;
   }
 
-  /** Whether there is a node against which nothing is known. */
+  /** Whether there is a node against which nothing is known, and which may be tried now. */
   boolean hasPromisingNode() {
-    return first(this::isPromising) != null;
+    return hasReadyNode() || (first(this::isPromising) != null && mayDial());
   }
 
   Rejections rejections() {
@@ -303,16 +319,17 @@ final class Route {
   void onServedBy(Link link) {
     avoidedUntil.remove(link);
     lastServer = link;
+    pace.onServed(replicas);
   }
 
   /** Opens, or keeps open, the links to the sequencer and to a standby. */
   void warmUp(Consumer<Link> want) {
-    if (sequencer != null && sequencer.isAvailable()) {
+    if (sequencer != null && sequencer.isAvailable() && mayBeSpare(sequencer)) {
       want.accept(sequencer);
     }
     if (keepsStandby) {
       Link standby = standby();
-      if (standby != null) {
+      if (standby != null && mayBeSpare(standby)) {
         want.accept(standby);
       }
     }
@@ -338,7 +355,7 @@ final class Route {
    */
   void restoreStandby() {
     Link drawn = first(replicas, link -> !link.equals(sequencer));
-    if (keepsStandby && drawn != null && !drawn.hasFailedLately()) {
+    if (keepsStandby && drawn != null && !drawn.hasFailedLately() && mayBeSpare(drawn)) {
       drawn.wantEventually();
     }
   }

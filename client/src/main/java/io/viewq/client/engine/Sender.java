@@ -165,7 +165,9 @@ final class Sender {
     if (ready != null) {
       return ready;
     }
-    return isTimeForHandshake(exchange, route) ? route.chooseAny() : route.chooseOpen();
+    return isTimeForHandshake(exchange, route) && route.mayDial()
+        ? route.chooseAny()
+        : route.chooseOpen();
   }
 
   private void hedgeIfLate(Exchange exchange, Copy copy) {

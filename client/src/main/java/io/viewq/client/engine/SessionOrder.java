@@ -23,6 +23,8 @@ final class SessionOrder {
     private final String session;
     private Exchange first;
     private Exchange last;
+    // The highest number of an exchange that has left the line, and may have been applied.
+    private long appliedThrough;
     // How many runs of each number are behind the first.
     private final Map<Long, Integer> behindFirst = new HashMap<>();
 
@@ -51,6 +53,7 @@ final class SessionOrder {
       lines.put(session, line);
     } else {
       exchange.predecessor = line.last;
+      exchange.wasHeld = true;
       line.last.successor = exchange;
       line.last = exchange;
       line.count(exchange, 1);
@@ -67,6 +70,9 @@ final class SessionOrder {
     }
     Exchange before = exchange.predecessor;
     Exchange behind = exchange.successor;
+    if (before != null && (exchange.fate.mayBeApplied() || exchange.state == Exchange.State.SENT)) {
+      line.appliedThrough = Math.max(line.appliedThrough, exchange.number());
+    }
     if (before != null) {
       before.successor = behind;
       line.count(exchange, -1);
@@ -86,6 +92,16 @@ final class SessionOrder {
     exchange.successor = null;
     exchange.line = null;
     return behind;
+  }
+
+  /** Whether nothing that was started after this operation can have been applied. */
+  boolean isStillInTurn(Exchange exchange) {
+    for (Exchange later = exchange.successor; later != null; later = later.successor) {
+      if (later.fate.mayBeApplied()) {
+        return false;
+      }
+    }
+    return exchange.line == null || exchange.line.appliedThrough < exchange.number();
   }
 
   /**

@@ -117,6 +117,11 @@ public final class Connection {
     return key != null;
   }
 
+  /** Whether that machine has said that nothing listens on the port. */
+  public boolean isRefused() {
+    return key == null && isRefused;
+  }
+
   /** Whether nothing has come from that machine, not even a refusal. */
   public boolean isUnanswered() {
     return key == null && !isRefused;

@@ -1,0 +1,23 @@
+# A storm of dials when all nodes returned
+
+**Found by** a model that [restarted all five nodes under 8,000 Java clients](restarts-in-turn.md#when-all-nodes-return-at-once).
+
+**Cause.** A starting node listens for seconds before its groups serve, and then has a line of handshakes. A client took that for silence and dialled on, as it did at once when a node said `no_quorum`. Once it was served, its other handshakes and its standby still went ahead of other clients' first.
+
+**Fix.** `DialPace` allows three unanswered handshakes, or a majority's if that is more. A client that has been refused by every replica also knows that the nodes are returning.
+It then gives each connection five seconds, hangs up its silent handshakes when it is served, and opens no spare connection for 20 s.
+
+Five secure nodes were killed under 6,000 clients and started again. They shared six cores of a machine whose load was over 130, and got about half of those. Each row is one run.
+
+| pause for each connection | connections accepted | from the first of those to the last client's answer |
+|---|---|---|
+| None, as before | 29,300 | 27 s |
+| 2 s for each that is open | 22,600 | 27 s |
+| 8 s for each that is open | 13,800 | 19 s |
+
+In the last run the groups served after 6 s, and the nodes' compilers took over twice the time of their handshakes. So most of what is left is a cold start on few cores.
+
+**Cost.** After such an outage, a client whose first node comes back frozen or cut off waits five seconds for the next. A failure in the next 20 to 40 s costs it a handshake.
+A device whose address changes during three unanswered handshakes waits until they are closed, after 10 to 14 s.
+
+**Tests.** `ReturningNodesTest`. Its expected failure now passes. It asks that an excess lasts for five looks, since one node can see a new connection before another sees the old one's end. The old client fails it still.
