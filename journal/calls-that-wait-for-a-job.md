@@ -14,6 +14,8 @@ And a dispatcher's ticks queued behind its deliveries, each of which has a turn 
 **Fixes.** Such a call is parked until its job ends (`DeferredCalls`). It tries again meanwhile after 1, 2, 4 and up to 256 ms, since a claim cancels a few recalled tasks itself, and may get through long before the recall ends.
 That replaces the guard. A tick that has waited until the next is due runs after the present delivery (`ToDispatcher`). The [handover](lagging-sequencer-kept-its-role.md) is the third part.
 
+At first that slowed such a claim to 32 tasks a second, which a script for another bug showed. A try that has cancelled tasks is now not parked.
+
 **Cost.** While a zone has a recall or a cascade, any of its calls that is deferred many times can wait up to a quarter of a second longer than it had to.
 
 **Tests.** `SlowApplyScenariosTest` was written first, and all of it failed. Each fix was then taken out alone.

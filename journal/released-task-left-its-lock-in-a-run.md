@@ -27,10 +27,13 @@ It missed one, whose lock had a holder and no lane. That is mended, and is one o
 A completion's `next` could halt in a like way, by trusting that its second search needs no more budget than the rehearsal. That search now always runs to its end.
 So the planted bug `claim-unprepared` no longer halted anything. It now takes that rule out too.
 
+Replicas of 0.3.0 may act on the damage without halting, and outvote a mended one, which would then stop its node for good. So at level 1, a replica whose repair found damage counts that as a known fault, and copies the majority instead.
+That was not shown on a cluster. A replica whose own store was sound still stops if it is outvoted.
+
 ## Cost
 
 The first start after 0.3.0 reads every waiting task. With 3,000,000 locked tasks in runs and 300,000 in rows, a node served after 15 s in place of 3. A model reviewing the change measured 26 s for a million tasks that share locks in fours, since each takes random reads.
-Up to eight groups are read at once.
+Up to eight groups are read at once. After a snapshot from 0.3.0 the repair still runs on an apply thread, since on another it could outlive a store that is dropped or closed.
 
 ## Tests
 

@@ -38,8 +38,9 @@ final class DeferredCalls {
     this.awaitsJob = awaitsJob;
   }
 
-  void add(Call call, long nowMillis) {
-    if (awaitsJob.test(call)) {
+  /** A claim has got further if it has cancelled recalled tasks in its way, and needs no job. */
+  void add(Call call, boolean hasGotFurther, long nowMillis) {
+    if (!hasGotFurther && awaitsJob.test(call)) {
       long pauseMillis = 1L << Math.min(call.countWaitForJob(), MOST_DOUBLINGS);
       parked.add(new Parked(call, nowMillis + pauseMillis));
     } else {

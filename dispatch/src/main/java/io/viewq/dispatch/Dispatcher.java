@@ -326,7 +326,7 @@ public final class Dispatcher implements Application {
       }
       hasDeferred |= outcome instanceof Outcome.Deferred;
       hasTimer |= message instanceof Ordered.Timer;
-      service.observe(message, messages.get(i).remaining());
+      service.observe(message, outcome, messages.get(i).remaining());
       if (delivery.local()) {
         service.delivered(message.tag(), outcome);
       }
@@ -347,7 +347,7 @@ public final class Dispatcher implements Application {
 
   @Override
   public KnownFault knownFault() {
-    return state.zones().knownFault();
+    return state.knownFault();
   }
 
   @Override

@@ -1,7 +1,9 @@
 package io.viewq.dispatch;
 
 import io.viewq.dispatch.tasks.Instruction;
+import io.viewq.protocol.wire.QueueSet;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Write;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -23,7 +25,8 @@ final class MoveNotices {
   /** A limited request must be ordered within this time of its sender's last entry. */
   static final long NOTICE_MILLIS = 1_500;
 
-  static final long WINDOW_MILLIS = 2_500;
+  /** A move's sender needs two round trips after its notice, and slow disks take 4 s for each. */
+  static final long WINDOW_MILLIS = 8_000 - NOTICE_MILLIS;
 
   private static final int MOST_NOTICES = 256;
 
@@ -58,8 +61,8 @@ final class MoveNotices {
     unsureUntilMillis = appliedMillis() + NOTICE_MILLIS + WINDOW_MILLIS;
   }
 
-  /** Must hear of each write that has been applied. */
-  void observe(Ordered.Operation copy) {
+  /** Must hear of each write that had expired, and that its session would otherwise have taken. */
+  void noteExpired(Ordered.Operation copy) {
     if (copy.terms().expiresMillis() != EXPIRED
         || !(copy.instruction() instanceof Instruction.Other(Write write))
         || !isMove(write)) {
@@ -131,10 +134,12 @@ final class MoveNotices {
   private Stream<Notice> noticesAgainst(Request limited) {
     return noticesIn(limited.getZone())
         .filter(notice -> !state.isDone(notice.zone(), notice.move()))
-        .filter(
-            notice ->
-                !Ownership.covers(
-                    limited.getWrite().getOnlyFrom(), notice.move().getUpdate().getQueue()));
+        .filter(notice -> leadsOutOf(limited.getWrite().getOnlyFrom(), notice.move().getUpdate()));
+  }
+
+  private static boolean leadsOutOf(QueueSet queues, Update move) {
+    return (!move.getWhere().hasQueue() || Ownership.covers(queues, move.getWhere()))
+        && !Ownership.covers(queues, move.getQueue());
   }
 
   private Stream<Notice> noticesIn(String zone) {
@@ -147,6 +152,9 @@ final class MoveNotices {
   }
 
   private static boolean isMove(Write write) {
-    return write.getUpdate().hasWhere() && write.getUpdate().hasQueue();
+    return write.getUpdate().hasWhere()
+        && write.getUpdate().hasQueue()
+        && (!write.hasOnlyFrom()
+            || Ownership.covers(write.getOnlyFrom(), write.getUpdate().getWhere()));
   }
 }

@@ -29,6 +29,10 @@ public final class Ownership {
         || queues.getPrefixesList().stream().anyMatch(queue::startsWith);
   }
 
+  static boolean covers(QueueSet queues, Where where) {
+    return where.hasQueue() && covers(queues, where.getQueue());
+  }
+
   /** Session names can be guessed, so this is asked before a result is looked up or an ID used. */
   static boolean usesForeignSession(
       String actingAs, String zone, String session, SessionTable sessions, long nowMillis) {
@@ -74,8 +78,7 @@ public final class Ownership {
       return false;
     }
     if (write.getUpdate().hasWhere()) {
-      Where where = write.getUpdate().getWhere();
-      return !where.hasQueue() || !covers(write.getOnlyFrom(), where.getQueue());
+      return !covers(write.getOnlyFrom(), write.getUpdate().getWhere());
     }
     String task = write.hasUpdate() ? write.getUpdate().getTask() : write.getClaimTask().getTask();
     String queue =

@@ -89,6 +89,8 @@ final class Service {
   private boolean diskLow;
   private boolean logCrowded;
   private boolean isOrderSlow;
+  private boolean hasMessageChangedTasks;
+  private long eventsEnd;
   private long lookupBytes;
   private long entryBeganMillis;
   private long resumedMillis = Long.MIN_VALUE;
@@ -219,11 +221,15 @@ final class Service {
   }
 
   /** Takes note of any sender's message, which has just been applied. */
-  void observe(Ordered message, int messageBytes) {
+  void observe(Ordered message, Outcome outcome, int messageBytes) {
     answerSizes.delivered(message, messageBytes);
+    hasMessageChangedTasks = state.eventsEnd() != eventsEnd;
+    eventsEnd = state.eventsEnd();
     if (message instanceof Ordered.Operation write) {
       loads.count(write.zone(), state.checkpoint().timeMillis());
-      moves.observe(write);
+      if (outcome instanceof Outcome.Expired) {
+        moves.noteExpired(write);
+      }
     }
     if (message instanceof Ordered.Zones) {
       zonesChanged();
@@ -255,7 +261,7 @@ final class Service {
     if (outcome instanceof Outcome.Deferred) {
       calls.forEach(waiters::leave); // Other claims may have the task that woke one of these.
       calls.forEach(pipelines::defer);
-      calls.forEach(call -> deferred.add(call, nowMillis));
+      calls.forEach(call -> deferred.add(call, hasMessageChangedTasks, nowMillis));
       return;
     }
     if (outcome instanceof Outcome.Running running) {

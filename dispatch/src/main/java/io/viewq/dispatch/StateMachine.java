@@ -23,6 +23,7 @@ import io.viewq.dispatch.zones.Lineage;
 import io.viewq.dispatch.zones.ZoneSource;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Invariant;
+import io.viewq.group.KnownFault;
 import io.viewq.group.View;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.ErrorCode;
@@ -86,6 +87,9 @@ final class StateMachine {
   private RevocationTable revocations;
   private Checkpoint checkpoint;
   private Checkpoint writtenBack;
+
+  /** Whether replicas of release 0.3.0 may still act on damage that this one has mended. */
+  private volatile boolean mayHaveUnmendedPeers;
 
   /** The group time from which the group went on after the last restart of all replicas. */
   private OptionalLong restartMillis = OptionalLong.empty();
@@ -166,7 +170,10 @@ final class StateMachine {
         yield Outcome.NONE;
       }
       case Ordered.Revocations change -> revocations.apply(change);
-      case Ordered.Level rise -> level.apply(rise, position);
+      case Ordered.Level rise -> {
+        mayHaveUnmendedPeers = false;
+        yield level.apply(rise, position);
+      }
       case Ordered.AboutSession about when hasExpired(about.terms()) -> new Outcome.Expired();
       case Ordered.AboutSession about ->
           about.request().hasResolve() ? resolve(about.request(), position) : open(about, position);
@@ -212,6 +219,12 @@ final class StateMachine {
       case Ordered.AboutSession about -> about.request().getZone();
       default -> "";
     };
+  }
+
+  /** For any thread. */
+  KnownFault knownFault() {
+    KnownFault ofZones = zones.knownFault();
+    return ofZones == KnownFault.NONE && mayHaveUnmendedPeers ? KnownFault.POSSIBLE : ofZones;
   }
 
   OwnedZones zones() {
@@ -588,6 +601,7 @@ final class StateMachine {
             config.overrunBytes(),
             config.hashSalt(),
             listener);
+    mayHaveUnmendedPeers = level.isFirst() && board.hadDamagedLocks();
     revocations = new RevocationTable(store);
     zones.load(store);
     board.noteSplits(zones.splits());

@@ -9,6 +9,7 @@ import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.QueueSet;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.Write;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A token that is limited to one queue names a task that a running update is moving out of it. */
 class LimitedQueuesTest extends GroupScenario {
@@ -96,8 +98,9 @@ class LimitedQueuesTest extends GroupScenario {
     b.send(move());
     b.restart();
     group.pass(MoveNotices.NOTICE_MILLIS + Dispatcher.TICK_MILLIS);
+    group.pass(MoveNotices.WINDOW_MILLIS - 1_000);
     Client claim = c.send(claimLast());
-    group.pass(MoveNotices.WINDOW_MILLIS);
+    group.pass(1_000);
 
     assertThat(claim.tasks().getFirst().getQueue()).isEqualTo(Device.QUEUE);
   }
@@ -107,6 +110,48 @@ class LimitedQueuesTest extends GroupScenario {
     group.pass(10_000);
 
     assertThat(c.send(claimLast()).taskIds()).containsExactly(LAST);
+  }
+
+  @Test
+  void aMoveThatIsRefusedDelaysNoClaim() {
+    group.pass(Dispatcher.TICK_MILLIS);
+    b.send(Device.edit(move(), it -> it.setSession("unknown")));
+    Client forbidden =
+        b.send(Device.edit(move(), it -> it.setOnlyFrom(QueueSet.newBuilder().addNames("hazmat"))));
+    group.pass(MoveNotices.NOTICE_MILLIS + Dispatcher.TICK_MILLIS);
+
+    assertThat(forbidden.error()).isEqualTo(ErrorCode.FORBIDDEN);
+    assertThat(c.send(claimLast()).taskIds()).containsExactly(LAST);
+  }
+
+  @Test
+  void slowDisksOnlyDelayAMove() {
+    sendWhileEachEntryTakesSeconds(move());
+
+    assertThat(a.send(Device.getTask(LAST)).result().getTask().getQueue()).isEqualTo("hazmat");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each copy expires before it is ordered",
+      withExceptions = AssertionError.class)
+  void andALimitedClaim() {
+    sendWhileEachEntryTakesSeconds(claimLast());
+
+    assertThat(stateOf(LAST)).isEqualTo(TaskState.CLAIMED);
+  }
+
+  private void sendWhileEachEntryTakesSeconds(Request request) {
+    group.pass(10_000);
+    for (int i = 0; i < 5; i++) {
+      c.hearing = false;
+      c.sending = true;
+      c.send(request);
+      group.pass(2_600);
+      c.sending = false;
+      c.hearing = true;
+      group.settle();
+    }
   }
 
   private void claimThatIsHeldUp() {

@@ -10,6 +10,22 @@ import org.junit.jupiter.api.Test;
 
 class WaitingForAJobTest extends GroupScenario {
   @Test
+  void aClaimThatClearsItsOwnWayIsNotSlowed() {
+    b.send(
+        manager.enqueue(IntStream.range(0, 1_000).mapToObj(i -> "t" + i).toArray(String[]::new)));
+    a.sending = false;
+    Where.Builder all = Where.newBuilder().setQueue(Device.QUEUE);
+    b.send(Device.edit(manager.claim(), it -> it.setCancel(Cancel.newBuilder().setWhere(all))));
+    b.send(robot.enqueue("spared"));
+
+    Client claim = b.send(robot.claim());
+    group.pass(500);
+
+    assertThat(claim.isWaiting()).isFalse();
+    assertThat(claim.taskIds()).containsExactly("spared");
+  }
+
+  @Test
   void aCallIsNotLoggedAgainWhileTheJobHasNotMoved() {
     b.send(
         manager.enqueue(IntStream.range(0, 1_000).mapToObj(i -> "t" + i).toArray(String[]::new)));

@@ -80,6 +80,9 @@ final class Ledger {
    */
   boolean needsLockRepair;
 
+  /** Whether that repair has found damage. */
+  boolean hadDamagedLocks;
+
   /** Not stored here: see {@link TaskBoard#noteSplits}. */
   SplitHistory splits = SplitHistory.NONE;
 
@@ -198,6 +201,7 @@ final class Ledger {
         .unsigned(lastTicketOfFirstLevel)
         .unsigned(eventsOfDroppedZonesEnd)
         .unsigned(sitesGivenTo)
+        .flag(hadDamagedLocks)
         .finish();
   }
 
@@ -245,6 +249,7 @@ final class Ledger {
         lastTicketOfFirstLevel = in.unsigned();
         eventsOfDroppedZonesEnd = in.unsigned();
         sitesGivenTo = in.unsigned();
+        hadDamagedLocks = in.flag();
       }
     }
   }

@@ -87,6 +87,7 @@ public final class TaskBoard {
     }
     if (ledger.needsLockRepair) {
       new LockRepair(tables).run();
+      ledger.hadDamagedLocks = cache.unwrittenBytes() > 0 || !undo.isEmpty();
       settleClaims();
       store.write(store.checkpoint(), this::writeBack);
     }
@@ -414,6 +415,11 @@ public final class TaskBoard {
               cache.trim();
             })
         .run();
+  }
+
+  /** Whether a {@link LockRepair} has ever found damage in this state. */
+  public boolean hadDamagedLocks() {
+    return tables.ledger().hadDamagedLocks;
   }
 
   /** Whether opening the store takes a {@link LockRepair}. */

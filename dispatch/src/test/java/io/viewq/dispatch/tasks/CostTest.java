@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.dispatch.store.CountingStore;
 import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.GetTag;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.QueueInfo;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.function.ObjIntConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Counts what operations ask of the store. {@code -Dviewq.backlog=N} sets the large backlog. */
 class CostTest {
@@ -28,6 +30,22 @@ class CostTest {
 
   private final TestBoard board = newBoard();
   private final CountingStore store = board.store;
+
+  @Test
+  @ExpectedToFail(
+      value = "it counts queue by queue, in one turn of its thread",
+      withExceptions = AssertionError.class)
+  void countingAWaveDoesNotReadEachOfItsQueues() {
+    for (int i = 0; i < 2_000; i++) {
+      board.enqueue("queue-" + i, task().setTag("wave"));
+    }
+    board.restart();
+    store.resetCounts();
+
+    board.read(GetTag.newBuilder().setTag("wave"));
+
+    assertThat(store.gets).isLessThan(2_000);
+  }
 
   /** Ways to put a backlog in the way of claims on the queue "pick". */
   enum Shape {

@@ -7,18 +7,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.viewq.dispatch.store.MemoryStore;
 import io.viewq.dispatch.store.Table;
 import io.viewq.group.Checkpoint;
+import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.Complete;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Opens the rows that release 0.3.0 left after random commands had damaged a lock. */
 class LockRepairTest {
@@ -44,6 +47,7 @@ class LockRepairTest {
       board.open();
       assertThat(BoardAudit.check(board)).hasSize((int) unmended.board.taskCount());
       board.open();
+      assertThat(board.board.hadDamagedLocks()).isTrue();
       board.nowMillis = 100_000;
       finishEverything(board);
     }
@@ -61,6 +65,52 @@ class LockRepairTest {
       board.store.putBack(crash);
       board.open();
       assertThat(BoardAudit.check(board)).isNotEmpty();
+    }
+  }
+
+  @Test
+  void aSoundStoreIsNotTakenForDamaged() {
+    TestBoard board = soundStoreOfThatRelease();
+    board.open();
+
+    assertThat(board.board.tables().ledger().needsLockRepair).isTrue();
+    assertThat(board.board.hadDamagedLocks()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it reads every waiting task, and after a snapshot does so on the apply thread",
+      withExceptions = AssertionError.class)
+  void itOpensWithoutReadingItsBacklog() {
+    TestBoard board = soundStoreOfThatRelease();
+    board.store.resetCounts();
+    board.open();
+
+    assertThat(board.store.gets).isLessThan(100);
+  }
+
+  /** Its ledger is cut back to the fields of 0.3.0. */
+  private static TestBoard soundStoreOfThatRelease() {
+    TestBoard board = new TestBoard(MixedRun.KEEP_MILLIS, 64 << 20);
+    board.version = LogVersion.V6;
+    for (int i = 0; i < 1_000; i++) {
+      board.enqueue("q" + i % 2, TestBoard.task().setLock("pallet-" + i / 4));
+    }
+    board.writeBack();
+    byte[] row = board.store.get(Table.ROWS, Keys.LEDGER.bytes());
+    for (int length = row.length; !asksForRepair(board); length--) {
+      byte[] cut = Arrays.copyOf(row, length);
+      board.store.write(
+          Checkpoint.ORIGIN, changes -> changes.put(Table.ROWS, Keys.LEDGER.bytes(), cut));
+    }
+    return board;
+  }
+
+  private static boolean asksForRepair(TestBoard board) {
+    try {
+      return TaskBoard.needsLockRepair(board.store, MixedRun.KEEP_MILLIS);
+    } catch (Invariant.Violation _) {
+      return false; // The row ends among the newer fields.
     }
   }
 
