@@ -208,6 +208,26 @@ class WorkerTest(ScriptedTest):
 
         self.assertEqual(set(reasons), {"€" * 50, "€" * 42})
 
+    def test_a_reason_that_is_only_unanswered_stays_whole(self) -> None:
+        seen = self.play(OPENED, CLAIMED, LOST)
+        worker = self.make(mock.Mock(side_effect=viewq.GiveBackError("€" * 50)))
+        threading.Thread(target=worker.run).start()
+        self.addCleanup(worker.stop)
+
+        eventually(lambda: len(seen) > 2 and seen[-1].at - seen[2].at > 2)
+
+        self.assertEqual({sent.body["reason"] for sent in seen[2:]}, {"€" * 50})
+
+    def test_a_number_that_is_no_json_makes_its_task_dead(self) -> None:
+        seen = self.play(OPENED, CLAIMED, Step(), SUPERSEDED)
+        worker = self.make(lambda: viewq.Number("+1.50"))
+        with self.assertLogs("viewq"):
+            self.enterContext(ThreadPoolExecutor()).submit(worker.run)
+            self.addCleanup(worker.stop)
+            eventually(lambda: len(seen) > 2)
+
+        self.assertTrue(seen[2].body["dead"])
+
     def test_an_exception_without_its_fields_still_requeues_its_task(self) -> None:
         @dataclass
         class JammedError(viewq.GiveBackError):

@@ -20,6 +20,7 @@ class Scope:
         """`waited_s` has been spent before the calls began, and counts towards their timeout."""
         self.waited_s = waited_s
         self.is_cancelled = False
+        self.was_turned_away = False  # For overload or lack of space, and is being retried.
         self._hang_up: Callable[[], None] | None = None
 
     def run(self, work: Callable[[], _T]) -> _T:

@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from viewq import grants
+from viewq import cancelling, grants
 from viewq.addresses import Place
 from viewq.answer import NO_MAP, Answer, MapVersion
 from viewq.attempt import Attempt, Message
@@ -321,6 +321,7 @@ class Exchange:
         if answer and answer.status in _SLOW_DOWN:
             pause_s = max(pause_s, answer.retry_after_s or MAX_BACKOFF_S)
             self._slow_downs += 1
+            cancelling.current().was_turned_away = True
             if self._slow_downs >= _SLOW_DOWNS_BY_ONE_NODE:
                 self._nodes.redial(place)
         elif answer and answer.status == 408:

@@ -67,10 +67,10 @@ def outcome_of(handler: Callable[[Job], object], job: Job) -> Completion | Retur
         return Return("its handler did not run", is_counted=False, ends_worker_with=mistake)
     try:
         encoded = exact.encode(result)
+        copy = exact.decode(encoded)  # The application may change its object before the report.
     except Exception as error:  # A mapping of the application's may raise anything.
         return refused(job.task, error)
-    # A copy, since the application may change its object before the report is sent.
-    return Completion(exact.decode(encoded), is_long=len(encoded) > _SHORT_TEXT_BYTES)
+    return Completion(copy, is_long=len(encoded) > _SHORT_TEXT_BYTES)
 
 
 def _outcome_of_raising(raised: BaseException, job: Job) -> Return | None:

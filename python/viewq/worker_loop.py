@@ -69,6 +69,12 @@ class _Held(Tenure):
         self.is_refused = self.was_forbidden = False
         self.outcome: Completion | Return | None = None
 
+    def needs_plain_report(self, now: float) -> bool:
+        """A claim can be made later, but the end of a reason would be lost."""
+        if self.full_report is None or now < self.plain_report_at:
+            return False
+        return isinstance(self.outcome, Completion) or self.full_report.was_turned_away
+
 
 @dataclass(frozen=True)
 class _Holdings:
@@ -197,7 +203,7 @@ class WorkerLoop:
 
     def _advance(self, session: Session, held: _Held, now: float) -> None:
         if held.calls:
-            if held.full_report and held.outcome and now >= held.plain_report_at:
+            if held.outcome and held.needs_plain_report(now):
                 self._report(session, held, held.outcome, now)
             return
         if self._is_stopping and not held.is_begun:

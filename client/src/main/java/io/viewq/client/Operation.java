@@ -38,6 +38,11 @@ public final class Operation<T> extends Call<T> {
     return this;
   }
 
+  /** Whether a node has refused a copy as {@code OVERLOADED}, which the client then retries. */
+  public boolean wasTurnedAway() {
+    return fate().wasTurnedAway();
+  }
+
   /**
    * Returns the operation's ID, also before it is sent. An application that saves it first can ask
    * {@link Zone#resolve} what happened, even after its own restart.

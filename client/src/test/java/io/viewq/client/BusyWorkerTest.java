@@ -84,12 +84,7 @@ class BusyWorkerTest extends ScriptedTest {
 
   @Test
   void aReasonThatAFullDiskRefusesIsCutShort() throws Exception {
-    var _ =
-        work(
-            job -> {
-              throw GiveBackException.dead("€".repeat(50));
-            },
-            Duration.ofHours(1));
+    var _ = work(BusyWorkerTest::giveUpAtLength, Duration.ofHours(1));
 
     Received requeue = next(copy -> copy.request().getWrite().hasRequeue());
     assertThat(requeue.write().getRequeue().getReason()).hasSize(50);
@@ -98,6 +93,18 @@ class BusyWorkerTest extends ScriptedTest {
       requeue = next(copy -> copy.request().getWrite().hasRequeue());
     }
     assertThat(requeue.write().getRequeue().getReason()).isEqualTo("€".repeat(42));
+  }
+
+  @Test
+  void aReasonThatIsOnlyUnansweredStaysWhole() throws Exception {
+    var _ = work(BusyWorkerTest::giveUpAtLength, Duration.ofHours(1));
+
+    for (int i = 0; i < 20; i++) {
+      Received requeue = next(copy -> copy.request().getWrite().hasRequeue());
+      assertThat(requeue.write().getRequeue().getReason()).hasSize(50);
+      Thread.sleep(100);
+      requeue.refuse(ErrorCode.OUTCOME_UNKNOWN);
+    }
   }
 
   @Test
@@ -202,6 +209,10 @@ class BusyWorkerTest extends ScriptedTest {
   private static String runUntilStopped(Job job) throws InterruptedException {
     job.sleep(Duration.ofHours(1));
     return "1";
+  }
+
+  private static String giveUpAtLength(Job job) {
+    throw GiveBackException.dead("€".repeat(50));
   }
 
   private static ClaimedTask task(long token) {

@@ -24,6 +24,7 @@ public final class Fate {
   private volatile boolean hasStartedChange;
   private volatile boolean isAbandoned;
   private volatile boolean isUnordered;
+  private volatile boolean wasTurnedAway;
 
   /** Takes whether the client drew the call's ID, so that no earlier call can have used it. */
   public Fate(boolean ownsId) {
@@ -53,6 +54,10 @@ public final class Fate {
     return isUnordered;
   }
 
+  public boolean wasTurnedAway() {
+    return wasTurnedAway;
+  }
+
   void onStarted(Request request) {
     if (isChange(request)) {
       hasStartedChange = true;
@@ -79,6 +84,9 @@ public final class Fate {
 
   /** Any failure but {@code OUTCOME_UNKNOWN} rules out the copy that it answers. */
   void onReply(Reply reply) {
+    if (reply.getFailure().getCode() == ErrorCode.OVERLOADED) {
+      wasTurnedAway = true;
+    }
     if (unanswered.removeIf(copy -> copy.id == reply.getId())) {
       hasCopyInDoubt |=
           !reply.hasFailure() || reply.getFailure().getCode() == ErrorCode.OUTCOME_UNKNOWN;

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * result after all, or fails as {@code OPERATION_ABORTED}.
  */
 final class DecidedOperation<T> {
+  private final Operation<?> operation;
   private final CompletableFuture<?> first;
   private final CompletableFuture<T> result;
 
@@ -22,6 +23,7 @@ final class DecidedOperation<T> {
   /** Starts it out of order, since a report that a full disk refuses must hold up no renewal. */
   <R> DecidedOperation(Operation<R> operation, Function<R, T> convert) {
     CompletableFuture<R> started = operation.unordered().start();
+    this.operation = operation;
     first = started;
     result =
         started
@@ -32,6 +34,10 @@ final class DecidedOperation<T> {
 
   CompletableFuture<T> result() {
     return result;
+  }
+
+  boolean wasTurnedAway() {
+    return operation.wasTurnedAway();
   }
 
   void cancel() {

@@ -49,6 +49,13 @@ final class HeldTask {
     woken.countDown();
   }
 
+  /** A claim can be made later, but the end of a reason would be lost. */
+  boolean needsPlainReport(Outcome reported, long now) {
+    return fullReport != null
+        && now >= plainReportAt
+        && (reported.isCompletion() || fullReport.wasTurnedAway());
+  }
+
   boolean isLost() {
     return told == StopReason.LOST;
   }

@@ -191,7 +191,7 @@ final class WorkerLoop {
     for (HeldTask task : held) {
       if (task.calls == 0 && !task.isLost()) {
         advance(open, task, now);
-      } else if (task.fullReport != null && task.outcome != null && now >= task.plainReportAt) {
+      } else if (task.outcome != null && task.needsPlainReport(task.outcome, now)) {
         reportPlainly(open, task, task.outcome);
       }
     }
