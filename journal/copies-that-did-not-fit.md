@@ -12,4 +12,13 @@ A fork may not be given up sooner. If every replica did so, the parent would pur
 
 A move that no longer fits still cannot be called off. It is tried again each minute, and ends once there is room.
 
-The tests are in `RocksStoreTest`.
+Two more were mended later, by a model that took up this fix's expected failures:
+
+| how it showed | cause | fix |
+|---|---|---|
+| A group whose few largest payloads had most of its bytes was taken for small | The samples missed them | Each group sums up its large payloads, beside its room for finishing. The samples remain for older releases' tasks. Enough samples would be thousands of reads for each group, on the ordering thread |
+| Replacing the nodes whose disks were too small did not end a move | A group could not leave its nodes from the order of a split on | It can until the split is decided, which already waits for a settled group and for the newcomers' copies. On real nodes, such a move ended 7 s after the second of two full nodes was replaced |
+
+A copy that is whole keeps its space while it waits for the others. Giving it up would need a report that takes back the node's word, since a fork without a copy holds up the group's writes.
+
+The tests are in `RocksStoreTest`, `FinishingSpaceTest` and `SplitsTest`. Both expected failures had to change. The store's now passes it the sum. The other asked that the group be among the first two to move, and now asks that it arrives, and that the split then ends.

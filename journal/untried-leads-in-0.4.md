@@ -4,11 +4,10 @@ Models that tested or mended 0.4.0 suspected these from reading the code. None h
 
 ## Replicas and disks
 
-- A crash after a repair has installed a snapshot, but before its verdict is cleared, may keep the node from starting.
+- A crash after a repair has installed a snapshot, but before its verdict is cleared, may keep the node from starting if the level rose meanwhile.
 - While 0.3.0's damage to a lock is latent, a mended replica may answer unlike two older ones, and be outvoted. [Two replays](level-2.md) point the same way.
-- A stopped replica never departs or forks, so it may hold up a drain or a split. A throw in the directory's replica still halts its node.
+- A stopped replica never departs, so it may hold up a drain. A throw in the directory's replica still halts its node.
 - A sector that always fails to read counts as a passing error, so its node may never rebuild.
-- A node that turns low with the upgrade, beside others that do not, may postpone its copies for good.
 
 ## Recoveries, backups and sites
 

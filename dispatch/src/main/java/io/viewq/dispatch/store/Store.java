@@ -54,6 +54,9 @@ public interface Store {
   /** Tells it the part of that for tasks that were only taken because there was room for it. */
   default void notePromisedBytes(long bytes) {}
 
+  /** Tells it the least that the payloads with rows of their own add up to. */
+  default void notePayloadBytes(long bytes) {}
+
   /** Whether writes have outrun its upkeep, so that more would slow look-ups and waste disk. */
   default boolean isBehind() {
     return false;

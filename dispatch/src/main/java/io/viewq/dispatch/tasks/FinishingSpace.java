@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Sums up what the unfinished tasks will leave on the disk: their further events, their records as
  * finished tasks, and their replies. That stays for hours, so the disk keeps room for all of it.
  *
+ * <p>It sums their large payloads too, which the store cannot do for one group.
+ *
  * <p>No result depends on the sum. Releases before 0.4.0 ignore its row, so the tasks that they
  * have stored or changed count without their names, and were promised no room.
  */
@@ -44,6 +46,7 @@ public final class FinishingSpace {
 
   private long measuredTasks;
   private long measuredBytes;
+  private long payloadBytes;
   private long tasks;
 
   /** Those of them that a split has given to another group. They will leave nothing here. */
@@ -63,6 +66,7 @@ public final class FinishingSpace {
         measuredSinceMillis = in.signed();
         measuredTasks = in.unsigned();
         measuredBytes = in.signed();
+        payloadBytes = in.signed();
       }
     }
     report();
@@ -73,6 +77,7 @@ public final class FinishingSpace {
     if (measuredTasks == 0 && task.enqueuedAtMillis != 0) {
       measuredSinceMillis = task.enqueuedAtMillis;
       measuredBytes = 0;
+      payloadBytes = 0;
     }
     count(task, 1);
   }
@@ -99,6 +104,7 @@ public final class FinishingSpace {
                 .signed(measuredSinceMillis)
                 .unsigned(measuredTasks)
                 .signed(measuredBytes)
+                .signed(payloadBytes)
                 .finish();
     if (row == null && written != null) {
       changes.delete(Table.ROWS, Keys.FINISHING_SPACE.bytes());
@@ -116,6 +122,7 @@ public final class FinishingSpace {
     if (task.enqueuedAtMillis >= measuredSinceMillis) {
       measuredTasks += sign;
       measuredBytes += sign * bytesOf(task);
+      payloadBytes += (long) sign * task.separatePayloadBytes;
     }
     report();
   }
@@ -123,6 +130,7 @@ public final class FinishingSpace {
   private void report() {
     store.noteFinishingBytes(ownPartOf(measuredBytes + FIXED_BYTES * (tasks - measuredTasks)));
     store.notePromisedBytes(ownPartOf(measuredBytes));
+    store.notePayloadBytes(Math.max(0, payloadBytes));
   }
 
   /** It takes all tasks to be alike, so the parts of a split's two sides add up to the whole. */

@@ -86,7 +86,6 @@ final class LiveTasks {
 
   /** Gives a new task its payload. It must have its first ticket. */
   void attach(Task task, ByteString payload) {
-    finishingSpace.add(task);
     if (payload.size() <= INLINE_PAYLOAD_BYTES) {
       task.inlinePayload = payload;
     } else {
@@ -94,6 +93,7 @@ final class LiveTasks {
       task.payloadNumber = task.ticket;
       payloads.create(keyOfPayload(task), payload);
     }
+    finishingSpace.add(task);
   }
 
   /** A new task that waits among so many that it would not stay in the cache does not enter it. */

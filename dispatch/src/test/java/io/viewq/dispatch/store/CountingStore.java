@@ -23,6 +23,7 @@ public final class CountingStore implements Store {
   public long bytesGot;
   public long finishingBytes;
   public long promisedBytes;
+  public long payloadBytes;
 
   /** The part of {@link #bytesPut} whose keys begin with each tag. */
   public long[] bytesPutByTag = new long[256];
@@ -83,6 +84,11 @@ public final class CountingStore implements Store {
   @Override
   public void notePromisedBytes(long bytes) {
     promisedBytes = bytes;
+  }
+
+  @Override
+  public void notePayloadBytes(long bytes) {
+    payloadBytes = bytes;
   }
 
   @Override

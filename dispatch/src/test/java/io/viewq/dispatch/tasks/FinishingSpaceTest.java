@@ -64,6 +64,17 @@ class FinishingSpaceTest {
   }
 
   @Test
+  void soDoesThatOfTheLargePayloads() {
+    board.enqueue("q", named(0, 4).setPayload(TestBoard.jsonOfBytes(200_000)));
+    board.enqueue("other", named(1, 4).setPayload(TestBoard.jsonOfBytes(5_000)));
+    board.restart();
+    assertThat(board.store.payloadBytes).isEqualTo(205_000);
+
+    drain("q");
+    assertThat(board.store.payloadBytes).isEqualTo(5_000);
+  }
+
+  @Test
   void aSumThatAnEarlierReleaseHasOutdatedIsNotBelieved() {
     board.enqueue("q", named(0, 200), named(1, 200));
     board.writeBack();

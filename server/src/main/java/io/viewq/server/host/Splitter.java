@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -82,11 +83,13 @@ final class Splitter {
   }
 
   /**
-   * Once a majority have their copies, has the directory go on without nodes that stay away. It
-   * reports their copies too, which unlike a forced command does nothing if it comes late.
+   * Once a majority have their copies, has the directory go on without nodes that stay away, or
+   * this one if its replica has stopped. It reports their copies too, which unlike a forced command
+   * does nothing if it comes late.
    */
   private void passOverAbsentNodes(Topology map, GroupSplit split) {
-    if (!split.copied().contains(node.self())) {
+    boolean isStoppedHere = !split.isDecided() && hasStopped(tenants.group(split.parent()));
+    if (!split.copied().contains(node.self()) && !isStoppedHere) {
       heldUpSinceMillis.remove(split.child());
       return;
     }
@@ -94,7 +97,7 @@ final class Splitter {
     List<NodeId> awaited = seated.stream().filter(it -> !split.copied().contains(it)).toList();
     long nowMillis = node.clock().monotonicMillis();
     if (2 * awaited.size() >= seated.size()
-        || !awaited.stream().allMatch(suspicions::isSuspected)) {
+        || !awaited.stream().allMatch(it -> it.equals(node.self()) || suspicions.isSuspected(it))) {
       heldUpSinceMillis.remove(split.child());
     } else if (nowMillis - heldUpSinceMillis.computeIfAbsent(split.child(), _ -> nowMillis)
         >= ABSENCE_MILLIS) {
@@ -156,8 +159,13 @@ final class Splitter {
     }
     // One that has departed is about to be deleted, and the child must inherit its vote first.
     Replica replica = parent.replica().peek();
-    return !parent.hasPassed(split)
-        && (isNew || (replica.logEnd().isPresent() && !replica.rosterStatus().departed()));
+    boolean applies =
+        replica.logEnd().isPresent() && !replica.rosterStatus().departed() && !hasStopped(parent);
+    return !parent.hasPassed(split) && (isNew || applies);
+  }
+
+  private static boolean hasStopped(@Nullable HostedGroup group) {
+    return group != null && group.failure().isPresent();
   }
 
   Optional<Inheritance> inheritanceOf(Topology map, int group) {

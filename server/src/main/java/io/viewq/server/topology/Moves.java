@@ -46,7 +46,12 @@ final class Moves {
 
   private Moves(Topology map) {
     members = map.nodes().stream().collect(toMap(Member::node, member -> member));
-    splitting = map.splitsUnderWay().stream().map(GroupSplit::parent).collect(toSet());
+    // A split whose copies do not fit may end only once its group has moved to larger disks.
+    splitting =
+        map.splitsUnderWay().stream()
+            .filter(GroupSplit::isDecided)
+            .map(GroupSplit::parent)
+            .collect(toSet());
   }
 
   /** Begins the moves for which there is room, and forgets the nodes that have left. */

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 /**
  * The directory's steps in splitting a group. It reserves the child's number, and the parent's
  * replicas copy their stores. Once they have, the split is decided: the parent logs it, and the
- * child is founded on the same nodes. Neither takes a step to other nodes until then. A split is
+ * child is founded on the same nodes. Neither takes a step to other nodes in between. A split is
  * never called off, so nothing races with the parent's entry.
  */
 record Splits(ClusterConfig cluster) {

@@ -16,7 +16,6 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two sites of three nodes. Groups 0 and 1 are shared, 3 and 4 are in "a", and 5 and 6 in "b". */
 class SplitsTest {
@@ -75,14 +74,25 @@ class SplitsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a split cannot be called off", withExceptions = AssertionError.class)
   void aSplitWhoseCopiesDoNotFitLetsItsGroupLeaveANode() {
     int parent = cluster.map.zones().groupOf("a-1");
     cluster.make(move("", "a-1"));
 
     cluster.make(new Change.Replace(new NodeId(3), cluster.newAddress())).startNodes();
 
-    assertThat(cluster.map.group(parent).arriving()).isNotEmpty();
+    // The new node takes only two groups at a time.
+    int groups = cluster.map.groups().size();
+    for (int turn = 0; turn < groups * groups; turn++) {
+      cluster.grantWish(turn % groups);
+      cluster.map = Editor.publish(cluster.map);
+    }
+    assertThat(cluster.map.replicasOf(parent)).hasSameElementsAs(nodes(1, 2, 7));
+
+    cluster.make(copied(1)).make(copied(2)).make(copied(3));
+    assertThat(cluster.map.decidedSplits()).as("without the newcomer's copy").isEmpty();
+    cluster.make(copied(7));
+    assertThat(cluster.map.decidedSplits()).hasSize(1);
+    assertThat(cluster.map.replicasOf(7)).hasSameElementsAs(nodes(1, 2, 7));
   }
 
   @Test

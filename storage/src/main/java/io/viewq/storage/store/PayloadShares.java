@@ -15,6 +15,9 @@ import org.rocksdb.Slice;
 /**
  * Estimates each group's part of the large payloads. RocksDB tells only its part of their keys, and
  * one group's payloads may be hundreds of times as large as another's. So it reads a few of each.
+ *
+ * <p>Those can miss the largest, so it also goes by the groups' own sums. Those alone would not do,
+ * as they leave out the tasks of releases before 0.4.0.
  */
 final class PayloadShares {
   private static final int SAMPLES = 16;
@@ -40,7 +43,10 @@ final class PayloadShares {
     }
     double total = weights.values().stream().mapToDouble(Double::doubleValue).sum();
     double share = weights.getOrDefault(store, 0.0) / Math.max(1, total);
-    return (long) (share * database.files().fileBytes(Table.PAYLOADS));
+    long fileBytes = database.files().fileBytes(Table.PAYLOADS);
+    double summedBytes = stores.stream().mapToLong(RocksStore::payloadBytes).sum();
+    double compression = Math.min(1, fileBytes / Math.max(1, summedBytes));
+    return (long) Math.max(share * fileBytes, compression * store.payloadBytes());
   }
 
   private double weigh(KeySpace space) {

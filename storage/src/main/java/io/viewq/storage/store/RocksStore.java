@@ -58,6 +58,7 @@ final class RocksStore implements Store {
 
   private volatile long finishingBytes;
   private volatile long promisedBytes;
+  private volatile long payloadBytes;
   private volatile boolean inTheWay;
 
   RocksStore(Database database, StoreThreads threads, Catalog.Head head) {
@@ -255,6 +256,15 @@ final class RocksStore implements Store {
     promisedBytes = bytes;
   }
 
+  @Override
+  public void notePayloadBytes(long bytes) {
+    payloadBytes = bytes;
+  }
+
+  long payloadBytes() {
+    return payloadBytes;
+  }
+
   long promisedBytes() {
     return promisedBytes;
   }
@@ -301,6 +311,7 @@ final class RocksStore implements Store {
     resultBytes.set(0);
     finishingBytes = 0;
     promisedBytes = 0;
+    payloadBytes = 0;
     inTheWay = false;
   }
 }
