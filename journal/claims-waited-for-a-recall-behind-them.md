@@ -13,4 +13,6 @@ It is now sought among 1,000, but only once the claim has met a recalled task. T
 
 A `next` also passed over a queue to which the dependant of a recalled dependant replied in the same step. Such a dependant is now taken to refill every queue.
 
+Still open: a claim waits for a wave that stands ahead, and for an update that empties its queue ahead of that queue's recall. Passing either needs an index of the spared tasks in claim order, which a recall by tag could build only by reading the whole queue.
+
 `ClaimsDuringRecallTest` shows each under both versions.

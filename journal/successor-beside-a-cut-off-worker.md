@@ -18,6 +18,8 @@ A task that a new session inherits waits for all that remains of its lease. That
 - Java's clock for leases takes a wall clock that is set forward for sleep, and devices set theirs just after a boot. The wait uses the monotonic clock. This has no test.
 - A worker whose session has expired may find that another process has had its name meanwhile. The task's `resumed` shows that, and it then waits as a successor does.
 
+By reading, the wait also covers a claim that is replayed to a superseded session, since the older Worker counts that lease from when it first asked.
+
 | rejected | why |
 |---|---|
 | Halt every handler after a few missed heartbeats, and wait only that long | Robots would stop in each gap of the Wi-Fi, whatever their lease. A predecessor of 0.3.0 would still move |

@@ -32,7 +32,13 @@ final class NameSearch {
   private static final long LOOK_UPS = 0;
   private static final long HELD = 1;
   private static final long DEAD = 2;
-  private static final long BLOCKED = 3;
+
+  /**
+   * Blocked tasks follow the dead ones in their part, with this as the {@link Rank#value}. Release
+   * 0.3.0 then goes on to the next queue, whereas at an unknown part it would begin the dead ones
+   * again.
+   */
+  private static final long BLOCKED = 1;
 
   private final Tables tables;
   private final TypedName name;
@@ -66,11 +72,16 @@ final class NameSearch {
       rest = from.queue() == LOOK_UPS ? lookUp(queue.zone, from.ticket()) : null;
       rest = rest != null ? rest : compare(HELD, queue.zonesHeldIndex, from);
     }
-    if (rest == null && from.queue() <= DEAD && queue.count(TaskState.DEAD) > 0) {
+    if (rest == null && queue.count(TaskState.DEAD) > 0) {
       rest = compare(DEAD, queue.indexOf(TaskState.DEAD), from);
     }
     if (rest == null && queue.count(TaskState.BLOCKED) > 0) {
-      rest = compareUnindexed(queue, from.queue() == BLOCKED ? from.inQueue(0) : Rank.LOWEST);
+      rest =
+          compareUnindexed(
+              queue,
+              from.queue() == DEAD && from.value() == BLOCKED
+                  ? Rank.ofTicket(from.ticket())
+                  : Rank.LOWEST);
     }
     stepsLeft--;
     return rest;
@@ -116,7 +127,7 @@ final class NameSearch {
             && found < MOST_WAITING;
         entry = tables.indexes().ceiling(index, entry.rank().next())) {
       if (isFull()) {
-        return entry.rank().inQueue(BLOCKED);
+        return entry.rank().inQueue(DEAD).withValue(BLOCKED);
       }
       stepsLeft--;
       Task task = tables.live().peek(entry);

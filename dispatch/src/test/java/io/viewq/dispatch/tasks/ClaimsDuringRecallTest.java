@@ -11,11 +11,13 @@ import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Where;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Claims that have no recalled task ahead of a ready one. Each gets a single entry. */
 class ClaimsDuringRecallTest {
@@ -104,6 +106,19 @@ class ClaimsDuringRecallTest {
     board.enqueue("pack", task().setLock("pallet-499"));
 
     assertThat(board.announced).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "tasks that are leaving a recalled queue cannot be claimed there",
+      withExceptions = AssertionError.class)
+  void oneWhoseFirstQueueIsBeingMovedAwayAheadOfItsRecall() {
+    board.enqueue("ship", task("a"));
+    Where.Builder all = Where.newBuilder().setQueue("pick");
+    board.apply(Update.newBuilder().setWhere(all).setQueue("pack"));
+    board.apply(Cancel.newBuilder().setWhere(all));
+
+    assertThat(applyOnce(claimOf("pick", "ship"), LogVersion.V7)).isNotNull();
   }
 
   private void recall() {

@@ -38,6 +38,8 @@ class NameSearchTest {
   @Test
   void soIsOneBehindPagesOfOthersWhileTheLevelStays() {
     board.version = LogVersion.V6;
+    board.enqueue("q", task("dead"));
+    board.apply(TestBoard.requeueOf(board.take("q")).setDead(true));
     board.enqueue("q", task("pick"));
     for (int i = 0; i < 2 * NameSearch.STEPS_PER_PAGE; i++) {
       board.enqueue("q", task("pack-" + i).setLock("pallet-" + i).addAfter("pick"));
