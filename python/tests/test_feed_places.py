@@ -115,3 +115,17 @@ class FeedPlacesTest(ScriptedTest):
         asked = [str(call) for call in steps.call_args_list]
         first_held = next(at for at, sent in enumerate(asked) if "held" in sent)
         self.assertIn("other", "".join(asked[:first_held]))
+
+    def test_a_worker_that_waits_for_a_feed_can_be_stopped(self) -> None:
+        async def run_and_stop() -> None:
+            async with viewq.aio.Client(self.nodes[:1], discover=False) as client:
+                zone = client.zone("z")
+                _feed = zone.follow("now")
+                worker = viewq.aio.Worker(zone, "w", "q", lambda _: asyncio.sleep(0))
+                running = asyncio.ensure_future(worker.run())
+                await asyncio.sleep(0)
+                await worker.stop()
+                self.assertTrue((await asyncio.wait([running], timeout=30))[0])
+
+        self.play(refusal(503, "no_quorum"))
+        asyncio.run(run_and_stop())

@@ -256,6 +256,7 @@ class Worker:
     ) -> None:
         self._callbacks: Callbacks
         self._zone = zone
+        self._may_begin = asyncio.Event()
         self._blocking = viewq.Worker(
             zone._blocking,
             name,
@@ -267,7 +268,12 @@ class Worker:
 
     async def run(self) -> None:
         """Works until `stop`. Cancelling it stops the worker with no grace."""
-        await self._zone._calls.let_feeds_begin(self._zone.name)
+        feeds = asyncio.ensure_future(self._zone._calls.let_feeds_begin(self._zone.name))
+        feeds.add_done_callback(lambda _: self._may_begin.set())
+        try:
+            await self._may_begin.wait()
+        finally:
+            feeds.cancel()
         self._callbacks = Callbacks(lambda: running.done())
         running: asyncio.Future[None] = on_thread(self._blocking.run)
         try:
@@ -279,6 +285,7 @@ class Worker:
 
     async def stop(self, grace_s: float = 0) -> bool:
         """Like `viewq.Worker.stop`."""
+        self._may_begin.set()  # It then returns at once.
         origin = ORIGIN.get(None) if self._blocking._loop.waits_for_caller() else None
         if origin is asyncio.current_task():
             # A handler that was suspended here could be cancelled for its own stop, its task done.

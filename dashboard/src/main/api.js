@@ -59,9 +59,10 @@ export function lastNodeTimeMs() {
   return nodeTimeMs;
 }
 
-/** @template T @param {string} path @param {HeadersInit} [headers] @returns {Promise<T>} */
-export async function get(path, headers) {
-  return send(path, { headers });
+/** @template T @param {string} path @param {HeadersInit} [headers]
+ * @param {AbortSignal} [signal] in place of the usual patience @returns {Promise<T>} */
+export async function get(path, headers, signal) {
+  return send(path, { headers, signal });
 }
 
 /** Like `get`, but payloads keep their digits. @template T @param {string} path */
@@ -92,7 +93,11 @@ async function send(path, request, reviver) {
   let response;
   let text;
   try {
-    response = await fetch(path, { ...request, headers, signal: AbortSignal.timeout(PATIENCE_MS) });
+    response = await fetch(path, {
+      ...request,
+      headers,
+      signal: request.signal ?? AbortSignal.timeout(PATIENCE_MS),
+    });
     text = await response.text();
   } catch {
     throw new ApiError(0, "The node does not answer.");

@@ -149,10 +149,11 @@ async function planRecall(set, counts) {
       mostOf(shown) > 0 && el("p", {}, el("b", {}, describeDependants(shown))),
     ],
     reachesFurther: async (now) => {
+      if (!shown.isExact) {
+        return false;
+      }
       latest = await countDependants(set, now);
-      return (
-        shown.isExact && (latest.isExact || mostOf(shown) === 0) && mostOf(latest) > mostOf(shown)
-      );
+      return latest.isExact ? mostOf(latest) > mostOf(shown) : latest.candidates > shown.candidates;
     },
     write: () =>
       write.finish({}, "cancelled", (result) =>
@@ -165,7 +166,10 @@ async function planRecall(set, counts) {
 function describeDependants({ certain, possible, isExact }) {
   const others = (/** @type {number} */ count) => counted(count, "other task");
   if (!isExact) {
-    return `The recall also cancels all that wait for its tasks: up to ${others(possible)}.`;
+    const bound = Number.isFinite(possible)
+      ? `up to ${others(possible)}`
+      : "they could not be counted";
+    return `The recall also cancels all that wait for its tasks: ${bound}.`;
   }
   return [
     certain > 0 && `The recall also cancels ${others(certain)} waiting for its own.`,

@@ -8,7 +8,8 @@ import { get, zonePath } from "./api.js";
  * @typedef {object} Dependants
  * @property {number} certain
  * @property {number} possible those that wait only for held tasks, which may still be completed.
- *   If the zone has too many blocked tasks to follow, all of those.
+ *   If they could not be followed, all `candidates`.
+ * @property {number} candidates the zone's other blocked tasks, or Infinity if that is not known
  * @property {boolean} isExact
  */
 
@@ -17,39 +18,60 @@ const MOST_FOLLOWED = 2_000;
 const PATIENCE_MS = 3_000;
 const READS_AT_ONCE = 4;
 
-/** @param {TaskSet} set @param {Counts} counts @returns {Promise<Dependants>} */
-export async function countDependants({ zone, kind, name }, counts) {
-  /** @type {{queues: Queue[]}} */
-  const { queues } = await get(zonePath(zone, "queues"));
-  const all = queues.reduce((sum, queue) => sum + (queue.blocked ?? 0), 0);
-  const outside = Math.max(0, all - (counts.blocked ?? 0));
-  const bound = { certain: 0, possible: outside, isExact: outside === 0 };
-  if (outside === 0 || all > MOST_FOLLOWED) {
-    return bound;
+/**
+ * It never rejects, since no count may stand in a recall's way.
+ * @param {TaskSet} set @param {Counts} counts @returns {Promise<Dependants>}
+ */
+export async function countDependants(set, counts) {
+  const signal = AbortSignal.timeout(PATIENCE_MS);
+  let candidates = Number.POSITIVE_INFINITY;
+  try {
+    /** @type {{queues: Queue[]}} */
+    const { queues } = await get(zonePath(set.zone, "queues"), {}, signal);
+    const all = queues.reduce((sum, queue) => sum + (queue.blocked ?? 0), 0);
+    candidates = Math.max(0, all - (counts.blocked ?? 0));
+    if (candidates === 0) {
+      return { certain: 0, possible: 0, candidates, isExact: true };
+    }
+    if (all <= MOST_FOLLOWED) {
+      return { ...(await follow(set, queues, signal)), candidates, isExact: true };
+    }
+  } catch {
+    // The bound is still true.
   }
-  const tasks = await readBlocked(zone, queues);
+  return { certain: 0, possible: candidates, candidates, isExact: false };
+}
+
+/** @param {TaskSet} set @param {Queue[]} queues @param {AbortSignal} signal */
+async function follow({ zone, kind, name }, queues, signal) {
+  const tasks = await readBlocked(zone, queues, signal);
   const waiters = waitersById([...tasks.values()].filter((task) => task[kind] !== name));
   const unread = [...waiters.keys()].filter((id) => !tasks.has(id));
-  if (!(await readInto(tasks, zone, unread))) {
-    return bound;
-  }
+  const readOn = async () => {
+    for (let id = unread.pop(); id !== undefined; id = unread.pop()) {
+      /** @type {Task} */
+      const task = await get(zonePath(zone, "tasks", id), {}, signal);
+      tasks.set(id, { ...task, payload: undefined });
+    }
+  };
+  await Promise.all(Array.from({ length: READS_AT_ONCE }, readOn));
   const recalled = [...tasks.values()].filter(
     (task) => task[kind] === name && task.finished_at === undefined,
   );
   const unheld = recalled.filter(({ state }) => state !== "claimed" && state !== "overdue");
   const certain = countBehind(unheld, waiters);
-  return { certain, possible: countBehind(recalled, waiters) - certain, isExact: true };
+  return { certain, possible: countBehind(recalled, waiters) - certain };
 }
 
-/** @param {string} zone @param {Queue[]} queues */
-async function readBlocked(zone, queues) {
+/** @param {string} zone @param {Queue[]} queues @param {AbortSignal} signal */
+async function readBlocked(zone, queues, signal) {
   /** @type {Map<string, Task>} */
   const tasks = new Map();
   for (const { queue } of queues.filter(({ blocked }) => blocked)) {
     const query = new URLSearchParams({ state: "blocked", limit: "1000" });
     for (let hasMore = true; hasMore; ) {
       /** @type {{tasks: Task[], next?: string}} */
-      const page = await get(`${zonePath(zone, "queues", queue, "tasks")}?${query}`);
+      const page = await get(`${zonePath(zone, "queues", queue, "tasks")}?${query}`, {}, signal);
       for (const task of page.tasks) {
         tasks.set(task.id, { ...task, payload: undefined });
       }
@@ -58,29 +80,6 @@ async function readBlocked(zone, queues) {
     }
   }
   return tasks;
-}
-
-/**
- * Returns false if they cannot all be read in time, which must not stand in a recall's way.
- * @param {Map<string, Task>} tasks @param {string} zone @param {string[]} ids is emptied
- */
-async function readInto(tasks, zone, ids) {
-  const endMs = performance.now() + PATIENCE_MS;
-  const readOn = async () => {
-    while (ids.length > 0 && performance.now() < endMs) {
-      const id = ids.pop() ?? "";
-      /** @type {Task} */
-      const task = await get(zonePath(zone, "tasks", id));
-      tasks.set(id, { ...task, payload: undefined });
-    }
-  };
-  try {
-    await Promise.all(Array.from({ length: READS_AT_ONCE }, readOn));
-    return ids.length === 0;
-  } catch {
-    ids.length = 0;
-    return false;
-  }
 }
 
 /** @param {Task[]} blocked */

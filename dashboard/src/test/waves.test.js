@@ -271,6 +271,9 @@ test("a recall counts the tasks that wait for its own", async (t) => {
   enqueue("chain", 1, "--id", "apart");
   enqueue("chain", 5, "--after", "apart", "--tag", "N");
   const page = await open(t, "#zone=chain&tag=M");
+  await page.evaluate(() => {
+    AbortSignal.timeout = () => new AbortController().signal; // Or a busy machine gets a bound.
+  });
 
   await tap(page, "Recall all");
   await sees(page, "dialog", /cancels 3 other tasks.*holders stop, it also cancels 1 other task/);
@@ -283,6 +286,19 @@ test("a recall counts the tasks that wait for its own", async (t) => {
 
   await sees(page, "#notices", /1 task cancelled.*also cancels 4 other tasks/);
   assert.equal(cluster.run("tag", "chain", "N").cancelled, 4);
+});
+
+test("a count that takes too long does not hold up a recall", async (t) => {
+  enqueue("slow", 1, "--id", "m", "--tag", "M");
+  enqueue("slow", 2, "--after", "m");
+  const page = await open(t, "#zone=slow&tag=M");
+  await page.route(/state=blocked/, () => {});
+
+  await tap(page, "Recall all");
+  await sees(page, "dialog", "up to 2 other tasks");
+  await press(page, "Recall 1 task");
+
+  await sees(page, "#notices", "1 task cancelled");
 });
 
 test("among too many blocked tasks, it gives a bound", async (t) => {

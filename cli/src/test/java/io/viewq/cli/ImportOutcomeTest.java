@@ -152,6 +152,25 @@ class ImportOutcomeTest {
   }
 
   @Test
+  void aRowWhoseMistypedQueueIsCorrectedAddsNothing() throws IOException {
+    String table = "queue,sku\nq,S-1\npikc,S-2\n";
+
+    assertAddsNothing("typo", "--header-line 1", table, table.replace("pikc", "q"));
+    assertAddsNothing("typo-new", "--header-line 1", table, table.replace("pikc", "pick"));
+  }
+
+  @Test
+  void aRecalledFileIsReopenedWithoutOneOfItsRows() throws IOException {
+    String options = "fewer --label morning --header-line 1";
+    succeed(load(options, "sku,qty\nS-1,4\nS-2,7\n"));
+    succeed(cluster.viewq("cancel fewer --in-queue q"));
+
+    succeed(load(options + " --reopen-cancelled", "sku,qty\nS-1,4\n"));
+
+    assertThat(ready("fewer")).isOne();
+  }
+
+  @Test
   void rowsWithIdsMayComeAndGoUnderALabel() throws IOException {
     String options = "mixed --label morning --format jsonl";
     String lines = "{\"id\": \"o-1\", \"payload\": 1}\n{\"payload\": 2}\n";

@@ -150,8 +150,7 @@ public final class ImportCommand implements Callable<Integer> {
     source.notes().forEach(this::note);
     values.changes().forEach(this::note);
     contents.counts().print(output.progress());
-    return new Checked(
-        contents.counts(), contents.queues(), after, new LabelCheck(spool, ids, reopensCancelled));
+    return new Checked(contents.counts(), contents.queues(), after, new LabelCheck(spool, ids));
   }
 
   private void checkAgainstCluster(ViewqClient client, MadeUpIds ids, Checked file)

@@ -180,7 +180,7 @@ final class Intake {
 
   private void take(Good good) {
     if (!good.task().hasId()) {
-      Batch.Row.setCopy(good.encoded(), ids.count(good.idKey()));
+      Batch.Row.setCopy(good.encoded(), ids.count(good.destination(), good.idKey()));
     }
     if (summary.add(good.destination(), good.task(), good.hasPriority())) {
       clashes.add(good.destination(), good.line());

@@ -7,7 +7,6 @@ import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Label;
 import io.viewq.protocol.wire.LabelInfo;
 import io.viewq.protocol.wire.TaskInfo;
-import io.viewq.protocol.wire.TaskState;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -24,7 +23,6 @@ import java.util.stream.IntStream;
 final class LabelCheck {
   private final Spool spool;
   private final MadeUpIds ids;
-  private final boolean reopensCancelled;
 
   /** What each queue knew of the label before anything was sent. It is empty at level 1. */
   private final Map<Destination, LabelInfo> earlier = new HashMap<>();
@@ -35,10 +33,9 @@ final class LabelCheck {
   private long newRows;
   private long firstNewLine = Long.MAX_VALUE;
 
-  LabelCheck(Spool spool, MadeUpIds ids, boolean reopensCancelled) {
+  LabelCheck(Spool spool, MadeUpIds ids) {
     this.spool = spool;
     this.ids = ids;
-    this.reopensCancelled = reopensCancelled;
   }
 
   /** Needs level 2. */
@@ -65,10 +62,11 @@ final class LabelCheck {
         (to, row) -> reader.read(to.zone(), ids.named(to, row).getId(), it -> match(to, row, it)));
     reader.finish();
     // Tasks from level 1 were not counted, so more can match than a queue knows of.
-    long lacking = unmatched.values().stream().mapToLong(tasks -> Math.max(0, tasks)).sum();
+    long lacking =
+        unmatched.values().stream().mapToLong(tasks -> Math.max(0, tasks)).sum() + queuesLeftOut();
     if (lacking > 0 && newRows > 0) {
       throw usage(
-          "nothing was imported, since rows might be added twice. %s imported with the label '%s' that no row matches now, and %d of the rows would be new, the first on line %d. Rows or columns have changed, or finished tasks were forgotten. If the new rows really are new work, give --add-changed-rows, or another --label if all rows are. Otherwise import the rows as they were, if need be with --columns or --ignore."
+          "nothing was imported, since rows might be added twice. At least %s imported with the label '%s' that no row matches now, and %d of the rows would be new, the first on line %d. Rows or columns have changed, or finished tasks were forgotten. If the new rows really are new work, give --add-changed-rows, or another --label if all rows are. Otherwise import the rows as they were, if need be with --columns or --ignore."
               .formatted(TallyText.tasks(lacking), ids.label(), newRows, firstNewLine));
     }
   }
@@ -83,16 +81,30 @@ final class LabelCheck {
           Label.newBuilder()
               .setName(ids.labelHash())
               .setFile(ids.fileHash())
+              .setQueues(ids.queueCount())
+              .setQueuesHash(ids.queuesHash())
               .setTasksSeen(seen.getTasks())
               .addAllOwnIds(ownIds));
     }
+  }
+
+  /**
+   * Counts the queues of an earlier file that this one does not name, and so cannot ask. If both
+   * name the same queues, any that lacks the label was only not reached before an interruption.
+   */
+  private long queuesLeftOut() {
+    long reached = earlier.values().stream().filter(label -> label.getTasks() > 0).count();
+    return earlier.values().stream()
+        .filter(label -> label.getQueuesHash() != ids.queuesHash())
+        .mapToLong(label -> label.getQueues() - reached)
+        .reduce(0, Math::max);
   }
 
   private void match(Destination to, Batch.Row row, Optional<TaskInfo> task) {
     if (task.isPresent() && !row.task().hasId()) {
       unmatched.computeIfPresent(to, (_, tasks) -> tasks - 1);
     }
-    if (task.isEmpty() || (reopensCancelled && task.get().getState() == TaskState.CANCELLED)) {
+    if (task.isEmpty()) {
       newRows++;
       firstNewLine = Math.min(firstNewLine, row.line());
     }

@@ -9,7 +9,9 @@ import io.viewq.protocol.wire.NewTask;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.Set;
 
 /**
  * Names a row that has no id after the label, the row's queue and task, and its number among equal
@@ -24,6 +26,8 @@ final class MadeUpIds {
   /** Unequal rows that share a key still get different ids. They only skip a number. */
   private final LongObjectHashMap<Integer> copies = new LongObjectHashMap<>();
 
+  private final Set<Destination> queues = new HashSet<>();
+  private long queuesHash;
   private long fileHash;
 
   MadeUpIds(String label) {
@@ -48,13 +52,26 @@ final class MadeUpIds {
     return fileHash;
   }
 
+  /** Counts the queues to which rows without ids go. */
+  int queueCount() {
+    return queues.size();
+  }
+
+  long queuesHash() {
+    return queuesHash;
+  }
+
   /** Returns the same for equal rows. Any thread may call this. */
   long keyOf(Destination to, NewTask task) {
     return ByteBuffer.wrap(hash(to, task)).getLong();
   }
 
   /** Takes each row's key in the file's order, and returns its number among equal rows, from 1. */
-  int count(long key) {
+  int count(Destination to, long key) {
+    if (queues.add(to)) {
+      queuesHash +=
+          Hashing.komihash5_0().hashStream().putString(to.zone()).putString(to.queue()).getAsLong();
+    }
     Integer earlier = copies.get(key);
     Integer copy = earlier == null ? 1 : earlier + 1;
     copies.put(key, copy);

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 final class ImportLabels {
   static final int MOST_LABELS_PER_QUEUE = 2_000;
 
-  private record Use(long label, long file, long tasks) {}
+  private record Use(long label, LabelInfo info) {}
 
   private final Rows<List<Use>> rows;
 
@@ -31,7 +31,7 @@ final class ImportLabels {
   LabelInfo describe(TaskQueue queue, long label) {
     return usesIn(queue).stream()
         .filter(use -> use.label() == label)
-        .map(use -> LabelInfo.newBuilder().setFile(use.file()).setTasks(use.tasks()).build())
+        .map(Use::info)
         .findFirst()
         .orElse(LabelInfo.getDefaultInstance());
   }
@@ -44,7 +44,15 @@ final class ImportLabels {
 
   void add(TaskQueue queue, Label label, int tasks) {
     long name = label.getName();
-    Use latest = new Use(name, label.getFile(), describe(queue, name).getTasks() + tasks);
+    Use latest =
+        new Use(
+            name,
+            LabelInfo.newBuilder()
+                .setTasks(describe(queue, name).getTasks() + tasks)
+                .setFile(label.getFile())
+                .setQueues(label.getQueues())
+                .setQueuesHash(label.getQueuesHash())
+                .build());
     Stream<Use> others = usesIn(queue).stream().filter(use -> use.label() != name);
     rows.put(
         Keys.labelsOf(queue.number),
@@ -67,17 +75,17 @@ final class ImportLabels {
     @Override
     public void write(List<Use> uses, RowWriter out) {
       out.unsigned(uses.size());
-      uses.forEach(use -> out.fixed(use.label()).fixed(use.file()).unsigned(use.tasks()));
+      uses.forEach(use -> out.fixed(use.label()).bytes(use.info().toByteString()));
     }
 
     @Override
     public List<Use> read(Key key, RowReader in) {
-      return in.list(_ -> new Use(in.fixed(), in.fixed(), in.unsigned()));
+      return in.list(_ -> new Use(in.fixed(), in.message(LabelInfo.parser())));
     }
 
     @Override
     public int heapBytes(List<Use> uses) {
-      return 48 + 48 * uses.size();
+      return 48 + 96 * uses.size();
     }
   }
 }

@@ -90,6 +90,8 @@ final class CommandCheck {
   private void label(Label label, int tasks) throws InvalidRequestException {
     Fields.allKnown(label);
     fingerprint.add(Enqueue.LABEL_FIELD_NUMBER).add(label.getName()).add(label.getFile());
+    fingerprint.add(Fields.range("queues", label.getQueues(), 0, Integer.MAX_VALUE));
+    fingerprint.add(label.getQueuesHash());
     fingerprint.add(Fields.range("tasks_seen", label.getTasksSeen(), 0, Long.MAX_VALUE));
     fingerprint.add(Fields.range("own_ids", label.getOwnIdsCount(), 0, tasks));
     for (int place : label.getOwnIdsList()) {
