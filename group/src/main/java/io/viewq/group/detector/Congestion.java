@@ -1,6 +1,8 @@
 package io.viewq.group.detector;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 
 /** Notices that this node's links are full in one direction, and measures what they then carry. */
@@ -21,14 +23,21 @@ final class Congestion {
     this.direction = direction;
   }
 
-  /** Takes a tick. Fewer late links than {@code leastLate} are laid to the peers. */
+  /**
+   * Takes a tick. Fewer late links than {@code leastLate} are laid to the peers. Those to one other
+   * site count as one, since they share its uplink.
+   */
   void sample(List<PeerHealth> trusted, int leastLate, long now, long stepMillis) {
     int lately = 0;
+    Set<String> lateSites = new HashSet<>();
     boolean isAnyLate = false;
     long bytes = 0;
     for (PeerHealth peer : trusted) {
       Direction way = direction.apply(peer);
-      lately += way.wasLatelyLate(now) ? 1 : 0;
+      String site = peer.otherSite();
+      if (way.wasLatelyLate(now) && (site == null || lateSites.add(site))) {
+        lately++;
+      }
       isAnyLate |= way.isLate();
       bytes += way.newBytes();
     }

@@ -6,8 +6,8 @@ import io.viewq.group.NodeId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -93,7 +93,7 @@ public final class FailureDetector {
   private final Paces paces;
   private final NavigableMap<NodeId, Peer> peers = new TreeMap<>();
 
-  private Set<NodeId> atOtherSites = Set.of();
+  private Map<NodeId, String> otherSites = Map.of();
   private Health health = Health.GOOD;
   private Health told = Health.GOOD;
   private long stuckAt;
@@ -159,9 +159,9 @@ public final class FailureDetector {
     watched.forEach(node -> peers.computeIfAbsent(node, Peer::new));
   }
 
-  /** Names the peers whose distance says nothing of their pace, or of this node's. */
-  public void setAtOtherSites(Set<NodeId> nodes) {
-    atOtherSites = nodes;
+  /** Names the site of each peer that is at another. Its distance says nothing of either's pace. */
+  public void setOtherSites(Map<NodeId, String> sites) {
+    otherSites = sites;
   }
 
   /** Sends the heartbeats, and judges silence. */
@@ -199,7 +199,7 @@ public final class FailureDetector {
             meter.stampMillis(peer.node),
             peer.last.sentMillis());
         trusted.add(peer.measured);
-        peer.measured.setAtAnotherSite(atOtherSites.contains(peer.node));
+        peer.measured.setOtherSite(otherSites.get(peer.node));
         if (peer.measured.isAtAnotherSite()) {
           elsewhere.add(peer.measured);
         } else {
@@ -285,7 +285,7 @@ public final class FailureDetector {
     void beat() {
       long now = clock.monotonicMillis();
       long echoMillis = last.sentMillis() + now - lastArrivedMillis;
-      OwnLinks ownLinks = atOtherSites.contains(node) ? linksToOtherSites : linksAtSite;
+      OwnLinks ownLinks = otherSites.containsKey(node) ? linksToOtherSites : linksAtSite;
       Heartbeat heartbeat =
           new Heartbeat(
               milestone(),
@@ -343,8 +343,12 @@ public final class FailureDetector {
     }
 
     void reportPace() {
-      if (pace != measured.pace()) {
-        pace = measured.pace();
+      // The replicas are not told of a slow uplink of their own, and must not offer to do better.
+      boolean isNoWorse =
+          measured.isAtAnotherSite() && linksToOtherSites.areSlow() && measured.pace().isSlow();
+      Pace judged = isNoWorse ? Pace.GOOD : measured.pace();
+      if (pace != judged) {
+        pace = judged;
         output.paceChanged(node, pace);
       }
     }

@@ -67,6 +67,9 @@ final class OwnLinks {
     int majority = replicas / 2 + 1;
     // So many that each majority needs one of them. A single one may be the peer's fault.
     int leastLate = Math.max(2, Math.min(trusted.size() + 1, replicas) + 1 - majority);
+    if (!trusted.isEmpty() && trusted.getFirst().isAtAnotherSite()) {
+      leastLate = 2; // Sites, of which there may be fewer than replicas.
+    }
     sending.sample(trusted, leastLate, now, stepMillis);
     receiving.sample(trusted, leastLate, now, stepMillis);
     if (isStuck) {

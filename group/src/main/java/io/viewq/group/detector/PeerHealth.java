@@ -1,5 +1,7 @@
 package io.viewq.group.detector;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What one node has measured of one peer, and the {@link Pace} that it concludes. Times are in
  * {@linkplain Paces listened} milliseconds.
@@ -38,7 +40,7 @@ final class PeerHealth {
   private double roundTripMillis;
   private double deviationMillis;
 
-  private boolean isAtAnotherSite;
+  private @Nullable String otherSite;
   private boolean isTrusted;
   private long trustedAt;
   private long heardAt;
@@ -86,12 +88,17 @@ final class PeerHealth {
     return isTrusted;
   }
 
-  void setAtAnotherSite(boolean atAnotherSite) {
-    isAtAnotherSite = atAnotherSite;
+  void setOtherSite(@Nullable String site) {
+    otherSite = site;
+  }
+
+  /** Returns the peer's site, or null if it is this node's. */
+  @Nullable String otherSite() {
+    return otherSite;
   }
 
   boolean isAtAnotherSite() {
-    return isAtAnotherSite;
+    return otherSite != null;
   }
 
   boolean isSettled(long now) {

@@ -24,6 +24,18 @@ final class OwnLinksTest {
     assertThat(links.areSlow()).isFalse();
   }
 
+  @Test
+  void lateLinksToOneOtherSiteAreThatSitesFault() {
+    peers.forEach(peer -> peer.setOtherSite("far"));
+    run(100, 100, 0);
+    run(2_000, 100, 1_000);
+    assertThat(links.areSlow()).isFalse();
+
+    peers.getFirst().setOtherSite("farther");
+    run(2_000, 100, 1_000);
+    assertThat(links.areSlow()).isTrue();
+  }
+
   /** Each peer says that it has passed a trial, and has slow links since. */
   private void run(long millis, int bytesPerTick, long lateMillis) {
     for (long end = now + millis; now < end; now += TICK) {

@@ -13,6 +13,7 @@ import io.viewq.server.peer.Peers;
 import io.viewq.server.topology.Member;
 import io.viewq.server.topology.SiteNodes;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -58,11 +59,11 @@ final class DetectorThread {
   }
 
   /** For any thread. */
-  void setNeighbours(Set<NodeId> neighbours, Set<NodeId> atOtherSites) {
+  void setNeighbours(Set<NodeId> neighbours, Map<NodeId, String> otherSites) {
     loop.execute(
         () -> {
           detector.setPeers(neighbours);
-          detector.setAtOtherSites(atOtherSites);
+          detector.setOtherSites(otherSites);
           links.setPeers(neighbours);
         });
   }

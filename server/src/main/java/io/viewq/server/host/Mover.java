@@ -244,9 +244,10 @@ final class Mover {
   private void tellDetector() {
     linkedMapVersion = map.version();
     Set<NodeId> neighbours = new TreeSet<>(lastNeededMillis.keySet());
-    Set<NodeId> atOtherSites = new TreeSet<>(neighbours);
-    atOtherSites.removeIf(peer -> siteOf(peer).equals(siteOf(node.self())));
-    detector.setNeighbours(neighbours, atOtherSites);
+    Map<NodeId, String> otherSites = new TreeMap<>();
+    neighbours.forEach(peer -> otherSites.put(peer, siteOf(peer)));
+    otherSites.values().removeIf(siteOf(node.self())::equals);
+    detector.setNeighbours(neighbours, otherSites);
   }
 
   private String siteOf(NodeId id) {

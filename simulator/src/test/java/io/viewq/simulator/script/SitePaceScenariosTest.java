@@ -88,9 +88,7 @@ final class SitePaceScenariosTest {
             packet ->
                 (packet.from().number() <= 3) != (packet.to().number() <= 3)
                     && dice.nextInt(10) < 3);
-    for (NodeId from : ALL.subList(0, 3)) {
-      ALL.subList(3, 9).forEach(to -> story.limitBandwidth(from, to, 1_000));
-    }
+    throttle(ALL.subList(0, 3), ALL.subList(3, 9));
     work(100);
     losses.lift();
 
@@ -113,12 +111,14 @@ final class SitePaceScenariosTest {
 
   @Test
   void aSlowUplinkCostsASharedGroupsSequencerItsRole() {
-    for (NodeId from : ALL.subList(0, 3)) {
-      ALL.subList(3, 9).forEach(to -> story.limitBandwidth(from, to, 1_000));
-    }
+    throttle(ALL.subList(0, 3), ALL.subList(3, 9));
     work(100);
 
     assertThat(story.sequencer()).get().isNotEqualTo(A);
+  }
+
+  private void throttle(List<NodeId> senders, List<NodeId> receivers) {
+    senders.forEach(from -> receivers.forEach(to -> story.limitBandwidth(from, to, 1_000)));
   }
 
   private void lengthen(int betweenSitesMillis, int moreToAMillis) {
