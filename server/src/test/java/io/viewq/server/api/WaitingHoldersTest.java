@@ -266,6 +266,23 @@ class WaitingHoldersTest {
     node.backend.nextCall().reply(DONE);
   }
 
+  @Test
+  void norDoItsRequestsSeemEverOlderIfTheyAreWaitingClaims() throws Exception {
+    String claim = write("claim", "{\"queues\":[\"q\"],\"wait_ms\":20}");
+    HttpSocket client = node.http().send(claim + claim);
+    long beganNanos = System.nanoTime();
+    for (int i = 0; i < 20; i++) {
+      Call call = node.backend.nextCall();
+      client.send(claim);
+      Thread.sleep(100);
+      call.reply(DONE);
+    }
+
+    long waitedMillis = node.backend.nextCall().caller().waitedMillis();
+
+    assertThat(2_000_000 * waitedMillis).isLessThan(System.nanoTime() - beganNanos);
+  }
+
   private interface Step {
     void run() throws IOException;
   }

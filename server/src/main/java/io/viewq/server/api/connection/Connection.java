@@ -396,7 +396,8 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void take(ByteBuf bytes) {
-    if (!isReadingAhead) { // Else the requests that wait would seem younger than they are.
+    // This makes the requests that wait seem younger, which only a wait's own time excuses.
+    if (!isReadingAhead || isBehindLongWait()) {
       inputDate.noteRead();
     }
     input = ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(channel.alloc(), input, bytes);

@@ -117,7 +117,7 @@ public final class Loop {
     return backlog;
   }
 
-  Clock clock() {
+  public Clock clock() {
     return clock;
   }
 

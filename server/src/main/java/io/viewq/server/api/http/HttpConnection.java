@@ -107,7 +107,10 @@ public final class HttpConnection extends Connection {
 
   @Override
   protected boolean isBehindLongWait() {
-    return waiting != null || longPoll != null;
+    return longPoll != null
+        || (waiting != null
+            && loop().clock().monotonicMillis() - currentArrivedMillis
+                < Requests.waitMillis(waiting.request()));
   }
 
   @Override
