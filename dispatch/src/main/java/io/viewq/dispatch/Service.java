@@ -628,9 +628,9 @@ final class Service {
     return null;
   }
 
-  /** Whether it is a write that slow links or slow disks may hold up for seconds. */
+  /** Whether slow links or slow disks may hold it up for seconds. */
   private boolean isSlowToOrder(Call call) {
-    return call.isLargeWrite() || (isOrderSlow && call.request().hasWrite());
+    return call.isLargeWrite() || isOrderSlow;
   }
 
   private void multicast(Kind kind, Call call) {

@@ -403,15 +403,18 @@ final class StateMachine {
   }
 
   /**
-   * Whether a write's ID has been decided by that group time, so that ordering it would do nothing.
-   * It leaves out a write that {@link #lacksSession}.
+   * Whether a write, a resolve or an opening has been decided by that group time, so that ordering
+   * it would do nothing. It leaves out a write that {@link #lacksSession}.
    */
   boolean isDecided(ValidRequest valid, long nowMillis) {
     Request request = valid.request();
+    if (request.hasOpenSession()) {
+      return replayOfOpening(request, nowMillis) != null;
+    }
     Verdict verdict = verdictOn(request, nowMillis);
     return !(verdict instanceof Verdict.Undecided || verdict instanceof RunningOperation)
         && verdict != Verdict.Barred.SESSION_EXPIRED
-        && !isForeign(request.getActingAs(), request.getZone(), request.getWrite().getSession());
+        && !isForeign(request.getActingAs(), request.getZone(), sessionOf(request));
   }
 
   /** Whether a write's session has expired, or else is too new for this replica. */
@@ -419,13 +422,26 @@ final class StateMachine {
     return verdictOn(request, nowMillis) == Verdict.Barred.SESSION_EXPIRED;
   }
 
-  /** Answers a write that {@link #isDecided}, as its ordering would. */
+  /** Answers a request that {@link #isDecided}, as its ordering would. */
   Reply decisionOn(ValidRequest valid, long nowMillis) {
     Request request = valid.request();
-    if (revocations.refusalOf(request, era()) != null) {
+    if (revocations.refusalOf(request, era()) != null || zones.excludes(request.getZone())) {
       return Refusals.OUTCOME_UNKNOWN;
     }
+    if (request.hasOpenSession()) {
+      Opened opened = replayOfOpening(request, nowMillis);
+      return opened == null
+          ? Refusals.OUTCOME_UNKNOWN
+          : describe(request.getZone(), opened, checkpoint.position());
+    }
     return switch (verdictOn(request, nowMillis)) {
+      case Verdict.Done done when request.hasResolve() ->
+          resolvedAsDone(
+              request.getZone(), StoredResult.decode(done.result().get()), checkpoint.position());
+      case Verdict.Barred barred
+          when request.hasResolve()
+              && (barred == Verdict.Barred.ABORTED || barred == Verdict.Barred.SUPERSEDED) ->
+          resolved(Resolved.newBuilder(), checkpoint.position());
       case Verdict.Done done when done.fingerprint() != fingerprintOf(valid) -> Refusals.MISMATCH;
       case Verdict.Done done ->
           replay(
@@ -439,9 +455,18 @@ final class StateMachine {
   }
 
   private Verdict verdictOn(Request request, long nowMillis) {
-    Write write = request.getWrite();
-    return sessions.check(
-        request.getZone(), write.getSession(), write.getSeq(), elapsedAt(nowMillis));
+    long seq = request.hasResolve() ? request.getResolve().getSeq() : request.getWrite().getSeq();
+    return sessions.check(request.getZone(), sessionOf(request), seq, elapsedAt(nowMillis));
+  }
+
+  private static String sessionOf(Request request) {
+    return request.hasResolve()
+        ? request.getResolve().getSession()
+        : request.getWrite().getSession();
+  }
+
+  private @Nullable Opened replayOfOpening(Request request, long nowMillis) {
+    return sessions.replayOf(request.getZone(), request.getOpenSession(), elapsedAt(nowMillis));
   }
 
   /**

@@ -65,6 +65,12 @@ public final class SessionTable {
     return sessions.open(zone, request, version, number, nowMillis);
   }
 
+  /** Returns what {@link #open} would if the request's key is remembered, and otherwise null. */
+  public @Nullable Opened replayOf(String zone, OpenSession request, long nowMillis) {
+    cache.trim();
+    return sessions.replayOf(zone, request, nowMillis);
+  }
+
   /** Whether {@link #open} would supersede a session that was opened after that time. */
   public boolean isOvertaken(String zone, OpenSession request, long sinceMillis, long nowMillis) {
     cache.trim();

@@ -92,12 +92,21 @@ final class Sessions {
         && earlierCopyOf(zone, request, nowMillis) == null;
   }
 
+  /** See {@link SessionTable#replayOf}. */
+  @Nullable Opened replayOf(String zone, OpenSession request, long nowMillis) {
+    RecentIndex.Entry earlier = earlierCopyOf(zone, request, nowMillis);
+    if (earlier == null) {
+      return null;
+    }
+    String name = namePrefix.apply(earlier.value()) + earlier.value();
+    return new Opened(name, workerOf(request, name), true, null);
+  }
+
   /** A new session is named after the number, which no other opening may ever have. */
   Opened open(String zone, OpenSession request, LogVersion version, long number, long nowMillis) {
-    RecentIndex.Entry earlier = earlierCopyOf(zone, request, nowMillis);
+    Opened earlier = replayOf(zone, request, nowMillis);
     if (earlier != null) {
-      String name = namePrefix.apply(earlier.value()) + earlier.value();
-      return new Opened(name, workerOf(request, name), true, null);
+      return earlier;
     }
     RecentIndex.Entry opening = new RecentIndex.Entry(nowMillis, number);
     boolean isLasting = version.isAtLeast(LogVersion.V5) && !request.getWorker().isEmpty();

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A disk is slow, so that its node counts as stuck for a part of each sync, or never. */
 final class SlowDiskScenariosTest extends DeviceStory {
@@ -131,14 +130,26 @@ final class SlowDiskScenariosTest extends DeviceStory {
     group.finish();
   }
 
-  @ExpectedToFail(
-      value = "each try needs a place in the order, and gets 504 before it has one",
-      withExceptions = AssertionError.class)
   @Test
   void aSessionOpensAlthoughEverySyncOutlastsARequest() {
     Stream.of(ALL).forEach(node -> story.node(node).slowDiskBy(ofMillis(2_500)));
 
     story.openSession("newcomer");
+    story.finish();
+  }
+
+  @Test
+  void anOperationIsResolvedAlthoughEverySyncOutlastsARequest() {
+    Stream.of(ALL).forEach(node -> story.node(node).slowDiskBy(ofMillis(2_500)));
+    var neverSent = robot.prepare(Verbs.claim());
+
+    boolean isResolved = false;
+    while (!isResolved && story.now().toSeconds() < 60) {
+      isResolved = story.resolve(neverSent, B).await().hasResolved();
+      story.runFor(ofMillis(500));
+    }
+    assertThat(isResolved).isTrue();
+    story.finish();
   }
 
   /** The second lease is due long after the grace that the first long wait has given. */
