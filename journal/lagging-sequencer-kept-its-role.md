@@ -14,7 +14,14 @@ A follower that lags reports itself unfit, in a field that 0.3.0 has too, so the
 | Have followers send them | The sequencer alone hears which holders are waiting, and may not requeue without that |
 | Stop ordering until it has caught up | One slow replica would set everybody's pace |
 
-**Cost.** Timers are about 2 s late each time that a lagging node gives the role up. A sequencer that shuts down finds no heir while all its followers lag, and its group then fails over.
+A model testing that on real nodes found two faults.
 
-**Tests.** The first two of `SlowApplyScenariosTest`, and `BlockedApplyScenariosTest.aDelayEndsOnTimeThoughTheSequencerLagsInApplying`, which was expected to fail.
+| fault | cause | fix |
+|---|---|---|
+| No lease ended for 11 to 31 s, some time after the handover | The former sequencer's dispatcher heard of it only behind its backlog. It took that for an outage, and its next timer message gave all leases their grace | The dispatcher asks its host whether it still has the role |
+| With all disks equally slow, the role moved ten times a minute | The heir only had to keep up at that moment | It must have done so for 10 s |
+
+**Cost.** Timers are about 2 s late each time that a lagging node gives the role up, and up to 10 s if every follower has just lagged too. A sequencer that shuts down finds no heir while all its followers lag, and its group then fails over.
+
+**Tests.** `SlowApplyScenariosTest`, and `BlockedApplyScenariosTest.aDelayEndsOnTimeThoughTheSequencerLagsInApplying`, which was expected to fail.
 `LaggingSequencerTest` was deleted. It showed the same bug on a stand-in for the group that has no handover.

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -195,6 +196,14 @@ public final class Dispatcher implements Application {
   /** For the simulator's checkers. */
   public void reportTo(FirstEntries firstEntries) {
     this.firstEntries = firstEntries;
+  }
+
+  /**
+   * Sets what tells at once that the role of sequencer is lost. The status comes behind all
+   * deliveries, and a timer message that is sent meanwhile would take them for an outage.
+   */
+  public void setRoleCheck(BooleanSupplier isStillSequencer) {
+    standing.setRoleCheck(isStillSequencer);
   }
 
   /** Sets whether enqueues are refused for lack of disk space. */

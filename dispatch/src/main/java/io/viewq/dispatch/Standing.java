@@ -2,6 +2,7 @@ package io.viewq.dispatch;
 
 import io.viewq.group.Clock;
 import io.viewq.group.Status;
+import java.util.function.BooleanSupplier;
 
 /** Whether this replica can serve, since when it could not, and its guess at group time. */
 final class Standing {
@@ -11,6 +12,7 @@ final class Standing {
   private final Clock clock;
 
   private Status status = Status.STARTING;
+  private BooleanSupplier isStillSequencer = () -> true;
   private boolean restoring;
   private boolean departed;
   private long servedUntilMillis;
@@ -27,6 +29,10 @@ final class Standing {
     if (status.serving()) {
       clockOffsetMillis = status.clockOffsetMillis();
     }
+  }
+
+  void setRoleCheck(BooleanSupplier check) {
+    isStillSequencer = check;
   }
 
   void setRestoring(boolean restoring) {
@@ -53,7 +59,7 @@ final class Standing {
   }
 
   boolean isSequencer() {
-    return status.role() == Status.Role.SEQUENCER;
+    return status.role() == Status.Role.SEQUENCER && isStillSequencer.getAsBoolean();
   }
 
   /** Whether it has not served for so long that callers had better try elsewhere. */

@@ -24,6 +24,7 @@ final class Progress {
   private final Local local;
   private final NodeId node;
   private final Silence silence;
+  private final long beganAt;
 
   private Incarnation incarnation = Incarnation.NONE;
   private Standing standing = Standing.BLANK;
@@ -33,6 +34,7 @@ final class Progress {
 
   private long advancedAt;
   private long healthyAt;
+  private long unfitAt = Integer.MIN_VALUE;
   private long absentAt = Integer.MIN_VALUE;
   private boolean inStep;
   private boolean wasInStep;
@@ -45,6 +47,7 @@ final class Progress {
     this.local = local;
     this.node = node;
     silence = new Silence(local, node);
+    beganAt = local.awake().now();
     healthyAt = local.awake().now();
   }
 
@@ -100,6 +103,9 @@ final class Progress {
     }
     round = Math.max(round, ack.round());
     reach = ack.reach();
+    if (reach == 0 && local.awake().since(beganAt) > RESPONSIVE_MILLIS) {
+      unfitAt = local.awake().now();
+    }
     return true;
   }
 
@@ -171,6 +177,14 @@ final class Progress {
   /** Whether it has been unresponsive, in this epoch, within that time. */
   boolean wasAbsentWithin(long millis) {
     return local.awake().since(absentAt) < millis;
+  }
+
+  /**
+   * Whether it has called itself unfit to take over within that time. All do as an epoch begins,
+   * which does not count.
+   */
+  boolean wasUnfitWithin(long millis) {
+    return local.awake().since(unfitAt) < millis;
   }
 
   long unresponsiveMillis() {

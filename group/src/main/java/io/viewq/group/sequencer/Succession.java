@@ -71,8 +71,10 @@ final class Succession {
       return;
     }
     if (local.awake().since(keptUpAt) >= LAGGING_MILLIS) {
-      Optional<NodeId> heir =
-          heir(view, replicas.seatedIn(view).filter(this::isFit), local.reach());
+      // Replicas that are equally slow lag in turn.
+      Stream<Progress> steady =
+          replicas.seatedIn(view).filter(it -> isFit(it) && !it.wasUnfitWithin(SETTLE_MILLIS));
+      Optional<NodeId> heir = heir(view, steady, local.reach());
       if (heir.isPresent()) {
         keptUpAt = local.awake().now(); // Each try pauses the ordering.
         handOver(heir.get(), view, local.self() + " lags in applying", /* mayDecline= */ false);

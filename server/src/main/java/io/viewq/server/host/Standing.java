@@ -27,6 +27,10 @@ final class Standing {
     newest = status;
   }
 
+  boolean isSequencer() {
+    return newest.role() == Status.Role.SEQUENCER;
+  }
+
   Status status() {
     Status announced = newest;
     return announced.serving() ? heard.status : announced;

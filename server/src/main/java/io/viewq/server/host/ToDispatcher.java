@@ -83,6 +83,7 @@ final class ToDispatcher implements Application {
     this.views = views;
     this.flushes = flushes;
     this.standing = standing;
+    dispatcher.setRoleCheck(standing::isSequencer);
     dispatcherTick = this::tickIfDue;
     Agenda endOfPass = thread.loop().output();
     urgentTurn = endOfPass.item(() -> askForTurn(Haste.URGENT));

@@ -15,6 +15,7 @@ import io.viewq.simulator.clients.Call;
 import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.cluster.Setup;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -106,6 +107,38 @@ final class SlowApplyScenariosTest extends DeviceStory {
 
     story.node(C).setApplyPass(QUICK);
     story.runUntil("C serves", story.node(C)::isServing);
+    story.finish();
+  }
+
+  @Test
+  void aFormerSequencerDoesNotTakeItsBacklogForAnOutage() {
+    hold("x", Duration.ofSeconds(34));
+    story.runFor(Duration.ofSeconds(1));
+    story.node(A).setApplyPass(Duration.ofSeconds(2));
+    for (int i = 0; i < 200; i++) {
+      enqueue(C, "burst" + i);
+    }
+    writeFor(Duration.ofSeconds(10));
+    story.node(A).setApplyPass(QUICK);
+    runTo(Duration.ofSeconds(35));
+
+    assertThat(story.sequencer()).contains(A);
+
+    assertThat(story.stateOf("x", B)).isEqualTo(TaskState.OVERDUE);
+    story.finish();
+  }
+
+  @Test
+  void replicasThatLagInTurnDoNotPassTheRoleRound() {
+    for (int turn = 1; turn <= 12; turn++) {
+      var slow = story.node(List.of(A, B, C).get(turn % 3));
+      slow.setApplyBlocked(true);
+      story.await(manager.enqueue(turn % 3 == 0 ? B : A, "t" + turn));
+      story.runFor(Duration.ofMillis(2_500));
+      slow.setApplyBlocked(false);
+    }
+
+    assertThat(causes()).isEmpty();
     story.finish();
   }
 
