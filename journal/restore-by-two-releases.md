@@ -6,8 +6,8 @@ Found by a model testing the operator's tools, before any release had it.
 
 **Cause.** This release renumbers held tasks in another order. Replicas take restored states for equal if their ids are, and the id was still that of 0.3.0.
 
-**Fix.** The id is new, so one state wins the first flush, and the other replicas copy it. It also covers the era, on which the state depends.
+**Fix.** The id is new, so one state wins the first flush, and the other replicas copy it.
 
-**Cost.** Those copies.
+**Cost.** Those copies. The others set their own state aside, and log an error.
 
 **Test.** `FrozenTest.noEarlierReleasesRestorePassesForTheSameState`.

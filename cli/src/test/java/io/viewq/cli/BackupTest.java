@@ -257,7 +257,8 @@ class BackupTest {
         restored.node(name).wipe();
       }
       Files.delete(site.resolve("n1").resolve(FoundingRecord.NAME));
-      succeed("restore", backupTakenAt(Instant.now().plusSeconds(3_600)), site.resolve("n1"));
+      succeed(
+          "restore", backupAfterARecoveryAt(Instant.now().plusSeconds(3_600)), site.resolve("n1"));
       restored.node("n1").start();
 
       assertThat(recoverOnceItCan(site).err()).contains("would go back to a backup", "Start n1 on");
@@ -291,14 +292,16 @@ class BackupTest {
     }
   }
 
-  private static Path backupTakenAt(Instant time) throws Exception {
+  private static Path backupAfterARecoveryAt(Instant time) throws Exception {
     Path copy = scratch.resolve("redated");
     Directories.copy(backup, copy);
     Path manifest = copy.resolve("manifest.json");
     String sumBefore = sha256(manifest);
     Files.writeString(
         manifest,
-        Files.readString(manifest).replaceFirst("(\"taken_at\" ?: ?\")[^\"]+", "$1" + time));
+        Files.readString(manifest)
+            .replaceFirst("(\"taken_at\" ?: ?\")[^\"]+", "$1" + time)
+            .replaceAll("\"era\" ?: ?[0-9]+", "\"era\": " + time.getEpochSecond()));
     assertThat(sha256(manifest)).isNotEqualTo(sumBefore);
     Path sums = copy.resolve("SHA256SUMS");
     Files.writeString(sums, Files.readString(sums).replace(sumBefore, sha256(manifest)));

@@ -17,6 +17,10 @@ public record Epoch(long counter, long nonce) implements Comparable<Epoch> {
     return new Epoch(era << ERA_SHIFT, nonce);
   }
 
+  static Epoch within(long era, long count, long nonce) {
+    return new Epoch((era << ERA_SHIFT) + Math.clamp(count, 0, (1 << ERA_SHIFT) - 1), nonce);
+  }
+
   @Override
   public int compareTo(Epoch other) {
     int byCounter = Long.compare(counter, other.counter);

@@ -9,15 +9,16 @@ import java.util.List;
  *
  * @param id the same for the same state, and for no other
  * @param era see {@link Epoch#era}; the group's first flush begins a later one
+ * @param rank of two seeds of one era, the higher wins that flush
  */
-public record Seed(long id, long era, long position, long timeMillis) {
+public record Seed(long id, long era, long rank, long position, long timeMillis) {
   /** Returns where each of those replicas starts. */
   public Checkpoint checkpointFor(List<NodeId> replicas) {
     View view =
         new View(
             1,
             1,
-            Epoch.firstOf(era, id),
+            Epoch.within(era, rank, id),
             replicas.getFirst(),
             replicas.stream().sorted().toList(),
             Roster.vacant(replicas),

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 final class BackupBesideHistoryTest {
   /** Its era makes its log end later than the group's own. */
-  private static final Seed BACKUP = new Seed(7, 2, 9, 0);
+  private static final Seed BACKUP = new Seed(7, 2, 0, 9, 0);
 
   private final CounterHost host = new CounterHost();
 

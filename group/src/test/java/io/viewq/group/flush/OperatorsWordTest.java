@@ -16,7 +16,8 @@ import org.junit.jupiter.api.Test;
 class OperatorsWordTest {
   private static final NodeId PEER = new NodeId(2);
   private static final List<NodeId> NODES = List.of(new NodeId(1), PEER, new NodeId(3));
-  private static final LogOutline BACKUP = LogOutline.of(new Seed(7, 2, 9, 0).checkpointFor(NODES));
+  private static final LogOutline BACKUP =
+      LogOutline.of(new Seed(7, 2, 0, 9, 0).checkpointFor(NODES));
   private static final LogOutline HISTORY =
       new LogOutline(
           0,

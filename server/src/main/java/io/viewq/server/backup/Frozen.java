@@ -11,6 +11,7 @@ import io.viewq.group.Checkpoint;
 import io.viewq.group.Seed;
 import io.viewq.storage.store.SnapshotCheck;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -35,6 +36,8 @@ public record Frozen(
     long era,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) int splits,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) int level) {
+  private static final Instant BEFORE_ALL_BACKUPS = Instant.parse("2025-01-01T00:00:00Z");
+
   public static Frozen at(int group, Checkpoint checkpoint, int splits, int level) {
     return new Frozen(
         group,
@@ -96,15 +99,14 @@ public record Frozen(
   }
 
   /**
-   * The seed's era is dated, so that the newer of two backups would win a flush. A date that has
-   * yet to come is left out, or each restore until then would begin in one era, with the same
-   * tokens.
+   * The backup's date only ranks it among others. In the era, a date that is ahead would give all
+   * restores until then the same tokens.
    *
    * <p>Releases before 0.3.0 used the digest as the id, and 0.3.0 its complement. Each made another
    * state of the same backup, so a release that changes what a restore writes needs another id.
    */
-  Seed seed(Instant takenAt, Instant now) {
-    long seedEra = Math.max(era + 1, takenAt.isAfter(now) ? 0 : takenAt.getEpochSecond());
-    return new Seed(~digest + seedEra, seedEra, position + 1, timeMillis);
+  Seed seed(Instant takenAt) {
+    long rank = Duration.between(BEFORE_ALL_BACKUPS, takenAt).toSeconds();
+    return new Seed(~digest + 2, era + 1, rank, position + 1, timeMillis);
   }
 }

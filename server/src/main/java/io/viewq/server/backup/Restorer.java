@@ -17,7 +17,6 @@ import io.viewq.storage.StorageConfig;
 import io.viewq.storage.identity.Owner;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 
@@ -73,8 +72,7 @@ public final class Restorer {
     Restore rows = store.restore(frozen.checkpoint());
     backup.read(frozen.group(), chunk -> rows.write(chunk).join());
     rows.commit().join();
-    Checkpoint seed =
-        frozen.seed(backup.takenAt(), Instant.now()).checkpointFor(map.replicasOf(group));
+    Checkpoint seed = frozen.seed(backup.takenAt()).checkpointFor(map.replicasOf(group));
     Revival.revive(store, seed, zones, frozen.splits(), cluster.keepFinished().toMillis());
     return seed;
   }

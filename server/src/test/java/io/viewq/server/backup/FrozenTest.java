@@ -15,7 +15,7 @@ class FrozenTest {
 
   @Test
   void noEarlierReleasesRestorePassesForTheSameState() {
-    assertThat(FROZEN.seed(NOW, NOW).id()).isNotIn(FROZEN.digest(), ~FROZEN.digest());
+    assertThat(FROZEN.seed(NOW).id()).isNotIn(FROZEN.digest(), ~FROZEN.digest());
   }
 
   @Test
@@ -25,14 +25,18 @@ class FrozenTest {
     assertThat(firstEraOf(takenAt, NOW.plusSeconds(60))).isGreaterThan(firstEraOf(takenAt, NOW));
   }
 
+  @Test
+  void aNewerBackupOutranksAnOlderButNeverWhatTheRestoredGroupHasDone() {
+    Epoch ownHistory = epochOf(NOW).nextEra(NOW.toEpochMilli(), 0);
+
+    assertThat(epochOf(NOW.plusSeconds(60))).isGreaterThan(epochOf(NOW)).isLessThan(ownHistory);
+  }
+
   private static long firstEraOf(Instant takenAt, Instant restoredAt) {
-    Epoch seed =
-        FROZEN
-            .seed(takenAt, restoredAt)
-            .checkpointFor(List.of(new NodeId(1)))
-            .view()
-            .orElseThrow()
-            .epoch();
-    return seed.nextEra(restoredAt.toEpochMilli(), 0).era();
+    return epochOf(takenAt).nextEra(restoredAt.toEpochMilli(), 0).era();
+  }
+
+  private static Epoch epochOf(Instant takenAt) {
+    return FROZEN.seed(takenAt).checkpointFor(List.of(new NodeId(1))).view().orElseThrow().epoch();
   }
 }
