@@ -23,12 +23,13 @@ So a higher limit only moves the end, and slows every change on the way there.
 
 - `issued.tsv` now records each token's *scope*: its key's fingerprint, and its expiry. `revoke` sends that with the id. Tokens are unchanged.
 - When the list is full, `revoke` adds *blanket* revocations: of each earlier key on the record, and of all tokens that have expired. The map and the groups then drop what those cover.
-- Nodes refuse whatever a blanket revocation covers, so neither a host with the old key nor a slow clock lets a token back. A node refuses to make one for its own key, or ahead of its own clock.
+- Nodes refuse whatever a blanket revocation covers, so neither a host with the old key nor a slow clock lets a token back. That ends waiting claims too, which a model testing the fix found missing. A node refuses to make one for its own key, or ahead of its own clock.
 
 Lists are still merged by union, so after a recovery groups and nodes give revocations back in any order, and none that was dropped returns. A false scope reinstates nothing, since it makes an entry of its own.
 
 **Cost.** It needs level 2. Revocations without a scope can never go, so they keep a limit of their own, and a map can hold twice as many in all. A node's groups now share one copy on the heap.
 The first 10,000 get no scope, so that the map of an ordinary cluster lists plain ids as before. A key that has made room can never be used again.
+Groups cannot apply a blanket revocation, so a host with the old key takes its tokens until it has heard of one, from a map or a log.
 With 100,000 revoked tokens that are all still valid, the key must be replaced first, which now helps.
 
 **Fixed on the way.** After a recovery, groups give revocations back as digests and nodes as ids, and both counted towards the limit. With over 50,000, the second of them was refused, with any revocation that only it had. Each token now counts once.

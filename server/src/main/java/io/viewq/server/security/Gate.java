@@ -153,7 +153,12 @@ public final class Gate {
   }
 
   public boolean isRevoked(String tokenId) {
-    return verifier != null && verifier.revoked().includes(verifier.bearerOf(tokenId));
+    return verifier != null
+        && (verifier.isOwnKeyRevoked()
+            || verifier.revoked().includes(verifier.bearerOf(tokenId))
+            || (presented != null
+                && tokenId.equals(tokenId())
+                && verifier.isAmong(verifier.revoked(), presented)));
   }
 
   private static InvalidRequestException unauthenticated(String message) {

@@ -82,6 +82,10 @@ public final class TokenVerifier {
             new Revocation(token.bearer().getToken(), token.grant().scopeUnder(keyFingerprint)));
   }
 
+  boolean isOwnKeyRevoked() {
+    return revoked.covers(Revocation.ofKey(keyFingerprint));
+  }
+
   /** Whether it is a blanket revocation that covers tokens which this node would take now. */
   boolean isPremature(Revocation revocation) {
     return revocation.isBlanket()

@@ -3,6 +3,7 @@ package io.viewq.server.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.viewq.dispatch.access.Revocation;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.protocol.wire.GetTask;
@@ -127,6 +128,24 @@ class TokensTest {
   void aNameCannotLieWithinAnother() {
     assertThatThrownBy(() -> Grant.of(Role.DEVICE, "dock/2")).isInstanceOf(ConfigException.class);
     assertThatThrownBy(() -> Grant.of(Role.DEVICE, "")).isInstanceOf(ConfigException.class);
+  }
+
+  @Test
+  void aBlanketRevocationRefusesATokenAndEndsItsWaitsWhateverTheNodesKeyAndClock()
+      throws Exception {
+    Grant grant = ROBOT.until(now.plusSeconds(60));
+    for (Revocation blanket :
+        List.of(Revocation.ofExpiredBy(1_060), Revocation.ofKey(ISSUER.keyFingerprint()))) {
+      TokenVerifier node = new TokenVerifier(KEYS.getPublic(), () -> now);
+      node.markCurrent();
+      Gate connection = new Gate(node);
+      connection.present(ISSUER.issue(grant));
+
+      node.revoke(List.of(RevocationText.of(blanket)));
+
+      assertThatThrownBy(connection::grant).hasMessageContaining("revoked");
+      assertThat(connection.isRevoked(grant.id())).isTrue();
+    }
   }
 
   private static String workerFor(OpenSession.Builder opening) throws InvalidRequestException {
