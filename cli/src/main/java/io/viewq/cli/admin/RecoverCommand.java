@@ -102,6 +102,10 @@ public final class RecoverCommand implements Callable<Integer> {
               ExitCode.UNAVAILABLE,
               "no zone's group needs a recovery, but " + HealthText.NO_MAP + ".");
         }
+        if (filed.knowMoreThan(plan.map())) {
+          output.warn(
+              "the maps under --cluster know more than the nodes; give them those with 'viewq cluster recover'");
+        }
         String hint =
             health.directory().serves()
                 ? ""

@@ -117,9 +117,13 @@ final class MapCommands {
       Topology known = directory.map(0).map();
       if (refusal.isEmpty() && filed.knowMoreThan(known)) {
         // An earlier run was interrupted, or had older files.
-        conclude(
-            filed.remind(directory, known),
-            "The directory has what the maps under --cluster know.");
+        Topology reminded = filed.remind(directory, known);
+        if (filed.knowMoreThan(reminded)) {
+          throw new CommandException(
+              ExitCode.UNAVAILABLE,
+              "the directory still lacks groups or nodes that the maps under --cluster know of");
+        }
+        conclude(reminded, "The directory has what the maps under --cluster know.");
         return;
       }
       throw new CommandException(
