@@ -190,11 +190,11 @@ final class OwnedZones {
   }
 
   /**
-   * Without a recovery, a site takes only zones that have no tasks. And until a recovered group has
-   * served, all that it has of a moved zone is from before the move.
+   * Without a recovery, a site takes only zones that have no tasks. And until a group has served
+   * after some recovery, all that it has of a moved zone is from before the move.
    */
   private void noteSurrender(ZoneSet before, long era) {
-    boolean hasServed = isConfirmedIn(era);
+    boolean hasServed = confirmedEra > 0;
     if (era > 0 ? !share.equals(before) : !share.keptByOthers().equals(before.keptByOthers())) {
       Predicate<String> lost =
           zone -> before.owns(zone) && !share.owns(zone) && (hasServed || !share.isSplitOff(zone));

@@ -56,7 +56,8 @@ record SurrenderedZones(TaskBoard board, Checkpoint at, Predicate<String> zones)
       page.getTasksList()
           .forEach(
               task ->
-                  out.accept(new SurrenderedTask(zone, task, board.replyToOf(zone, task.getId()))));
+                  out.accept(
+                      new SurrenderedTask(zone, task, board.unlistedTermsOf(zone, task.getId()))));
       listing.setAfter(page.getNext());
     } while (page.hasNext());
   }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.dispatch.zones.Cession;
 import io.viewq.dispatch.zones.Cession.State;
+import io.viewq.dispatch.zones.Split;
 import io.viewq.dispatch.zones.ZoneSet;
+import io.viewq.protocol.ZoneChoice;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Request;
@@ -188,6 +190,26 @@ class OwnedZonesTest extends GroupScenario {
     group.settle();
 
     assertThat(b.dispatcher.resultDigest()).isEqualTo(a.dispatcher.resultDigest());
+  }
+
+  @Test
+  void aMovedZonesTasksAreSavedThoughTheGroupHasBeenRecoveredAgainSinceItTookThem() {
+    group.recover();
+    group.pass(100);
+    a.send(in(SITE, open(SITE).enqueue("x")));
+    directory.wanted =
+        ZoneSet.ALL.with(
+            new Split(
+                5,
+                new ZoneChoice(List.of(SITE), 0),
+                /* isChild= */ false,
+                2,
+                /* hasChildServed= */ true));
+
+    group.recover();
+    group.pass(100);
+
+    assertThat(directory.saved).extracting(task -> task.info().getId()).containsOnly("x");
   }
 
   private void want(Cession cession) {

@@ -10,6 +10,7 @@ import io.viewq.dispatch.store.UndoLog;
 import io.viewq.dispatch.tasks.Instruction.Hold;
 import io.viewq.dispatch.zones.SplitHistory;
 import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.WorkerInfo;
@@ -216,11 +217,16 @@ public final class TaskBoard {
     return found == null ? null : tables.states().comingFate(found).queue();
   }
 
-  /** Returns the {@code reply_to} of an unfinished task, if it has one. */
-  public @Nullable String replyToOf(String zone, String task) {
+  /**
+   * Returns what no listing shows of an unfinished task: its reply's queue, and a delay to come.
+   */
+  public NewTask unlistedTermsOf(String zone, String task) {
     cache.trim();
-    Task found = tables.peek(Keys.task(zone, task));
-    return found == null ? null : found.replyTo;
+    Task found = requireNonNull(tables.peek(Keys.task(zone, task)));
+    NewTask.Builder terms =
+        NewTask.newBuilder()
+            .setDelayMs(found.prerequisites == null ? 0 : found.prerequisites.delayMillis());
+    return (found.replyTo == null ? terms : terms.setReplyTo(found.replyTo)).build();
   }
 
   /** Gives the zone and the name of each queue to a visitor, which may read the board. */

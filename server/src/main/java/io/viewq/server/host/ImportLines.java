@@ -25,7 +25,7 @@ final class ImportLines {
             .createObjectNode()
             .put("zone", task.zone())
             .put("queue", info.getQueue())
-            .put("id", info.getId())
+            .put("id", asGivenId(info.getId()))
             .put("priority", info.getPriority());
     if (info.hasLock()) {
       line.put("lock", info.getLock());
@@ -33,12 +33,13 @@ final class ImportLines {
     if (info.hasTag()) {
       line.put("tag", info.getTag());
     }
-    if (task.replyTo() != null) {
-      line.put("reply_to", task.replyTo());
+    if (task.terms().hasReplyTo()) {
+      line.put("reply_to", task.terms().getReplyTo());
     }
     if (info.getState() == TaskState.BLOCKED) {
       ArrayNode after = line.putArray("after");
-      info.getWaitingForList().forEach(after::add);
+      info.getWaitingForList().forEach(id -> after.add(asGivenId(id)));
+      line.put("delay_ms", task.terms().getDelayMs());
     } else if (info.getState() != TaskState.READY) {
       describeState(info, line.putObject("state"));
     }
@@ -46,6 +47,11 @@ final class ImportLines {
     String payload = info.getPayload().toStringUtf8().replace('\n', ' ').replace('\r', ' ');
     line.putRawValue("payload", new RawValue(payload));
     return (JsonMapper.shared().writeValueAsString(line) + "\n").getBytes(UTF_8);
+  }
+
+  /** A reply's id has a character that no client may give a new task. */
+  private static String asGivenId(String id) {
+    return id.replace('\u0001', '~');
   }
 
   private static void describeState(TaskInfo info, ObjectNode state) {
