@@ -4,7 +4,7 @@
 
 **Cause.** A starting node listens for seconds before its groups serve, and then has a line of handshakes. A client took that for silence and dialled on, as it did at once when a node said `no_quorum`. Once it was served, its other handshakes and its standby still went ahead of other clients' first.
 
-**Fix.** `DialPace` allows three unanswered handshakes, or a majority's if that is more. A client that has been refused by every replica also knows that the nodes are returning.
+**Fix.** `DialPace` allows three unanswered handshakes with replicas, or a majority's if that is more. At first seeds counted too, and a second model found that three frozen ones then delayed a new client by 10 s. A client that has been refused by every replica also knows that the nodes are returning.
 It then gives each connection five seconds, hangs up its silent handshakes when it is served, and opens no spare connection for 20 s.
 
 Five secure nodes were killed under 6,000 clients and started again. They shared six cores of a machine whose load was over 130, and got about half of those. Each row is one run.

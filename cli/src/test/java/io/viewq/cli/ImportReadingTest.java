@@ -686,6 +686,8 @@ class ImportReadingTest extends CommandTest {
         "Al,ID,Boise\n",
         "Al,ID\n",
         "SKU-1,ID\n",
+        "Return to vendor,ID\nRestock,Passport\n",
+        "Check order,ID,Aisle 4\n",
         "Al,ID\nBob,W2\n",
         "Al,ID,Boise\nBob,W2,Salem\nCy,I9,Reno\n",
         "Al,ID,unknown\nBob,Wash,5\n",

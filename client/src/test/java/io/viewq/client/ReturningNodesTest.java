@@ -16,6 +16,25 @@ class ReturningNodesTest extends ScriptedTest {
   private static final int ENOUGH_NODES = 3;
 
   @Test
+  void anyNumberOfSilentSeedsIsDialled() throws Exception {
+    List<FakeNode> nodes = IntStream.rangeClosed(1, 4).mapToObj(cluster::node).toList();
+    nodes.forEach(node -> node.silent = true);
+    List<String> seeds = nodes.stream().map(FakeNode::address).toList();
+
+    try (ViewqClient client =
+        ViewqClient.builder(seeds).minHedgeDelay(Duration.ofMillis(5)).build()) {
+      var _ = client.describeCluster().start();
+      boolean areAllDialled = false;
+      for (int look = 0; look < 3_000 && !areAllDialled; look++) {
+        Thread.sleep(10);
+        areAllDialled = nodes.stream().allMatch(node -> node.connections() > 0);
+      }
+
+      assertThat(areAllDialled).isTrue();
+    }
+  }
+
+  @Test
   void aClientThatHasFoundThemAllDownConnectsToOneAtATime() throws Exception {
     cluster.placeOn(1, 2, 3, 4, 5);
     Session session = open(cluster.client().minHedgeDelay(Duration.ofMillis(20)));

@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SessionOrderTest extends ScriptedTest {
   @Test
@@ -190,6 +191,32 @@ class SessionOrderTest extends ScriptedTest {
     expect(1, 0).refuse(ErrorCode.OPERATION_EXPIRED);
 
     assertThatThrownBy(doubtful::get).cause().isInstanceOf(OutcomeUnknownException.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A node takes an expired predecessor for decided, so the later one overtakes it",
+      withExceptions = AssertionError.class)
+  void anEnqueueThatWaitsForSpaceIsNotOvertakenWhenItExpires() {
+    AtomicBoolean hasSpace = new AtomicBoolean();
+    cluster.script =
+        copy -> {
+          if (copy.write().getSeq() > 1) {
+            hasSpace.set(true);
+            copy.answer(Reply.newBuilder());
+          } else {
+            copy.refuse(hasSpace.get() ? ErrorCode.OPERATION_EXPIRED : ErrorCode.DISK_FULL);
+          }
+        };
+    Session session = open(cluster.client());
+    var first = session.enqueue("pick", "1").wholeReply().start();
+    first.copy().completeOnTimeout(Reply.getDefaultInstance(), 500, TimeUnit.MILLISECONDS).join();
+    var later = session.enqueue("pick", "2").wholeReply().start();
+
+    later.copy().completeOnTimeout(Reply.getDefaultInstance(), 20, TimeUnit.SECONDS).join();
+    hasSpace.set(true);
+
+    assertThat(first).succeedsWithin(Duration.ofSeconds(30));
   }
 
   /** Refuses the first of two operations for want of space, and returns its next copy. */

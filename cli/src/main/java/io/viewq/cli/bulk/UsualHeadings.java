@@ -1,5 +1,6 @@
 package io.viewq.cli.bulk;
 
+import java.util.List;
 import java.util.regex.Pattern;
 
 /** Words that often head a column and seldom fill one. Only they tell Date,ID from Al,ID. */
@@ -9,7 +10,7 @@ final class UsualHeadings {
           "(address|aisle|amount|article|barcode|batch|category|code|colou?r|comment|count|country"
               + "|created|customer|date|deadline|desc|description|dest|destination|due|ean|from"
               + "|gtin|id|item|kg|line|location|lot|name|note|nr|num|number|order|price|product"
-              + "|qty|quantity|ref|reference|size|sku|source|status|supplier|target|time"
+              + "|qty|quantity|ref|reference|ship|size|sku|source|status|supplier|target|time"
               + "|timestamp|title|to|type|unit|uom|upc|value|warehouse|weight)s?"
               + "|anzahl|artikel|bezeichnung|datum|kunde|menge|quantité|cantidad|fecha|nombre");
 
@@ -19,6 +20,9 @@ final class UsualHeadings {
   private UsualHeadings() {}
 
   static boolean include(String cell) {
-    return FORM.matcher(cell).matches() && Field.wordsOf(cell).anyMatch(WORDS.asMatchPredicate());
+    List<String> words = Field.wordsOf(cell).skip(1).filter(word -> !word.isEmpty()).toList();
+    return FORM.matcher(cell).matches()
+        && !words.isEmpty()
+        && words.stream().allMatch(WORDS.asMatchPredicate());
   }
 }

@@ -45,8 +45,11 @@ final class DialPace {
 
   /** Takes the connections that a node may be working on as {@code open}. */
   boolean allowsAnother(List<Link> replicas, List<Link> open) {
-    long handshakes = open.stream().filter(it -> it.isConnected() && !it.isEstablished()).count();
-    if (handshakes >= Math.max(MOST_HANDSHAKES, replicas.size() / 2 + 1)) {
+    // Seeds do not count, since any number of them may be frozen while the group serves.
+    long handshakes =
+        replicas.stream().filter(it -> it.isConnected() && !it.isEstablished()).count();
+    if (replicas.size() > MOST_HANDSHAKES
+        && handshakes >= Math.max(MOST_HANDSHAKES, replicas.size() / 2 + 1)) {
       return false;
     }
     long openedBy = EventLoop.now() - PAUSE_MILLIS;
