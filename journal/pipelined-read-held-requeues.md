@@ -11,6 +11,8 @@ Ending the wait early would have been simpler, but a client that pipelines waiti
 
 The first version never dated what it read ahead. A model testing it found that a client which always pipelines waiting claims then got 503 for requests that seemed ever older. Input is now dated, and read ahead, only until the wait's time is up.
 
+It also gave such lines to Netty, which throws for a control character. A body with one then closed the connection, and left its command counted for good. Another model found that. The line now goes only to the node's own parser.
+
 **Cost.** Up to 64 KiB for such a connection, within the node's share for buffers. A longer backlog counts for all groups, as before.
 
 **Tests.** In `WaitingHoldersTest`, `norIsAPipelinedRead` and `aCommandThatComesInPiecesBehindAWaitAndAReadCountsOnlyForItsOwnGroup`.

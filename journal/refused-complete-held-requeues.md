@@ -11,12 +11,13 @@ Found by a model testing the core, on real nodes.
 | the command | what waits |
 |---|---|
 | Names no claim that its sender may act on, or is a `resolve` of a worker without tasks | Nothing |
-| Its worker has no lease that ends within 7.5 s | Nothing |
-| It has such leases, in queues that requeue | Only those. A logged notice leaves each 10 s, before the refusal is sent |
-| The same at level 1, or with no room even for an `extend`. Or the worker holds over 256 tasks | The group's requeues, as before |
-| It has one in a queue that holds, which could begin to requeue | The group's requeues, until that task is overdue |
+| Its worker has no lease that ends within 7.5 s | The group's requeues are 10 s late |
+| It has such leases, in queues that requeue | The same. A logged notice leaves each 10 s, before the refusal is sent |
+| The same at level 1, or with no room even for an `extend`. Or the worker holds over 256 tasks, or a batch names the tasks of several | The group's requeues, as before |
 
 All of the worker's tasks count, since a Worker has only so many calls under way, and a `resolve` names no task. The port knows such a refusal by its text, which an older node passes on unchanged, and trusts it only within 2 s of the command's arrival.
+
+The first version had no such 10 s. A model testing it found that a short `extend` just after the refusal undid the notice, and a second robot got the task (`aRefusedHolderKeepsItsTaskThoughAHeartbeatThenShortensItsLease`). The delay also covers a queue that begins to requeue between two tries.
 
 **Rejected.** Holding only the leases that end after the holder's own needs no notice, but one real holder would still stop all later requeues.
 
@@ -24,4 +25,4 @@ All of the worker's tasks count, since a Worker has only so many calls under way
 
 **Cost.** A barrier for each such refusal, and about 15 bytes and the names for each kept task every 2.5 s. The notice needs level 2.
 
-**Tests.** In `DiskGateTest`, `aRefusedHolderKeepsAllItsOwnTasksAndNoOthers` and the three after it. The last is the check that had been deleted.
+**Tests.** In `DiskGateTest`, `aRefusedHolderKeepsAllItsOwnTasksAndOnlyDelaysOthers` and the three after it. The last is the check that had been deleted.

@@ -11,6 +11,6 @@ The others make requeues 15 s late, as a failed node does, in case one was a slo
 
 Giving 15 s to every lost seat was rejected again: a real herd can keep holders out for longer.
 
-**What stays.** A flood that turns the seats over within 500 ms keeps holders out too, and nobody can tell which connection was one. It still stops requeues, on purpose.
+**What stays.** A flood that turns the seats over within 500 ms keeps holders out too, and nobody can tell which connection was one. It still stops requeues, on purpose. So does a slower one, while any client with a token needs half as long as the seats take to turn over.
 
 **Tests.** `SeatsTest.norDoStrangersThatSpeakWhileAnyHolderWouldGetIn`, the one after it, and `SecurePortsTest.strangersThatSpeakAndLoseTheirSeatsStopNoRequeues`.

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Answers the holders' commands that the disks have no room for. Such refusals can go on for hours,
  * and an ordinary one stops all of its group's requeues. So this first sees to it that the sender's
- * own leases outlast its next try, and then gives a refusal that stops none.
+ * own leases outlast its next try, and then gives a refusal that only delays them. A command that
+ * is no holder's delays none.
  *
  * <p>It keeps all leases of the worker, whose commands for other tasks may be waiting behind the
  * refused one. {@link Admission} bounds it.
@@ -80,6 +81,9 @@ final class RefusedHolders {
   }
 
   private static Reply refusalGiven(EndingLeases ending) {
+    if (!ending.isHolder()) {
+      return Intake.REFUSED_WITHOUT_A_CLAIM;
+    }
     return ending.isEmpty() ? Intake.REFUSED_WITH_LEASES_KEPT : Refusals.DISK_RESERVE_USED;
   }
 }

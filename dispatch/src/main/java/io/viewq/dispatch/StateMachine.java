@@ -393,9 +393,12 @@ final class StateMachine {
                 .filter(it -> !Ownership.usesForeignClaim(request.getActingAs(), zone, it, board))
                 .flatMap(it -> Stream.ofNullable(board.holderWith(zone, it.task(), it.token())));
     List<String> workers = holders.distinct().limit(2).toList();
+    if (workers.isEmpty()) {
+      return EndingLeases.NONE;
+    }
     return workers.size() == 1
         ? board.endingLeasesOf(zone, workers.getFirst(), nowMillis)
-        : new EndingLeases(List.of(), /* mayHaveOthers= */ !workers.isEmpty());
+        : new EndingLeases(List.of(), /* mayHaveOthers= */ true, /* isHolder= */ true);
   }
 
   private static boolean hasBegun(Verdict verdict) {

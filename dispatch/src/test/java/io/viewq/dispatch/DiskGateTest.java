@@ -312,6 +312,22 @@ class DiskGateTest extends GroupScenario {
   }
 
   @Test
+  void aRefusedHolderKeepsItsTaskThoughAHeartbeatThenShortensItsLease() {
+    group.watchHolders();
+    ClaimedTask held = claimInAQueueThatRequeues("x");
+    b.send(extend(held, 60_000)).result();
+    Request completion = complete(held, 1_000);
+    room.refuseUpTo(Growth.LASTING);
+    assertThat(b.send(completion).error()).isEqualTo(ErrorCode.OVERLOADED);
+
+    a.send(extend(held, LEASE_MILLIS)).result();
+    group.pass(5_000);
+
+    room.refused.clear();
+    assertThat(b.send(completion).result().hasCompleted()).isTrue();
+  }
+
+  @Test
   void aRefusedHoldersTriesLogNothingAndItsLeaseEndsOnceItGivesUp() {
     group.watchHolders();
     Request extension = robot.extend(claimInAQueueThatRequeues("x"));
@@ -327,7 +343,7 @@ class DiskGateTest extends GroupScenario {
   }
 
   @Test
-  void aRefusedHolderKeepsAllItsOwnTasksAndNoOthers() {
+  void aRefusedHolderKeepsAllItsOwnTasksAndOnlyDelaysOthers() {
     group.nodes.forEach(node -> node.dispatcher.setLevelSource(() -> 2));
     group.watchHolders();
     Request completion = complete(claimInAQueueThatRequeues("x", "behind"), 1_000);
@@ -337,7 +353,7 @@ class DiskGateTest extends GroupScenario {
     for (int tries = 0; tries < 10; tries++) {
       assertThat(b.send(completion).error()).isEqualTo(ErrorCode.OVERLOADED);
       group.pass(5_000);
-      assertThat(stateOf("lost")).isEqualTo(TaskState.READY);
+      assertThat(stateOf("lost")).isEqualTo(tries < 2 ? TaskState.CLAIMED : TaskState.READY);
       assertThat(heldByRobot()).isEqualTo(2);
     }
 
@@ -456,6 +472,12 @@ class DiskGateTest extends GroupScenario {
     b.send(manager.enqueue(ids));
     Claim.Builder all = Claim.newBuilder().addQueues(Device.QUEUE).setMax(ids.length);
     return b.send(robot.claim(0, all.setLeaseMs(LEASE_MILLIS))).tasks().getFirst();
+  }
+
+  private Request extend(ClaimedTask held, int millis) {
+    return Device.edit(
+        robot.extend(held),
+        write -> write.setExtend(write.getExtend().toBuilder().setLeaseMs(millis)));
   }
 
   private void loseATask() {

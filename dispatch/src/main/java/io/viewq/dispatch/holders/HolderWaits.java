@@ -57,6 +57,9 @@ public final class HolderWaits implements WaitReports {
   /** When a holder's command was last refused here, by group. */
   private final Map<Integer, Long> refusedMillis = new ConcurrentHashMap<>();
 
+  /** The same, for {@link #refusedWithLeasesKept}. */
+  private final Map<Integer, Long> leasesKeptMillis = new ConcurrentHashMap<>();
+
   private volatile long crowdedUntilMillis = Long.MIN_VALUE;
 
   /** From heartbeats, by node. */
@@ -146,20 +149,34 @@ public final class HolderWaits implements WaitReports {
       heldUpMillis += intake.heldUpMillis(); // A new connection passes through several threads.
     }
     all = all.after(heldUpMillis + (nowMillis < crowdedUntilMillis ? SILENCE_MILLIS : 0));
-    if (refusedMillis.isEmpty()) {
-      return all;
-    }
     // A holder's first try may have gone to any node, at any time, so its age is unknown.
+    return all.and(waitsAfter(refusedMillis, Waits.UNBOUNDED_MILLIS, nowMillis))
+        .and(waitsAfter(leasesKeptMillis, (int) RETRY_MILLIS, nowMillis));
+  }
+
+  /** Gives that wait to each group with a recent refusal, and forgets the others. */
+  private static Waits waitsAfter(Map<Integer, Long> refusals, int waitMillis, long nowMillis) {
+    if (refusals.isEmpty()) {
+      return Waits.NONE;
+    }
     Map<Integer, Integer> refused = new HashMap<>();
-    refusedMillis.forEach(
+    refusals.forEach(
         (group, millis) -> {
           if (nowMillis - millis < RETRY_MILLIS) {
-            refused.put(group, Waits.UNBOUNDED_MILLIS);
+            refused.put(group, waitMillis);
           } else {
-            refusedMillis.remove(group, millis);
+            refusals.remove(group, millis);
           }
         });
-    return all.and(new Waits(refused.getOrDefault(ANY_GROUP, 0), refused));
+    return new Waits(refused.getOrDefault(ANY_GROUP, 0), refused);
+  }
+
+  /**
+   * Notes a refusal of a holder whose leases had not ended. An {@code extend} may yet shorten one,
+   * so the leases that end from now on must wait for its next try.
+   */
+  void refusedWithLeasesKept(String zone) {
+    leasesKeptMillis.put(groupOf(zone), clock.monotonicMillis());
   }
 
   /** Notes that what may be a holder's command must be sent again. Its zone may be unknown. */

@@ -5,6 +5,7 @@ import io.viewq.group.Clock;
 import io.viewq.group.detector.Waits;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
@@ -32,7 +33,7 @@ public final class Intake {
   private static final long DISCOURAGING_MILLIS = 150;
 
   /**
-   * A replica's word that the sender's leases outlast its next try, so that no requeue need wait.
+   * A replica's word that the sender's leases outlast its next try, so that requeues need not stop.
    * It is known by its text, since it also passes through nodes that know no such refusal.
    */
   public static final Reply REFUSED_WITH_LEASES_KEPT =
@@ -42,7 +43,15 @@ public final class Intake {
           "The disks are nearly full, so work is slowed until space comes back. Retry the same ID"
               + " within 5 seconds.");
 
-  /** That word may be out of date if the command has been in the cluster for longer. */
+  /** The same, if the command acts on no task that its sender may hold. */
+  public static final Reply REFUSED_WITHOUT_A_CLAIM =
+      Replies.retryAfter(
+          500,
+          ErrorCode.OVERLOADED,
+          "The disks are nearly full, so work is slowed until space comes back. Retry the same ID"
+              + " later.");
+
+  /** Either word may be out of date if the command has been in the cluster for longer. */
   private static final long PROMPT_MILLIS = 2_000;
 
   private record Progress(Waits waits, long atMillis) {}
@@ -207,8 +216,8 @@ public final class Intake {
 
     @Override
     public void reply(Reply reply) {
-      if (isRefusal(reply) && !keepsLeases(reply)) {
-        node.refused(zone);
+      if (isRefusal(reply)) {
+        noteRefusal(reply.getFailure());
       }
       Caller waiting = caller;
       caller = null;
@@ -218,9 +227,13 @@ public final class Intake {
       }
     }
 
-    private boolean keepsLeases(Reply refusal) {
-      return refusal.getFailure().equals(REFUSED_WITH_LEASES_KEPT.getFailure())
-          && clock.monotonicMillis() - sinceMillis <= PROMPT_MILLIS;
+    private void noteRefusal(Failure refusal) {
+      boolean isPrompt = clock.monotonicMillis() - sinceMillis <= PROMPT_MILLIS;
+      if (isPrompt && refusal.equals(REFUSED_WITH_LEASES_KEPT.getFailure())) {
+        node.refusedWithLeasesKept(zone);
+      } else if (!isPrompt || !refusal.equals(REFUSED_WITHOUT_A_CLAIM.getFailure())) {
+        node.refused(zone);
+      }
     }
 
     /** A holder that has hung up will try again, so the fate of its command matters even then. */

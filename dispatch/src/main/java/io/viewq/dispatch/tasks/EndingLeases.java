@@ -7,11 +7,12 @@ import java.util.List;
  * The leases of a refused worker that could end before its next try.
  *
  * @param toBeRequeued those in queues that requeue
- * @param mayHaveOthers whether it has any in a queue that holds, which may begin to requeue at any
- *     time, or has too many tasks to look through
+ * @param mayHaveOthers whether it has too many tasks to look through, or one that is about to turn
+ *     overdue in a queue that may yet begin to requeue
+ * @param isHolder whether it has any task at all, whose lease it could still shorten
  */
-public record EndingLeases(List<Hold> toBeRequeued, boolean mayHaveOthers) {
-  public static final EndingLeases NONE = new EndingLeases(List.of(), false);
+public record EndingLeases(List<Hold> toBeRequeued, boolean mayHaveOthers, boolean isHolder) {
+  public static final EndingLeases NONE = new EndingLeases(List.of(), false, false);
 
   public boolean isEmpty() {
     return toBeRequeued.isEmpty() && !mayHaveOthers;

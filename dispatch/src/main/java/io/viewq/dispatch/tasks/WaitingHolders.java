@@ -26,6 +26,7 @@ record WaitingHolders(Tables tables, Lifecycle lifecycle) {
     boolean hasOthers = false;
     Key index = Keys.heldBy(zone, worker);
     IndexEntry entry = tables.indexes().first(index);
+    boolean isHolder = entry != null;
     for (int seen = 0; entry != null && seen < MOST_TASKS; seen++) {
       tables.room().make();
       Task task = tables.live().peek(entry);
@@ -34,13 +35,13 @@ record WaitingHolders(Tables tables, Lifecycle lifecycle) {
           && Deadlines.remainingMillis(task.dueMillis, nowMillis) < ENDING_MILLIS) {
         if (queue.settings.getOnOverdue() == OnOverdue.REQUEUE) {
           toBeRequeued.add(new Hold(task.id(), tables.ledger().tokenOf(task)));
-        } else {
+        } else if (task.dueMillis <= nowMillis) {
           hasOthers = true;
         }
       }
       entry = tables.indexes().ceiling(index, entry.rank().next());
     }
-    return new EndingLeases(toBeRequeued, hasOthers || entry != null);
+    return new EndingLeases(toBeRequeued, hasOthers || entry != null, isHolder);
   }
 
   void keepLease(String zone, Hold hold, LogVersion version, long nowMillis) {

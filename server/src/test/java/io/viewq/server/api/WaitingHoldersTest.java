@@ -283,6 +283,18 @@ class WaitingHoldersTest {
     assertThat(2_000_000 * waitedMillis).isLessThan(System.nanoTime() - beganNanos);
   }
 
+  @Test
+  void aBodyThatLooksLikeABrokenRequestLineIsServedInItsTurn() throws Exception {
+    String claim = write("claim", "{\"queues\":[\"q\"],\"wait_ms\":50000}");
+    String body = "{\"task\":\"t\",\"token\":1,\"result\":\"POST 47\177 Nord\"\n}";
+    node.http().send(claim + write("complete", body));
+
+    node.backend.nextCall().reply(DONE);
+    node.backend.nextCall().reply(DONE);
+
+    eventually(() -> waitOf(GROUP) < LONG_MILLIS);
+  }
+
   private interface Step {
     void run() throws IOException;
   }

@@ -123,10 +123,14 @@ public final class HttpApi {
 
   /** Returns the zone of a request with which a holder ends or extends its claim, or else null. */
   static @Nullable String zoneIfHolders(HttpRequest head) {
+    return zoneIfHolders(head.method(), head.uri());
+  }
+
+  static @Nullable String zoneIfHolders(HttpMethod method, String target) {
     try {
-      List<String> path = Target.parse(head.uri()).path();
+      List<String> path = Target.parse(target).path();
       return isBelow(ZONES, path)
-              && head.method().equals(HttpMethod.POST)
+              && method.equals(HttpMethod.POST)
               && HOLDERS_VERBS.contains(path.getLast())
           ? path.get(ZONES.size())
           : null;

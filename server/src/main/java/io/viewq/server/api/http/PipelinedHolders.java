@@ -3,9 +3,7 @@ package io.viewq.server.api.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpVersion;
 import io.viewq.dispatch.holders.Intake;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -66,8 +64,7 @@ final class PipelinedHolders {
   private static @Nullable String zoneIfHolders(String line) {
     String[] words = SPACE.split(line.trim(), -1);
     return words.length >= 3 && words[words.length - 3].endsWith("POST")
-        ? HttpApi.zoneIfHolders(
-            new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, words[words.length - 2]))
+        ? HttpApi.zoneIfHolders(HttpMethod.POST, words[words.length - 2])
         : null;
   }
 }
