@@ -89,6 +89,25 @@ class LockRepairTest {
     assertThat(board.store.gets).isLessThan(100);
   }
 
+  /** The unmended board stands for a replica of 0.3.0, beside which the mended one serves. */
+  @Test
+  @ExpectedToFail(
+      value = "only one of them acts on the damage",
+      withExceptions = AssertionError.class)
+  void aMendedReplicaOffersWhatAnUnmendedOneDoes() throws IOException {
+    TestBoard mended = holding("lane-offers-wrong-tasks", 1 << 20);
+    TestBoard unmended = holding("lane-offers-wrong-tasks", 1 << 20);
+    unmended.store.write(
+        Checkpoint.ORIGIN, new Ledger(unmended.store, MixedRun.KEEP_MILLIS)::writeBack);
+    mended.open();
+    unmended.open();
+
+    for (Task task : BoardAudit.check(mended).values()) {
+      assertThat(mended.board.claimable(task.zone, task.queue))
+          .isEqualTo(unmended.board.claimable(task.zone, task.queue));
+    }
+  }
+
   /** Its ledger is cut back to the fields of 0.3.0. */
   private static TestBoard soundStoreOfThatRelease() {
     TestBoard board = new TestBoard(MixedRun.KEEP_MILLIS, 64 << 20);

@@ -71,7 +71,8 @@ record NodeRecords(Surroundings node, int group) implements HostRecords {
   private void reportOutvoted(@Nullable String place, @Nullable Throwable failure) {
     LOG.error(
         "this node's results in group {} differ from the other replicas', as they can if a site was"
-            + " added under release 0.3.0. It copies their state once its own is set aside, which {}",
+            + " added or a lock damaged under release 0.3.0. It copies their state once its own is"
+            + " set aside, which {}",
         group,
         failure == null
             ? "it now is, in " + place
