@@ -188,11 +188,19 @@ class ZoneMoveTest extends InProcessClusterScenario {
 
   @Test
   void aCopyThatWasSetAsideCanBeCarriedOverAsTheManualSays() throws Exception {
-    loseAMovedZoneButForACopyThatIsSetAside();
-    Path copy;
-    try (Stream<Path> copies = Files.list(cluster.data(3).resolve("set-aside"))) {
-      copy = copies.findFirst().orElseThrow();
+    int child = loseAMovedZoneButForACopyThatIsSetAside();
+    for (int node : List.of(1, 2, 3)) {
+      await(() -> cluster.get(node, "/ready").has("ready"));
+      await(() -> !cluster.get(node, "/v1/node/groups/" + child).has("role"));
+      Path setAside = cluster.data(node).resolve("set-aside");
+      if (Files.exists(setAside)) { // Elsewhere it is as unknown to the node as a copy of 0.3.0.
+        Files.move(setAside, cluster.home(node).resolve("copies"));
+      }
     }
+    Path copy = cluster.home(3).resolve("copies/1");
+    String refusal =
+        "(?s).*nothing was changed.*A split made group %d.*tasks in set-aside/.*".formatted(child);
+    await(() -> cluster.viewq("recover --yes").err().matches(refusal));
 
     cluster.crash(4);
     cluster.reboot(4);
@@ -202,8 +210,8 @@ class ZoneMoveTest extends InProcessClusterScenario {
       Files.move(cluster.data(4).resolve(part), cluster.home(4).resolve("old-" + part));
       Files.move(copy.resolve(part), cluster.data(4).resolve(part));
     }
-    Files.move(copy, cluster.home(3).resolve("carried-over")); // As unknown to n3 as one of 0.3.0.
     cluster.start(4);
+    // The site's own group has no copy anywhere.
     await(() -> cluster.viewq("recover --yes --start-empty").exitCode() == 0);
 
     assertThat(cluster.readyIn("e-dock", 5)).isOne();
