@@ -184,6 +184,13 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [A successor drove beside a worker that was cut off](successor-beside-a-cut-off-worker.md)
 - [A Python worker with a timeout stopped asking, and lost its task](timed-out-holder-stopped-asking.md)
 - [After a recovery, a worker held a task unawares](worker-held-a-task-unawares.md)
+- [A busy Worker still held a recovered task unawares](busy-worker-held-a-task-unawares.md)
+- [A long exception stalled a Worker on a full disk](long-reason-stalled-a-worker.md)
+- [Refused reports starved a large Worker's renewals](refused-reports-starved-renewals.md)
+- [A Worker's renewals waited behind its completion's claim](renewals-waited-behind-next.md)
+- [A Worker that wakes after a day ends its successor](sleeping-worker-ends-its-successor.md)
+- [A stop suspended a Worker's renewals and reports](stop-suspended-renewals.md)
+- [A Python Worker with a timeout never opened its session](worker-never-opened.md)
 
 ### Feeds and searches
 
@@ -243,6 +250,14 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [A restore with the printed options deleted events](restore-deleted-events.md)
 - [A restored cluster gave tasks out before `resume`](restored-update-made-an-open-queue.md)
 - [`resume` undid a supervisor's pause](resume-undid-a-pause.md)
+- [Two restores of a backup that was dated ahead shared their tokens](backup-dated-ahead.md)
+- [`backup` failed behind a balancer that spreads connections](backup-through-a-balancer.md)
+- [A recovered group could serve before the directory had the operator's maps](group-recovered-ahead-of-the-files.md)
+- [Groups that were restored late waited without saying what helps](late-restore-lost-the-directory.md)
+- [A restored group fell to level 1, and a recovered one rose too soon](level-after-a-restore-or-recovery.md)
+- [Hosts that restored with different releases got different replicas](restore-by-two-releases.md)
+- [After a restore, a Worker completed an earlier task of the same id](restore-completed-a-namesake.md)
+- [A restore hid a Worker's predecessor](restore-hid-a-predecessor.md)
 
 ### Leases, sessions and time
 
@@ -275,6 +290,10 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [A line end behind a waiting claim held up all requeues](line-end-held-requeues.md)
 - [Connections that sent nothing stopped all requeues](silent-strangers-held-requeues.md)
 - [The dashboard took back a task that it had not shown](take-back-released-an-unseen-task.md)
+- [A read behind a waiting claim held up all requeues](pipelined-read-held-requeues.md)
+- [One completion that a low disk refused stopped its group's requeues](refused-complete-held-requeues.md)
+- [A successor waited too little just after a restart of all replicas](restart-understated-a-lease.md)
+- [Strangers that began handshakes stopped all requeues](speaking-strangers-held-requeues.md)
 
 ### Moves
 
@@ -295,6 +314,8 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [A new site gave an idle zone's tokens out again](new-site-repeated-tokens.md)
 - [`replace` could not mend a new site whose node had died](new-site-with-a-dead-node.md)
 - [A split waited for a dead replica](split-waited-for-a-dead-replica.md)
+- [A split kept twice the room for finishing its tasks](split-counted-finishing-room-twice.md)
+- [A split waited for a replica that had stopped](split-waited-for-a-stopped-replica.md)
 
 ### Slow nodes and links
 
@@ -435,6 +456,7 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [Python and the recipe said "not applied" behind a proxy](python-trusts-a-gateway.md)
 - [Calls under asyncio outlasted their timeout](asyncio-calls-outlasted-their-timeout.md)
 - [An asyncio feed ended for its second consumer](shared-asyncio-feed-ended.md)
+- [An asyncio feed from "now" began late, in silence](asyncio-feed-began-late.md)
 
 ### Commands
 
@@ -463,6 +485,34 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [A holder that asked by `resolve` lost its task](refused-resolve-held-nothing.md)
 - [Small pages of the feed never reached moved zones](small-pages-missed-moved-zones.md)
 - [A host name with an underscore ended in a stack trace](underscore-in-a-host.md)
+- [Calls that waited for a job flooded the log, and ticks starved](calls-that-wait-for-a-job.md)
+- [Five checks had been made weaker](checks-made-strict-again-in-0.4.md)
+- [Setting the clock forward ended Java's `job.sleep`](clock-step-ended-a-sleep.md)
+- [Contradictions in the manual of 0.3.0](contradictions-in-the-manual.md)
+- [A listing's cursor showed other workers' claim tokens](cursor-showed-claim-tokens.md)
+- [An exception that could not be described kept its task for ever](exception-that-could-not-be-described.md)
+- [More gaps and false expiries in the feed of many zones](feed-after-moves-and-sites.md)
+- [An idle Python client lost its cluster](idle-python-client-lost-its-cluster.md)
+- [The only replica that could lead waited 11 s](lagging-hub-waited.md)
+- [A sequencer that lagged in applying stopped all timers](lagging-sequencer-kept-its-role.md)
+- [A paged listing missed or repeated a wave whose priority changed](listing-beside-updates.md)
+- [A lossy uplink moved its site's own sequencers](lossy-uplink-moved-sequencers.md)
+- [Metrics showed a node's first 2,000 queues](metrics-showed-the-first-queues.md)
+- [No session opened while most disks were slow](no-session-on-slow-disks.md)
+- [Power cuts stretched a retry window](power-cuts-stretched-the-window.md)
+- [A site stopped watching a node that had restarted](restarted-node-unwatched-by-a-site.md)
+- [A Python Worker reported a result as it was later](result-changed-before-its-report.md)
+- [An import did not name a row far behind a dead task](row-far-behind-a-dead-task.md)
+- [New nodes and backups took `keep_events` from one node](settings-from-one-node.md)
+- [Python's `follow` failed at the seventh new token in one wait](seventh-rotation.md)
+- [The simulator tested the level that no new cluster has](simulator-tested-the-old-level.md)
+- [A slow node told balancers that all was well](slow-node-kept-its-clients.md)
+- [An asyncio `stop` did not wait in a task that a handler had started](stop-from-a-spawned-task.md)
+- [A storm of dials when all nodes returned](storm-when-all-nodes-return.md)
+- [Sixteen stuck reads held up an asyncio client's other zones](stuck-reads-held-up-other-zones.md)
+- [A second owner's tasks vanished when a forgotten site came back](tasks-of-a-second-owner.md)
+- [A Python Worker with 1,000 handlers lets short leases lapse](thousand-python-handlers.md)
+- [Threads that shared a feed got each event twice](threads-shared-a-feed.md)
 
 ### Import
 
@@ -486,6 +536,7 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [One unchanged line let a labelled import double the others](label-with-an-optional-field.md)
 - [A labelled import doubled its rows after a change of columns](label-with-other-columns.md)
 - [A slip in the heading `after` or `tag` went into the payload](misspelt-after-and-tag.md)
+- [Some edits still doubled a labelled import](label-counts-its-tasks.md)
 
 ### The dashboard and alerts
 
