@@ -66,6 +66,16 @@ Growing from five nodes to ten went from 9,126 ms and 13 failovers to 1,138 ms a
 that in which the five new JVMs joined. All 24 cores were busy, 55 more threads were waiting, and the busiest sequencer's ordering thread ran for 30 ms in
 each 100 and waited for a core for 65. Each old node also lost 6 to 16 compiled methods to its first move, mostly for lambdas.
 
+## The defences in 0.3.0
+
+| risk | defence |
+|---|---|
+| Compiled code that has never seen a failure is thrown away at the first one | The launcher turns the compiler's speculation off, and a node rehearses failovers in memory as it starts |
+| Late answers make a fleet dial other nodes, and the handshakes delay everything further | The Java client [stays with nodes that still talk](../docs/java-client.md#failover) |
+| A returning node's catching up crowds out the survivors' clients | It is spread over a few seconds, unless the group needs that replica |
+| A node that wakes is seconds behind, with thousands of old requests in its sockets | It passes new requests on until it has caught up. It skips the old ones that clients have abandoned, and paces the rest |
+| A stopping node has a client's only connection | The node [asks its clients to move](../docs/architecture.md#checkpoints-and-shutdown), and serves them until they have |
+
 ## What is left
 
 A returning JVM takes about six cores for a second, as it replays and compiles. On one machine those are the survivors'

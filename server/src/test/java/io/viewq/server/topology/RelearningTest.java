@@ -154,14 +154,25 @@ class RelearningTest {
 
   @Test
   void anOlderMapBringsNoNodeBackThatALaterOneHasRemoved() {
+    assertThat(staysRemoved(/* isOlderFirst= */ false)).isTrue();
+  }
+
+  @ExpectedToFail(value = "a removal is not learned back", withExceptions = AssertionError.class)
+  @Test
+  void aLaterMapRemovesANodeThatAnOlderOneHasBroughtBack() {
+    assertThat(staysRemoved(/* isOlderFirst= */ true)).isTrue();
+  }
+
+  private boolean staysRemoved(boolean isOlderFirst) {
     Topology old = cluster.map;
     Topology withNode = cluster.make(addNodes("", 1)).settle().map;
     Topology without = cluster.make(new Change.Remove(nodes(5))).settle().map;
     recoverFrom(old);
 
-    cluster.make(new Change.Remind(without)).make(new Change.Remind(withNode));
+    cluster.make(new Change.Remind(isOlderFirst ? withNode : without));
+    cluster.make(new Change.Remind(isOlderFirst ? without : withNode));
 
-    assertThat(NodeNumbers.isRemoved(cluster.map, new NodeId(5))).isTrue();
+    return NodeNumbers.isRemoved(cluster.map, new NodeId(5));
   }
 
   /** Its groups would begin empty without a word, and give out their first tokens again. */
