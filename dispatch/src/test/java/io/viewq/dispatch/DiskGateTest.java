@@ -8,6 +8,8 @@ import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Complete;
+import io.viewq.protocol.wire.Completion;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.OnOverdue;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskGateTest extends GroupScenario {
   private static final class Room implements DiskRoom {
@@ -407,6 +410,31 @@ class DiskGateTest extends GroupScenario {
     group.pass(LEASE_MILLIS + 1_000);
 
     assertThat(stateOf("x")).isEqualTo(TaskState.READY);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the leases of a single holder are looked through",
+      withExceptions = AssertionError.class)
+  void aRefusedBatchOfTwoHoldersOnlyDelaysOtherRequeues() {
+    group.watchHolders();
+    claimInAQueueThatRequeues("lost");
+    b.send(manager.enqueue("x", "y"));
+    Claim.Builder claim = Claim.newBuilder().addQueues(Device.QUEUE).setLeaseMs(3_600_000);
+    Complete.Builder batch = Complete.newBuilder();
+    for (String worker : List.of("one", "two")) {
+      ClaimedTask held = b.send(group.open(worker).claim(0, claim)).tasks().getFirst();
+      batch.addTasks(Completion.newBuilder().setTask(held.getId()).setToken(held.getToken()));
+    }
+    Request completion = Device.edit(manager.claim(), write -> write.setComplete(batch));
+    room.refuseUpTo(Growth.SLIGHT);
+
+    for (int tries = 0; tries < 4; tries++) {
+      b.send(completion);
+      group.pass(5_000);
+    }
+
+    assertThat(stateOf("lost")).isEqualTo(TaskState.READY);
   }
 
   @Test

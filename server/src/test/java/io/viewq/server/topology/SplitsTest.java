@@ -16,6 +16,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two sites of three nodes. Groups 0 and 1 are shared, 3 and 4 are in "a", and 5 and 6 in "b". */
 class SplitsTest {
@@ -93,6 +94,16 @@ class SplitsTest {
     cluster.make(copied(7));
     assertThat(cluster.map.decidedSplits()).hasSize(1);
     assertThat(cluster.map.replicasOf(7)).hasSameElementsAs(nodes(1, 2, 7));
+  }
+
+  @Test
+  @ExpectedToFail(value = "a split cannot be called off", withExceptions = AssertionError.class)
+  void movingAZoneBackCallsOffAMoveWhoseCopiesDoNotFit() {
+    cluster.make(move("b", "a-1")).make(copied(1));
+
+    cluster.make(move("a", "a-1"));
+
+    assertThat(cluster.map.splitsUnderWay()).isEmpty();
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SeatsTest {
   private static final int FREE = 10;
@@ -89,6 +90,23 @@ class SeatsTest {
     slow.setStranger(false);
     other.noteSentAway();
     assertThat(refusals).hasValue(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the slowest client with a token sets the time that all strangers must get",
+      withExceptions = AssertionError.class)
+  void oneSlowClientThatGetsInDoesNotLetStrangersStopRequeues() {
+    port.advanceTimeBy(2, SECONDS);
+    Seats.Seat slow = Seats.of(arrive());
+    Seats.Seat stranger = Seats.of(arrive());
+    port.advanceTimeBy(800, MILLISECONDS);
+    slow.setStranger(false);
+    port.advanceTimeBy(700, MILLISECONDS);
+
+    stranger.noteSentAway();
+
+    assertThat(refusals).hasValue(0);
   }
 
   @Test
