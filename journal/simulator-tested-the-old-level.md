@@ -11,5 +11,15 @@ All were reached. The rarest, a release with `where`, came in 278 of 601 seeds. 
 | test | cause | now |
 |---|---|---|
 | `BusyFollowerScenariosTest`: 12 of 600 trials took over its 40 ms, and it ran 20 | A tenth of processes draw a slow apply thread, as its follower had. One pass could then take 100 ms, which is not the wait for a tick that it looks for | The follower has the usual speed, the limit is the same, and it runs 600 trials. It passed 16 seeds of 16, and failed 4 of 4 without the turn that it guards |
-| Two of `LongLinkScenariosTest` failed with 7 seeds of 12 | Their setting-up raced with the role's rightful return | That handover is held back while they set up |
-| `aHubThatLagsBySecondsLeadsSoon` passed with 11 seeds of 12, with [its bug](lagging-hub-waited.md) | The followers had not delivered the last write, and lagged too | They get time to deliver it |
+| Two of `LongLinkScenariosTest` failed with 7 seeds of 12 | Their setting-up raced with the role's rightful return | That handover is held back from when it could rightly come |
+| `aHubThatLagsBySecondsLeadsSoon` passed with 11 seeds of 12, with [its bug](lagging-hub-waited.md) | The followers had not delivered the last write, and lagged too | It runs both as it was, and with time for them to deliver it |
+
+A model that read these changes found five checks slightly easier. The last two of the table were then tightened, as it shows. So was `StepsChecker`: it passes over a task only if no client has heard its id, and an unanswered step has its queue, tag and lock. Two stay:
+
+- `BusyFollowerScenariosTest` cannot keep its limit with a drawn thread, whose one pass can be longer than that. `SlowApplyScenariosTest` covers slow ones.
+- A run that waits for its links to drain has the same deadline. Views could always change until 15 s before the end.
+
+## Not found
+
+`SecureClusterTest` once failed on two busy cores, as `status` reached too few nodes. It passed 15 runs of 15 on two cores of a machine at a load of 65 to 200. Sixteen more, four at a time on those cores, were stopped after 130 s without a result.
+`status` gives a node 2 s, TLS handshake included, which a starved one can miss. That is a guess, and nothing was changed.

@@ -1,5 +1,6 @@
 package io.viewq.simulator.check;
 
+import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.Enqueued;
 import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.Event.Kind;
@@ -22,8 +23,13 @@ final class StepsChecker extends Checker {
   private final Map<String, Event> ends = new HashMap<>();
   private final Set<String> blocked = new HashSet<>();
 
-  /** Whether a task with {@code after} may have got an id that no client has heard. */
-  private final boolean hasUnnamedSteps;
+  /** What is known of a task that may have got an id that no client has heard. */
+  private record Unnamed(String queue, String tag, String lock) {}
+
+  private final Set<Unnamed> unnamedSteps = new HashSet<>();
+
+  /** The tasks that may be among those, so that their {@code after} is not known. */
+  private final Set<String> unjudged = new HashSet<>();
 
   StepsChecker(History history, String zone) {
     super(history);
@@ -41,11 +47,14 @@ final class StepsChecker extends Checker {
             enqueued.getTasks(i).getId(), result.write().getEnqueue().getTasks(i).getAfterList());
       }
     }
-    hasUnnamedSteps =
-        history.unknownWrites().stream()
-            .filter(request -> request.getZone().equals(zone))
-            .flatMap(request -> request.getWrite().getEnqueue().getTasksList().stream())
-            .anyMatch(task -> !task.hasId() && task.getAfterCount() > 0);
+    for (Request request : history.unknownWrites()) {
+      Enqueue enqueue = request.getWrite().getEnqueue();
+      for (NewTask task : enqueue.getTasksList()) {
+        if (request.getZone().equals(zone) && !task.hasId() && task.getAfterCount() > 0) {
+          unnamedSteps.add(new Unnamed(enqueue.getQueue(), task.getTag(), task.getLock()));
+        }
+      }
+    }
   }
 
   /** Whether the event follows from another task's outcome. */
@@ -67,7 +76,12 @@ final class StepsChecker extends Checker {
 
   private void follow(Event event) {
     String task = event.getTask();
-    if (hasUnnamedSteps && !awaited.containsKey(task)) {
+    if (event.getKind() == Kind.ENQUEUED
+        && !awaited.containsKey(task)
+        && unnamedSteps.contains(new Unnamed(event.getQueue(), event.getTag(), event.getLock()))) {
+      unjudged.add(task);
+    }
+    if (unjudged.contains(task)) {
       return;
     }
     switch (event.getKind()) {

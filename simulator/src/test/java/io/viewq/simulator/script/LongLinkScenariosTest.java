@@ -96,8 +96,9 @@ final class LongLinkScenariosTest extends DeviceStory {
     story.limitBandwidth(A, BYTES_PER_SECOND);
     load(A, 7);
     story.limitBandwidth(0);
+    story.runFor(Duration.ofSeconds(10)); // The role cannot rightly return any sooner.
     var handBack = story.intercept(packets().of(Message.Handover.class));
-    story.runFor(Duration.ofSeconds(30));
+    story.runFor(Duration.ofSeconds(20));
     handBack.lift();
     assertThat(story.sequencer()).contains(B);
   }

@@ -98,21 +98,22 @@ final class PartialLinkScenariosTest {
 
   @Test
   void aHubThatWasCutOffNoLongerThanTheRestLeadsSoon() {
-    assertTheHubLeadsSoonAfterMissing(0);
+    assertTheHubLeadsSoonAfterMissing(0, Duration.ZERO);
   }
 
-  @Test
-  void aHubThatLagsBySecondsLeadsSoon() {
-    assertTheHubLeadsSoonAfterMissing(3);
+  @ParameterizedTest(name = "{0} ms after the last write")
+  @CsvSource({"0", "100"})
+  void aHubThatLagsBySecondsLeadsSoon(int restMillis) {
+    assertTheHubLeadsSoonAfterMissing(3, Duration.ofMillis(restMillis));
   }
 
-  private void assertTheHubLeadsSoonAfterMissing(int seconds) {
+  private void assertTheHubLeadsSoonAfterMissing(int seconds, Duration rest) {
     story.partition(E);
     for (int second = 1; second <= seconds; second++) {
       story.runFor(ofSeconds(1));
       story.await(device.enqueue(A, "missed" + second));
     }
-    story.runFor(Duration.ofMillis(100)); // Or the followers would lag by the last write.
+    story.runFor(rest); // Without it, the followers lag by the last write.
     List<NodeId> spokes = List.of(A, B, C, D);
     spokes.forEach(story::partition);
     story.runFor(ofSeconds(3));
