@@ -10,4 +10,4 @@
 
 **Cost.** A thread, and a small request every two seconds that no group sees, for each idle client with `discover`. A process that is suspended for the whole move still cannot know.
 
-**Test.** `test_discovery.py`, which now waits for the new node where it slept for 3 s.
+**Test.** `test_discovery.py`, which now waits for the new node where it slept for 3 s. That sleep only ended a test that could never pass, and would fail a sound client on a busy machine. No time is promised, and the old client still fails.

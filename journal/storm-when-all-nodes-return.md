@@ -16,6 +16,7 @@ Five secure nodes were killed under 6,000 clients and started again. They shared
 | 8 s for each that is open | 13,800 | 19 s |
 
 In the last run the groups served after 6 s, and the nodes' compilers took over twice the time of their handshakes. So most of what is left is a cold start on few cores.
+The fix as it stands accepted 11,500 connections and took 14 s, but at a load of 64. The old client then took 26,100 and 33 s at a load of 127, so those times cannot be compared.
 
 **Cost.** After such an outage, a client whose first node comes back frozen or cut off waits five seconds for the next. A failure in the next 20 to 40 s costs it a handshake.
 A device whose address changes during three unanswered handshakes waits until they are closed, after 10 to 14 s.

@@ -10,4 +10,4 @@
 
 **Cost.** A read waits half a second for every 16 reads ahead of it that get stuck. An outage of many zones takes more threads.
 
-**Test.** `test_aio_turns.py`, which now waits for the read where it slept for 2 s.
+**Test.** `test_aio_turns.py`, which now waits for the read where it slept for 2 s. That sleep only ended a test that could never pass, and would fail a sound client on a busy machine. No time is promised, and the old client still fails.

@@ -43,6 +43,17 @@ class ImportLabelsTest {
   }
 
   @Test
+  void queuesDoNotShareALabel() {
+    board.apply(labelled(label(1, 7), "a"));
+    board.apply(labelled(label(2, 7), "b").setQueue("pack"));
+
+    board.apply(labelled(label(1, 8), "c").setQueue("pack"));
+
+    assertThat(board.queue("pack").getReady()).isEqualTo(2);
+    assertThat(read(1).getTasks()).isOne();
+  }
+
+  @Test
   void aLabelOutlivesItsTasksAndIsForgottenWithTheQueue() {
     board.apply(labelled(label(1, 7), "a"));
     TaskQueue queue = board.board.tables().queues().peek(board.zone, "pick");
