@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A disk that has lost an acknowledged write must not complete a majority that lacks it. */
 final class ForgetfulDiskScenariosTest extends DeviceStory {
@@ -36,6 +37,26 @@ final class ForgetfulDiskScenariosTest extends DeviceStory {
     HALF_A_SNAPSHOT,
     SNAPSHOT_INSTALLED,
     ADMISSION_LOGGED
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a snapshot is acknowledged before the log, which the witness follows, has synced",
+      withExceptions = AssertionError.class)
+  void aDiskFromBeforeAnAcknowledgedSnapshotIsNotProven() {
+    story.node(C).setDiskFull(true);
+    fill(A, 100);
+    var image = story.node(C).image();
+    int snapshots = snapshotsInstalledOn(C).size();
+    for (int i = 0; i < 10 && snapshotsInstalledOn(C).size() == snapshots; i++) {
+      var toC = story.intercept(packet -> packet.to().equals(C));
+      outgrowTheLog();
+      toC.lift();
+      story.runFor(Duration.ofSeconds(2));
+    }
+
+    story.node(C).rollBack(image);
+    story.finish();
   }
 
   @Test
