@@ -41,7 +41,16 @@ public final class HolderWaits implements WaitReports {
   /** Every requeue waits this long, for such news to arrive and for the clocks' error. */
   private static final long MARGIN_MILLIS = 300;
 
+  /** Longer than a silence counts, or than a retry can lie behind a waiting claim. */
+  private static final long REFUSALS_KEPT_MILLIS = 60_000;
+
   private static final int ANY_GROUP = -1;
+
+  private record Refusal(NodeId node, int group) {
+    boolean holds(int asked, Predicate<NodeId> counts) {
+      return (group == asked || group == ANY_GROUP) && counts.test(node);
+    }
+  }
 
   /** The nodes whose waits are gathered in one report. */
   public enum Scope {
@@ -61,6 +70,9 @@ public final class HolderWaits implements WaitReports {
   private final Map<Integer, Long> leasesKeptMillis = new ConcurrentHashMap<>();
 
   private volatile long crowdedUntilMillis = Long.MIN_VALUE;
+
+  /** When heartbeats last told of each. */
+  private final Map<Refusal, Long> refusalsHeardMillis = new ConcurrentHashMap<>();
 
   /** From heartbeats, by node. */
   private final Reports<NodeId> reports = new Reports<>();
@@ -95,10 +107,16 @@ public final class HolderWaits implements WaitReports {
 
   private long requeueLagMillis(int group, Scope scope, Predicate<NodeId> counts) {
     long nowMillis = clock.monotonicMillis();
-    return Math.max(
+    long waitMillis =
+        Math.max(
             reports.millisOf(group, counts, nowMillis),
-            gathered.millisOf(group, scope::equals, nowMillis))
-        + MARGIN_MILLIS;
+            gathered.millisOf(group, scope::equals, nowMillis));
+    // What began to wait just after a refusal may be the retry, whose lease can have ended earlier.
+    boolean mayBeRetry =
+        refusalsHeardMillis.entrySet().stream()
+            .anyMatch(
+                it -> it.getValue() >= nowMillis - waitMillis && it.getKey().holds(group, counts));
+    return Math.max(waitMillis, mayBeRetry ? Waits.UNBOUNDED_MILLIS : 0) + MARGIN_MILLIS;
   }
 
   @Override
@@ -108,7 +126,20 @@ public final class HolderWaits implements WaitReports {
 
   @Override
   public void heard(NodeId node, long process, Waits waits) {
-    reports.add(node, process, waits, clock.monotonicMillis());
+    long nowMillis = clock.monotonicMillis();
+    refusalsHeardMillis.values().removeIf(millis -> nowMillis - millis > REFUSALS_KEPT_MILLIS);
+    if (waits.anyMillis() == Waits.UNBOUNDED_MILLIS) {
+      refusalsHeardMillis.put(new Refusal(node, ANY_GROUP), nowMillis);
+    }
+    waits
+        .groupMillis()
+        .forEach(
+            (group, millis) -> {
+              if (millis == Waits.UNBOUNDED_MILLIS) {
+                refusalsHeardMillis.put(new Refusal(node, group), nowMillis);
+              }
+            });
+    reports.add(node, process, waits, nowMillis);
   }
 
   /** The gathered waits still cover the node. One that was in trouble is not excused. */

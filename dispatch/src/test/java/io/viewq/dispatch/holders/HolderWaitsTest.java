@@ -94,6 +94,20 @@ class HolderWaitsTest {
   }
 
   @Test
+  void andForAsLongAsANodeThatMayHaveGotTheRetryCountsAsSilent() {
+    intake.refused(ZONE);
+    pass(5_000);
+    sequencer.heard(new NodeId(3), process, Waits.NONE);
+
+    pass(HolderWaits.SILENCE_MILLIS - 100);
+    assertStopped(GROUP);
+    assertThat(sequencer.requeueLagMillis(OTHER_GROUP)).isLessThan(Waits.UNBOUNDED_MILLIS);
+
+    pass(200);
+    assertHealthy(GROUP);
+  }
+
+  @Test
   void otherRequestsDelayNothing() {
     Write.Builder write = Write.newBuilder().setEnqueue(Enqueue.getDefaultInstance());
     Request enqueue = Request.newBuilder().setZone(ZONE).setWrite(write).build();

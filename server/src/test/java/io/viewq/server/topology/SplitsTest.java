@@ -107,6 +107,28 @@ class SplitsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a group that is moving cannot be split",
+      withExceptions = AssertionError.class)
+  void forceEndsASplitWhoseGroupWaitsForADeadNewcomer() {
+    int parent = cluster.map.zones().groupOf("a-1");
+    cluster.make(move("", "a-1"));
+    cluster.make(new Change.Replace(new NodeId(3), cluster.newAddress())).startNodes();
+    int groups = cluster.map.groups().size();
+    for (int turn = 0;
+        turn < groups * groups && cluster.map.group(parent).arriving().isEmpty();
+        turn++) {
+      cluster.grantWish(turn % groups);
+      cluster.map = Editor.publish(cluster.map);
+    }
+    cluster.make(copied(1)).make(copied(2));
+
+    Proposal forced = new Proposal(move("", "a-1"), /* dryRun= */ false, /* force= */ true);
+
+    assertThat(cluster.make(forced).map.decidedSplits()).hasSize(1);
+  }
+
+  @Test
   void forceNeedsAMajorityOfCopies() {
     Proposal forced = new Proposal(move("", "a-1"), /* dryRun= */ false, /* force= */ true);
 
