@@ -28,8 +28,7 @@ A completion's `next` could halt in a like way, by trusting that its second sear
 So the planted bug `claim-unprepared` no longer halted anything. It now takes that rule out too.
 
 Replicas of 0.3.0 may act on the damage without halting, and outvote a mended one, which would then stop its node for good. So at level 1, a replica whose repair found damage counts that as a known fault, and copies the majority instead.
-A model testing a rolling upgrade then showed what is left. Until digests are compared, both kinds of replica answer, so two robots got one pallet, and the outvoted claim was lost. A replica whose own store was sound also still stops.
-That is open. Mended replicas could pass writes on while a peer runs 0.3.0, but one that was upgraded before the damage cannot know of it. This was not tried.
+That still let [both kinds of replica answer](mended-replica-beside-damaged-ones.md).
 
 ## Cost
 

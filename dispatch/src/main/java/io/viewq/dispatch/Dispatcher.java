@@ -340,6 +340,7 @@ public final class Dispatcher implements Application {
         service.delivered(message.tag(), outcome);
       }
     }
+    state.publishKnownFault();
     if (zoneSource != null && state.forkIfDue(zoneSource)) {
       writeBack.finish();
       service.zonesChanged();

@@ -170,10 +170,7 @@ final class StateMachine {
         yield Outcome.NONE;
       }
       case Ordered.Revocations change -> revocations.apply(change);
-      case Ordered.Level rise -> {
-        mayHaveUnmendedPeers = false;
-        yield level.apply(rise, position);
-      }
+      case Ordered.Level rise -> level.apply(rise, position);
       case Ordered.AboutSession about when hasExpired(about.terms()) -> new Outcome.Expired();
       case Ordered.AboutSession about ->
           about.request().hasResolve() ? resolve(about.request(), position) : open(about, position);
@@ -224,7 +221,14 @@ final class StateMachine {
   /** For any thread. */
   KnownFault knownFault() {
     KnownFault ofZones = zones.knownFault();
-    return ofZones == KnownFault.NONE && mayHaveUnmendedPeers ? KnownFault.POSSIBLE : ofZones;
+    return ofZones != KnownFault.FOUND && mayHaveUnmendedPeers
+        ? KnownFault.IN_OLDER_PEERS
+        : ofZones;
+  }
+
+  /** Must follow each entry's messages. */
+  void publishKnownFault() {
+    mayHaveUnmendedPeers = level.isFirst() && board.mayBeDamagedElsewhere();
   }
 
   OwnedZones zones() {
@@ -629,7 +633,7 @@ final class StateMachine {
             config.overrunBytes(),
             config.hashSalt(),
             listener);
-    mayHaveUnmendedPeers = level.isFirst() && board.hadDamagedLocks();
+    publishKnownFault();
     revocations = new RevocationTable(store);
     zones.load(store);
     board.noteSplits(zones.splits());

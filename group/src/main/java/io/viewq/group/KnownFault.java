@@ -8,6 +8,9 @@ public enum KnownFault {
   /** It may have struck any replica of the group. */
   POSSIBLE,
 
+  /** As {@link #POSSIBLE}, and replicas that still run that release may act on it at any entry. */
+  IN_OLDER_PEERS,
+
   /** It has struck this replica, though perhaps without changing a result. */
   FOUND
 }

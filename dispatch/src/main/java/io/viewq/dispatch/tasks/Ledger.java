@@ -80,8 +80,11 @@ final class Ledger {
    */
   boolean needsLockRepair;
 
-  /** Whether that repair has found damage. */
-  boolean hadDamagedLocks;
+  /**
+   * Whether 0.3.0 may have damaged locks at this point of the log: that repair has found some, or
+   * an entry has been applied by which 0.3.0 damages them.
+   */
+  boolean mayBeDamagedElsewhere;
 
   /** Not stored here: see {@link TaskBoard#noteSplits}. */
   SplitHistory splits = SplitHistory.NONE;
@@ -201,7 +204,7 @@ final class Ledger {
         .unsigned(lastTicketOfFirstLevel)
         .unsigned(eventsOfDroppedZonesEnd)
         .unsigned(sitesGivenTo)
-        .flag(hadDamagedLocks)
+        .flag(mayBeDamagedElsewhere)
         .finish();
   }
 
@@ -249,7 +252,7 @@ final class Ledger {
         lastTicketOfFirstLevel = in.unsigned();
         eventsOfDroppedZonesEnd = in.unsigned();
         sitesGivenTo = in.unsigned();
-        hadDamagedLocks = in.flag();
+        mayBeDamagedElsewhere = in.flag();
       }
     }
   }

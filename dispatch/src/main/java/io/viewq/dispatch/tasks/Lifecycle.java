@@ -243,6 +243,8 @@ final class Lifecycle {
     if (task.state == TaskState.DEAD) {
       task.attempt = 0;
       task.uncountedAttempts = 0;
+      tables.ledger().mayBeDamagedElsewhere |=
+          task.lock != null && !mayJoinRun && !tables.budget().version().isAtLeast(LogVersion.V7);
     }
     events.record(task, Kind.RELEASED, reason, null, nowMillis);
     waitAgain(task, 0, mayJoinRun, nowMillis);

@@ -88,7 +88,7 @@ public final class TaskBoard {
     }
     if (ledger.needsLockRepair) {
       new LockRepair(tables).run();
-      ledger.hadDamagedLocks = cache.unwrittenBytes() > 0 || !undo.isEmpty();
+      ledger.mayBeDamagedElsewhere = cache.unwrittenBytes() > 0 || !undo.isEmpty();
       settleClaims();
       store.write(store.checkpoint(), this::writeBack);
     }
@@ -423,9 +423,9 @@ public final class TaskBoard {
         .run();
   }
 
-  /** Whether a {@link LockRepair} has ever found damage in this state. */
-  public boolean hadDamagedLocks() {
-    return tables.ledger().hadDamagedLocks;
+  /** Whether a replica on release 0.3.0 may have damaged locks where these are sound. */
+  public boolean mayBeDamagedElsewhere() {
+    return tables.ledger().mayBeDamagedElsewhere;
   }
 
   /** Whether opening the store takes a {@link LockRepair}. */

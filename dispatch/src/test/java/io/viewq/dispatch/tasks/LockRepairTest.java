@@ -47,7 +47,7 @@ class LockRepairTest {
       board.open();
       assertThat(BoardAudit.check(board)).hasSize((int) unmended.board.taskCount());
       board.open();
-      assertThat(board.board.hadDamagedLocks()).isTrue();
+      assertThat(board.board.mayBeDamagedElsewhere()).isTrue();
       board.nowMillis = 100_000;
       finishEverything(board);
     }
@@ -74,7 +74,7 @@ class LockRepairTest {
     board.open();
 
     assertThat(board.board.tables().ledger().needsLockRepair).isTrue();
-    assertThat(board.board.hadDamagedLocks()).isFalse();
+    assertThat(board.board.mayBeDamagedElsewhere()).isFalse();
   }
 
   @Test

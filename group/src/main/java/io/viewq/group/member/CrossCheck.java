@@ -33,6 +33,9 @@ public final class CrossCheck {
   /** Stored verdicts say in this word that the deliveries were equal. */
   private static final String RESULTS = "results";
 
+  /** Ends a stored verdict, since a state that is loaded may be from before the fault showed. */
+  private static final String EXPLAINED = ", which a known fault explains";
+
   /** Short of a majority, the replicas that have yet to speak get this long. */
   private static final long HEARING_MILLIS = 3_000;
 
@@ -111,9 +114,14 @@ public final class CrossCheck {
   }
 
   private void repairIfExplained() {
-    if (local.state().divergence().contains(RESULTS) && knownFault.get() != KnownFault.NONE) {
+    if (isExplained(local.state().divergence())) {
       beginRepair();
     }
+  }
+
+  private boolean isExplained(String verdict) {
+    return verdict.endsWith(EXPLAINED)
+        || (verdict.contains(RESULTS) && knownFault.get() != KnownFault.NONE);
   }
 
   private void beginRepair() {
@@ -255,11 +263,10 @@ public final class CrossCheck {
 
   private void condemn(Attestation own, Attestation other, List<NodeId> opponents) {
     String what = own.delivered() == other.delivered() ? RESULTS : "deliveries";
-    local
-        .state()
-        .diverged(
-            "up to log entry %d, the %s of %s differ from those of %s"
-                .formatted(own.mark().index(), what, local.self(), opponents));
+    String verdict =
+        "up to log entry %d, the %s of %s differ from those of %s"
+            .formatted(own.mark().index(), what, local.self(), opponents);
+    local.state().diverged(isExplained(verdict) ? verdict + EXPLAINED : verdict);
     repairIfExplained();
     local.environment().journal().sync(this::stopIfCondemned);
   }

@@ -14,7 +14,8 @@ public record HostedReplicas(Host host) implements Replicas {
 
   @Override
   public boolean holds(int group) {
-    return host.group(group) != null;
+    HostedGroup hosted = host.group(group);
+    return hosted != null && !hosted.replica().mayBeOutvoted();
   }
 
   @Override
@@ -23,6 +24,7 @@ public record HostedReplicas(Host host) implements Replicas {
     return hosted != null
         && hosted.servedWithin(LAPSE_MILLIS)
         && !hosted.isLeaving()
+        && !hosted.replica().mayBeOutvoted()
         && !host.isStuck();
   }
 

@@ -5,6 +5,7 @@ import io.viewq.group.Assignment;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Group;
 import io.viewq.group.GroupConfig;
+import io.viewq.group.KnownFault;
 import io.viewq.group.NodeId;
 import io.viewq.group.local.Environment;
 import io.viewq.group.replica.Replica;
@@ -14,6 +15,7 @@ import io.viewq.server.loop.Agenda;
 import io.viewq.server.loop.Scheduler;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** One group's replica, on the ordering thread. */
 final class ReplicaHost {
@@ -24,6 +26,8 @@ final class ReplicaHost {
   private final Agenda.Item drain;
   private final Replica replica;
   private final Group input;
+  private final Application application;
+  private final Predicate<NodeId> runsOlderRelease;
   private volatile Assignment assignment;
   private volatile boolean isLeaving;
   private volatile long currentUntilMillis = Long.MIN_VALUE;
@@ -36,6 +40,11 @@ final class ReplicaHost {
       Application application) {
     this.group = group;
     this.self = node.self();
+    this.application = application;
+    this.runsOlderRelease =
+        peer ->
+            !peer.equals(node.self())
+                && node.peers().highestLevelOf(peer) < node.config().program().highestLevel();
     setAssignment(config.assignment());
     this.thread = thread;
     this.loop = thread.loop();
@@ -75,6 +84,18 @@ final class ReplicaHost {
   /** See {@link Replica#currentUntilMillis}. For any thread. */
   long currentUntilMillis() {
     return currentUntilMillis;
+  }
+
+  /**
+   * Whether replicas of an older release may compute other results than this one, whose own release
+   * has no majority. An answer from here could then be taken back. For any thread.
+   */
+  boolean mayBeOutvoted() {
+    if (application.knownFault() != KnownFault.IN_OLDER_PEERS) {
+      return false;
+    }
+    List<NodeId> roster = roster();
+    return 2 * roster.stream().filter(runsOlderRelease).count() >= roster.size();
   }
 
   int group() {

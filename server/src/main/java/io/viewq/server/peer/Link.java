@@ -120,6 +120,7 @@ public final class Link {
     this.theirs = connection.theirs;
     this.incumbents = connection.identity.incumbents();
     this.inflow = connection.identity.inflowFrom(theirs.from());
+    inflow.highestLevel = theirs.program().highestLevel();
     this.listener = listener;
     flush = loop.output().item(this::flush);
     checks = loop.atNextMultiple(CHECK_MILLIS, check);

@@ -7,6 +7,7 @@ import io.viewq.group.NodeId;
 
 /** This node's own replicas, as routing sees them. Any thread may call it. */
 public interface Replicas {
+  /** Whether a replica here may answer for the group, if only once it serves. */
   boolean holds(int group);
 
   /** Whether a request for the group can expect a prompt answer here. */

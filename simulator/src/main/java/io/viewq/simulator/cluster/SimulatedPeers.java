@@ -2,6 +2,7 @@ package io.viewq.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.viewq.dispatch.levels.Program;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.Heartbeat;
 import io.viewq.group.detector.LinkMeter;
@@ -44,6 +45,7 @@ final class SimulatedPeers implements Peers {
   final NodeId self;
   private final Network network;
   private final Map<NodeId, Connection> open = new TreeMap<>();
+  private final Map<NodeId, Integer> highestLevels = new TreeMap<>();
 
   /** The connections that have been made, and that the ordering thread has yet to take up. */
   private final List<Connection> accepted = new ArrayList<>();
@@ -95,6 +97,11 @@ final class SimulatedPeers implements Peers {
     };
   }
 
+  @Override
+  public int highestLevelOf(NodeId peer) {
+    return highestLevels.getOrDefault(peer, Program.FIRST_LEVEL);
+  }
+
   boolean wants(NodeId peer) {
     return wanted.contains(peer);
   }
@@ -118,6 +125,7 @@ final class SimulatedPeers implements Peers {
           accepted.remove(connection);
           if (wants(peer)) {
             open.put(peer, connection);
+            highestLevels.put(peer, connection.endOpposite(this).process.program.highestLevel());
             data().connected(peer);
           } else {
             network.hangUp(this, connection);

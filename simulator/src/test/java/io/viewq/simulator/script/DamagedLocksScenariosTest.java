@@ -1,0 +1,162 @@
+package io.viewq.simulator.script;
+
+import static io.viewq.simulator.script.Scenario.A;
+import static io.viewq.simulator.script.Scenario.B;
+import static io.viewq.simulator.script.Scenario.C;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.viewq.dispatch.tasks.EntryLimits;
+import io.viewq.group.NodeId;
+import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.Release;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.Update;
+import io.viewq.protocol.wire.Where;
+import io.viewq.protocol.wire.Write;
+import io.viewq.simulator.clients.Call;
+import io.viewq.simulator.clients.Queues;
+import io.viewq.simulator.cluster.Node;
+import io.viewq.simulator.cluster.Programs;
+import io.viewq.simulator.cluster.Setup;
+import io.viewq.simulator.observe.Observation.Installing;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
+
+/**
+ * C is upgraded first. All nodes run today's code, so a changed payload on C stands for what its
+ * sound locks would make it compute beside the damaged ones of release 0.3.0.
+ */
+final class DamagedLocksScenariosTest {
+  private final Scenario story =
+      Scenario.founded(
+          Setup.plain(3).relayed().with(new EntryLimits(8, 8, 8)).beginningOn(Programs.OLDER));
+  private final Session manager = story.openSession("manager");
+  private final Session robot = story.openSession("robot");
+
+  DamagedLocksScenariosTest() {
+    story.await(manager.write(A, Verbs.enqueue(Queues.PICK, Verbs.task("x"))));
+    story.runFor(Duration.ofSeconds(3));
+    story.dismissCheckers();
+    story.crash(C);
+    StoredRows.replace(story.node(C), "payload of x", "payload of X");
+    upgrade(C);
+  }
+
+  @Test
+  void anUpgradedMinorityGivesTheMajoritysAnswerAndThenCopiesItsState() {
+    releaseADeadTaskBesideAnUpdate();
+
+    assertThat(claimAt(C).getPayload()).isEqualTo(Verbs.task("x").getPayload());
+
+    awaitRepair();
+  }
+
+  @Test
+  void aClaimThatWasWaitingThereIsPassedOn() {
+    Claim.Builder claim = Claim.newBuilder().addQueues("empty");
+    story.openSession("idle").write(C, Write.newBuilder().setClaim(claim).setWaitMs(30_000));
+    story.runFor(Duration.ofSeconds(1));
+    assertThat(story.node(C).passedOn()).isZero();
+
+    releaseADeadTaskBesideAnUpdate();
+    story.runFor(Duration.ofSeconds(2));
+
+    assertThat(story.node(C).passedOn()).isOne();
+  }
+
+  @Test
+  void theRepairGoesOnFromAStoreThatWasSavedBeforeTheRelease() {
+    var stores = story.node(C).image().stores();
+    story.node(C).allowSettingAside(false);
+    releaseADeadTaskBesideAnUpdate();
+    claimAt(A);
+    story.runUntil("C is outvoted", () -> !story.isReady(C));
+    story.runFor(Duration.ofMillis(200));
+    story.crash(C);
+    Node.Image image = story.node(C).image();
+    story.node(C).rollBack(new Node.Image(image.files(), stores, image.map()));
+    story.node(C).allowSettingAside(true);
+
+    story.start(C);
+
+    awaitRepair();
+  }
+
+  @Test
+  void anUpgradedMajorityAnswersForItself() {
+    releaseADeadTaskBesideAnUpdate();
+    upgrade(B);
+
+    story.await(manager.enqueue(C, "y"));
+
+    assertThat(story.node(C).passedOn()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "that release answers from its own state",
+      withExceptions = AssertionFailedError.class)
+  void theLastOlderNodeGivesTheMajoritysAnswer() {
+    story.crash(B);
+    StoredRows.replace(story.node(B), "payload of x", "payload of X");
+    upgrade(B);
+    releaseADeadTaskBesideAnUpdate();
+
+    assertThat(claimAt(A).getPayload()).isEqualTo(Verbs.task("X").getPayload());
+  }
+
+  @Test
+  void withoutSuchAReleaseAReplicaThatDiffersStillStops() {
+    robot.claim(C);
+
+    assertThatThrownBy(() -> story.runFor(Duration.ofSeconds(5)))
+        .hasMessageContaining("the results of %s differ", C);
+  }
+
+  private void releaseADeadTaskBesideAnUpdate() {
+    story.await(manager.write(A, Verbs.enqueue("dock", Verbs.task("old").setLock("pallet"))));
+    Call claim = robot.write(A, Verbs.claim("old", Duration.ofMinutes(1)));
+    Write.Builder burial = Verbs.requeue(story.await(claim).getClaims().getTasks(0));
+    burial.setRequeue(burial.getRequeue().toBuilder().setDead(true));
+    story.await(robot.write(A, burial));
+    Enqueue.Builder wave = Enqueue.newBuilder().setQueue("wave");
+    for (int i = 0; i < 200; i++) {
+      wave.addTasks(Verbs.task("w" + i));
+    }
+    story.await(manager.write(A, Write.newBuilder().setEnqueue(wave)));
+
+    Update.Builder update = Update.newBuilder().setWhere(in("wave")).setPriority(5);
+    Call updating = manager.write(A, Write.newBuilder().setUpdate(update));
+    story.runFor(Duration.ofMillis(10));
+    Release.Builder release = Release.newBuilder().setWhere(in("dock")).setState(TaskState.DEAD);
+    story.await(robot.write(A, Write.newBuilder().setRelease(release)));
+    story.await(updating);
+    story.runFor(Duration.ofMillis(100));
+  }
+
+  private static Where.Builder in(String queue) {
+    return Where.newBuilder().setQueue(queue);
+  }
+
+  private ClaimedTask claimAt(NodeId node) {
+    return story.await(robot.claim(node)).getClaims().getTasks(0);
+  }
+
+  private void upgrade(NodeId node) {
+    story.crash(node);
+    story.node(node).install(Programs.NEWER);
+    story.start(node);
+    story.awaitView(A, B, C);
+    story.runFor(Duration.ofSeconds(1));
+  }
+
+  private void awaitRepair() {
+    story.runUntil("C copies a state", () -> !story.seen(Installing.class).isEmpty());
+    story.awaitView(A, B, C);
+  }
+}
