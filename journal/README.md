@@ -513,6 +513,8 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [A second owner's tasks vanished when a forgotten site came back](tasks-of-a-second-owner.md)
 - [A Python Worker with 1,000 handlers lets short leases lapse](thousand-python-handlers.md)
 - [Threads that shared a feed got each event twice](threads-shared-a-feed.md)
+- [A refused holder lost its task if its retry went to a node that froze](retry-at-a-node-that-froze.md)
+- [A disk from before a snapshot kept its vote](snapshot-that-no-witness-saw.md)
 
 ### Import
 

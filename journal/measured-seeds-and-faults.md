@@ -16,3 +16,17 @@ These are the long runs behind the [guarantees](../docs/guarantees.md#evidence),
 The run on five machines had power cuts that dropped unsynced writes: twice on one, once on three and three times on all five. It also had a
 machine destroyed and replaced, disks held to 20 and 200 operations a second, 3% packet loss, two partitions,
 and two clocks an hour off in opposite directions.
+
+## While 0.4.0 was being mended
+
+The seeds were of all three kinds: plain, with sites, and with splits.
+
+| build | fresh seeds | failed |
+|---|---|---|
+| 32e271d8, and just before it | 9,503 | |
+| ca645e5b, at which all 111 planted bugs were caught | 14,000 | |
+| ff414a40 | 8,000 | 21009878, [since fixed](snapshot-that-no-witness-saw.md) |
+| 3212c787 | 501 | |
+| 51b8b839, with that fix | 1,200 | 31000142 |
+
+Seed 31000142 also fails at 51b8b839 itself. A claim by id had no reply from its dispatcher after 4.3 s, when the node answers 504 in its place. The cause has not been traced; the [wait of a limited token's claims](limited-token-and-a-moving-task.md) at level 1 is the first suspect.

@@ -17,3 +17,7 @@ Models that tested or mended 0.4.0 suspected these from reading the code. None h
 - After a restore, a cut-off predecessor that opens its session first may move beside its successor.
 - A Python Worker has at most 64 calls under way. If requeues are ever held back for each task alone, its further tasks would not be.
 - A Worker whose handler raises a long exception on a full disk may keep its task, since the requeue waits.
+
+## Seen once
+
+- At a load near 130, one of 60 openings without `Viewq-Replaces` that had waited out a pause of 170 ms ended a newer session. Two reruns at a load near 80 had none. The node may miss a short pause when it is starved.

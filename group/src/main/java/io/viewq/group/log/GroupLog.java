@@ -300,11 +300,18 @@ public final class GroupLog {
     undeliveredBytes = 0;
   }
 
-  /** Discards the log, to go on from a snapshot that is already durable. */
+  /**
+   * Discards the log, to go on from a snapshot that is already durable. It counts as synced only
+   * with the journal, since only the journal's syncs show later that a disk has gone back to an
+   * image.
+   */
   public void restartAt(Checkpoint checkpoint) {
+    long vouchedFor = Math.min(Math.min(synced, stable), checkpoint.index());
     journal.restartAt(checkpoint.index() + 1);
     tail.removeAll();
     tail = startAt(checkpoint);
+    synced = vouchedFor;
+    unsynced = true;
     truncations++;
   }
 

@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A disk that has lost an acknowledged write must not complete a majority that lacks it. */
 final class ForgetfulDiskScenariosTest extends DeviceStory {
@@ -40,10 +39,7 @@ final class ForgetfulDiskScenariosTest extends DeviceStory {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a snapshot is acknowledged before the log, which the witness follows, has synced",
-      withExceptions = AssertionError.class)
-  void aDiskFromBeforeAnAcknowledgedSnapshotIsNotProven() {
+  void aDiskFromBeforeASnapshotLacksNothingThatWasAcknowledged() {
     story.node(C).setDiskFull(true);
     fill(A, 100);
     var image = story.node(C).image();
@@ -54,6 +50,8 @@ final class ForgetfulDiskScenariosTest extends DeviceStory {
       toC.lift();
       story.runFor(Duration.ofSeconds(2));
     }
+
+    assertThat(snapshotsInstalledOn(C)).hasSizeGreaterThan(snapshots);
 
     story.node(C).rollBack(image);
     story.finish();
