@@ -515,6 +515,7 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [Threads that shared a feed got each event twice](threads-shared-a-feed.md)
 - [A refused holder lost its task if its retry went to a node that froze](retry-at-a-node-that-froze.md)
 - [A disk from before a snapshot kept its vote](snapshot-that-no-witness-saw.md)
+- [Beside 0.3.0's damaged locks, an upgraded node gave a pallet to a second robot](mended-replica-beside-damaged-ones.md)
 
 ### Import
 
