@@ -60,3 +60,14 @@ A Java device that had given up seven long polls amid short faults took 13 to ov
 claim took a task meanwhile. Other devices took under 4 s, and with 0.2.0 all took 12 s or more. The cause was `Courier.onAnswer`, which gave `HedgeDelay` the age of
 a claim that has turned into a `resolve`, counted from the claim's start. Each such answer nearly doubled the hedge delay, up to its 2 s, and a client dials only after several of those.
 A call that was given up is now no sample. `FailoverTest.longPollsThatWereGivenUpDoNotSlowTheNextHedge` failed without that; the run with the NAT was not repeated.
+
+## Both versions of the measurement
+
+`acceptance/parked.py` was made easier after a miss, in 4e57658a. Both versions ran side by side on 75b61844, on an otherwise quiet machine, with ten trials each.
+
+| version | claims, ms: median; worst | events |
+|---|---|---|
+| Today's: 11 s of rest, and the frozen node is killed | 90; 105 | 65; 87 |
+| The earlier: 4 s of rest, and the frozen node wakes | 209; 263 | 215; 233 |
+
+So a freeze that follows another pause costs over twice as much, since nodes then allow a longer silence.
