@@ -61,7 +61,7 @@ final class AnswerSizes {
       lastAnswerBytes[cellOf(request)] = reply.getSerializedSize();
       return;
     }
-    List<ClaimedTask> tasks = StateMachine.claimedIn(reply);
+    List<ClaimedTask> tasks = StateReplies.claimedIn(reply);
     if (tasks.isEmpty()) {
       return;
     }
@@ -100,7 +100,7 @@ final class AnswerSizes {
     long bytes = tasks * (TASK_BYTES + Math.max(largestReady, largestClaimed));
     if (bytes > RequestMemory.SMALL_BYTES) {
       bytes =
-          state.isDone(zone, request.getWrite())
+          state.forecasts().isDone(zone, request.getWrite())
               ? tasks * (TASK_BYTES + largestClaimed)
               : onOffer(zone, claim, tasks);
     }
@@ -127,7 +127,11 @@ final class AnswerSizes {
           ListTasks.newBuilder().setQueue(queue).setState(TaskState.READY).setLimit(1);
       Request listing = Request.newBuilder().setZone(zone).setListTasks(first).build();
       for (TaskInfo task :
-          state.read(listing, state.checkpoint().timeMillis()).getTasks().getTasksList()) {
+          state
+              .replies()
+              .read(listing, state.checkpoint().timeMillis())
+              .getTasks()
+              .getTasksList()) {
         payloadBytes[cell] = Math.max(payloadBytes[cell], task.getPayload().size());
       }
     }

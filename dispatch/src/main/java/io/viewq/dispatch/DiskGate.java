@@ -136,7 +136,7 @@ final class DiskGate {
     setReserved(reservedBytes + mostBytesOf(request));
     return room.admits(Growth.LASTING)
         || room.admits(growthOf(request))
-        || state.storesNothing(request);
+        || state.forecasts().storesNothing(request);
   }
 
   private Growth growthOf(Request request) {

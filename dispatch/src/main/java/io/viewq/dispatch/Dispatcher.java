@@ -230,7 +230,7 @@ public final class Dispatcher implements Application {
   public void setZoneSource(ZoneSource source) {
     zoneSource = source;
     state.beginZones(source);
-    service.setZoneSource(source);
+    service.directory().setZoneSource(source);
   }
 
   /** Whether the reply says that the group does not own the request's zone, and so did nothing. */
@@ -251,12 +251,12 @@ public final class Dispatcher implements Application {
 
   /** Sets from where the group copies the revocations. Until it has, it takes no token. */
   public void setRevocationSource(RevocationSource source) {
-    service.setRevocationSource(source);
+    service.directory().setRevocationSource(source);
   }
 
   /** Returns what the group lacked from the directory a moment ago. For any thread. */
   public Optional<Unconfirmed> unconfirmed() {
-    return Optional.ofNullable(service.unconfirmed());
+    return Optional.ofNullable(service.directory().unconfirmed());
   }
 
   /** Replaces {@link DispatchConfig#cacheBytes}. Unwritten rows beyond it go to the store. */
@@ -337,7 +337,7 @@ public final class Dispatcher implements Application {
       hasTimer |= message instanceof Ordered.Timer;
       service.observe(message, outcome, messages.get(i).remaining());
       if (delivery.local()) {
-        service.delivered(message.tag(), outcome);
+        service.ordered().delivered(message.tag(), outcome);
       }
     }
     state.publishKnownFault();
@@ -352,7 +352,7 @@ public final class Dispatcher implements Application {
       // slices, and the group would then stand still for all that is left.
       state.draft(8 * Math.max(0, state.unwrittenTaskBytes() - unwrittenBefore));
     }
-    service.endEntry(hasDeferred, hasTimer);
+    service.ordered().endEntry(hasDeferred, hasTimer);
   }
 
   @Override
@@ -424,7 +424,7 @@ public final class Dispatcher implements Application {
     Invariant.check(!standing.isRestoring(), "a delivery arrived while a restore was committed");
     guard.notePosition(next.position());
     attester.beforeAdvancingTo(next);
-    service.beforeAdvancingTo(next);
+    service.ordered().beforeAdvancingTo(next);
     state.advanceTo(next);
   }
 

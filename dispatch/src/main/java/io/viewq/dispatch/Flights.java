@@ -108,7 +108,11 @@ final class Flights {
     diskBytes += flight.diskBytes();
     LogMessage message =
         new LogMessage(
-            kind, ++sentTag, terms, state.fingerprintOf(call.valid()), state.toLog(call.request()));
+            kind,
+            ++sentTag,
+            terms,
+            state.forecasts().fingerprintOf(call.valid()),
+            state.toLog(call.request()));
     Novelty novelty = call.takeNovelty();
     group.multicast(
         message.encode(

@@ -117,7 +117,8 @@ final class MoveNotices {
   }
 
   private boolean isNewAtFirstLevel(Request request) {
-    return state.level().isFirst() && !state.isDone(request.getZone(), request.getWrite());
+    return state.level().isFirst()
+        && !state.forecasts().isDone(request.getZone(), request.getWrite());
   }
 
   private Stream<Notice> noticesOf(Request request) {
@@ -133,7 +134,7 @@ final class MoveNotices {
   /** Returns those of the moves that may yet begin, and lead out of the request's queues. */
   private Stream<Notice> noticesAgainst(Request limited) {
     return noticesIn(limited.getZone())
-        .filter(notice -> !state.isDone(notice.zone(), notice.move()))
+        .filter(notice -> !state.forecasts().isDone(notice.zone(), notice.move()))
         .filter(notice -> leadsOutOf(limited.getWrite().getOnlyFrom(), notice.move().getUpdate()));
   }
 

@@ -77,7 +77,7 @@ final class RefusedHolders {
   }
 
   private EndingLeases endingLeasesOf(Call call) {
-    return state.endingLeasesOfSender(call.request(), groupMillis.getAsLong());
+    return state.forecasts().endingLeasesOfSender(call.request(), groupMillis.getAsLong());
   }
 
   private static Reply refusalGiven(EndingLeases ending) {

@@ -1,46 +1,24 @@
 package io.viewq.dispatch;
 
-import io.viewq.dispatch.sessions.Opened;
-import io.viewq.dispatch.sessions.RunningOperation;
-import io.viewq.dispatch.sessions.Session;
 import io.viewq.dispatch.sessions.SessionTable;
 import io.viewq.dispatch.sessions.Verdict;
-import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.store.Store;
-import io.viewq.dispatch.tasks.EndingLeases;
-import io.viewq.dispatch.tasks.Instruction;
-import io.viewq.dispatch.tasks.Instruction.Hold;
-import io.viewq.dispatch.tasks.LogVersion;
 import io.viewq.dispatch.tasks.Novelty;
-import io.viewq.dispatch.tasks.Result;
-import io.viewq.dispatch.tasks.StoredResult;
 import io.viewq.dispatch.tasks.Stranded;
 import io.viewq.dispatch.tasks.TaskBoard;
 import io.viewq.dispatch.tasks.WallClock;
-import io.viewq.dispatch.tasks.Wording;
-import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.dispatch.zones.Lineage;
 import io.viewq.dispatch.zones.ZoneSource;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Invariant;
 import io.viewq.group.KnownFault;
 import io.viewq.group.View;
-import io.viewq.protocol.wire.ClaimedTask;
-import io.viewq.protocol.wire.ErrorCode;
-import io.viewq.protocol.wire.GetOperation;
-import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
-import io.viewq.protocol.wire.Resolve;
-import io.viewq.protocol.wire.Resolved;
-import io.viewq.protocol.wire.SessionOpened;
-import io.viewq.protocol.wire.WorkerInfo;
 import io.viewq.protocol.wire.Write;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,12 +42,6 @@ final class StateMachine {
 
   static final long LEASE_GRACE_MILLIS = 30_000;
 
-  /** A replica's estimate of group time is about this good. */
-  private static final long CLOCK_ERROR_MILLIS = 100;
-
-  /** An opening that is ordered sooner than this has not been held up. */
-  private static final long PROMPT_MILLIS = 250;
-
   /** Eras rise by one a second. Tokens stay below 2^53, where JSON's numbers are exact. */
   static final long NUMBERS_PER_ERA = 1 << 20;
 
@@ -79,7 +51,9 @@ final class StateMachine {
   private final OwnedZones zones;
 
   private final GroupLevel level;
-  private final RowWriter resultWriter = new RowWriter();
+  private final StateReplies replies;
+  private final SessionRules rules;
+  private final Forecasts forecasts;
 
   private long cacheBytes;
   private SessionTable sessions;
@@ -91,9 +65,6 @@ final class StateMachine {
   /** Whether replicas of release 0.3.0 may still act on damage that this one has mended. */
   private volatile boolean mayHaveUnmendedPeers;
 
-  /** The group time from which the group went on after the last restart of all replicas. */
-  private OptionalLong restartMillis = OptionalLong.empty();
-
   StateMachine(DispatchConfig config, Store store, Listener listener) {
     this.config = config;
     this.store = store;
@@ -101,6 +72,9 @@ final class StateMachine {
 
     this.level = new GroupLevel(config.program());
     this.zones = new OwnedZones(level::isFirst);
+    this.replies = new StateReplies(this);
+    this.rules = new SessionRules(this, replies, listener);
+    this.forecasts = new Forecasts(this, rules, replies);
     this.cacheBytes = config.cacheBytes();
     load();
   }
@@ -163,7 +137,7 @@ final class StateMachine {
       return () -> denial;
     }
     return switch (message) {
-      case Ordered.Operation operation -> write(operation, position);
+      case Ordered.Operation operation -> rules.apply(operation, position);
       case Ordered.Zones change -> {
         zones.apply(change, position, era(), splitPoint(), this::zonesWithState);
         board.noteSplits(zones.splits());
@@ -171,9 +145,7 @@ final class StateMachine {
       }
       case Ordered.Revocations change -> revocations.apply(change);
       case Ordered.Level rise -> level.apply(rise, position);
-      case Ordered.AboutSession about when hasExpired(about.terms()) -> new Outcome.Expired();
-      case Ordered.AboutSession about ->
-          about.request().hasResolve() ? resolve(about.request(), position) : open(about, position);
+      case Ordered.AboutSession about -> rules.apply(about, position);
       case Ordered.Timer timer -> {
         long nowMillis = checkpoint.timeMillis();
         board.holdLeasesUntil(timer.graceEndMillis());
@@ -186,7 +158,7 @@ final class StateMachine {
                 timer.requeuesDueByMillis(),
                 timer.mostRequeues());
         board.dropFormerZones(timer.firstKeptEvent());
-        rememberEnded(position);
+        rules.rememberEnded(position);
         yield isUsedUp ? new Outcome.RequeuesUsedUp() : Outcome.NONE;
       }
       case Ordered.LeaseNotice notice -> {
@@ -201,7 +173,8 @@ final class StateMachine {
   private @Nullable Reply denialOf(Ordered message) {
     if (message instanceof Ordered.Operation write) {
       Reply refusal = revocations.refusalOf(write.bearer(), era());
-      return refusal != null && hasBegun(check(write.zone(), write.session(), write.seq()))
+      return refusal != null
+              && Forecasts.hasBegun(check(write.zone(), write.session(), write.seq()))
           ? Refusals.OUTCOME_UNKNOWN
           : refusal;
     }
@@ -261,6 +234,24 @@ final class StateMachine {
         sessions.zonesWithSessions(prefix, checkpoint.elapsedMillis()).stream());
   }
 
+  StateReplies replies() {
+    return replies;
+  }
+
+  Forecasts forecasts() {
+    return forecasts;
+  }
+
+  /** Must not be kept, since a {@link #reload} replaces it. */
+  SessionTable sessions() {
+    return sessions;
+  }
+
+  /** Must not be kept, since a {@link #reload} replaces it. */
+  TaskBoard board() {
+    return board;
+  }
+
   GroupLevel level() {
     return level;
   }
@@ -287,208 +278,13 @@ final class StateMachine {
       board.holdLeasesUntil(checkpoint.timeMillis() + LEASE_GRACE_MILLIS);
     }
     if (view.outageMillis() == Long.MAX_VALUE && firstRunningTimerMillis() < Long.MAX_VALUE) {
-      restartMillis = OptionalLong.of(checkpoint.timeMillis());
+      replies.noteRestart();
     }
-  }
-
-  /** Answers a read, with leases counted from that group time. */
-  Reply read(Request request, long nowMillis) {
-    Reply foreign = zones.refusalFor(request.getZone());
-    Reply denial = foreign != null ? foreign : revocations.refusalOf(request, era());
-    if (denial != null) {
-      return denial;
-    } else if (request.hasGetOperation()) {
-      return lookUp(request, elapsedAt(nowMillis));
-    } else if (RevocationTable.asksForList(request)) {
-      return revocations.listFor(request.getSearch());
-    }
-    Reply.Builder reply =
-        board.read(request, request.hasGetWorker() ? checkpoint.timeMillis() : nowMillis);
-    if (reply.hasWorker()) {
-      String worker = request.getGetWorker().getWorker();
-      long generation = sessions.generationOf(request.getZone(), worker, elapsedAt(nowMillis));
-      reply.setWorker(countedDown(reply.getWorker(), nowMillis).setGeneration(generation));
-    }
-    ErrorCode code = reply.getFailure().getCode();
-    boolean isResult =
-        code != ErrorCode.INVALID_REQUEST
-            && code != ErrorCode.TOO_LARGE
-            && code != ErrorCode.EVENTS_EXPIRED;
-    return Wording.explained(reply.setPosition(isResult ? checkpoint.position() : 0).build());
-  }
-
-  /**
-   * Returns a result as a retry gets it, with the tasks that it no longer holds by now. An
-   * extension tells a device that it may move, so it also loses its task to the worker's next
-   * session, which may be a spare's.
-   *
-   * @param write needs only its command
-   */
-  Reply replay(String zone, String session, Write write, Reply result) {
-    List<Hold> holds = holdsShownBy(write, result);
-    List<String> revoked =
-        write.hasExtend() && sessions.isSuperseded(zone, session, checkpoint.elapsedMillis())
-            ? holds.stream().map(Hold::task).toList()
-            : revokedOf(zone, holds);
-    return result.toBuilder().setReplayed(true).clearRevoked().addAllRevoked(revoked).build();
-  }
-
-  /** Returns the holds that a device would rely on after this result. */
-  static List<Hold> holdsShownBy(Write write, Reply result) {
-    return write.hasExtend() && result.hasChanged()
-        ? List.of(new Hold(write.getExtend().getTask(), write.getExtend().getToken()))
-        : holdsClaimedIn(result);
-  }
-
-  static List<ClaimedTask> claimedIn(Reply result) {
-    return (result.hasCompleted() ? result.getCompleted().getNext() : result.getClaims())
-        .getTasksList();
-  }
-
-  /** Whether a claim would be applied, and find no task, if it were ordered at that group time. */
-  boolean wouldFindNothing(Request request, long nowMillis) {
-    String zone = request.getZone();
-    Write claim = request.getWrite();
-    return claim.getClaim().getQueuesList().stream().allMatch(queue -> claimable(zone, queue) == 0)
-        && !isForeign(request.getActingAs(), zone, claim.getSession())
-        && sessions.check(zone, claim.getSession(), claim.getSeq(), elapsedAt(nowMillis))
-            instanceof Verdict.Undecided(Session session)
-        && isInOrder(session, claim.getAfter(), claim.getAfterApplied());
   }
 
   /** Returns the elapsed time that goes with a group time at or after the checkpoint. */
   long elapsedAt(long groupMillis) {
     return checkpoint.elapsedMillis() + (groupMillis - checkpoint.timeMillis());
-  }
-
-  /** Whether a write's ID has a result to replay, or is sure to get one. */
-  boolean isDone(String zone, Write write) {
-    return hasBegun(check(zone, write.getSession(), write.getSeq()));
-  }
-
-  /**
-   * Whether the request is a write or a {@code resolve} whose ID is settled for good, so that
-   * ordering it stores nothing. A session that is unknown here may only be too new.
-   */
-  boolean storesNothing(Request request) {
-    Write write = request.getWrite();
-    Resolve resolve = request.getResolve();
-    Verdict verdict =
-        request.hasResolve()
-            ? check(request.getZone(), resolve.getSession(), resolve.getSeq())
-            : check(request.getZone(), write.getSession(), write.getSeq());
-    return !(verdict instanceof Verdict.Undecided) && verdict != Verdict.Barred.SESSION_EXPIRED;
-  }
-
-  /** Returns the sender's leases that end soon, unless the request cannot be a holder's. */
-  EndingLeases endingLeasesOfSender(Request request, long nowMillis) {
-    String zone = request.getZone();
-    Write write = request.getWrite();
-    String session = request.hasResolve() ? request.getResolve().getSession() : write.getSession();
-    String worker = sessions.workerOf(zone, session, checkpoint.elapsedMillis());
-    if (worker == null || isForeign(request.getActingAs(), zone, session)) {
-      return EndingLeases.NONE;
-    }
-    // A task may be finished through another session than its holder's.
-    Stream<String> holders =
-        request.hasResolve()
-            ? Stream.of(worker)
-            : Hold.allOf(write).stream()
-                .filter(it -> !Ownership.usesForeignClaim(request.getActingAs(), zone, it, board))
-                .flatMap(it -> Stream.ofNullable(board.holderWith(zone, it.task(), it.token())));
-    List<String> workers = holders.distinct().limit(2).toList();
-    if (workers.isEmpty()) {
-      return EndingLeases.NONE;
-    }
-    return workers.size() == 1
-        ? board.endingLeasesOf(zone, workers.getFirst(), nowMillis)
-        : new EndingLeases(List.of(), /* mayHaveOthers= */ true, /* isHolder= */ true);
-  }
-
-  private static boolean hasBegun(Verdict verdict) {
-    return verdict instanceof Verdict.Done || verdict instanceof RunningOperation;
-  }
-
-  /**
-   * Whether a write, a resolve or an opening has been decided by that group time, so that ordering
-   * it would do nothing. It leaves out a write that {@link #lacksSession}.
-   */
-  boolean isDecided(ValidRequest valid, long nowMillis) {
-    Request request = valid.request();
-    if (request.hasOpenSession()) {
-      return replayOfOpening(request, nowMillis) != null;
-    }
-    Verdict verdict = verdictOn(request, nowMillis);
-    return !(verdict instanceof Verdict.Undecided || verdict instanceof RunningOperation)
-        && verdict != Verdict.Barred.SESSION_EXPIRED
-        && !isForeign(request.getActingAs(), request.getZone(), sessionOf(request));
-  }
-
-  /** Whether a write's session has expired, or else is too new for this replica. */
-  boolean lacksSession(Request request, long nowMillis) {
-    return verdictOn(request, nowMillis) == Verdict.Barred.SESSION_EXPIRED;
-  }
-
-  /** Answers a request that {@link #isDecided}, as its ordering would. */
-  Reply decisionOn(ValidRequest valid, long nowMillis) {
-    Request request = valid.request();
-    if (revocations.refusalOf(request, era()) != null || zones.excludes(request.getZone())) {
-      return Refusals.OUTCOME_UNKNOWN;
-    }
-    if (request.hasOpenSession()) {
-      Opened opened = replayOfOpening(request, nowMillis);
-      return opened == null
-          ? Refusals.OUTCOME_UNKNOWN
-          : describe(request.getZone(), opened, checkpoint.position());
-    }
-    return switch (verdictOn(request, nowMillis)) {
-      case Verdict.Done done when request.hasResolve() ->
-          resolvedAsDone(
-              request.getZone(), StoredResult.decode(done.result().get()), checkpoint.position());
-      case Verdict.Barred barred
-          when request.hasResolve()
-              && (barred == Verdict.Barred.ABORTED || barred == Verdict.Barred.SUPERSEDED) ->
-          resolved(Resolved.newBuilder(), checkpoint.position());
-      case Verdict.Done done when done.fingerprint() != fingerprintOf(valid) -> Refusals.MISMATCH;
-      case Verdict.Done done ->
-          replay(
-              request.getZone(),
-              request.getWrite().getSession(),
-              request.getWrite(),
-              StoredResult.decode(done.result().get()));
-      case Verdict.Barred barred -> Refusals.of(barred);
-      case Verdict.Undecided _, RunningOperation _ -> Refusals.OUTCOME_UNKNOWN;
-    };
-  }
-
-  private Verdict verdictOn(Request request, long nowMillis) {
-    long seq = request.hasResolve() ? request.getResolve().getSeq() : request.getWrite().getSeq();
-    return sessions.check(request.getZone(), sessionOf(request), seq, elapsedAt(nowMillis));
-  }
-
-  private static String sessionOf(Request request) {
-    return request.hasResolve()
-        ? request.getResolve().getSession()
-        : request.getWrite().getSession();
-  }
-
-  private @Nullable Opened replayOfOpening(Request request, long nowMillis) {
-    return sessions.replayOf(request.getZone(), request.getOpenSession(), elapsedAt(nowMillis));
-  }
-
-  /**
-   * Returns the fingerprint to log, which is the former one for a retry from before the upgrade.
-   */
-  long fingerprintOf(ValidRequest valid) {
-    Request request = valid.request();
-    Write write = request.getWrite();
-    return request.hasWrite()
-            && check(request.getZone(), write.getSession(), write.getSeq())
-                instanceof Verdict.Done done
-            && done.fingerprint() != valid.fingerprint()
-            && done.fingerprint() == valid.formerFingerprint()
-        ? done.fingerprint()
-        : valid.fingerprint();
   }
 
   /** See {@link Store#rehearse}. */
@@ -538,13 +334,6 @@ final class StateMachine {
 
   boolean hasJobs() {
     return board.hasJobs();
-  }
-
-  /** Whether a job is running for whose sake that write may be deferred. */
-  boolean mayAwaitJob(Request request) {
-    Write write = request.getWrite();
-    return sessions.isRunning(write.getSession(), write.getAfter())
-        || board.hasOutcomesToCome(request.getZone());
   }
 
   /** See {@link TaskBoard#firstRunningTimerMillis}. */
@@ -646,262 +435,16 @@ final class StateMachine {
     return cacheBytes / 3;
   }
 
-  private Outcome write(Ordered.Operation operation, long position) {
-    String zone = operation.zone();
-    if (isForeign(operation.actingAs(), zone, operation.session())) {
-      return () -> Refusals.FOREIGN_SESSION;
-    }
-    return switch (check(zone, operation.session(), operation.seq())) {
-      case Verdict.Undecided _ when hasExpired(operation.terms()) -> new Outcome.Expired();
-      case Verdict.Undecided(Session session) -> execute(session, operation, position);
-      case RunningOperation running when running.fingerprint() != operation.fingerprint() ->
-          () -> Refusals.MISMATCH;
-      case RunningOperation _ ->
-          new Outcome.Running(operation.session(), operation.seq(), /* isFirst= */ false);
-      case Verdict.Done done when done.fingerprint() != operation.fingerprint() ->
-          () -> Refusals.MISMATCH;
-      case Verdict.Done _ -> {
-        Write write =
-            operation.instruction() instanceof Instruction.Other(Write other)
-                ? other
-                : Write.getDefaultInstance();
-        yield withResultOf(
-            zone,
-            operation.session(),
-            operation.seq(),
-            it -> replay(zone, operation.session(), write, it));
-      }
-      case Verdict.Barred barred -> () -> Refusals.of(barred);
-    };
-  }
-
-  private Outcome execute(Session session, Ordered.Operation operation, long position) {
-    List<Hold> holds = operation.instruction().holds();
-    for (int i = 0; i < holds.size(); i++) {
-      if (Ownership.usesForeignClaim(operation.actingAs(), operation.zone(), holds.get(i), board)) {
-        return () -> Refusals.FOREIGN_CLAIM;
-      }
-    }
-    if (Ownership.usesForeignQueue(operation, level.logVersion(), board)) {
-      return () -> Refusals.FOREIGN_QUEUE;
-    }
-    boolean isInOrder = isInOrder(session, operation.after(), operation.afterApplied());
-    boolean followsRunning = sessions.isRunning(operation.session(), operation.after());
-    if (followsRunning || !isInOrder || !isInOrder(session, operation.terms().follows())) {
-      board.putOff(operation.zone(), holds, operation.version(), checkpoint.timeMillis());
-      return isInOrder || followsRunning ? new Outcome.Deferred() : () -> Refusals.OUT_OF_ORDER;
-    }
-    Result result =
-        board.apply(
-            operation.zone(),
-            session.worker(),
-            operation.instruction(),
-            operation.version(),
-            checkpoint.timeMillis());
-    if (result == null) {
-      return new Outcome.Deferred();
-    } else if (result instanceof Result.Running(long number)) {
-      sessions.begin(
-          session,
-          new RunningOperation(
-              number,
-              operation.zone(),
-              operation.session(),
-              operation.seq(),
-              operation.fingerprint()),
-          checkpoint.elapsedMillis());
-      return new Outcome.Running(operation.session(), operation.seq(), /* isFirst= */ true);
-    } else if (operation.isProbe() && result.isEmptyClaim()) {
-      return Outcome.NONE;
-    }
-    sessions.remember(
-        session,
-        operation.seq(),
-        operation.fingerprint(),
-        StoredResult.encode(result, position, resultWriter),
-        checkpoint.elapsedMillis());
-    listener.decided(operation.session(), operation.seq());
-    spillResults();
-    return new Outcome.Applied(result, position);
-  }
-
-  /** An operation that takes several entries has the position and the retry window of its last. */
-  private void rememberEnded(long position) {
-    TaskBoard.Ended ended = board.takeEnded();
-    if (ended == null) {
-      return;
-    }
-    RunningOperation operation =
-        sessions.end(
-            ended.number(),
-            StoredResult.encode(ended.result(), position, resultWriter),
-            checkpoint.elapsedMillis());
-    if (operation != null) {
-      listener.ended(
-          operation.session(), operation.seq(), StoredResult.asReply(ended.result(), position));
-    }
-  }
-
   /**
    * Results are most of what is written, and one delivery of small claims can have gigabytes of
    * them. So they go to the store as they come, under the old checkpoint. That is safe, as nothing
    * stored refers to them yet, and delivering again after a crash writes the same bytes under the
    * same keys.
    */
-  private void spillResults() {
+  void spillResults() {
     if (sessions.needsSpill()) {
       store.write(writtenBack, sessions::spill);
     }
-  }
-
-  private Outcome resolve(Request request, long position) {
-    Resolve resolve = request.getResolve();
-    if (isForeign(request.getActingAs(), request.getZone(), resolve.getSession())) {
-      return () -> Refusals.FOREIGN_SESSION;
-    }
-    return switch (check(request.getZone(), resolve.getSession(), resolve.getSeq())) {
-      case Verdict.Undecided(Session session) -> {
-        sessions.abort(session, resolve.getSeq(), checkpoint.elapsedMillis());
-        listener.decided(resolve.getSession(), resolve.getSeq());
-        yield () -> resolved(Resolved.newBuilder(), position);
-      }
-      case RunningOperation _ ->
-          new Outcome.Running(resolve.getSession(), resolve.getSeq(), /* isFirst= */ false);
-      case Verdict.Done _ ->
-          withResultOf(
-              request.getZone(),
-              resolve.getSession(),
-              resolve.getSeq(),
-              it -> resolvedAsDone(request.getZone(), it, position));
-      case Verdict.Barred.ABORTED, Verdict.Barred.SUPERSEDED ->
-          () -> resolved(Resolved.newBuilder(), position);
-      case Verdict.Barred barred -> () -> Refusals.of(barred);
-    };
-  }
-
-  /** Answers from a stored result, which may have expired by the time that the reply is built. */
-  private Outcome withResultOf(String zone, String session, long seq, UnaryOperator<Reply> answer) {
-    return new Outcome.Lookup(
-        () ->
-            switch (check(zone, session, seq)) {
-              case Verdict.Done done -> answer.apply(StoredResult.decode(done.result().get()));
-              case Verdict.Barred barred -> Refusals.of(barred);
-              // Only a recovery that has lost history forgets a result in this way.
-              case Verdict.Undecided _, RunningOperation _ -> Refusals.OUTCOME_UNKNOWN;
-            });
-  }
-
-  /** Like {@link #resolve}, but it leaves an undecided operation so. */
-  private Reply lookUp(Request request, long elapsedMillis) {
-    String zone = request.getZone();
-    GetOperation operation = request.getGetOperation();
-    if (isForeign(request.getActingAs(), zone, operation.getSession())) {
-      return Refusals.FOREIGN_SESSION;
-    }
-    long position = checkpoint.position();
-    return switch (sessions.check(
-        zone, operation.getSession(), operation.getSeq(), elapsedMillis)) {
-      // It has begun to take effect, and has no result yet. A resolve gets the same.
-      case RunningOperation _ -> Refusals.OUTCOME_UNKNOWN;
-      case Verdict.Undecided _ -> resolved(Resolved.newBuilder().setUndecided(true), position);
-      case Verdict.Done done ->
-          resolvedAsDone(zone, StoredResult.decode(done.result().get()), position);
-      case Verdict.Barred.ABORTED, Verdict.Barred.SUPERSEDED ->
-          resolved(Resolved.newBuilder(), position);
-      case Verdict.Barred expired -> Refusals.of(expired);
-    };
-  }
-
-  /** A repeated opening tells what the worker holds now, so it has a position of its own. */
-  private Outcome open(Ordered.AboutSession opening, long position) {
-    String zone = opening.request().getZone();
-    OpenSession request = opening.request().getOpenSession();
-    Reply refusal = refusalOf(opening);
-    if (refusal != null) {
-      return () -> refusal;
-    }
-    Opened opened =
-        sessions.open(
-            zone,
-            request,
-            opening.version(),
-            numbersPassedOverAt(checkpoint) + position,
-            checkpoint.elapsedMillis());
-    if (!opened.replayed()) {
-      board.noteOpening(zone, opened.worker(), opening.version());
-    }
-    if (opened.superseded() != null) {
-      listener.superseded(opened.superseded());
-    }
-    return new Outcome.Lookup(() -> describe(zone, opened, position));
-  }
-
-  /** Refuses an opening that its client may have given up before it opened the newest session. */
-  private @Nullable Reply refusalOf(Ordered.AboutSession opening) {
-    String zone = opening.request().getZone();
-    OpenSession request = opening.request().getOpenSession();
-    long nowMillis = checkpoint.elapsedMillis();
-    if (request.hasReplaces()) {
-      return sessions.replacesAnother(zone, request, nowMillis)
-          ? Refusals.generationMismatch(sessions.generationOf(zone, request.getWorker(), nowMillis))
-          : null;
-    }
-    return opening.version().isAtLeast(LogVersion.V5)
-            && sessions.isOvertaken(zone, request, rivalsFromMillis(opening.terms()), nowMillis)
-        ? Refusals.OVERTAKEN
-        : null;
-  }
-
-  /**
-   * Returns after when another opening of the worker counts as the newer. Within the clocks' error,
-   * a prompt opening is taken to follow the other, and one that was held up to have been given up.
-   */
-  private long rivalsFromMillis(Terms terms) {
-    boolean isPrompt = checkpoint.elapsedMillis() - terms.askedMillis() < PROMPT_MILLIS;
-    return terms.askedMillis() + (isPrompt ? CLOCK_ERROR_MILLIS : -CLOCK_ERROR_MILLIS);
-  }
-
-  private boolean hasExpired(Terms terms) {
-    return checkpoint.elapsedMillis() > terms.expiresMillis();
-  }
-
-  /** Takes leases as of the checkpoint, and counts them down to that group time. */
-  private WorkerInfo.Builder countedDown(WorkerInfo worker, long nowMillis) {
-    WorkerInfo.Builder counted = worker.toBuilder().clearHeld();
-    for (ClaimedTask held : worker.getHeldList()) {
-      counted.addHeld(held.toBuilder().setLeaseMs(countedDown(held.getLeaseMs(), nowMillis)));
-    }
-    return counted;
-  }
-
-  /**
-   * A restart of all replicas loses the time since the last entry, and must not make a lease grow.
-   * So a lease is counted down only until another entry is due, and after a restart from there.
-   */
-  private long countedDown(long leaseMillis, long nowMillis) {
-    long passedMillis = nowMillis - checkpoint.timeMillis();
-    long leftMillis = leaseMillis - Math.min(passedMillis, Beat.unloggedMillisFor(leaseMillis));
-    if (restartMillis.isPresent()) {
-      long thenMillis = leaseMillis + (checkpoint.timeMillis() - restartMillis.getAsLong());
-      leftMillis = Math.min(leftMillis, thenMillis - Beat.unloggedMillisFor(thenMillis));
-    }
-    return Math.max(0, leftMillis);
-  }
-
-  private Reply describe(String zone, Opened opened, long position) {
-    long nowMillis = checkpoint.timeMillis();
-    WorkerInfo.Builder worker =
-        countedDown(board.worker(zone, opened.worker(), nowMillis), nowMillis);
-    return Reply.newBuilder()
-        .setPosition(position)
-        .setReplayed(opened.replayed())
-        .setSessionOpened(
-            SessionOpened.newBuilder()
-                .setSession(opened.session())
-                .setWorker(opened.worker())
-                .addAllHeld(worker.getHeldList())
-                .setHeldTruncated(worker.getHeldTruncated()))
-        .build();
   }
 
   /**
@@ -916,42 +459,12 @@ final class StateMachine {
     return checkpoint.views().isEmpty() ? 0 : checkpoint.views().getLast().view().epoch().era();
   }
 
-  private Verdict check(String zone, String session, long seq) {
+  Verdict check(String zone, String session, long seq) {
     return sessions.check(zone, session, seq, checkpoint.elapsedMillis());
   }
 
-  private boolean isForeign(String actingAs, String zone, String session) {
+  boolean isForeign(String actingAs, String zone, String session) {
     return Ownership.usesForeignSession(
         actingAs, zone, session, sessions, checkpoint.elapsedMillis());
-  }
-
-  private boolean isInOrder(Session session, long after, boolean afterApplied) {
-    return isInOrder(session, after)
-        && !(afterApplied && sessions.isAborted(session, after, checkpoint.elapsedMillis()));
-  }
-
-  private boolean isInOrder(Session session, long after) {
-    return after == 0 || sessions.isDecided(session, after, checkpoint.elapsedMillis());
-  }
-
-  private Reply resolvedAsDone(String zone, Reply original, long position) {
-    return resolved(Resolved.newBuilder().setOriginal(original), position).toBuilder()
-        .addAllRevoked(revokedOf(zone, holdsClaimedIn(original)))
-        .build();
-  }
-
-  private List<String> revokedOf(String zone, List<Hold> holds) {
-    return holds.stream()
-        .filter(hold -> !board.isHeldWith(zone, hold.task(), hold.token()))
-        .map(Hold::task)
-        .toList();
-  }
-
-  private static List<Hold> holdsClaimedIn(Reply result) {
-    return claimedIn(result).stream().map(it -> new Hold(it.getId(), it.getToken())).toList();
-  }
-
-  private static Reply resolved(Resolved.Builder resolved, long position) {
-    return Reply.newBuilder().setPosition(position).setResolved(resolved).build();
   }
 }

@@ -92,6 +92,11 @@ final class Timekeeper {
     }
   }
 
+  /** Estimates group time, but never as earlier than the last entry. */
+  long groupMillisAt(long nowMillis) {
+    return Math.max(state.checkpoint().timeMillis(), standing.groupMillisAt(nowMillis));
+  }
+
   void noteRequeuesUsedUp() {
     mergePauseEndMillis = clock.monotonicMillis() + MERGE_PAUSE_MILLIS;
   }

@@ -59,7 +59,7 @@ final class Client implements Caller {
   }
 
   List<ClaimedTask> tasks() {
-    return StateMachine.claimedIn(result());
+    return StateReplies.claimedIn(result());
   }
 
   List<String> taskIds() {

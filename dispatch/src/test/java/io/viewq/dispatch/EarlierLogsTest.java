@@ -110,7 +110,7 @@ class EarlierLogsTest {
   private Reply sendAfterUpgrade(Request request, List<Line> log) throws InvalidRequestException {
     player.state.writeBack();
     player.state.reload();
-    long fingerprint = player.state.fingerprintOf(ValidRequest.of(request));
+    long fingerprint = player.state.forecasts().fingerprintOf(ValidRequest.of(request));
     byte[] message =
         new LogMessage(LogMessage.Kind.REQUEST, 1, Terms.NONE, fingerprint, request).encode();
     return player

@@ -95,7 +95,7 @@ final class ExtremeRequests {
     if (reply.getTasks().hasNext()) {
       cursors.add(reply.getTasks().getNext());
     }
-    StateMachine.claimedIn(reply).stream()
+    StateReplies.claimedIn(reply).stream()
         .limit(3)
         .forEach(task -> holds.add(new Hold(request.getZone(), task.getId(), task.getToken())));
   }

@@ -90,7 +90,7 @@ class ExtremeRequestsTest {
       errors.add(result.getFailure().getCode());
       assertThat(result.getFailure().getMessage()).isNotEmpty();
     }
-    for (ClaimedTask task : StateMachine.claimedIn(result)) {
+    for (ClaimedTask task : StateReplies.claimedIn(result)) {
       assertThat(task.getPayload().isValidUtf8()).isTrue();
       assertThat(task.getLeaseMs()).isBetween(1L, Limits.EXACT_INTEGER);
     }

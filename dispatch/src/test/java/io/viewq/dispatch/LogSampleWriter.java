@@ -213,7 +213,7 @@ class LogSampleWriter {
   private void learn(Write write, Reply reply) {
     if (reply != null && !reply.hasFailure()) {
       succeeded.add(write.getCommandCase());
-      held.addAll(StateMachine.claimedIn(reply));
+      held.addAll(StateReplies.claimedIn(reply));
       reply.getEnqueued().getTasksList().forEach(task -> ids.add(task.getId()));
     }
   }

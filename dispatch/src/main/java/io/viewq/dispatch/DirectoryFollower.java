@@ -1,0 +1,79 @@
+package io.viewq.dispatch;
+
+import io.viewq.dispatch.access.RevocationSource;
+import io.viewq.dispatch.zones.ZoneSource;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings the directory's level, zones and revocations into a group, and knows which it still lacks.
+ */
+final class DirectoryFollower {
+  private final StateMachine state;
+  private final Standing standing;
+  private final Flights flights;
+  private @Nullable RevocationCopier copier;
+  private @Nullable ZoneFollower zoneFollower;
+  private volatile @Nullable Unconfirmed unconfirmed;
+
+  DirectoryFollower(StateMachine state, Standing standing, Flights flights) {
+    this.state = state;
+    this.standing = standing;
+    this.flights = flights;
+  }
+
+  void setRevocationSource(RevocationSource source) {
+    copier = new RevocationCopier(state, flights, source);
+    publishUnconfirmed();
+  }
+
+  void setZoneSource(ZoneSource source) {
+    zoneFollower = new ZoneFollower(state, flights, source);
+  }
+
+  @Nullable Unconfirmed unconfirmed() {
+    return unconfirmed;
+  }
+
+  void publishUnconfirmed() {
+    if (copier != null && !state.takesTokens()) {
+      unconfirmed = Unconfirmed.REVOCATIONS;
+    } else if (!knowsItsZones()) {
+      unconfirmed = Unconfirmed.ZONES;
+    } else if (unconfirmed != null) {
+      unconfirmed = null;
+    }
+  }
+
+  /** Any zone may have left since the disks that a group was recovered from were written. */
+  @Nullable Reply doubtAbout(Request request) {
+    if (request.hasBearer() && !state.takesTokens()) {
+      return Refusals.REVOCATIONS_UNKNOWN;
+    }
+    return knowsItsZones() ? null : Refusals.OWNER_UNKNOWN;
+  }
+
+  void tick() {
+    if (standing.isServing()
+        && standing.isSequencer()
+        && (zoneFollower == null || zoneFollower.areReplicasAligned())) {
+      state.level().sendIfBehind(flights);
+    }
+    if (copier != null) {
+      copier.giveToNode();
+    }
+    if (standing.isServing() && standing.isSequencer()) {
+      if (zoneFollower != null) {
+        zoneFollower.sendIfDue();
+      }
+      if (copier != null) {
+        copier.sendIfDue();
+      }
+    }
+  }
+
+  private boolean knowsItsZones() {
+    return zoneFollower == null || state.zones().isConfirmedIn(state.era());
+  }
+}
