@@ -81,8 +81,7 @@ class ForgetfulDirectoryTest extends InProcessClusterScenario {
   void aSecondOwnersTasksCanBeImportedThoughANodeWasAddedBeforeTheSiteCameBack() throws Exception {
     loseANewSite();
     succeed(withOldFiles("recover --yes"));
-    succeed(
-        withOldFiles("enqueue west-dock pick [1.10,\n2] --id=late --lock=pallet --reply-to=done"));
+    succeed(withOldFiles("enqueue west-dock pick [1.10,\n2] --id=late --lock=N/A --reply-to=done"));
     succeed(withOldFiles("enqueue west-dock pick 3 --id=later --delay=1h"));
     succeed(withOldFiles("cluster add " + cluster.address(7)));
 
@@ -95,7 +94,7 @@ class ForgetfulDirectoryTest extends InProcessClusterScenario {
       succeed(withOldFiles("import " + files.getLast()));
     }
     assertThat(cluster.readyIn("west-dock", 4)).isEqualTo(2);
-    assertThat(cluster.get(4, "/v1/zones/west-dock/tasks/late").toString()).contains("pallet");
+    assertThat(cluster.get(4, "/v1/zones/west-dock/tasks/late").toString()).contains("N/A");
     cluster.install(1_004, oldFiles);
     cluster.start(1_004);
     await(() -> cluster.mapAt(1_004).sites().size() == 1);

@@ -67,6 +67,24 @@ class ImportReadingTest extends CommandTest {
   }
 
   @Test
+  void theNamesOfLiteralLinesAreNeitherMendedNorRefused() throws IOException {
+    List<String> names = List.of("N/A", "NULL", "P 1 ", "p1", "P1", "TBD", "01-Mar", "7", "007");
+    StringBuilder lines = new StringBuilder();
+    for (String name : names) {
+      lines.append(
+          "{\"id\":\"%1$s\",\"lock\":\"%1$s\",\"tag\":\"%1$s\",\"literal\":true,\"payload\":1}\n"
+              .formatted(name));
+    }
+
+    List<NewTask> tasks = sent(lines.toString(), "--format=jsonl");
+
+    assertThat(tasks).extracting(NewTask::getId).isEqualTo(names);
+    assertThat(tasks).extracting(NewTask::getLock).isEqualTo(names);
+    assertThat(tasks).extracting(NewTask::getTag).isEqualTo(names);
+    assertRefused(check(lines.toString().repeat(2), "--format=jsonl"), "has the id 'N/A' too");
+  }
+
+  @Test
   void aCommaInAHeadingDoesNotHideTheSemicolons() throws IOException {
     assertThat(sent("id;priority;lock;Weight, kg\no1;1;p1;1,5\n"))
         .extracting(ImportReadingTest::describe)

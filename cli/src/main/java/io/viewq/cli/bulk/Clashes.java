@@ -64,6 +64,11 @@ final class Clashes {
             : 0);
   }
 
+  /** The same for a row that can clash only with one of the very same id. */
+  static Hashes hashesOfLiteral(String zone, NewTask task) {
+    return new Hashes(task.hasId() ? new Look(Field.ID, zone, task.getId()).hash() : 0, 0);
+  }
+
   void add(Hashes row) {
     if (row.id() != 0) {
       ids.add(row.id());

@@ -45,6 +45,7 @@ final class Intake {
       long line,
       NewTask task,
       boolean hasPriority,
+      boolean isLiteral,
       byte[] encoded,
       long idKey,
       Clashes.Hashes hashes)
@@ -149,9 +150,12 @@ final class Intake {
           row.line(),
           task,
           priority.isPresent(),
+          parsed.isLiteral(),
           Batch.Row.encode(row.line(), task),
           task.hasId() ? 0 : ids.keyOf(to, task),
-          clashes.hashesOf(to.zone(), task));
+          parsed.isLiteral()
+              ? Clashes.hashesOfLiteral(to.zone(), task)
+              : clashes.hashesOf(to.zone(), task));
     } catch (InvalidRequestException e) {
       return new Bad(row.line(), String.valueOf(e.getMessage()));
     }
@@ -182,12 +186,14 @@ final class Intake {
     if (!good.task().hasId()) {
       Batch.Row.setCopy(good.encoded(), ids.count(good.destination(), good.idKey()));
     }
-    if (summary.add(good.destination(), good.task(), good.hasPriority())) {
+    if (summary.add(good.destination(), good.task(), good.hasPriority()) && !good.isLiteral()) {
       clashes.add(good.destination(), good.line());
     }
     clashes.add(good.hashes());
-    clashes.addTag(good.destination().zone(), good.task(), good.line());
-    wholeColumns.add(good.task(), good.line());
+    if (!good.isLiteral()) {
+      clashes.addTag(good.destination().zone(), good.task(), good.line());
+      wholeColumns.add(good.task(), good.line());
+    }
     try {
       spool.add(good.destination(), good.task(), good.encoded());
     } catch (IOException e) {

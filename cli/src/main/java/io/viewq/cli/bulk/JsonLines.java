@@ -55,6 +55,12 @@ final class JsonLines implements Source {
           "It is not a JSON object. Remove it, or give --format csv or --format payloads.");
     }
     TaskLine given = TaskLine.read(json);
-    return new Parsed(given.zone(), given.queue(), given.task(), given.priority(), given.delayMs());
+    return new Parsed(
+        given.zone(),
+        given.queue(),
+        given.task(),
+        given.priority(),
+        given.delayMs(),
+        given.isLiteral());
   }
 }

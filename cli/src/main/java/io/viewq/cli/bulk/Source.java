@@ -14,13 +14,25 @@ interface Source {
   /**
    * A task and where it goes, with the names and numbers as they are written. Nothing is checked
    * yet.
+   *
+   * @param isLiteral whether its names are neither to be mended nor doubted
    */
   record Parsed(
       @Nullable String zone,
       @Nullable String queue,
       NewTask.Builder task,
       @Nullable String priority,
-      @Nullable String delayMs) {}
+      @Nullable String delayMs,
+      boolean isLiteral) {
+    Parsed(
+        @Nullable String zone,
+        @Nullable String queue,
+        NewTask.Builder task,
+        @Nullable String priority,
+        @Nullable String delayMs) {
+      this(zone, queue, task, priority, delayMs, /* isLiteral= */ false);
+    }
+  }
 
   /**
    * A row's text, and the line on which it begins.

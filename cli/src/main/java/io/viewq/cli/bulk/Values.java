@@ -106,6 +106,10 @@ final class Values {
 
   /** Returns where the row says that it goes. A name that it does not give is empty. */
   Destination destination(Source.Parsed row) throws InvalidRequestException {
+    if (row.isLiteral()) {
+      return new Destination(
+          requireNonNullElse(row.zone(), ""), requireNonNullElse(row.queue(), ""));
+    }
     return new Destination(
         requireNonNullElse(name(Field.ZONE, row.zone()), ""),
         requireNonNullElse(name(Field.QUEUE, row.queue()), ""));
@@ -115,6 +119,9 @@ final class Values {
   NewTask.Builder task(Source.Parsed row) throws InvalidRequestException {
     NewTask.Builder task = row.task();
     integer(Field.DELAY_MS, row.delayMs()).ifPresent(task::setDelayMs);
+    if (row.isLiteral()) {
+      return task;
+    }
     if (task.hasId()) {
       Optional.ofNullable(name(Field.ID, task.getId())).ifPresentOrElse(task::setId, task::clearId);
     }

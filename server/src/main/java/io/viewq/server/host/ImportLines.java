@@ -26,7 +26,8 @@ final class ImportLines {
             .put("zone", task.zone())
             .put("queue", info.getQueue())
             .put("id", asGivenId(info.getId()))
-            .put("priority", info.getPriority());
+            .put("priority", info.getPriority())
+            .put("literal", true);
     if (info.hasLock()) {
       line.put("lock", info.getLock());
     }

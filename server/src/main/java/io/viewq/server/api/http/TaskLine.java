@@ -14,7 +14,8 @@ public final class TaskLine {
           .reading("priority", (to, json) -> to.priority = json.numeral())
           .reading("delay_ms", (to, json) -> to.delayMs = json.numeral())
           .optional("zone", (to, json) -> to.zone = json.string())
-          .optional("queue", (to, json) -> to.queue = json.string());
+          .optional("queue", (to, json) -> to.queue = json.string())
+          .optional("literal", (to, json) -> to.isLiteral = json.bool());
 
   private static final Shape<NewTask.Builder> ONLY_AFTER =
       Shape.<NewTask.Builder>empty().required("after", Commands::readAfter);
@@ -24,6 +25,7 @@ public final class TaskLine {
   private @Nullable String queue;
   private @Nullable String priority;
   private @Nullable String delayMs;
+  private boolean isLiteral;
 
   private TaskLine() {}
 
@@ -47,6 +49,11 @@ public final class TaskLine {
 
   public @Nullable String queue() {
     return queue;
+  }
+
+  /** Whether its names come from a cluster, and so must be taken just as they are written. */
+  public boolean isLiteral() {
+    return isLiteral;
   }
 
   /** Returns it as written, since files have more forms of numbers than requests may. */
