@@ -1,6 +1,6 @@
 # Beside 0.3.0's damaged locks, an upgraded node gave a pallet to a second robot
 
-Found by a model testing a rolling upgrade. It is fixed in part.
+Found by a model testing a rolling upgrade.
 
 ## How it showed
 
@@ -25,13 +25,9 @@ This was shown on three nodes that all ran 0.3.0, in one run each way. One node 
 
 **Holding answers until a majority's digest agrees.** 0.3.0 sends a digest once a second, so every write would take that long. It would also not stop 0.3.0 from answering.
 
-## What stays open
+## What it left open
 
-- Once a majority is upgraded, a node that still runs 0.3.0 answers from its damage, and is outvoted. The same can befall what it answered while the second node was restarting. To close most of that, an upgraded majority that knows of damage would have to keep older nodes out of its views. That takes the group's spare replica in the middle of an upgrade, and was not tried.
-- A replica that 0.3.0 happened to leave sound, and that is upgraded after the damage, has no sign of it unless it replays that entry. By the code, it then answers and stops as it would have on 0.3.0. In one try on a real cluster, it did have a sign.
-- Requests that a replica has taken before it applies the damaging entry may still be answered there.
-
-All three need both releases in one group, which an upgrade with all nodes stopped avoids.
+A node that still ran 0.3.0 beside an upgraded majority [answered from its damage](older-minority-answered-from-damaged-locks.md).
 
 ## Cost
 
@@ -39,4 +35,4 @@ One more hop for the requests of such a group, until its majority is upgraded. I
 
 ## Tests
 
-`DamagedLocksScenariosTest`, whose expected failure is the first open case.
+`DamagedLocksScenariosTest`.

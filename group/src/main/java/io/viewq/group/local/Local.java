@@ -25,6 +25,7 @@ public record Local(
     GroupClock groupClock,
     AwakeClock awake,
     Suspicions suspicions,
+    OlderReplicas older,
     Outranked outranked) {
 
   public static Local recover(GroupConfig config, Environment environment, Checkpoint saved) {
@@ -45,17 +46,19 @@ public record Local(
     state.promise(log.outline().end().epoch());
     AwakeClock awake = new AwakeClock(clock);
     Suspicions suspicions = new Suspicions(config.self(), awake);
+    Whereabouts whereabouts = new Whereabouts(config.self(), log, config.assignment());
     return new Local(
         config.self(),
         config.tuning(),
         environment,
         memory,
         log,
-        new Whereabouts(config.self(), log, config.assignment()),
+        whereabouts,
         state,
         groupClock,
         awake,
         suspicions,
+        new OlderReplicas(whereabouts, suspicions),
         new Outranked(environment, log, state, awake));
   }
 

@@ -47,6 +47,13 @@ public final class CrossCheck {
   /** Stands for the work of a replica that needs repair. */
   private static final long YIELDS = Long.MAX_VALUE;
 
+  /**
+   * A remark that passes {@link KnownFault#IN_OLDER_PEERS} on, since not all replicas see a sign.
+   */
+  private static final Attestation FAULT_IN_OLDER_PEERS = new Attestation(Mark.ORIGIN, 1, 0);
+
+  private static final long WARNING_MILLIS = 100;
+
   private final class Point {
     final Map<NodeId, Attestation> said = new TreeMap<>();
     final Map<NodeId, Long> work = new TreeMap<>();
@@ -65,10 +72,14 @@ public final class CrossCheck {
   private boolean needsRepair;
   private final Set<NodeId> yielding = new TreeSet<>();
   private long remarkAt;
+  private long warnAt;
 
   public CrossCheck(Local local, Supplier<KnownFault> knownFault) {
     this.local = local;
     this.knownFault = knownFault;
+    if (knownFault.get() == KnownFault.IN_OLDER_PEERS) {
+      local.older().noteFault();
+    }
     repairIfExplained();
     stopIfCondemned();
   }
@@ -121,7 +132,9 @@ public final class CrossCheck {
 
   private boolean isExplained(String verdict) {
     return verdict.endsWith(EXPLAINED)
-        || (verdict.contains(RESULTS) && knownFault.get() != KnownFault.NONE);
+        || (verdict.contains(RESULTS)
+            && (knownFault.get() != KnownFault.NONE
+                || local.whereabouts().peers().stream().anyMatch(local.older()::mayDiffer)));
   }
 
   private void beginRepair() {
@@ -162,6 +175,8 @@ public final class CrossCheck {
     if (!attestation.mark().epoch().equals(Epoch.NONE)) {
       yielding.remove(from);
       record(from, attestation);
+    } else if (attestation.equals(FAULT_IN_OLDER_PEERS)) {
+      local.older().noteFault();
     } else if (attestation.results() == YIELDS) {
       noteYielding(from);
     } else {
@@ -207,11 +222,24 @@ public final class CrossCheck {
   }
 
   public void tick() {
+    if (knownFault.get() == KnownFault.IN_OLDER_PEERS && local.awake().now() >= warnAt) {
+      warnOfOlderPeers();
+    }
     if (disputed) {
       List.copyOf(points.values()).forEach(this::judge);
     }
     if ((disputed || needsRepair) && local.awake().now() >= remarkAt) {
       remark();
+    }
+  }
+
+  private void warnOfOlderPeers() {
+    warnAt = local.awake().now() + WARNING_MILLIS;
+    local.older().noteFault();
+    if (local.whereabouts().peers().stream().anyMatch(local.older()::mayDiffer)) {
+      local.whereabouts().peers().stream()
+          .filter(peer -> !local.older().mayDiffer(peer))
+          .forEach(peer -> local.send(peer, FAULT_IN_OLDER_PEERS));
     }
   }
 
@@ -227,7 +255,7 @@ public final class CrossCheck {
       if (own == null || own.equals(other) || !outvoted || isCondemned() || needsRepair) {
         continue;
       }
-      if (opponents.size() > allies) {
+      if (opponents.size() > allies || (opponents.size() == allies && haveAnswered(opponents))) {
         condemn(own, other, opponents);
       } else if (opponents.size() == allies && heardOut && !hasReportedTie) {
         hasReportedTie = true;
@@ -237,6 +265,12 @@ public final class CrossCheck {
     if (losesTie(point)) {
       beginRepair();
     }
+  }
+
+  /** Whether clients have had their results from those replicas, and none from this one. */
+  private boolean haveAnswered(List<NodeId> opponents) {
+    return local.older().mayOutvote(local.whereabouts().latest().replicas())
+        && opponents.stream().anyMatch(local.older()::mayDiffer);
   }
 
   /**

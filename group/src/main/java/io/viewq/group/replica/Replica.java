@@ -19,6 +19,7 @@ import io.viewq.group.local.Environment;
 import io.viewq.group.local.Inheritance;
 import io.viewq.group.local.Leader;
 import io.viewq.group.local.Local;
+import io.viewq.group.local.OlderReplicas;
 import io.viewq.group.log.Entry;
 import io.viewq.group.log.LogOutline;
 import io.viewq.group.log.Mark;
@@ -153,7 +154,7 @@ public final class Replica implements Group {
 
   /** Handles a message from any other node: the group may have moved there unbeknown to this. */
   public void receive(NodeId from, Message message) {
-    if (from.equals(local.self()) || hasStopped()) {
+    if (from.equals(local.self()) || hasStopped() || local.older().refuses(from, message)) {
       return;
     }
     if (!(message instanceof Append
@@ -469,6 +470,11 @@ public final class Replica implements Group {
   /** Returns what goes into the {@link GroupConfig} of a group that was split off this one. */
   public Inheritance inheritanceOf(int child) {
     return new Inheritance(local, child);
+  }
+
+  /** Returns what the host tells of its peers' releases, and asks before it answers. */
+  public OlderReplicas olderReplicas() {
+    return local.older();
   }
 
   /** See {@link Search#isBlocked}. */

@@ -21,6 +21,7 @@ import io.viewq.group.replica.Phase.Unattached;
 import io.viewq.group.replica.Phase.Wedged;
 import io.viewq.group.sequencer.Sequencer;
 import io.viewq.group.transfer.SnapshotReceiver;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -123,7 +124,11 @@ final class StatusReporter {
       return "its history, which a recovery has outranked, to be set aside";
     }
     if (phase.loss() != null) {
-      return search.waitingFor();
+      List<NodeId> barred = local.older().barredInContact();
+      return barred.isEmpty()
+          ? search.waitingFor()
+          : "%s; or an upgrade of %s, whose release may have damaged the group's state"
+              .formatted(search.waitingFor(), barred);
     }
     if (receiver.isActive()) {
       return "a state transfer";

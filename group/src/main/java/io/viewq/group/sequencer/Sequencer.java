@@ -169,11 +169,26 @@ public final class Sequencer {
             }
           });
     }
-    order();
+    // A barred replica applies what it is sent, so it should get only the views that need it.
+    boolean needsBarred = hasBarredReplica() && quorums.needsBarredReplicas();
+    if (!needsBarred) {
+      order();
+    }
     long wantedIndex = wantedIndex();
     for (Feed feed : replicas.feeds()) {
-      feed.send(rounds.current(), wantedIndex);
+      if (needsBarred || !local.older().isBarred(feed.replica().node())) {
+        feed.send(rounds.current(), wantedIndex);
+      }
     }
+  }
+
+  private boolean hasBarredReplica() {
+    for (Feed feed : replicas.feeds()) {
+      if (local.older().isBarred(feed.replica().node())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void order() {

@@ -5,7 +5,6 @@ import io.viewq.group.Assignment;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Group;
 import io.viewq.group.GroupConfig;
-import io.viewq.group.KnownFault;
 import io.viewq.group.NodeId;
 import io.viewq.group.local.Environment;
 import io.viewq.group.replica.Replica;
@@ -15,7 +14,6 @@ import io.viewq.server.loop.Agenda;
 import io.viewq.server.loop.Scheduler;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /** One group's replica, on the ordering thread. */
 final class ReplicaHost {
@@ -26,8 +24,6 @@ final class ReplicaHost {
   private final Agenda.Item drain;
   private final Replica replica;
   private final Group input;
-  private final Application application;
-  private final Predicate<NodeId> runsOlderRelease;
   private volatile Assignment assignment;
   private volatile boolean isLeaving;
   private volatile long currentUntilMillis = Long.MIN_VALUE;
@@ -40,11 +36,6 @@ final class ReplicaHost {
       Application application) {
     this.group = group;
     this.self = node.self();
-    this.application = application;
-    this.runsOlderRelease =
-        peer ->
-            !peer.equals(node.self())
-                && node.peers().highestLevelOf(peer) < node.config().program().highestLevel();
     setAssignment(config.assignment());
     this.thread = thread;
     this.loop = thread.loop();
@@ -63,6 +54,12 @@ final class ReplicaHost {
     Checkpoint saved = node.storage().store(group).checkpoint();
 
     this.replica = node.tap().start(group, config, environment, application, saved);
+    replica
+        .olderReplicas()
+        .setReleaseCheck(
+            peer ->
+                !peer.equals(node.self())
+                    && node.peers().highestLevelOf(peer) < node.config().program().highestLevel());
     this.input = node.tap().inputOf(group, replica);
   }
 
@@ -91,11 +88,7 @@ final class ReplicaHost {
    * has no majority. An answer from here could then be taken back. For any thread.
    */
   boolean mayBeOutvoted() {
-    if (application.knownFault() != KnownFault.IN_OLDER_PEERS) {
-      return false;
-    }
-    List<NodeId> roster = roster();
-    return 2 * roster.stream().filter(runsOlderRelease).count() >= roster.size();
+    return replica.olderReplicas().mayOutvote(roster());
   }
 
   int group() {

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewq.dispatch.tasks.EntryLimits;
 import io.viewq.group.NodeId;
+import io.viewq.group.log.Mark;
+import io.viewq.group.message.Message.Attestation;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Enqueue;
@@ -19,19 +21,23 @@ import io.viewq.protocol.wire.Write;
 import io.viewq.simulator.clients.Call;
 import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.cluster.Node;
+import io.viewq.simulator.cluster.Packet;
 import io.viewq.simulator.cluster.Programs;
 import io.viewq.simulator.cluster.Setup;
 import io.viewq.simulator.observe.Observation.Installing;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * C is upgraded first. All nodes run today's code, so a changed payload on C stands for what its
  * sound locks would make it compute beside the damaged ones of release 0.3.0.
  */
 final class DamagedLocksScenariosTest {
+  private static final Attestation WARNING = new Attestation(Mark.ORIGIN, 1, 0);
+
   private final Scenario story =
       Scenario.founded(
           Setup.plain(3).relayed().with(new EntryLimits(8, 8, 8)).beginningOn(Programs.OLDER));
@@ -97,17 +103,80 @@ final class DamagedLocksScenariosTest {
     assertThat(story.node(C).passedOn()).isZero();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "that release answers from its own state",
-      withExceptions = AssertionFailedError.class)
-  void theLastOlderNodeGivesTheMajoritysAnswer() {
-    story.crash(B);
-    StoredRows.replace(story.node(B), "payload of x", "payload of X");
-    upgrade(B);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLastOlderNodeGivesTheMajoritysAnswer(boolean reboots) {
     releaseADeadTaskBesideAnUpdate();
+    story.runFor(Duration.ofSeconds(3));
+    story.crash(B);
+    if (reboots) {
+      story.node(B).reboot();
+    }
+    StoredRows.replace(story.node(B), "payload of x", "payload of X");
+    story.node(B).install(Programs.NEWER);
+    story.start(B);
+    story.awaitView(B, C);
 
     assertThat(claimAt(A).getPayload()).isEqualTo(Verbs.task("X").getPayload());
+
+    story.runFor(Duration.ofSeconds(5)); // A would stop if it had applied that claim.
+    assertThat(story.isReady(A)).isFalse();
+  }
+
+  @Test
+  void theLastOlderNodeIsBackOnceItIsUpgraded() {
+    releaseADeadTaskBesideAnUpdate();
+    upgrade(B);
+    story.awaitView(B, C);
+    story.await(manager.enqueue(A, "y"));
+
+    upgrade(A);
+
+    story.awaitView(A, B, C);
+  }
+
+  /** B may come back on either release, and would then outvote the other. */
+  @Test
+  void nobodyAnswersWhileNeitherReleaseHasAMajority() {
+    releaseADeadTaskBesideAnUpdate();
+    story.crash(B);
+    story.runFor(Duration.ofMillis(100));
+
+    List<Call> calls = List.of(robot.claim(A), manager.enqueue(C, "y"));
+    story.runFor(Duration.ofSeconds(10));
+
+    assertThat(calls).noneMatch(Call::isDecided);
+    assertThat(story.node(C).status(0).waitingFor()).contains("an upgrade of [" + A + "]");
+    story.start(B);
+    story.awaitView(A, B, C);
+    assertThat(calls).noneMatch(call -> story.await(call).hasFailure());
+  }
+
+  @Test
+  void aTieGoesToTheOlderNodeThatHasAnswered() {
+    releaseADeadTaskBesideAnUpdate();
+    claimAt(A);
+    story.runFor(Duration.ofMillis(100));
+    story.crash(B);
+
+    story.runFor(Duration.ofSeconds(6));
+
+    assertThat(story.seen(Installing.class)).isNotEmpty();
+  }
+
+  @Test
+  void aReplicaWithoutASignOfItsOwnTakesAnothersWord() {
+    story.inject(new Packet(B, C, 0, WARNING));
+    story.runFor(Duration.ofMillis(100));
+
+    assertThat(claimAt(C).getPayload()).isEqualTo(Verbs.task("x").getPayload());
+
+    awaitRepair();
+    releaseADeadTaskBesideAnUpdate();
+    upgrade(B);
+    assertThat(story.sent(packet -> packet.message().equals(WARNING)))
+        .extracting(Packet::to)
+        .containsOnly(B, C);
   }
 
   @Test
@@ -151,7 +220,7 @@ final class DamagedLocksScenariosTest {
     story.crash(node);
     story.node(node).install(Programs.NEWER);
     story.start(node);
-    story.awaitView(A, B, C);
+    story.runUntil(node + " is ready", () -> story.isReady(node));
     story.runFor(Duration.ofSeconds(1));
   }
 
