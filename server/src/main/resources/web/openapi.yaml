@@ -1810,7 +1810,7 @@ components:
                   last_number: { type: integer }
                   may_have_served: { type: boolean, description: The directory has been recovered since. }
             splits:
-              description: Each that has ever begun. One is over once its child is `founded`.
+              description: One is over once its child is `founded`. One that was called off stays until its parent's next.
               type: array
               items:
                 type: object
@@ -1825,7 +1825,7 @@ components:
                     items: { type: string }
                   salt: { type: integer }
                   site: { type: string }
-                  stage: { enum: [copying, decided] }
+                  stage: { enum: [copying, decided, called_off] }
                   copied: { $ref: "#/components/schemas/Nodes" }
             groups:
               description: "By number: the shared groups, the directory, and those of sites and splits."

@@ -16,7 +16,10 @@ public interface Forks {
    */
   boolean prepare(int parent, int child);
 
-  /** Deletes such a copy, unless it is being forked. */
+  /** Counts the tries that have found no room since one succeeded. They are a minute apart. */
+  int failedCopies(int parent, int child);
+
+  /** Deletes such a copy, unless it is being forked, and forgets the tries that failed. */
   void discard(int parent, int child);
 
   /**

@@ -129,8 +129,16 @@ final class Download {
   /** The clients' map leaves out a split until it has been decided, so this reads the whole one. */
   List<PastSplit> begunSplits() throws IOException, InterruptedException {
     try (DirectoryClient directory = directory()) {
-      return directory.map(newest.getVersion()).map().splits().stream()
-          .map(it -> new PastSplit(it.parent(), it.child(), it.zones(), it.salt(), it.site()))
+      Topology map = directory.map(newest.getVersion()).map();
+      return map.splits().stream()
+          .map(
+              it ->
+                  new PastSplit(
+                      it.parent(),
+                      it.child(),
+                      it.zones(),
+                      it.salt(),
+                      map.siteOf(it.isCalledOff() ? it.parent() : it.child())))
           .toList();
     } catch (FleetException _) {
       throw new CommandException(

@@ -13,6 +13,7 @@ import io.viewq.server.topology.PlannedSite;
 import io.viewq.server.topology.Topology;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.Optional;
 
 /** Prints the cluster's map for people. */
 final class MapText {
@@ -66,10 +67,16 @@ final class MapText {
           split.child(),
           split.parent(),
           split.site(),
-          list(map.group(split.child()).target()),
-          Descent.of(map, split.child()).namedZones().map(MapText::list).orElse("about half"));
+          split.isCalledOff() ? "called off: no room" : list(map.group(split.child()).target()),
+          zonesOf(split, map).map(MapText::list).orElse("about half"));
     }
     table.withoutEmpty("SITE").print(out);
+  }
+
+  private static Optional<List<String>> zonesOf(GroupSplit split, Topology map) {
+    return split.isCalledOff()
+        ? Optional.of(split.zones()).filter(zones -> !zones.isEmpty())
+        : Descent.of(map, split.child()).namedZones();
   }
 
   static void nodes(PrintWriter out, Topology map) {

@@ -85,12 +85,19 @@ public final class SplitCommands {
         MapPage made = commit(directory, proposal);
         updateFiles(made);
         map = made.map();
+        List<GroupSplit> begun = copyingIn(map);
         // Force counts only once a majority has copied.
-        while (force && isCopying(map)) {
+        while (force && !copyingIn(map).isEmpty()) {
           Thread.sleep(POLL);
+          requireNoneCalledOff(begun, directory.map(map.version()).map());
           map = commit(directory, proposal).map();
         }
-        map = returnsAtOnce ? map : awaitSettled(directory, map.version(), this::isOver);
+        if (!returnsAtOnce) {
+          map =
+              awaitSettled(
+                  directory, map.version(), it -> !calledOff(begun, it).isEmpty() || isOver(it));
+        }
+        requireNoneCalledOff(begun, map);
       }
       Topology last = map;
       boolean wasOver = !isNew && isOver(before);
@@ -108,10 +115,34 @@ public final class SplitCommands {
       return isOver(map) ? "The zones have moved to %s.".formatted(groups) : MapText.progress(map);
     }
 
-    private boolean isCopying(Topology map) {
+    /** Returns their parents. Another split may have taken the place of one by now. */
+    private static List<Integer> calledOff(List<GroupSplit> begun, Topology map) {
+      return begun.stream()
+          .filter(
+              split ->
+                  map.splitOf(split.child())
+                      .filter(it -> it.isCalledOff() || it.version() != split.version())
+                      .isPresent())
+          .map(GroupSplit::parent)
+          .sorted()
+          .toList();
+    }
+
+    private static void requireNoneCalledOff(List<GroupSplit> begun, Topology map) {
+      List<Integer> parents = calledOff(begun, map);
+      if (!parents.isEmpty()) {
+        throw new CommandException(
+            ExitCode.FAILED,
+            "the split of group %s was called off, since a disk had no room for its copy. Its zones stay where they were; see 'viewq status', free some space, and run this again"
+                .formatted(Terminal.ranges(parents)));
+      }
+    }
+
+    private List<GroupSplit> copyingIn(Topology map) {
       return groupsIn(map).stream()
           .flatMap(it -> map.splitOf(it).stream())
-          .anyMatch(it -> !it.isDecided());
+          .filter(it -> !it.isDecided())
+          .toList();
     }
 
     private boolean isOver(Topology map) {
@@ -141,7 +172,7 @@ public final class SplitCommands {
     }
 
     private static List<String> sitesOfSplits(Topology map) {
-      return map.splits().stream().map(GroupSplit::site).toList();
+      return map.splits().stream().filter(it -> !it.isCalledOff()).map(GroupSplit::site).toList();
     }
 
     private static void print(PrintWriter out, Result result, String summary) {

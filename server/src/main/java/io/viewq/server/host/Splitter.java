@@ -36,6 +36,9 @@ final class Splitter {
   /** A node that is back by then still takes its copy before the split. */
   private static final long ABSENCE_MILLIS = 30_000;
 
+  /** They take two minutes, in which a disk that is full only for a moment has room again. */
+  private static final int MOST_FAILED_COPIES = 3;
+
   private final Surroundings node;
   private final Tenants tenants;
   private final Set<Integer> writingBack = new HashSet<>();
@@ -46,6 +49,9 @@ final class Splitter {
 
   /** The parent of each child whose fork is being written, but for backups. */
   private final Map<Integer, Integer> forking = new ConcurrentHashMap<>();
+
+  /** Of each child's split. This node may miss the map that called an earlier one off. */
+  private final Map<Integer, Long> versions = new HashMap<>();
 
   private IntConsumer onForked = _ -> {};
 
@@ -68,7 +74,10 @@ final class Splitter {
       }
       passOverAbsentNodes(map, split);
       HostedGroup parent = tenants.group(split.parent());
+      Long earlier = versions.put(split.child(), split.version());
       if (parent == null
+          || (earlier != null && earlier != split.version())
+          || split.isCalledOff()
           || parent.hasPassed(split)
           || tenants.group(split.child()) != null
           || hasLeft(map, split.child())) {
@@ -79,6 +88,17 @@ final class Splitter {
           && writingBack.add(split.child())) {
         writeBack(parent, split);
       }
+      callOffIfWithoutRoom(map, split);
+    }
+  }
+
+  /** The other replicas' copies would keep their space for as long as the split waits. */
+  private void callOffIfWithoutRoom(Topology map, GroupSplit split) {
+    if (split.stage() == GroupSplit.Stage.COPYING
+        && map.level() >= Change.NoRoom.LEVEL
+        && node.storage().forks().failedCopies(split.parent(), split.child())
+            >= MOST_FAILED_COPIES) {
+      node.directory().report(new Change.NoRoom(split.child(), split.version(), node.self()));
     }
   }
 

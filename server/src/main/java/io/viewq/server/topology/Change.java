@@ -122,6 +122,13 @@ public sealed interface Change {
   @JsonTypeName("copied")
   record Copied(int child, NodeId node) implements Report {}
 
+  /** A replica keeps finding no room for its copy, in the split that began with that version. */
+  @JsonTypeName("no_room")
+  record NoRoom(int child, long version, NodeId node) implements Report {
+    /** Programs without this level know neither it nor a split that is called off. */
+    public static final int LEVEL = 2;
+  }
+
   /**
    * A group's replicas should prefer to be its sequencer in another order. It is dropped unless the
    * map is still as its sender saw it, so that two nodes never both unload onto a third.

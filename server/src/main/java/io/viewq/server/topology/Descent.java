@@ -52,7 +52,8 @@ public record Descent(Topology map, List<Integer> line) {
   }
 
   private Stream<GroupSplit> own() {
-    return map.splits().stream().filter(split -> split.parent() == line.getLast());
+    return map.splits().stream()
+        .filter(split -> split.parent() == line.getLast() && !split.isCalledOff());
   }
 
   private boolean isInherited(GroupSplit split) {

@@ -51,6 +51,7 @@ public final class Editor {
           case Change.MoveZones move -> new Splits(cluster).move(map, move, proposal.force());
           case Change.Halve halve -> new Splits(cluster).halve(map, halve, proposal.force());
           case Change.Copied report -> Splits.record(map, report);
+          case Change.NoRoom report -> Splits.callOff(map, report);
           case Change.Ask() -> map;
           case Change.Reorder report -> reorder(map, report);
           case Change.Started(var node) -> start(map, node);

@@ -6,7 +6,7 @@ import io.viewq.server.config.PastSplit;
 import java.util.List;
 
 /**
- * A split of a group, which the map keeps for ever. See {@link Splits}.
+ * A split of a group, which the map keeps for ever once it is decided. See {@link Splits}.
  *
  * @param version that of the map which began it; 0 if the cluster was restored with it
  * @param zones those that the child takes, in ascending order. If there are none, it takes the half
@@ -28,7 +28,9 @@ public record GroupSplit(
     /** The parent's replicas prepare the child's store. The child's number is only reserved. */
     COPYING,
     /** The parent is to log the split, or has done so. */
-    DECIDED
+    DECIDED,
+    /** A copy found no room. The child's number is reserved for the parent's next split. */
+    CALLED_OFF
   }
 
   public GroupSplit {
@@ -42,6 +44,10 @@ public record GroupSplit(
 
   public boolean isDecided() {
     return stage == Stage.DECIDED;
+  }
+
+  public boolean isCalledOff() {
+    return stage == Stage.CALLED_OFF;
   }
 
   /** Whether both sides begin from a backup, so that neither is made from the other. */
@@ -67,6 +73,10 @@ public record GroupSplit(
 
   GroupSplit decided() {
     return new GroupSplit(version, parent, child, zones, salt, site, Stage.DECIDED, List.of());
+  }
+
+  GroupSplit calledOff() {
+    return new GroupSplit(version, parent, child, zones, salt, site, Stage.CALLED_OFF, List.of());
   }
 
   GroupSplit in(String newSite) {

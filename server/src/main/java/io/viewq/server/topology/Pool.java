@@ -90,7 +90,7 @@ record Pool(String site) {
     int count = isShared() ? map.directory() : siteIn(map).groups();
     List<Integer> numbers = new ArrayList<>(IntStream.range(first, first + count).boxed().toList());
     map.splits().stream()
-        .filter(split -> split.site().equals(site))
+        .filter(split -> split.site().equals(site) && !split.isCalledOff())
         .forEach(split -> numbers.add(split.child()));
     if (isShared() && map.directory() >= 0) {
       numbers.add(map.directory());

@@ -37,6 +37,10 @@ public final class Relearning {
     for (PlannedSite site : newest.sitesUnderWay()) {
       map = map.with(site.afterRecovery(map.level()));
     }
+    // It may have been called off since, and its number used, which the parent's nodes would know.
+    for (GroupSplit split : newest.splitsUnderWay()) {
+      map = map.with(split.withCopied(List.of()));
+    }
     return UnheardNodes.marking(map, unheard);
   }
 
@@ -58,7 +62,20 @@ public final class Relearning {
     int shared = Math.min(present.groups().size(), older.groups().size());
     int alike = countGroupsAlike(shared);
     map = withProgress(map, alike);
-    return withPlannedSites(alike == shared ? withAddedGroups(map) : map);
+    map = alike == shared ? withAddedGroups(map) : map;
+    return withPlannedSites(withChildrenInKnownSites(map));
+  }
+
+  /** A split that has been learned back may have gone on to a site that could not be. */
+  private Topology withChildrenInKnownSites(Topology map) {
+    Topology next = map;
+    for (GroupSplit known : present.splits()) {
+      GroupSplit split = map.splitOf(known.child()).orElseThrow();
+      if (!split.site().isEmpty() && map.site(split.site()).isEmpty()) {
+        next = next.with(split.in(known.site()));
+      }
+    }
+    return next;
   }
 
   private Topology withAddedNodes(Topology map) {
@@ -100,9 +117,19 @@ public final class Relearning {
     List<Long> here = versionsThatMade(present);
     List<Long> there = versionsThatMade(older);
     return IntStream.range(0, shared)
-        .filter(group -> !here.get(group).equals(there.get(group)))
+        .filter(group -> !here.get(group).equals(there.get(group)) && !wasOnlyReserved(group))
         .findFirst()
         .orElse(shared);
+  }
+
+  /** Whether the number can have passed from a split that was called off to its parent's next. */
+  private boolean wasOnlyReserved(int child) {
+    GroupSplit here = present.splitOf(child).orElse(null);
+    GroupSplit there = older.splitOf(child).orElse(null);
+    return here != null
+        && there != null
+        && here.parent() == there.parent()
+        && (!there.isDecided() || (!here.isDecided() && here.version() < there.version()));
   }
 
   /** No version is used twice, even after a recovery. Those of the first groups are 0. */
@@ -122,10 +149,9 @@ public final class Relearning {
     List<Placement> groups = new ArrayList<>(map.groups());
     for (GroupSplit split : map.splits()) {
       int child = split.child();
-      if (!split.isDecided()
-          && child < groupsAlike
-          && older.splitOf(child).filter(GroupSplit::isDecided).isPresent()) {
-        next = next.with(split.decided());
+      GroupSplit made = older.splitOf(child).filter(GroupSplit::isDecided).orElse(null);
+      if (!split.isDecided() && child < groupsAlike && made != null) {
+        next = next.with(made);
         groups.set(child, placementOf(child));
       }
     }

@@ -20,8 +20,8 @@ import java.util.stream.Stream;
 /**
  * The directory's steps in splitting a group. It reserves the child's number, and the parent's
  * replicas copy their stores. Once they have, the split is decided: the parent logs it, and the
- * child is founded on the same nodes. Neither takes a step to other nodes in between. A split is
- * never called off, so nothing races with the parent's entry.
+ * child is founded on the same nodes. Neither takes a step to other nodes in between. A split can
+ * be called off only until it is decided, so nothing races with the parent's entry.
  */
 record Splits(ClusterConfig cluster) {
   /** Every node and client gets them with each version of the map. */
@@ -59,7 +59,7 @@ record Splits(ClusterConfig cluster) {
     }
     List<GroupSplit> halvings = Descent.of(map, group).halvings();
     if (halvings.size() > Math.max(0, halve.earlier())) {
-      return decideIfReady(map, halvings.getLast(), force);
+      return force ? forced(map, halvings.getLast()) : map;
     }
     if (halvings.size() < halve.earlier()) {
       throw new ConfigException(
@@ -81,7 +81,7 @@ record Splits(ClusterConfig cluster) {
 
   static Topology record(Topology map, Change.Copied report) {
     return map.splitOf(report.child())
-        .filter(split -> !split.isDecided())
+        .filter(split -> split.stage() == GroupSplit.Stage.COPYING)
         .map(
             split ->
                 split.withCopied(
@@ -90,35 +90,78 @@ record Splits(ClusterConfig cluster) {
         .orElse(map);
   }
 
-  /** Decides each split whose copies are ready. */
+  static Topology callOff(Topology map, Change.NoRoom report) {
+    return map.splitOf(report.child())
+        .filter(split -> split.version() == report.version() && !split.isDecided())
+        .filter(split -> map.replicasOf(split.parent()).contains(report.node()))
+        .filter(_ -> map.level() >= Change.NoRoom.LEVEL)
+        .map(split -> map.with(split.calledOff()))
+        .orElse(map);
+  }
+
+  /** Fits the undecided splits to where their parents are, and decides those that are ready. */
   static Topology advance(Topology map) {
     Topology next = map;
     for (GroupSplit split : map.splits()) {
-      next = decideIfReady(next, split, /* force= */ false);
+      Placement parent = map.group(split.parent());
+      List<NodeId> seated = parent.replicas();
+      next =
+          switch (split.stage()) {
+            case DECIDED -> next;
+            // A node deletes its copy as it leaves, and may come back.
+            case COPYING ->
+                decideIfReady(
+                    next,
+                    split.withCopied(seated.stream().filter(split.copied()::contains).toList()));
+            // The reserved number needs a placement, which must keep no node in the cluster.
+            case CALLED_OFF ->
+                place(next, split.child(), Placement.at(seated.subList(0, parent.target().size())));
+          };
     }
     return next;
   }
 
-  /** A node that is being emptied may be dead, and its seat cannot move while the group splits. */
-  private static Topology decideIfReady(Topology map, GroupSplit split, boolean force) {
+  /** Counts the other replicas as having their copies too, once a majority have. */
+  private static Topology forced(Topology map, GroupSplit split) {
+    return hasMajority(map, split)
+        ? map.with(split.withCopied(map.replicasOf(split.parent())))
+        : map;
+  }
+
+  private static boolean hasMajority(Topology map, GroupSplit split) {
+    List<NodeId> seated = map.replicasOf(split.parent());
+    int copies = (int) seated.stream().filter(split.copied()::contains).count();
+    return Majority.spare(copies, seated.size()) >= 0;
+  }
+
+  /**
+   * It waits neither for a node that is being emptied nor for one that the parent is moving to,
+   * since either may be dead. The parent takes that step again after the split.
+   */
+  private static Topology decideIfReady(Topology map, GroupSplit split) {
     Placement parent = map.group(split.parent());
-    if (split.isDecided() || !parent.assignment().isSettled()) {
-      return map;
-    }
-    List<NodeId> awaited = Placement.without(parent.replicas(), split.copied());
-    int seats = parent.replicas().size();
-    boolean awaitsNone =
-        force
-            || awaited.stream()
+    boolean isReady =
+        hasMajority(map, split)
+            && Placement.without(parent.replicas(), split.copied()).stream()
                 .flatMap(node -> map.find(node).stream())
                 .noneMatch(Member::takesReplicas);
-    if (!awaitsNone || Majority.spare(seats - awaited.size(), seats) < 0) {
-      return map;
+    if (isReady && parent.assignment().isSettled()) {
+      Placement child = Placement.at(parent.replicas()).towards(map.group(split.child()).target());
+      return place(map.with(split.decided()), split.child(), child);
     }
+    return isReady && !parent.arriving().isEmpty()
+        ? place(map.with(split), split.parent(), parent.calledOff())
+        : map.with(split);
+  }
+
+  private static Topology place(Topology map, int group, Placement placement) {
     List<Placement> groups = new ArrayList<>(map.groups());
-    groups.set(
-        split.child(), Placement.at(parent.replicas()).towards(map.group(split.child()).target()));
-    return map.with(split.decided()).withGroups(groups);
+    if (group == groups.size()) {
+      groups.add(placement);
+    } else {
+      groups.set(group, placement);
+    }
+    return map.withGroups(groups);
   }
 
   private Topology move(Topology map, int group, List<String> zones, String site, boolean force) {
@@ -128,7 +171,7 @@ record Splits(ClusterConfig cluster) {
             .filter(split -> split.zones().equals(zones.stream().distinct().sorted().toList()))
             .findFirst();
     if (underWay.isPresent()) {
-      return relocate(decideIfReady(map, underWay.get(), force), underWay.get().child(), site);
+      return relocate(force ? forced(map, underWay.get()) : map, underWay.get().child(), site);
     }
     if (Descent.of(map, group).namedZones().filter(zones::containsAll).isPresent()
         && !map.isSplitting(group)) {
@@ -143,21 +186,33 @@ record Splits(ClusterConfig cluster) {
     if (site.isEmpty() || site.equals(split.site())) {
       return map;
     }
-    List<Placement> groups = new ArrayList<>(map.groups());
-    groups.set(child, map.group(child).towards(placeFor(map, child, site)));
-    return map.with(split.in(site)).withGroups(groups);
+    Placement next = map.group(child).towards(placeFor(map, child, site));
+    // The step under way may be waiting for a node that is full or dead.
+    return place(
+        map.with(split.in(site)),
+        child,
+        next.target().containsAll(next.arriving()) ? next : next.calledOff());
   }
 
+  /**
+   * It takes the place of one that was called off. So only a parent's last split can be undecided,
+   * which a restore counts on as it fills the gaps in a backup's numbers.
+   */
   private Topology begin(Topology map, int parent, List<String> zones, int salt, String site) {
     requireReady(map, parent);
-    List<Placement> groups = new ArrayList<>(map.groups());
-    groups.add(Placement.at(map.group(parent).target()).towards(placeFor(map, parent, site)));
-    return map.withGroups(groups)
+    int child =
+        map.splits().stream()
+            .filter(split -> split.parent() == parent && split.isCalledOff())
+            .mapToInt(GroupSplit::child)
+            .findFirst()
+            .orElse(map.groups().size());
+    Placement first = Placement.at(map.group(parent).target()).towards(placeFor(map, parent, site));
+    return place(map, child, first)
         .with(
             new GroupSplit(
                 map.version() + 1,
                 parent,
-                map.groups().size(),
+                child,
                 zones,
                 salt,
                 site,

@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  *     site's, and those that splits have made, in the order of their coming
  * @param sites in the order of their groups
  * @param plannedSites those that have been added, and have no groups
- * @param splits all that have ever begun, in the order of their children
+ * @param splits in the order of their children
  * @param revoked the ids of the tokens that are no longer accepted, in ascending order
  * @param level see {@link Program}. The first is not written, since earlier releases refuse the
  *     field
@@ -214,7 +214,7 @@ public record Topology(
   }
 
   public List<GroupSplit> splitsUnderWay() {
-    return splits.stream().filter(split -> !isOver(split)).toList();
+    return splits.stream().filter(split -> !split.isCalledOff() && !isOver(split)).toList();
   }
 
   /** Whether the group is the parent or the child of one of the {@link #splitsUnderWay}. */

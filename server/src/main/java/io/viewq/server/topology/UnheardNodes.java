@@ -60,7 +60,7 @@ public final class UnheardNodes {
   /** Throws {@link ConfigException} if a change begins a split or a site too soon. */
   static void requireNoNewGroups(Topology before, Topology after) {
     boolean addsGroups =
-        after.splits().size() > before.splits().size()
+        after.splitsUnderWay().size() > before.splitsUnderWay().size()
             || after.sitesUnderWay().size() > before.sitesUnderWay().size();
     if (addsGroups && !in(before).isEmpty()) {
       throw new ConfigException(describe(before) + ", and run this again");

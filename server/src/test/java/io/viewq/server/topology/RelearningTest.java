@@ -48,7 +48,7 @@ class RelearningTest {
               .filteredOn(it -> it.takesReplicas() || it.node().number() > known)
               .allMatch(it -> cluster.map.find(it.node()).isPresent());
         });
-    assertThat(kindsMade).as("the kinds of change that have succeeded").hasSize(9);
+    assertThat(kindsMade).as("the kinds of change that have succeeded").hasSize(10);
   }
 
   /** A refusal would keep the node that returns from ever taking the directory's map. */
@@ -290,6 +290,11 @@ class RelearningTest {
       site.awaited().forEach(group -> due.add(new Change.Ceded(group, site.name(), made)));
     }
     for (GroupSplit split : map.splitsUnderWay()) {
+      if (random.nextInt(3) == 0) {
+        due.add(
+            new Change.NoRoom(
+                split.child(), split.version(), pick(map.replicasOf(split.parent()))));
+      }
       map.replicasOf(split.parent()).forEach(it -> due.add(new Change.Copied(split.child(), it)));
     }
     map.dataGroups()

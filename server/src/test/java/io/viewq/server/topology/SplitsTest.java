@@ -13,10 +13,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two sites of three nodes. Groups 0 and 1 are shared, 3 and 4 are in "a", and 5 and 6 in "b". */
 class SplitsTest {
@@ -97,35 +97,110 @@ class SplitsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a split cannot be called off", withExceptions = AssertionError.class)
-  void movingAZoneBackCallsOffAMoveWhoseCopiesDoNotFit() {
+  void aMoveWhoseCopyDoesNotFitIsCalledOffAndHoldsNothingUp() throws IOException {
     cluster.make(move("b", "a-1")).make(copied(1));
 
-    cluster.make(move("a", "a-1"));
+    cluster.make(noRoom(2));
 
     assertThat(cluster.map.splitsUnderWay()).isEmpty();
+    assertThat(cluster.map.isSettled()).isTrue();
+    assertThat(TopologyJson.unpack(TopologyJson.pack(cluster.map), Topology.class))
+        .isEqualTo(cluster.map);
+    cluster.make(copied(1)).make(copied(2)).make(copied(3));
+    assertThat(cluster.map.decidedSplits()).as("after late reports").isEmpty();
+    for (NodeId node : nodes(3, 4)) {
+      cluster.make(new Change.Replace(node, cluster.newAddress())).settle();
+      assertThat(cluster.map.find(node)).isEmpty();
+    }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a group that is moving cannot be split",
-      withExceptions = AssertionError.class)
-  void forceEndsASplitWhoseGroupWaitsForADeadNewcomer() {
+  void theGroupsNextSplitTakesTheNumberAndNoLateReportCallsItOff() {
+    int parent = cluster.map.zones().groupOf("a-1");
+    cluster.make(move("b", "a-1"));
+    Change late = noRoom(2);
+    cluster.make(late).make(new Change.Halve(parent, 0, 0)).make(late);
+
+    cluster.make(copied(1)).make(copied(2)).make(copied(3)).make(noRoom(2));
+
+    assertThat(cluster.map.splits()).isEqualTo(cluster.map.decidedSplits()).hasSize(1);
+    assertThat(cluster.map.siteOf(7)).isEqualTo("a");
+  }
+
+  @Test
+  void aMapOfTheFirstLevelCallsNoSplitOff() {
+    cluster.map = cluster.map.withLevel(1);
+    cluster.make(move("b", "a-1"));
+
+    assertThat(cluster.make(noRoom(2)).map.splitsUnderWay()).hasSize(1);
+  }
+
+  @Test
+  void movingAZoneBackEndsItsGroupsStepToANodeThatNeverTakesIt() {
+    cluster.make(move("b", "a-1")).make(copied(1)).make(copied(2)).make(copied(3));
+    found(7);
+    assertThat(cluster.map.group(7).arriving()).isNotEmpty();
+
+    assertThat(cluster.make(move("a", "a-1")).map.group(7).arriving()).isEmpty();
+  }
+
+  @Test
+  void aSplitDoesNotWaitForADeadNewcomer() {
+    int parent = beginToReplaceNode3DuringASplit();
+
+    cluster.make(copied(1)).make(copied(2));
+
+    assertDecidedWithoutTheNewcomer(parent);
+  }
+
+  @Test
+  void norDoesOneThatIsForced() {
+    int parent = beginToReplaceNode3DuringASplit();
+
+    cluster.make(copied(1)).make(copied(3));
+    cluster.make(new Proposal(move("", "a-1"), /* dryRun= */ false, /* force= */ true));
+
+    assertDecidedWithoutTheNewcomer(parent);
+  }
+
+  private int beginToReplaceNode3DuringASplit() {
     int parent = cluster.map.zones().groupOf("a-1");
     cluster.make(move("", "a-1"));
     cluster.make(new Change.Replace(new NodeId(3), cluster.newAddress())).startNodes();
+    grantWishesUntil(() -> !cluster.map.group(parent).arriving().isEmpty());
+    return parent;
+  }
+
+  private void assertDecidedWithoutTheNewcomer(int parent) {
+    assertThat(cluster.map.group(parent).wish()).hasSameElementsAs(nodes(1, 2, 3));
+    cluster.grantWish(parent);
+    assertThat(cluster.map.decidedSplits()).hasSize(1);
+    finishSplits();
+    assertThat(cluster.map.replicasOf(parent)).hasSameElementsAs(nodes(1, 2, 7));
+  }
+
+  @Test
+  void aNodeThatLeavesTheGroupAndComesBackMustCopyItAgain() {
+    int parent = cluster.map.zones().groupOf("a-1");
+    cluster
+        .make(new Change.Add(List.of(new Change.Newcomer(cluster.newAddress(), "", "a"))))
+        .settle();
+    NodeId node = cluster.map.replicasOf(parent).getFirst();
+    cluster.make(move("", "a-1")).make(copied(node.number()));
+
+    cluster.make(new Change.Drain(List.of(node)));
+    grantWishesUntil(() -> !cluster.map.replicasOf(parent).contains(node));
+
+    assertThat(cluster.map.splitOf(7).orElseThrow().copied()).isEmpty();
+  }
+
+  private void grantWishesUntil(BooleanSupplier isReached) {
     int groups = cluster.map.groups().size();
-    for (int turn = 0;
-        turn < groups * groups && cluster.map.group(parent).arriving().isEmpty();
-        turn++) {
+    for (int turn = 0; !isReached.getAsBoolean(); turn++) {
+      assertThat(turn).isLessThan(groups * groups);
       cluster.grantWish(turn % groups);
       cluster.map = Editor.publish(cluster.map);
     }
-    cluster.make(copied(1)).make(copied(2));
-
-    Proposal forced = new Proposal(move("", "a-1"), /* dryRun= */ false, /* force= */ true);
-
-    assertThat(cluster.make(forced).map.decidedSplits()).hasSize(1);
   }
 
   @Test
@@ -192,6 +267,12 @@ class SplitsTest {
       owned.clear();
       for (int step = 0; step < 15; step++) {
         makeAnyChange(random);
+        for (GroupSplit split : cluster.map.splitsUnderWay()) {
+          if (random.nextInt(4) == 0) {
+            NodeId full = cluster.map.replicasOf(split.parent()).getFirst();
+            cluster.make(new Change.NoRoom(split.child(), split.version(), full));
+          }
+        }
         finishSplits();
 
         ZoneTable table = cluster.map.zones();
@@ -271,11 +352,17 @@ class SplitsTest {
   }
 
   private static Rehearsal twoSites() {
-    return new Rehearsal("......", "aaabbb", 2, 2, 3);
+    Rehearsal cluster = new Rehearsal("......", "aaabbb", 2, 2, 3);
+    cluster.map = cluster.map.withLevel(2);
+    return cluster;
   }
 
   private static Change move(String site, String... zones) {
     return new Change.MoveZones(List.of(zones), site);
+  }
+
+  private Change noRoom(int node) {
+    return new Change.NoRoom(7, cluster.map.splitOf(7).orElseThrow().version(), new NodeId(node));
   }
 
   private static Change copied(int node) {

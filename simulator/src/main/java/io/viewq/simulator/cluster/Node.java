@@ -53,6 +53,7 @@ public final class Node {
   final SimulatedWitness witness = new SimulatedWitness();
   final Stores stores;
   boolean mayFailToApply;
+  private boolean hasRoomForCopies = true;
   private final NodeId id;
 
   /** What the node has heard from the registry. It is on the disk, and shares that disk's fate. */
@@ -180,6 +181,15 @@ public final class Node {
   /** Has a throw in applying an entry stop its replica, as on a real node, and not the run. */
   public void expectApplyFailure() {
     mayFailToApply = true;
+  }
+
+  /** Sets whether there is room to begin a copy for a split. */
+  public void allowCopies(boolean isAllowed) {
+    hasRoomForCopies = isAllowed;
+  }
+
+  boolean hasRoomForCopies() {
+    return hasRoomForCopies;
   }
 
   /** Sets whether there is room for a copy of what a recovery outranks. */

@@ -15,10 +15,12 @@ import java.util.function.Consumer;
 final class SimulatedForks implements Forks {
   private static final int LONGEST_COPY_MILLIS = 1_000;
   private static final int LONGEST_FLUSH_MILLIS = 50;
+  private static final int RETRY_MILLIS = 60_000;
 
   private final Node node;
   private final Lane storing;
   private final Map<Integer, Long> levelAtMillis = new HashMap<>();
+  private final Map<Integer, Long> failingSinceMillis = new HashMap<>();
 
   SimulatedForks(Node node, Lane storing) {
     this.node = node;
@@ -28,13 +30,27 @@ final class SimulatedForks implements Forks {
   @Override
   public boolean prepare(int parent, int child) {
     long nowMillis = node.world.scheduler().nowMillis();
+    if (!node.hasRoomForCopies() && !hasCopyFor(child)) {
+      failingSinceMillis.putIfAbsent(child, nowMillis);
+      return false;
+    }
+    failingSinceMillis.remove(child);
     return nowMillis
         >= levelAtMillis.computeIfAbsent(
             child, _ -> nowMillis + node.dice.spread(1, LONGEST_COPY_MILLIS));
   }
 
   @Override
+  public int failedCopies(int parent, int child) {
+    Long sinceMillis = failingSinceMillis.get(child);
+    return sinceMillis == null
+        ? 0
+        : 1 + (int) ((node.world.scheduler().nowMillis() - sinceMillis) / RETRY_MILLIS);
+  }
+
+  @Override
   public void discard(int parent, int child) {
+    failingSinceMillis.remove(child);
     levelAtMillis.remove(child);
   }
 

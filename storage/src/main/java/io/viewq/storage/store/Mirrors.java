@@ -46,6 +46,12 @@ final class Mirrors {
     }
   }
 
+  private record Failures(int count, long lastNanos) {
+    boolean isResting() {
+      return System.nanoTime() - lastNanos < REST.toNanos();
+    }
+  }
+
   private final class Mirror {
     final RocksStore child;
     final KeySpace space;
@@ -79,7 +85,7 @@ final class Mirrors {
   private final Map<RocksStore, Object> wanted = new ConcurrentHashMap<>();
 
   private final Map<RocksStore, Fork> forks = new ConcurrentHashMap<>();
-  private volatile long restEndNanos = System.nanoTime();
+  private final Map<RocksStore, Failures> failures = new ConcurrentHashMap<>();
 
   Mirrors(Database database, StoreThreads threads, RocksStore parent) {
     this.database = database;
@@ -89,14 +95,21 @@ final class Mirrors {
 
   boolean prepare(RocksStore child) {
     Object token = new Object();
-    if (System.nanoTime() - restEndNanos >= 0 && wanted.putIfAbsent(child, token) == null) {
+    Failures failed = failures.get(child);
+    if ((failed == null || !failed.isResting()) && wanted.putIfAbsent(child, token) == null) {
       threads.sender().execute(() -> step(child, token));
     }
     Mirror mirror = mirrors.get(child);
     return mirror != null && mirror.isLevel;
   }
 
+  int failedCopies(RocksStore child) {
+    Failures failed = failures.get(child);
+    return failed == null ? 0 : failed.count();
+  }
+
   void discard(RocksStore child) {
+    failures.remove(child);
     if (wanted.remove(child) != null) {
       threads
           .receiver()
@@ -208,6 +221,7 @@ final class Mirrors {
     if (!mirror.walk.hasEnded()) {
       return bytes;
     }
+    failures.remove(mirror.child);
     // The zones that move wait for the flush after the fork, which must find little to write.
     var _ = threads.flusher().flush().thenRun(() -> mirror.isLevel = true);
     LOG.info(
@@ -220,15 +234,9 @@ final class Mirrors {
 
   private void giveUp(Mirror mirror, String why) {
     LOG.warn("group {} cannot be copied for its split just now: {}", parent.space().group(), why);
-    restEndNanos = System.nanoTime() + REST.toNanos();
+    failures.put(mirror.child, new Failures(failedCopies(mirror.child) + 1, System.nanoTime()));
     wanted.remove(mirror.child);
     delete(mirror.child);
-    // Nothing else may be written for long, and RocksDB would keep the rows until then.
-    var _ =
-        threads
-            .flusher()
-            .flush()
-            .thenRunAsync(() -> database.files().free(mirror.space), threads.sender());
   }
 
   /** Returns false if it gave a waived fork up. Any other waits out a full disk. */
@@ -252,6 +260,12 @@ final class Mirrors {
     Mirror mirror = mirrors.remove(child);
     if (mirror != null) {
       RocksRestore.discard(database, mirror.space);
+      // Nothing else may be written for long, and RocksDB would keep the rows until then.
+      var _ =
+          threads
+              .flusher()
+              .flush()
+              .thenRunAsync(() -> database.files().free(mirror.space), threads.sender());
     }
   }
 

@@ -138,6 +138,11 @@ public final class RocksStores implements Forks, AutoCloseable {
   }
 
   @Override
+  public int failedCopies(int parent, int child) {
+    return rocksStore(parent).mirrors().failedCopies(rocksStore(child));
+  }
+
+  @Override
   public void discard(int parent, int child) {
     rocksStore(parent).mirrors().discard(rocksStore(child));
   }

@@ -328,6 +328,27 @@ class RocksStoreTest {
       Thread.sleep(10);
     }
     assertThat(stores.prepare(1, 2)).isFalse();
+    assertThat(stores.failedCopies(1, 2)).isEqualTo(1);
+    stores.discard(1, 2);
+    assertThat(stores.failedCopies(1, 2)).isZero();
+  }
+
+  @Test
+  @Timeout(120)
+  void soDoesAWholeOneThatIsDiscarded() throws InterruptedException {
+    fill(stores.store(1), 1);
+    stores.flush().join();
+    long before = stores.usage().fileBytes();
+    while (!stores.prepare(1, 2)) {
+      stores.flush().join();
+    }
+    assertThat(stores.usage().fileBytes()).isGreaterThan(before * 3 / 2);
+
+    stores.discard(1, 2);
+
+    while (stores.usage().fileBytes() > before * 9 / 8) {
+      Thread.sleep(10);
+    }
   }
 
   @Test

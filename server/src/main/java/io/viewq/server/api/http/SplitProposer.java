@@ -12,7 +12,7 @@ import io.viewq.server.topology.Verdict;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Proposes a split only after the {@link SplitRoom} check, since a split cannot be called off.
+ * Proposes a split only after the {@link SplitRoom} check.
  *
  * @param token the caller's, with which the other nodes are asked about their disks
  */

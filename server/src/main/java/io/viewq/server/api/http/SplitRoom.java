@@ -33,8 +33,9 @@ final class SplitRoom {
   /** Takes the splits, and the moves to other sites, that a plan adds to the map before it. */
   SplitRoom(Topology before, Topology plan) {
     for (GroupSplit split : plan.splits()) {
-      Optional<GroupSplit> earlier = before.splitOf(split.child());
-      if (earlier.filter(it -> it.site().equals(split.site())).isPresent()) {
+      Optional<GroupSplit> earlier =
+          before.splitOf(split.child()).filter(it -> it.version() == split.version());
+      if (split.isCalledOff() || earlier.filter(it -> it.site().equals(split.site())).isPresent()) {
         continue;
       }
       Set<NodeId> takers = new TreeSet<>(plan.group(split.child()).target());
