@@ -29,4 +29,4 @@ The seeds were of all three kinds: plain, with sites, and with splits.
 | 3212c787 | 501 | |
 | 51b8b839, with that fix | 1,200 | 31000142 |
 
-Seed 31000142 also fails at 51b8b839 itself. A claim by id had no reply from its dispatcher after 4.3 s, when the node answers 504 in its place. The cause has not been traced; the [wait of a limited token's claims](limited-token-and-a-moving-task.md) at level 1 is the first suspect.
+Seed 31000142 also fails at 51b8b839 itself. A claim by id had no reply from its dispatcher after 4.3 s, when the node answers 504 in its place. It was [parked past its deadline](parked-call-missed-its-deadline.md).

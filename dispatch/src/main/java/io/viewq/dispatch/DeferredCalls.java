@@ -3,6 +3,8 @@ package io.viewq.dispatch;
 import static java.util.Comparator.comparingLong;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -58,6 +60,13 @@ final class DeferredCalls {
   void noteTimer() {
     parked.removeIf(it -> !awaitsJob.test(it.call()) && resting.add(it.call()));
     planRelease();
+  }
+
+  void removeIf(Predicate<Call> matches, Consumer<Call> removed) {
+    List<Call> found = new ArrayList<>();
+    parked.removeIf(it -> matches.test(it.call()) && found.add(it.call()));
+    resting.removeIf(call -> matches.test(call) && found.add(call));
+    found.forEach(removed);
   }
 
   private void planRelease() {

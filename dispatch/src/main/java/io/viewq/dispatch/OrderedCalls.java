@@ -257,6 +257,7 @@ final class OrderedCalls {
   }
 
   void giveUp(Predicate<Call> hopeless) {
+    deferred.removeIf(hopeless, lose);
     waiters.results.giveUp(hopeless);
     flights.forEachCall(
         call -> {

@@ -8,12 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewq.dispatch.tasks.EntryLimits;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.Write;
 import io.viewq.simulator.clients.Call;
 import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.cluster.Setup;
+import io.viewq.simulator.observe.Operation;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -81,6 +83,21 @@ final class SlowApplyScenariosTest extends DeviceStory {
     Call next = manager.enqueueAfter(recall, B, "next");
 
     assertThat(story.await(next).hasFailure()).isFalse();
+    story.finish();
+  }
+
+  /** Each copy spends most of its time parked, and its deadline comes at another point of that. */
+  @Test
+  void callsThatWaitForAJobKeepTheirDeadlines() {
+    Call recall = beginRecall();
+    story.node(A).setApplyPass(Duration.ofMillis(10));
+    Operation next = manager.enqueueAfter(recall, C, "next").operation();
+
+    for (int i = 0; i < 3; i++) {
+      Duration sent = story.now();
+      assertThat(story.send(next, B).awaitError()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+      assertThat(story.now().minus(sent)).isLessThan(Duration.ofSeconds(4));
+    }
     story.finish();
   }
 
