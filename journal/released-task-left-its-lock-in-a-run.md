@@ -25,7 +25,7 @@ Random commands were run on the classes of 0.3.0, and 23,986 of their stores wer
 It missed one, whose lock had a holder and no lane. That is mended, and is one of the samples.
 
 A completion's `next` could halt in a like way, by trusting that its second search needs no more budget than the rehearsal. That search now always runs to its end.
-So the planted bug `claim-unprepared` no longer halted anything. It now takes that rule out too.
+So the planted bug `claim-unprepared` no longer halted anything. [A scenario now catches it](three-checks-restored.md).
 
 Replicas of 0.3.0 may act on the damage without halting, and outvote a mended one, which would then stop its node for good. So at level 1, a replica whose repair found damage counts that as a known fault, and copies the majority instead.
 That still let [both kinds of replica answer](mended-replica-beside-damaged-ones.md).

@@ -14,10 +14,7 @@ All were reached. The rarest, a release with `where`, came in 278 of 601 seeds. 
 | Two of `LongLinkScenariosTest` failed with 7 seeds of 12 | Their setting-up raced with the role's rightful return | That handover is held back from when it could rightly come |
 | `aHubThatLagsBySecondsLeadsSoon` passed with 11 seeds of 12, with [its bug](lagging-hub-waited.md) | The followers had not delivered the last write, and lagged too | It runs both as it was, and with time for them to deliver it |
 
-A model that read these changes found five checks slightly easier. The last two of the table were then tightened, as it shows. So was `StepsChecker`: it passes over a task only if no client has heard its id, and an unanswered step has its queue, tag and lock. Two stay:
-
-- `BusyFollowerScenariosTest` cannot keep its limit with a drawn thread, whose one pass can be longer than that. `SlowApplyScenariosTest` covers slow ones.
-- A run that waits for its links to drain has the same deadline. Views could always change until 15 s before the end.
+A model that read these changes found five checks slightly easier. The last two of the table were then tightened, as it shows. So was `StepsChecker`: it passes over a task only if no client has heard its id, and an unanswered step has its queue, tag and lock. The other two were [restored later](three-checks-restored.md).
 
 ## Not found
 

@@ -74,9 +74,8 @@ public final class Simulation {
     cluster.network().heal();
     cluster.nodes().forEach(Node::heal);
     clients.calm();
-    long deadlineMillis = world.scheduler().nowMillis() + RECOVERY_MILLIS;
-    poll("the links are drained", deadlineMillis, cluster.network()::isDrained);
     long healedMillis = world.scheduler().nowMillis();
+    long deadlineMillis = healedMillis + RECOVERY_MILLIS;
     poll("every replica is ready in one full view", deadlineMillis, cluster::isWhole);
     poll("every operation is decided", deadlineMillis, () -> clients.undecided() == 0);
     poll("the views come to rest", deadlineMillis, () -> isQuietSince(healedMillis));

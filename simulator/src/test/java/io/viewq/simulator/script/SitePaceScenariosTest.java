@@ -47,6 +47,9 @@ final class SitePaceScenariosTest {
 
   @AfterEach
   void allPromisesHold() {
+    // A throttled link's fault lasts until it has carried what it was given.
+    story.limitBandwidth(0);
+    story.runUntil("the links are drained", story.cluster().network()::isDrained);
     story.finish();
   }
 
