@@ -1,5 +1,6 @@
 """A worker that meets trouble while it has several tasks."""
 
+import math
 import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -8,6 +9,8 @@ from unittest import mock
 
 import viewq
 from scripted import CLAIM, OPENED, ScriptedTest, Seen, Step, eventually, refusal
+from viewq import progress
+from viewq.job import Tenure
 
 TASKS = [CLAIM | {"id": f"t{token}", "token": token, "lease_ms": 600_000} for token in (1, 2, 3)]
 WAITING = Step(until_copies=10**6)
@@ -55,6 +58,26 @@ class BusyWorkerTest(ScriptedTest):
         self.work(
             lambda it: read if it.verb == "w" else steps.get((it.verb, it.key)), 600, **settings
         )
+
+    def test_a_sleeping_handler_takes_no_turns_from_the_renewals(self) -> None:
+        tenure = Tenure(viewq.Claim.of(CLAIM), is_begun=False)
+        tenure.sure_until = math.inf
+        job = viewq.Job(tenure)
+
+        with mock.patch.object(job, "check") as check:
+            job.sleep(1.5)
+
+        self.assertLessEqual(check.call_count, 3)
+
+    def test_sleeping_handlers_halt_when_the_device_wakes_after_their_leases(self) -> None:
+        slept_s, now = [0], progress.now
+        self.enterContext(mock.patch("viewq.progress.now", lambda: now() + sum(slept_s)))
+        self.work(lambda _: None, 100_000)
+        eventually(lambda: len({it.key for it in self.seen if it.verb == "extend"}) > 20)
+
+        slept_s.append(1000)
+
+        eventually(lambda: self.resumed)
 
     def test_it_renews_while_it_reads_its_tokens(self) -> None:
         self.lose_a_task(WAITING)

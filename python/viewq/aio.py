@@ -26,8 +26,8 @@ import viewq
 from viewq.aio_callbacks import ORIGIN, Callbacks
 from viewq.aio_calls import Calls, Turns, on_thread
 from viewq.aio_start import FeedStart
-from viewq.job import LONGEST_NAP_S
 from viewq.outcome import Return
+from viewq.worker_loop import LONGEST_NAP_S
 
 __all__ = ["Client", "Session", "Worker", "Zone"]
 

@@ -7,9 +7,9 @@ import inspect
 import math
 from collections.abc import Awaitable, Callable
 
-from viewq.job import LONGEST_NAP_S, Job, JobStoppedError, StopReason
+from viewq.job import Job, JobStoppedError, StopReason
 from viewq.outcome import LOG
-from viewq.worker_loop import STOP_PATIENCE_S
+from viewq.worker_loop import LONGEST_NAP_S, STOP_PATIENCE_S
 
 # The task of the handler or `on_completed` that is the present one, or has started it.
 ORIGIN: contextvars.ContextVar[asyncio.Task[object] | None] = contextvars.ContextVar("origin")

@@ -10,8 +10,6 @@ from viewq.records import Claim
 
 StopReason = Literal["lost", "lapsed", "cancelled", "stopping"]
 
-LONGEST_NAP_S = 0.25  # A wait does not count the time for which the device sleeps.
-
 
 class JobStoppedError(Exception):
     """The handler must stop. If it lets this pass, its worker does what `reason` calls for."""
@@ -39,12 +37,15 @@ class Tenure:
         self.is_begun = is_begun  # A handler may have worked on it, here or before a reboot.
         self.sure_until = -math.inf
         self.told: set[StopReason] = set()
-        self.first_told: concurrent.futures.Future[None] = concurrent.futures.Future()
+        self.next_alarm: concurrent.futures.Future[None] = concurrent.futures.Future()
 
     def tell(self, reason: StopReason) -> None:
         self.told.add(reason)
-        if not self.first_told.done():
-            self.first_told.set_result(None)
+        self.wake_handler()
+
+    def wake_handler(self) -> None:
+        alarm, self.next_alarm = self.next_alarm, concurrent.futures.Future()
+        alarm.set_result(None)
 
 
 class Job:
@@ -85,9 +86,15 @@ class Job:
             self.check()
 
     def _nap(self, seconds: float, *others: concurrent.futures.Future[Any]) -> None:
-        """Returns early if there may be a reason to stop, or if one of `others` is done."""
-        concurrent.futures.wait(
-            [self._tenure.first_told, *others],
-            min(seconds, self._tenure.sure_until - progress.now(), LONGEST_NAP_S),
-            concurrent.futures.FIRST_COMPLETED,
-        )
+        """Returns early if there may be a reason to stop, or if one of `others` is done.
+
+        A wait does not count the time for which the device sleeps. The worker's loop looks out for
+        that, since a thousand handlers that each did so would leave no CPU for the renewals.
+        """
+        alarm = self._tenure.next_alarm  # First, so that what is told from here on rings it.
+        if not self._tenure.told:
+            concurrent.futures.wait(
+                [alarm, *others],
+                min(seconds, self._tenure.sure_until - progress.now()),
+                concurrent.futures.FIRST_COMPLETED,
+            )

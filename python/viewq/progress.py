@@ -10,6 +10,8 @@ BLOCK_BYTES = 16 << 10
 _FIRST_PAUSE_S = 2.0
 _LONGEST_PAUSE_S = 30.0
 
+_LEAST_SLEEP_S = 0.05
+
 
 class Progress:
     """When one copy's bytes moved. Its own thread writes this, and the caller's reads it."""
@@ -45,6 +47,18 @@ class Progress:
     def longest_silence_s(self) -> float:
         """Includes the time since the last byte, in which this process may have stood still."""
         return max(self._longest_silence_s, now() - self._moved_at)
+
+
+class SleepWatch:
+    """Notices that the device has slept, by the lead of `now` over the monotonic clock."""
+
+    def __init__(self) -> None:
+        self._lead_s = now() - time.monotonic()
+
+    def has_slept(self) -> bool:
+        """Whether it has since the last call. A stall between the two readings also counts."""
+        before_s, self._lead_s = self._lead_s, now() - time.monotonic()
+        return self._lead_s - before_s >= _LEAST_SLEEP_S
 
 
 def now() -> float:

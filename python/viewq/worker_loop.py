@@ -23,6 +23,7 @@ from viewq.writer import BEYOND_RESOLVING
 from viewq.zone import Zone
 
 STOP_PATIENCE_S = 2.0
+LONGEST_NAP_S = 0.25  # A wait does not count the time for which the device sleeps.
 
 _CLAIM_WAIT_MS = 50_000
 _SURE_SHARE = 0.9  # Of a lease. The rest is for a clock that runs slow, and for coming to a halt.
@@ -32,7 +33,6 @@ _HEARTBEATS_PER_CHECK = 25  # A recovery can give it a task back, and nothing te
 _MAX_CALLS = 64  # Light ones at once, and as many others. Each takes threads and sockets.
 _FIRST_REST_S = 0.05  # After a crash. A broken device must not use up every task's attempts.
 _LONGEST_REST_S = 10.0
-_LONGEST_NAP_S = 1.0  # A wait does not count the time for which the device sleeps.
 _MALFORMED = ("invalid_request", "too_large", "request_timeout")
 _CALLED_OFF = ("operation_aborted", "no_answer")
 _FINAL = ("closed", "session_superseded", None)  # None is for an error that is no `ViewqError`.
@@ -126,10 +126,14 @@ class WorkerLoop:
     def run(self) -> None:
         _called_by.set(self)
         self._opening_key = str(uuid.uuid4())  # Not sooner, or children of `fork` would share it.
+        sleeps = progress.SleepWatch()
         try:
             self._take_posts(0)
             while self._step(now := progress.now()):
                 self._take_posts(self._next_moment(now) - now)
+                if sleeps.has_slept():
+                    for held in self._held:
+                        held.wake_handler()
         except Exception as failure:  # Such as that no thread can be started.
             self._fail(failure)
         if self._token_read is not None:
@@ -152,7 +156,7 @@ class WorkerLoop:
             for held in self._held
             for moment in (held.renew_at, held.others_halt_by, held.plain_report_at)
         ]
-        return min(moment for moment in [*moments, now + _LONGEST_NAP_S] if moment > now)
+        return min(moment for moment in [*moments, now + LONGEST_NAP_S] if moment > now)
 
     def _step(self, now: float) -> bool:
         """Begins all that is due, and returns whether the worker goes on."""
