@@ -1,11 +1,16 @@
-# A Worker that wakes after a day ends its successor
+# A Worker that woke after a day ended its successor
 
-Found by a model testing the clients. It is open.
+Found by a model testing the clients.
 
-**How it shows.** A device sleeps, and a spare takes its name. When it wakes 26 hours later, it takes the name back, and the spare fails. It waits out the spare's leases, so no two robots move.
+**How it showed.** A device slept, and a spare took its name. When it woke 26 hours later, it took the name back, and the spare failed. It waited out the spare's leases, so no two robots moved.
 
-**Cause.** A superseded session is forgotten after a day, and then counts as expired. A Worker answers that by opening a new one, as it must after a restore.
+**Cause.** A superseded session is forgotten after a day, and then counts as expired. A Worker answered that by opening a new one over whichever generation it was told of.
 
-**What was weighed.** A Worker could fail if the name has a newer session by then. After a restore, whichever process got through first would then keep the name, even the older one. So the Worker must first be able to tell a restore from an expiry.
+**Fix.** In place of an expired session, a Worker replaces none with a higher generation, and fails as superseded. It still replaces a lower one, which only a recovery can have brought back.
+The rule is part of the opening. A read before it would leave a gap, which a loss of Wi-Fi can make long.
 
-**Test.** `test_it_leaves_its_name_to_a_process_that_took_it_over_a_day_ago` is expected to fail.
+A restore ends all sessions. If two processes of one name both had sessions before it, and neither has heard of the other, the first to get through now keeps the name. Before, the last did, and that is usually the older one, which was cut off.
+
+**Cost.** The manual now promises that a session's name ends with its generation, as it always has. Java has one more public method, `Zone.reopen`, since its Worker is in another package.
+
+**Tests.** `WorkerOpeningTest`, and `test_it_leaves_its_name_to_a_process_that_took_it_over_a_day_ago`.

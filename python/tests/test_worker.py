@@ -1,7 +1,6 @@
 """A worker after long losses of Wi-Fi, timeouts and a restore. acceptance/ has the usual cases."""
 
 import threading
-import unittest
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -21,6 +20,11 @@ SUPERSEDED = refusal(410, "session_superseded")
 
 def opened(*held: object, **more: object) -> Step:
     return Step(body={"session": "t", "worker": "w", "held": held, **more})
+
+
+def mismatch(generation: int) -> Step:
+    error = {"code": "generation_mismatch", "message": "", "generation": generation}
+    return Step(409, {"error": error})
 
 
 class WorkerTest(ScriptedTest):
@@ -177,13 +181,15 @@ class WorkerTest(ScriptedTest):
 
         self.assertEqual(self.work(OPENED, CLAIMED, EXPIRED, opened(earlier))[-1], "extend")
 
-    @unittest.expectedFailure
     def test_it_leaves_its_name_to_a_process_that_took_it_over_a_day_ago(self) -> None:
-        taken = Step(
-            409, {"error": {"code": "generation_mismatch", "message": "", "generation": 9}}
-        )
+        verbs = self.work(opened(session="c-0-8"), EXPIRED, mismatch(9), OPENED)
 
-        self.assertEqual(self.work(OPENED, EXPIRED, taken, OPENED).count("claim"), 1)
+        self.assertEqual(verbs, ["sessions", "claim", "sessions"])
+
+    def test_it_replaces_an_older_session_that_a_recovery_has_brought_back(self) -> None:
+        verbs = self.work(opened(session="c-0-10"), EXPIRED, mismatch(9), OPENED)
+
+        self.assertEqual(verbs[2:], ["sessions", "sessions", "claim"])
 
     def test_a_restore_cannot_hide_that_another_process_has_had_a_task(self) -> None:
         overdue, leased = (TASK | {"resumed": 2, "lease_ms": it} for it in (0, 900_000))

@@ -13,7 +13,7 @@ from viewq.addresses import Place
 from viewq.answer import NO_MAP, Answer, MapVersion
 from viewq.attempt import Attempt, Message
 from viewq.doubts import Doubts, verdict_of
-from viewq.errors import AccessError, NoAnswerError, ViewqError
+from viewq.errors import AccessError, NoAnswerError, SessionEndedError, ViewqError
 from viewq.fate import Fate
 from viewq.nodes import MAX_HEDGE_S, PROBE_INTERVAL_S, Nodes
 from viewq.progress import BLOCK_BYTES
@@ -296,7 +296,10 @@ class Exchange:
 
     def _replace(self, generation: int, place: Place) -> None:
         """A hedged copy may bring the same news, and then one that has it is on its way."""
-        if self._refusal is None and (generation != self._request.replaces or not self._copies):
+        if generation > self._request.newest_replaceable:
+            taken = "Another process has taken the worker's name since its session expired."
+            self._refusal = SessionEndedError("session_superseded", taken)
+        elif self._refusal is None and (generation != self._request.replaces or not self._copies):
             self._request = dataclasses.replace(self._request, replaces=generation)
             self._send(place, time.monotonic())
 

@@ -27,6 +27,7 @@ class Request:
     opening_key: str = ""
     # An opening names the generation that it replaces, so once given up it ends no later session.
     replaces: int = 0
+    newest_replaceable: float = math.inf
     is_change: bool = False
     wait_ms: int = 0
     wants_payloads: bool = True

@@ -100,6 +100,7 @@ class WorkerLoop:
         self._session: Session | None = None
         # All tries to open a session share a key, or each would count as a restart of the worker.
         self._opening_key = ""
+        self._last_session_id = ""
         self._reading = Scope()
         self._held: list[_Held] = []
         self._calls = self._renewals = 0
@@ -384,7 +385,11 @@ class WorkerLoop:
             self._undecided.pop(0)
         # Each task has one call at a time, and those of different tasks need no order.
         session = opened or zone._open_session(
-            plan.name, self._opening_key, math.inf, is_ordered=False
+            plan.name,
+            self._opening_key,
+            math.inf,
+            is_ordered=False,
+            expired_id=self._last_session_id,
         )
         tasks, is_truncated = session.held, session.is_held_truncated
         if opened:
@@ -399,6 +404,7 @@ class WorkerLoop:
         if self._session is None and not found.is_new:
             return  # A renewal has found the session expired since.
         is_reopened, self._session = found.is_new, found.session
+        self._last_session_id = found.session.id
         self._is_unsure, self._read_at = False, -math.inf
         self._plan_check()
         self._may_inherit |= is_reopened

@@ -45,12 +45,22 @@ class Zone:
         before_send: Callable[[str], object] = lambda _: None,
         *,
         is_ordered: bool = True,
+        expired_id: str = "",
     ) -> Session:
-        """Each call with one key gets the same session, so only one of the results may be used."""
+        """Each call with one key gets the same session, so only one of the results may be used.
+
+        In place of an expired session, it supersedes none that is newer than that one.
+        """
+        generation = re.search(r"[0-9]+$", expired_id)
         # Without the key, a late copy of this request would supersede the session that it opened.
         path = f"{self._path}/sessions"
         request = Request(
-            path, {"worker": worker}, opening_key=key, is_change=bool(worker), gives_tasks=_has_held
+            path,
+            {"worker": worker},
+            opening_key=key,
+            is_change=bool(worker),
+            gives_tasks=_has_held,
+            newest_replaceable=int(generation[0]) if generation else math.inf,
         )
         opened = self._transport.call(request, deadline)
         if opened.get("replayed") and worker:

@@ -94,6 +94,11 @@ final class CallFuture<T> extends ResultFuture<T> implements Exchange.Listener {
     return next;
   }
 
+  @Override
+  public boolean mayReplace(long generation) {
+    return !(source instanceof Reopening) || ((Reopening) source).mayReplace(generation);
+  }
+
   private void onResolved(Resolved resolved) {
     if (!resolved.hasOriginal()) {
       // A node would say the same of a copy, but with a full disk it refuses that unseen.

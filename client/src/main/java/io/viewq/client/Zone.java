@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** One zone: its linearizable reads, and the sessions through which it is changed. */
@@ -54,13 +55,26 @@ public final class Zone {
 
   /** Opens a session for a device, superseding the one that it had in this zone. */
   public Call<Session> openSession(String worker) {
+    return opening(worker, request -> () -> request);
+  }
+
+  /**
+   * Opens a session in place of one that has expired. If its worker has a newer one, that stays,
+   * and this fails as {@code SESSION_SUPERSEDED}.
+   */
+  public Call<Session> reopen(Session expired) {
+    return opening(expired.worker(), request -> new Reopening(request, expired.id()));
+  }
+
+  private Call<Session> opening(String worker, Function<Request, Supplier<Request>> source) {
     // Without the key, a late copy of this request would supersede the session that it opened.
     OpenSession.Builder open =
         OpenSession.newBuilder().setWorker(worker).setKey(UUID.randomUUID().toString());
     // A second run of this call gets the same session, whose operations must not repeat an ID.
     AtomicLong lastSeq = new AtomicLong();
-    return call(
-        request().setOpenSession(open),
+    return new Call<>(
+        engine,
+        source.apply(request().setOpenSession(open).build()),
         reply -> new Session(engine, this, reply.getSessionOpened(), lastSeq));
   }
 

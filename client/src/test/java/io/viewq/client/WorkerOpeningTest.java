@@ -1,6 +1,8 @@
 package io.viewq.client;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewq.client.FakeNode.Received;
 import io.viewq.client.worker.Worker;
@@ -21,12 +23,7 @@ class WorkerOpeningTest extends ScriptedTest {
     cluster.answersOpenings = false;
     Zone zone = cluster.client().build().zone("dock");
     Worker worker = Worker.builder(zone, "robot", List.of("pick"), job -> null).build();
-    Thread.startVirtualThread(
-        new FutureTask<>(
-            () -> {
-              worker.run();
-              return null;
-            }));
+    var _ = start(worker);
     Received first = cluster.next();
     ClaimedTask held = ClaimedTask.newBuilder().setId("t").setQueue("pick").build();
     first.answer(
@@ -43,5 +40,53 @@ class WorkerOpeningTest extends ScriptedTest {
     worker.stop(Duration.ZERO);
     assertThat(second.request().getOpenSession().getKey())
         .isEqualTo(first.request().getOpenSession().getKey());
+  }
+
+  @Test
+  void itLeavesItsNameToAProcessThatTookItOverADayAgo() throws Exception {
+    FutureTask<Void> running = findAfterExpiry(9);
+
+    assertThatThrownBy(() -> running.get(60, SECONDS))
+        .cause()
+        .isInstanceOfSatisfying(
+            SessionEndedException.class,
+            ended -> assertThat(ended.code()).isEqualTo(ErrorCode.SESSION_SUPERSEDED));
+  }
+
+  @Test
+  void itReplacesAnOlderSessionThatARecoveryHasBroughtBack() throws Exception {
+    var _ = findAfterExpiry(7);
+
+    assertThat(cluster.next().request().getOpenSession().getReplaces()).isEqualTo(7);
+  }
+
+  /** Runs a worker whose session of generation 8 expires, and which then meets that generation. */
+  private FutureTask<Void> findAfterExpiry(long generation) throws Exception {
+    cluster.answersOpenings = false;
+    cluster.upgrade();
+    Zone zone = cluster.client().build().zone("dock");
+    Worker worker = Worker.builder(zone, "robot", List.of("pick"), job -> null).build();
+    FutureTask<Void> running = start(worker);
+    SessionOpened.Builder opened =
+        SessionOpened.newBuilder().setSession("c-0-8").setWorker("robot");
+    cluster.next().answer(Reply.newBuilder().setSessionOpened(opened));
+    Failure.Builder refusal = Failure.newBuilder().setCode(ErrorCode.SESSION_EXPIRED);
+    cluster.next().answer(Reply.newBuilder().setFailure(refusal));
+    refusal.setCode(ErrorCode.GENERATION_MISMATCH).setGeneration(generation);
+    cluster
+        .next(copy -> copy.request().hasOpenSession())
+        .answer(Reply.newBuilder().setFailure(refusal));
+    return running;
+  }
+
+  private static FutureTask<Void> start(Worker worker) {
+    FutureTask<Void> running =
+        new FutureTask<>(
+            () -> {
+              worker.run();
+              return null;
+            });
+    Thread.startVirtualThread(running);
+    return running;
   }
 }

@@ -120,7 +120,11 @@ final class Courier implements Link.Listener {
       return; // It may be as late as the answer that is being checked.
     }
     boolean ofLatest = latest.id == reply.getId();
-    if (reply.getFailure().hasGeneration() && exchange.seeksGeneration()) {
+    if (exchange.yieldsAfter(reply)) {
+      exchange.onDecided();
+      exchange.abandonCopiesExcept(reply.getId());
+      onAnswer(exchange, latest, from, Exchange.NAME_TAKEN);
+    } else if (reply.getFailure().hasGeneration() && exchange.seeksGeneration()) {
       onGeneration(exchange, latest, from, reply.getFailure().getGeneration());
     } else if (ofLatest && hasExpiredUnused(exchange, latest, reply)) {
       exchange.state = State.EXPIRED;

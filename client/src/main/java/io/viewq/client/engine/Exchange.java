@@ -34,6 +34,11 @@ public final class Exchange {
     default @Nullable Request renumber() {
       return null;
     }
+
+    /** Whether an opening may supersede the worker's session of that generation. */
+    default boolean mayReplace(long generation) {
+      return true;
+    }
   }
 
   /** What the exchange is waiting for. */
@@ -55,6 +60,11 @@ public final class Exchange {
   // A copy's ID on the wire is its exchange's number followed by this many bits that count copies.
   private static final int COPY_BITS = 12;
   private static final int COPY_MASK = (1 << COPY_BITS) - 1;
+
+  static final Reply NAME_TAKEN =
+      Replies.failure(
+          ErrorCode.SESSION_SUPERSEDED,
+          "Another process has taken the worker's name since its session expired.");
 
   private Request request;
   // For the first copy. Later ones are rare, and not worth keeping the bytes for.
@@ -217,6 +227,13 @@ public final class Exchange {
   /** Whether it is an opening whose caller has left it to the client to say what it replaces. */
   boolean seeksGeneration() {
     return request.hasOpenSession() && !request.getOpenSession().hasReplaces();
+  }
+
+  /** Whether it is an opening, and the reply names a session that it must leave alone. */
+  boolean yieldsAfter(Reply reply) {
+    return reply.getFailure().hasGeneration()
+        && listener != null
+        && !listener.mayReplace(reply.getFailure().getGeneration());
   }
 
   /** Has later copies replace that generation, and returns whether that is a change. */

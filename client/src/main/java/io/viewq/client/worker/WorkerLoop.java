@@ -518,9 +518,9 @@ final class WorkerLoop {
       stopWith(error); // It may not claim, but may still report what it holds.
     } else if (PASSING.contains(code)) {
       isUnsure = true;
-      if (code == ErrorCode.SESSION_EXPIRED) {
+      if (code == ErrorCode.SESSION_EXPIRED && session != null) {
+        opening = plan.zone.reopen(session);
         session = null;
-        opening = plan.zone.openSession(plan.name);
       }
     } else if (!(error instanceof CancellationException)) {
       fail(error);
