@@ -19,10 +19,11 @@ A request to `ViewqClient.call` stays unknown, since an earlier call may have us
 Holding back the `resolve` and the waiting claim was weighed too. They would hang for as long as the disk is low, and claims are what frees it.
 On a real node with a window of 5 s and a disk that was full for 20 s, two pipelined enqueues failed before, and are now added once each and in order.
 
-**Still open.** A second model started five enqueues a second throughout such an outage, and 61 to 83 of 150 failed. That run was not traced, but a younger enqueue can overtake those that have expired, which then cannot take new numbers.
-Holding enqueues back behind one that lacks space may close it. `anEnqueueThatWaitsForSpaceIsNotOvertakenWhenItExpires` is expected to fail.
+**Third fix.** A second model started five enqueues a second throughout such an outage, and 61 to 83 of 150 failed. The first enqueue behind the claim had not expired, and the cluster took its expired predecessor for decided.
+It so overtook all the older ones, which then could not take new numbers. In a line that has been turned away, an operation now waits for its predecessor's answer if their numbers have a gap. The same run then had no failure.
 
-**Cost.** Renumbered operations are sent one at a time.
+**Cost.** Renumbered operations are sent one at a time, and each gap takes a round trip until the line is empty.
 
 **Tests.** In `SessionOrderTest`, `anOperationThatWaitsForSpaceOutlastsTheRetryWindowOfAWaitingClaim` and the three after it. Its scripted node used to call every number expired, and now only those below the claim's, as a real one does.
 `RunningAgainTest.anOperationThatExpiresWhileItIsTurnedAwayWasNotApplied` now takes the ID first.
+`anEnqueueThatWaitsForSpaceIsNotOvertakenWhenItExpires` now makes the waiting claim, without which a real node lets no number expire alone.

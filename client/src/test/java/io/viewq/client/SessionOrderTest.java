@@ -19,7 +19,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SessionOrderTest extends ScriptedTest {
   @Test
@@ -194,14 +193,13 @@ class SessionOrderTest extends ScriptedTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A node takes an expired predecessor for decided, so the later one overtakes it",
-      withExceptions = AssertionError.class)
   void anEnqueueThatWaitsForSpaceIsNotOvertakenWhenItExpires() {
     AtomicBoolean hasSpace = new AtomicBoolean();
     cluster.script =
         copy -> {
-          if (copy.write().getSeq() > 1) {
+          if (copy.write().hasClaim()) {
+            copy.answer(claimed());
+          } else if (copy.write().getSeq() > 1) {
             hasSpace.set(true);
             copy.answer(Reply.newBuilder());
           } else {
@@ -210,6 +208,7 @@ class SessionOrderTest extends ScriptedTest {
         };
     Session session = open(cluster.client());
     var first = session.enqueue("pick", "1").wholeReply().start();
+    session.claim(Duration.ofSeconds(1), "other").run();
     first.copy().completeOnTimeout(Reply.getDefaultInstance(), 500, TimeUnit.MILLISECONDS).join();
     var later = session.enqueue("pick", "2").wholeReply().start();
 

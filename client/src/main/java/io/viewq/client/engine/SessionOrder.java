@@ -25,6 +25,8 @@ final class SessionOrder {
     private Exchange last;
     // The highest number of an exchange that has left the line, and may have been applied.
     private long appliedThrough;
+    // Whether one that has left the line had been refused, so that the rest may have waited long.
+    private boolean wasTurnedAway;
     // How many runs of each number are behind the first.
     private final Map<Long, Integer> behindFirst = new HashMap<>();
 
@@ -70,6 +72,7 @@ final class SessionOrder {
     }
     Exchange before = exchange.predecessor;
     Exchange behind = exchange.successor;
+    line.wasTurnedAway |= exchange.refusals > 0;
     if (before != null && (exchange.fate.mayBeApplied() || exchange.state == Exchange.State.SENT)) {
       line.appliedThrough = Math.max(line.appliedThrough, exchange.number());
     }
@@ -106,14 +109,26 @@ final class SessionOrder {
 
   /**
    * Whether a copy must stay back: it would only be refused, it could not name its predecessor,
-   * which took a later number, or its successor could not rely on it.
+   * which took a later number, it could overtake that one, or its successor could not rely on it.
    */
   boolean isBehindUnsent(Exchange exchange) {
     Exchange before = exchange.predecessor;
     return before != null
         && (before.state != Exchange.State.SENT
             || before.seq() >= exchange.seq()
+            || mayHaveExpiredAlone(before, exchange)
             || exchange.isRerun);
+  }
+
+  /**
+   * While a line is turned away, its numbers below that of a waiting claim can expire. The cluster
+   * takes an expired predecessor for decided, though it is about to take a new number.
+   */
+  private static boolean mayHaveExpiredAlone(Exchange before, Exchange behind) {
+    Line line = behind.line;
+    return line != null
+        && (line.wasTurnedAway || line.first.refusals > 0)
+        && before.seq() + 1 < behind.seq();
   }
 
   /**
