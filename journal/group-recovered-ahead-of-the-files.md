@@ -7,6 +7,7 @@ Those groups served as soon as the directory was recovered, a moment before it g
 
 **Fix.** `recover` refuses until the directory can have the maps first. That costs nothing, since no recovered group serves without it. `cluster recover` also gives them to a directory that serves.
 
-**Not closed.** A group that was recovered without those files still has that moment.
+**The rest.** A group that had been recovered without those files still had that moment, and took a token that they revoke. Both commands now leave the maps with the directory's nodes before they order its recovery, and its first map includes them.
+A node that has yet to hear of revocations takes such a map too, since the directory judges its token. That costs the command up to 3 s for each map that knows more. Nodes of 0.3.0 keep none.
 
-**Tests.** In `ForgetfulDirectoryTest`, `noGroupIsRecoveredAheadOfADirectoryThatMustFirstHaveTheFiles` and `filesThatAreFoundAfterTheRecoveryCanStillBeGiven`.
+**Tests.** In `ForgetfulDirectoryTest`, `aGroupThatWasRecoveredWithoutTheFilesNeverTakesATokenThatOnlyTheyRevoke`, `noGroupIsRecoveredAheadOfADirectoryThatMustFirstHaveTheFiles` and `filesThatAreFoundAfterTheRecoveryCanStillBeGiven`.

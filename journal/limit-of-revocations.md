@@ -29,7 +29,7 @@ Lists are still merged by union, so after a recovery groups and nodes give revoc
 
 **Cost.** It needs level 2. Revocations without a scope can never go, so they keep a limit of their own, and a map can hold twice as many in all. A node's groups now share one copy on the heap.
 The first 10,000 get no scope, so that the map of an ordinary cluster lists plain ids as before. A key that has made room can never be used again.
-Groups cannot apply a blanket revocation, so a host with the old key takes its tokens until it has heard of one, from a map or a log.
+At first, [groups could not apply a blanket revocation](voided-key-at-a-host-that-missed-it.md).
 With 100,000 revoked tokens that are all still valid, the key must be replaced first, which now helps.
 
 **Fixed on the way.** After a recovery, groups give revocations back as digests and nodes as ids, and both counted towards the limit. With over 50,000, the second of them was refused, with any revocation that only it had. Each token now counts once.

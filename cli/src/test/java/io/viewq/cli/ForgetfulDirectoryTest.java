@@ -14,11 +14,13 @@ import io.viewq.server.topology.UnheardNodes;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import tools.jackson.databind.JsonNode;
 
 /** The directory is recovered while all nodes that know of its last changes are away. */
 @Tag("slow")
@@ -237,6 +239,31 @@ class ForgetfulDirectoryTest extends InProcessClusterScenario {
     assertThat(cluster.viewq("recover --yes --start-empty").err()).contains("must have them first");
   }
 
+  @Test
+  void aGroupThatWasRecoveredWithoutTheFilesNeverTakesATokenThatOnlyTheyRevoke() throws Exception {
+    serve(3, "--groups=1");
+    keepOldCopies();
+    succeed(cluster.viewq("revoke --name=stolen"));
+    cluster.crash(1, 2, 3);
+    startFromOldCopies();
+    JsonNode logEnd = cluster.get(1, "/v1/node/groups/0").required("log_end");
+    String order = "{\"groups\": [{\"group\": 0, \"log_end\": %s}]}".formatted(logEnd);
+    await(() -> !cluster.post(1, "/v1/node/recover", order).path("groups").isEmpty());
+    long lastVersion = cluster.mapAt(1).version();
+
+    CompletableFuture<Outcome> recovery =
+        CompletableFuture.supplyAsync(() -> cluster.viewq("cluster recover"));
+
+    // The group serves by the first map that the directory makes.
+    while (!recovery.isDone()) {
+      assertThat(cluster.mapAt(1))
+          .matches(map -> map.version() == lastVersion || !map.revoked().isEmpty());
+    }
+    succeed(recovery.join());
+    await(() -> cluster.statusOf(1, QUEUES, "") == 200);
+    assertThat(cluster.statusOf(1, QUEUES, stolen)).isEqualTo(401);
+  }
+
   /** Returns zones that have one task each. */
   private List<String> moveGroupsToAddedNodesAndLoseTheFirst() throws Exception {
     serve(3, "--groups=1");
@@ -298,6 +325,10 @@ class ForgetfulDirectoryTest extends InProcessClusterScenario {
   private void goBackWithoutTheSite() throws Exception {
     cluster.crash(1, 2, 3);
     cluster.crash(SITE);
+    startFromOldCopies();
+  }
+
+  private void startFromOldCopies() throws Exception {
     for (int node : List.of(1, 2, 3)) {
       cluster.install(node, node == 1 ? oldDisk : oldFiles);
       cluster.start(node);

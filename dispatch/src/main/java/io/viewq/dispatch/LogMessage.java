@@ -92,10 +92,11 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
       writeTerms(out).fixed(fingerprint).text(request.getZone()).text(request.getActingAs());
       out.text(write.getSession()).unsigned(write.getSeq()).unsigned(write.getAfter());
       out.flag(write.getAfterApplied());
-      writeBearer(out);
+      writeBearer(version, out);
       Instructions.write(write, novelty, out);
     } else {
-      writeTerms(out.unsigned(ABOUT_SESSION).unsigned(tag)).bytes(request.toByteString());
+      writeTerms(out.unsigned(ABOUT_SESSION).unsigned(tag))
+          .bytes(requestUnder(version).toByteString());
     }
     return out.finish();
   }
@@ -154,7 +155,7 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
               in.unsigned(),
               in.unsigned(),
               version.isAtLeast(LogVersion.V5) && in.flag(),
-              version.isAtLeast(LogVersion.V6) && in.flag() ? readBearer(in) : null,
+              version.isAtLeast(LogVersion.V6) && in.flag() ? readBearer(version, in) : null,
               Instructions.read(version, in));
       case REVOCATIONS ->
           version.isAtLeast(LogVersion.V6)
@@ -203,15 +204,27 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
     };
   }
 
-  private void writeBearer(RowWriter out) {
+  private void writeBearer(LogVersion version, RowWriter out) {
     out.flag(request.hasBearer());
     if (request.hasBearer()) {
       out.fixed(request.getBearer().getToken());
+      if (version.isAtLeast(LogVersion.V7)) {
+        out.fixed(request.getBearer().getScope());
+      }
     }
   }
 
-  private static Bearer readBearer(RowReader in) {
-    return Bearer.newBuilder().setToken(in.fixed()).build();
+  private Request requestUnder(LogVersion version) {
+    return version.isAtLeast(LogVersion.V7) || !request.hasBearer()
+        ? request
+        : request.toBuilder().setBearer(request.getBearer().toBuilder().clearScope()).build();
+  }
+
+  private static Bearer readBearer(LogVersion version, RowReader in) {
+    return Bearer.newBuilder()
+        .setToken(in.fixed())
+        .setScope(version.isAtLeast(LogVersion.V7) ? in.fixed() : 0)
+        .build();
   }
 
   private RowWriter writeTerms(RowWriter out) {

@@ -218,6 +218,28 @@ class RevocationsTest extends GroupScenario {
         .containsExactly(Revocation.ofExpiredBy(100), later);
   }
 
+  @Test
+  void aGroupRefusesTheTokensOfAVoidedKeyThatANodeHasLetThrough() {
+    group.nodes.forEach(node -> node.dispatcher.setLevelSource(() -> 2));
+    tick();
+    tick();
+    Bearer voided = STOLEN.toBuilder().setScope(Revocation.scopeOf(7, 0)).build();
+    b.hearing = false;
+    directory.known = RevokedTokens.of(Stream.of(Revocation.ofKey(7)));
+    tick();
+
+    List<Client> thieves =
+        Stream.of(robot.claim(), Device.open("robot"), Device.getTask("x"))
+            .map(request -> b.send(with(voided, request)))
+            .toList();
+    b.hearing = true;
+    group.settle();
+
+    assertThat(thieves).extracting(Client::error).containsOnly(ErrorCode.UNAUTHENTICATED);
+    Bearer ofNewKey = GOOD.toBuilder().setScope(Revocation.scopeOf(8, 0)).build();
+    assertThat(b.send(with(ofNewKey, Device.getTask("x"))).answer().hasTask()).isTrue();
+  }
+
   private List<Long> listed(Request request) {
     return b.send(request).answer().getFound().getRevokedTokensList();
   }

@@ -4,10 +4,12 @@ import io.viewq.cli.ClusterOptions;
 import io.viewq.dispatch.levels.Program;
 import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.group.NodeId;
+import io.viewq.server.config.Address;
 import io.viewq.server.config.ClusterDirectory;
 import io.viewq.server.config.ConfigException;
 import io.viewq.server.directory.MapSeed;
 import io.viewq.server.topology.Change;
+import io.viewq.server.topology.Member;
 import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Relearning;
 import io.viewq.server.topology.Revocations;
@@ -44,6 +46,24 @@ public record FiledMaps(List<Topology> maps, Consumer<String> warn) {
 
   public boolean knowMoreThan(Topology present) {
     return maps.stream().anyMatch(filed -> knowsMore(filed, present));
+  }
+
+  /**
+   * Leaves them with the nodes of a directory that is about to be recovered, so that it begins with
+   * them. Groups that were recovered earlier do not wait for {@link #remind}.
+   */
+  public void leaveForRecovery(DirectoryClient directory, Topology present) {
+    List<Address> keepers =
+        present.directoryReplicas().stream()
+            .flatMap(node -> present.find(node).stream())
+            .map(Member::address)
+            .toList();
+    for (Topology filed : maps) {
+      if (knowsMore(filed, present)) {
+        Change reminder = new Change.Remind(filed.withRevoked(lostRevocations(filed, present)));
+        directory.leaveWith(keepers, Proposal.of(reminder));
+      }
+    }
   }
 
   /** Gives the directory what that map of it lacks, and returns the map that has it. */

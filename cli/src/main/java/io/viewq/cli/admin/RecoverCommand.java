@@ -134,6 +134,9 @@ public final class RecoverCommand implements Callable<Integer> {
         out.println(
             "The maps under --cluster know more than the nodes, so the directory comes first.");
         requireConfirmation(out);
+        try (DirectoryClient directory = directoryOf(reached)) {
+          filed.leaveForRecovery(directory, plan.map());
+        }
         recoverDirectory(nodes, plan.forDirectoryAlone(), out);
         goOnToGroups(filed.knowMoreThan(remindDirectory(reached, filed, plan.map())), out);
         return;
@@ -172,12 +175,15 @@ public final class RecoverCommand implements Callable<Integer> {
     }
   }
 
+  private static DirectoryClient directoryOf(ClusterOptions.Reached reached) {
+    return new DirectoryClient(
+        List.of(reached.contact()), reached.credentials(), DIRECTORY_PATIENCE);
+  }
+
   private static Topology remindDirectory(
       ClusterOptions.Reached reached, FiledMaps filed, Topology map)
       throws IOException, InterruptedException {
-    try (DirectoryClient directory =
-        new DirectoryClient(
-            List.of(reached.contact()), reached.credentials(), DIRECTORY_PATIENCE)) {
+    try (DirectoryClient directory = directoryOf(reached)) {
       Topology reminded = filed.remind(directory, map);
       var _ = MapSpread.nodesWithout(reminded.version(), reached);
       return reminded;

@@ -100,7 +100,9 @@ final class MapCommands {
       absentGroups.requireConsent(reached, output.progress());
       FiledMaps filed = FiledMaps.of(cluster, reached.map().getClusterId(), output::warn);
       String refusal = "";
-      for (Member member : keepers(directory.map(0).map())) {
+      Topology known = directory.map(0).map();
+      filed.leaveForRecovery(directory, known);
+      for (Member member : keepers(known)) {
         DirectoryClient.Recovery answer = directory.recoverAt(member.address());
         if (answer.hasBegun()) {
           noteChange();
@@ -114,7 +116,6 @@ final class MapCommands {
         }
         refusal = answer.refusal().isEmpty() ? refusal : answer.refusal();
       }
-      Topology known = directory.map(0).map();
       if (refusal.isEmpty() && filed.knowMoreThan(known)) {
         // An earlier run was interrupted, or had older files.
         Topology reminded = filed.remind(directory, known);

@@ -93,7 +93,8 @@ public final class RevokedTokens {
   }
 
   public boolean includes(Bearer bearer) {
-    return hasToken(bearer.getToken());
+    return hasToken(bearer.getToken())
+        || (hasScopes() && supersedes(new Revocation(bearer.getToken(), bearer.getScope())));
   }
 
   public boolean hasToken(long token) {

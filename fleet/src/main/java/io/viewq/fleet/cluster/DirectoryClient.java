@@ -182,6 +182,16 @@ public final class DirectoryClient implements AutoCloseable {
         : Optional.of(TopologyJson.MAPPER.treeToValue(page, Origin.Founder.class));
   }
 
+  /** Gives the proposal to each of those nodes once, and waits for answers without heeding them. */
+  public void leaveWith(List<Address> keepers, Proposal proposal) {
+    byte[] body = TopologyJson.MAPPER.writeValueAsBytes(proposal);
+    keepers.stream()
+        .map(node -> post(node, "/v1/cluster/changes", body).timeout(TIMEOUT).build())
+        .map(request -> WholeAnswer.to(request, http).handle((_, _) -> true))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
   /** Vouches for the directory's disks at a node. */
   public Recovery recoverAt(Address node) throws Refusal, InterruptedException {
     return send(post(node, "/v1/node/directory/recover", "{}".getBytes(UTF_8)))

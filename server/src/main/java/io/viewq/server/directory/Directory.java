@@ -49,6 +49,9 @@ public final class Directory implements MapSource, AutoCloseable {
   /** Proposals under way at this node. More are answered as unavailable. */
   private static final int MAX_PROPOSALS = 512;
 
+  /** Of the maps that an operator gives a directory that is down, it keeps the last so many. */
+  private static final int MAX_KEPT_REMINDERS = 4;
+
   /** Twice the height of the largest tree. It ends a proposal that is going round in a circle. */
   private static final int MAX_HOPS = 10;
 
@@ -233,6 +236,9 @@ public final class Directory implements MapSource, AutoCloseable {
     CompletableFuture<Verdict> verdict = new CompletableFuture<>();
     loop.execute(
         () -> {
+          if (office != null) {
+            office.keepForRecovery(proposal);
+          }
           var _ = pass(proposal).thenAccept(verdict::complete);
         });
     return verdict;
@@ -420,6 +426,7 @@ public final class Directory implements MapSource, AutoCloseable {
    */
   private final class Office implements Register.Listener {
     private final Steward steward;
+    private final List<Proposal> reminders = new ArrayList<>();
     private volatile boolean isServing;
     private volatile long clockOffsetMillis;
     private volatile long downtimeMillis;
@@ -447,6 +454,17 @@ public final class Directory implements MapSource, AutoCloseable {
       steward.step(newest);
     }
 
+    /** Recovered groups serve as soon as the directory does, so its first map must have these. */
+    void keepForRecovery(Proposal proposal) {
+      if (!isServing && proposal.change() instanceof Change.Remind && !proposal.dryRun()) {
+        reminders.remove(proposal);
+        reminders.addFirst(proposal);
+        if (reminders.size() > MAX_KEPT_REMINDERS) {
+          reminders.removeLast();
+        }
+      }
+    }
+
     /** Whether the directory has been recovered without this replica. */
     boolean isOutranked() {
       return cache.newest().isPublished()
@@ -466,7 +484,8 @@ public final class Directory implements MapSource, AutoCloseable {
       if (!canvass.isOver(newest)) {
         visitor.visitAbsent(canvass.nextToCall(newest), branches);
       } else if (isServing) {
-        steward.publishFirst(Relearning.afterRecovery(newest, canvass.absentFrom(newest)));
+        Topology known = steward.withAll(reminders, newest);
+        steward.publishFirst(Relearning.afterRecovery(known, canvass.absentFrom(known)));
       }
     }
 

@@ -90,9 +90,7 @@ final class Steward {
             .filter(each -> each.barrier() <= passedBarrier && !settle(each, map))
             .toList();
     if (!open.isEmpty() && sinceOfferMillis() >= spacingMillis(map, open.getFirst())) {
-      // A change may note the version that it will be in, so any leap comes first.
-      Topology base = map.withVersion(Math.max(map.version(), leastVersion - 1));
-      offer(Editor.publish(applyAll(open, base)));
+      offer(Editor.publish(withAll(open.stream().map(Waiting::proposal).toList(), map)));
     }
   }
 
@@ -101,6 +99,20 @@ final class Steward {
     if (!isOffering(implied)) {
       offer(Editor.publish(implied));
     }
+  }
+
+  /** Returns the map with those of the proposals that it can take, and offers nothing. */
+  Topology withAll(List<Proposal> proposals, Topology map) {
+    // A change may note the version that it will be in, so any leap comes first.
+    Topology edited = map.withVersion(Math.max(map.version(), leastVersion - 1));
+    for (Proposal proposal : proposals) {
+      try {
+        edited = proposal.isDeniedBy(edited) ? edited : editor.apply(edited, proposal);
+      } catch (ConfigException _) {
+        // It conflicts with one before it, and is refused once that one has been made.
+      }
+    }
+    return edited;
   }
 
   /**
@@ -136,19 +148,6 @@ final class Steward {
       each.verdict().complete(new Verdict.Refused(String.valueOf(e.getMessage())));
     }
     return each.verdict().isDone();
-  }
-
-  private Topology applyAll(List<Waiting> open, Topology map) {
-    Topology edited = map;
-    for (Waiting each : open) {
-      try {
-        edited =
-            each.proposal().isDeniedBy(edited) ? edited : editor.apply(edited, each.proposal());
-      } catch (ConfigException _) {
-        // It conflicts with one before it, and is refused once that one has been made.
-      }
-    }
-    return edited;
   }
 
   private void offer(Topology published) {

@@ -64,7 +64,7 @@ public final class Gate {
     RevokedTokens revoked = verifier.revoked();
     boolean isRefused = presented.isRefusedByGroup().get();
     if (revoked != clearedBy || isRefused) {
-      if (isRefused || verifier.isAmong(revoked, presented)) {
+      if (isRefused || revoked.includes(presented.bearer())) {
         throw unauthenticated(RevokedTokens.MESSAGE);
       }
       clearedBy = revoked;
@@ -155,10 +155,10 @@ public final class Gate {
   public boolean isRevoked(String tokenId) {
     return verifier != null
         && (verifier.isOwnKeyRevoked()
-            || verifier.revoked().includes(verifier.bearerOf(tokenId))
+            || verifier.revoked().hasToken(TokenVerifier.digestOf(tokenId))
             || (presented != null
                 && tokenId.equals(tokenId())
-                && verifier.isAmong(verifier.revoked(), presented)));
+                && verifier.revoked().includes(presented.bearer())));
   }
 
   private static InvalidRequestException unauthenticated(String message) {

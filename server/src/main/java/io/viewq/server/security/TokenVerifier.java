@@ -51,8 +51,11 @@ public final class TokenVerifier {
     return ByteBuffer.wrap(Sha256.of(tokenId)).getLong();
   }
 
-  Bearer bearerOf(String tokenId) {
-    return Bearer.newBuilder().setToken(digestOf(tokenId)).build();
+  private Bearer bearerOf(Grant grant) {
+    return Bearer.newBuilder()
+        .setToken(digestOf(grant.id()))
+        .setScope(grant.scopeUnder(keyFingerprint))
+        .build();
   }
 
   /** Returns null if the token is not this cluster's. {@code likely} is tried first. */
@@ -70,16 +73,9 @@ public final class TokenVerifier {
     if (grant == null) {
       return null;
     }
-    Verified verified = new Verified(digest, grant, bearerOf(grant.id()), new AtomicBoolean());
+    Verified verified = new Verified(digest, grant, bearerOf(grant), new AtomicBoolean());
     recent.set(slot, verified);
     return verified;
-  }
-
-  /** Groups know a token only by its id, so the node alone applies the blanket revocations. */
-  boolean isAmong(RevokedTokens revocations, Verified token) {
-    return revocations.includes(token.bearer())
-        || revocations.supersedes(
-            new Revocation(token.bearer().getToken(), token.grant().scopeUnder(keyFingerprint)));
   }
 
   boolean isOwnKeyRevoked() {

@@ -5,15 +5,17 @@ import static com.fasterxml.jackson.annotation.Nulls.AS_EMPTY;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
+import io.viewq.dispatch.access.Revocation;
+import io.viewq.dispatch.access.RevokedTokens;
 import io.viewq.server.security.RevocationText;
-import io.viewq.server.security.TokenVerifier;
 
 /**
  * A change, and how to go about it.
  *
  * @param dryRun only says what the map would become
  * @param force goes ahead even if one rack's failure could then stop a group
- * @param token the id of the token with which it was made, or empty. Only a node sets it
+ * @param token the token with which it was made, as {@link RevocationText} names it, or empty. Only
+ *     a node sets it
  */
 public record Proposal(
     Change change,
@@ -38,7 +40,11 @@ public record Proposal(
 
   /** Whether its token is revoked in that map, of which the node that took it may not know. */
   public boolean isDeniedBy(Topology map) {
-    return !token.isEmpty()
-        && RevocationText.readAll(map.revoked()).hasToken(TokenVerifier.digestOf(token));
+    if (token.isEmpty()) {
+      return false;
+    }
+    RevokedTokens revoked = RevocationText.readAll(map.revoked());
+    Revocation own = RevocationText.read(token);
+    return revoked.hasToken(own.token()) || revoked.supersedes(own);
   }
 }

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.viewq.dispatch.access.Revocation;
 import io.viewq.group.NodeId;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.ConfigException;
@@ -181,6 +182,18 @@ class EditorTest {
     cluster.make(new Change.Revoke(ids));
 
     assertThat(cluster.map.revoked()).contains(ids.getLast());
+  }
+
+  @Test
+  void theDirectoryDeniesAChangeThatIsMadeWithATokenOfAVoidedKey() {
+    Topology map =
+        new Rehearsal("...", 1, 3).map.withRevoked(List.of(RevocationText.of(Revocation.ofKey(7))));
+    Proposal change = Proposal.of(new Change.Rebalance());
+
+    assertThat(change.by(RevocationText.of("a", Revocation.scopeOf(7, 0))).isDeniedBy(map))
+        .isTrue();
+    assertThat(change.by(RevocationText.of("a", Revocation.scopeOf(8, 0))).isDeniedBy(map))
+        .isFalse();
   }
 
   /** A node of 0.3.0 compares the text, and saves no map while it misses an entry. */

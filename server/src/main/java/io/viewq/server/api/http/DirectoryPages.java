@@ -5,10 +5,12 @@ import static java.util.stream.Collectors.joining;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.viewq.dispatch.access.RevokedTokens;
+import io.viewq.dispatch.levels.Program;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.group.NodeId;
 import io.viewq.group.log.Mark;
 import io.viewq.protocol.ZoneTable;
+import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.server.api.Administration;
 import io.viewq.server.api.Backend;
@@ -17,6 +19,7 @@ import io.viewq.server.api.survey.Surveyor;
 import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.Origin;
 import io.viewq.server.security.Gate;
+import io.viewq.server.security.RevocationText;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.MapPage;
 import io.viewq.server.topology.Proposal;
@@ -73,10 +76,14 @@ final class DirectoryPages {
                             .put("address", it.address().toString()))));
   }
 
-  CompletableFuture<Response> change(Received received, Target target, String tokenId, Gate gate)
+  CompletableFuture<Response> change(Received received, Target target, Gate gate)
       throws InvalidRequestException {
     target.allowOnly(List.of());
-    Proposal proposal = read(received.body()).by(tokenId);
+    Proposal proposal = read(received.body()).by(tokenOf(gate));
+    // A reminder may be for a directory that is down, and whose recovery judges the token.
+    if (!(proposal.change() instanceof Change.Remind)) {
+      gate.requireRevocations();
+    }
     if (proposal.change() instanceof Change.Revoke(var revocations)) {
       gate.requireNonePremature(revocations);
     }
@@ -87,6 +94,13 @@ final class DirectoryPages {
                 .propose(proposal)
             : administration.propose(proposal),
         this::responseTo);
+  }
+
+  /** A directory of the first level would take the scope for a part of the id. */
+  private String tokenOf(Gate gate) {
+    boolean takesScopes = backend.administration().map().map().level() > Program.FIRST_LEVEL;
+    return RevocationText.of(
+        gate.tokenId(), gate.bearer().filter(_ -> takesScopes).map(Bearer::getScope).orElse(0L));
   }
 
   CompletableFuture<Response> replica() {

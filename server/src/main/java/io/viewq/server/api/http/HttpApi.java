@@ -248,12 +248,9 @@ public final class HttpApi {
           new Endpoint(
               Permission.ADMINISTER,
               HttpMethod.POST,
-              (received, target) -> {
-                gate.requireRevocations();
-                return new Route.Pending(
-                    actions.bounded(
-                        received, () -> directory.change(received, target, grant.id(), gate)));
-              });
+              (received, target) ->
+                  new Route.Pending(
+                      actions.bounded(received, () -> directory.change(received, target, gate))));
       default -> null;
     };
   }
