@@ -108,6 +108,8 @@ public final class Exchange {
   boolean isRerun;
   // Whether it has ever waited behind another operation.
   boolean wasHeld;
+  // Whether a number between its predecessor's and its own was taken outside the line.
+  boolean followsGap;
 
   public Exchange(Request request, Fate fate, Listener listener) {
     this.request = request;

@@ -56,6 +56,7 @@ final class SessionOrder {
     } else {
       exchange.predecessor = line.last;
       exchange.wasHeld = true;
+      exchange.followsGap = line.last.seq() + 1 < exchange.seq();
       line.last.successor = exchange;
       line.last = exchange;
       line.count(exchange, 1);
@@ -87,6 +88,7 @@ final class SessionOrder {
     }
     if (behind != null) {
       behind.predecessor = before;
+      behind.followsGap |= exchange.followsGap;
     } else if (before != null) {
       line.last = before;
     }
@@ -116,7 +118,7 @@ final class SessionOrder {
     return before != null
         && (before.state != Exchange.State.SENT
             || before.seq() >= exchange.seq()
-            || mayHaveExpiredAlone(before, exchange)
+            || mayOvertakeExpired(exchange)
             || exchange.isRerun);
   }
 
@@ -124,11 +126,9 @@ final class SessionOrder {
    * While a line is turned away, its numbers below that of a waiting claim can expire. The cluster
    * takes an expired predecessor for decided, though it is about to take a new number.
    */
-  private static boolean mayHaveExpiredAlone(Exchange before, Exchange behind) {
+  private static boolean mayOvertakeExpired(Exchange behind) {
     Line line = behind.line;
-    return line != null
-        && (line.wasTurnedAway || line.first.refusals > 0)
-        && before.seq() + 1 < behind.seq();
+    return line != null && (line.wasTurnedAway || line.first.refusals > 0) && behind.followsGap;
   }
 
   /**
