@@ -13,17 +13,14 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class FirstLevelTest {
   @Test
   void newFieldsWaitForTheUpgradeAndAnImportDoesWithout(@TempDir Path scratch) throws Exception {
     try (InProcessCluster cluster = new InProcessCluster(scratch)) {
-      cluster.init(1, "--groups=1");
-      Path settings = cluster.home(1).resolve("node.toml");
-      Files.writeString(settings, Files.readString(settings).replaceAll("first_level = \\d+", ""));
-      cluster.start(1);
-      cluster.awaitReady();
+      startAtFirstLevel(cluster);
       Path rows = Files.writeString(scratch.resolve("rows"), "{\"payload\": 1}\n");
       String load = "import %s --zone z --queue q --label l".formatted(rows);
       Where counted = Where.newBuilder().setQueue("q").setArrivals(0).build();
@@ -42,5 +39,31 @@ class FirstLevelTest {
         assertThat(after.cancelAll(counted).run().getCancelled()).isOne();
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing tells the label of a task from level 1",
+      withExceptions = AssertionError.class)
+  void aRowThatIsEditedAcrossTheUpgradeIsNotAddedAgain(@TempDir Path scratch) throws Exception {
+    try (InProcessCluster cluster = new InProcessCluster(scratch)) {
+      startAtFirstLevel(cluster);
+      Path rows = Files.writeString(scratch.resolve("rows"), "{\"payload\": 1}\n");
+      String load = "import %s --zone z --queue q --label l".formatted(rows);
+      succeed(cluster.viewq(load));
+      succeed(cluster.viewq("cluster upgrade"));
+
+      Files.writeString(rows, "{\"payload\": 2}\n");
+
+      assertThat(cluster.viewq(load).err()).contains("--add-changed-rows");
+    }
+  }
+
+  private static void startAtFirstLevel(InProcessCluster cluster) throws Exception {
+    cluster.init(1, "--groups=1");
+    Path settings = cluster.home(1).resolve("node.toml");
+    Files.writeString(settings, Files.readString(settings).replaceAll("first_level = \\d+", ""));
+    cluster.start(1);
+    cluster.awaitReady();
   }
 }

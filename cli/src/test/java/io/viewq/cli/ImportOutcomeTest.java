@@ -160,6 +160,14 @@ class ImportOutcomeTest {
   }
 
   @Test
+  void norDoesOneThatCameInALaterRun() throws IOException {
+    String table = "queue,sku\nq,S-1\n";
+    succeed(load("later --label morning --header-line 1", table));
+
+    assertAddsNothing("later", "--header-line 1", table + "pikc,S-2\n", table + "q,S-2\n");
+  }
+
+  @Test
   void aRecalledFileIsReopenedWithoutOneOfItsRows() throws IOException {
     String options = "fewer --label morning --header-line 1";
     succeed(load(options, "sku,qty\nS-1,4\nS-2,7\n"));

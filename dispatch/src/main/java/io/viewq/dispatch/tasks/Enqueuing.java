@@ -84,10 +84,17 @@ record Enqueuing(
       }
       added.add(entry);
     }
-    if (label != null && queue != null && labelled > 0) {
-      tables.queues().labels.add(queue, label, labelled);
+    if (label != null) {
+      count(label, labelled);
     }
     return new Result.Added(added);
+  }
+
+  private void count(Label label, int tasks) {
+    TaskQueue queue = tables.queues().peek(zone, enqueue.queue());
+    if (queue != null) {
+      tables.queues().labels.add(queue, label, tasks);
+    }
   }
 
   /** Returns the request's own ids that look made up. No other task of it may get one of them. */

@@ -44,12 +44,17 @@ final class ImportLabels {
 
   void add(TaskQueue queue, Label label, int tasks) {
     long name = label.getName();
+    LabelInfo known = describe(queue, name);
+    // A file that adds nothing here may add a queue, which a later file can then leave out.
+    if (tasks == 0 && (known.getTasks() == 0 || label.getQueues() <= known.getQueues())) {
+      return;
+    }
     Use latest =
         new Use(
             name,
             LabelInfo.newBuilder()
-                .setTasks(describe(queue, name).getTasks() + tasks)
-                .setFile(label.getFile())
+                .setTasks(known.getTasks() + tasks)
+                .setFile(tasks == 0 ? known.getFile() : label.getFile())
                 .setQueues(label.getQueues())
                 .setQueuesHash(label.getQueuesHash())
                 .build());
