@@ -7,6 +7,7 @@ from pathlib import Path
 
 from viewq.feed import EventPages, events_in, read_page
 from viewq.nodes import Nodes
+from viewq.outcome import LOG
 from viewq.records import Event, EventPage
 from viewq.request import Request
 from viewq.transport import Transport
@@ -45,6 +46,8 @@ class Client:
         if ca is not None and not isinstance(ca, ssl.SSLContext):
             ca = _trusting(ca)
         known = Nodes([address.strip() for address in addresses], ca)
+        if callable(token):
+            token = _LastingToken(token)
         self._transport = Transport(
             known, lambda: _credentials(token, cluster_id), timeout_s, discover
         )
@@ -98,6 +101,27 @@ class Client:
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+
+class _LastingToken:
+    """Is asked at each request, so a file that is missing for a moment would end a worker."""
+
+    def __init__(self, read: Callable[[], str]) -> None:
+        self._read = read
+        self._last = ""
+        self._is_failing = False
+
+    def __call__(self) -> str:
+        try:
+            self._last = self._read().strip() or self._last
+            self._is_failing = False
+        except Exception:
+            if not self._last:
+                raise
+            if not self._is_failing:
+                LOG.exception("The token function failed, so its last token is used.")
+            self._is_failing = True
+        return self._last
 
 
 def _trusting(authority: str | os.PathLike[str]) -> ssl.SSLContext:
