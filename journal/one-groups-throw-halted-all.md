@@ -14,7 +14,7 @@ The entry is never skipped, since another replica may have applied and confirmed
 
 - The first version guarded only entries. Its own test then halted the node, because a claim reads the same rows before it is ordered. So serving is guarded too.
 - A stopped replica does not go on voting. It could save nothing, so its log would grow without end.
-- Its unsaved entries would pin the log that all groups share, so they are carried forward beyond a group's usual share. Above 16 MiB and 1/64 of the heap they still pin it.
+- Its unsaved entries would pin the log that all groups share, so they are carried forward beyond a group's usual share. Above 16 MiB and 1/64 of the heap they [still pinned it](stopped-replica-pinned-the-log.md).
 - `status` and the metric name the class and place of the throw. Its message may name a task, so only the log has it.
 - A stop could hide a bug from tests that watch for a halt. So it fails a simulation that does not expect it, and a fault run.
 

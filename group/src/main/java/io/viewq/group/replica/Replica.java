@@ -254,11 +254,15 @@ public final class Replica implements Group {
       search.succeeded();
     }
     releaseLog();
-    if (local.whereabouts().hasLeft()
-        && !receiver.isCommitting()
-        && local.outranked().mayDrop(local.whereabouts().stable())) {
+    if (isNoLongerNeeded()) {
       depart();
     }
+  }
+
+  private boolean isNoLongerNeeded() {
+    return local.whereabouts().hasLeft()
+        && !receiver.isCommitting()
+        && local.outranked().mayDrop(local.whereabouts().stable());
   }
 
   private void releaseLog() {
@@ -598,7 +602,8 @@ public final class Replica implements Group {
 
   /**
    * Falls silent for the rest of this process, since the application cannot go on. To the group
-   * that is a crash. The replica does not depart, so its host keeps its data.
+   * that is a crash. The replica departs, and its host deletes its data, only if the group moves
+   * away.
    */
   public void stop(String waitingFor) {
     if (!hasStopped()) {
@@ -640,7 +645,10 @@ public final class Replica implements Group {
 
   /** Says where the group lives and how its move goes. The host asks a few times a second. */
   public RosterStatus rosterStatus() {
-    return reporter.rosterStatus(allegiance.phase());
+    RosterStatus status = reporter.rosterStatus(allegiance.phase());
+    return allegiance.phase() instanceof Departed && !status.departed() && isNoLongerNeeded()
+        ? new RosterStatus(status.lineup(), status.peers(), "", /* departed= */ true)
+        : status;
   }
 
   /** Returns how far this replica has delivered. */

@@ -1,5 +1,6 @@
 package io.viewq.server.host;
 
+import io.viewq.dispatch.levels.Program;
 import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
 import io.viewq.group.RosterStatus;
@@ -79,6 +80,9 @@ final class Mover {
   /** Takes a map that is on this node's disk. */
   void follow(Topology saved) {
     map = saved;
+    if (saved.level() > Program.FIRST_LEVEL) {
+      node.log().allowCarryingInParts();
+    }
     assigned = map.groupsOf(node.self());
     start(this::seatsThisNode);
     ordering

@@ -7,11 +7,13 @@ import io.viewq.storage.identity.Standing;
 import io.viewq.storage.log.LogLimits;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SharedLogTest {
   private static final LogLimits LIMITS = LogLimits.TINY;
@@ -215,17 +217,65 @@ class SharedLogTest {
     assertThat(journal(QUIET).replay(1).next()).hasSize(30_000);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "entries can be carried forward only in one batch",
-      withExceptions = AssertionError.class)
-  void aStoppedGroupWithVeryManyUnsavedEntriesDoesNotPinTheLog() {
-    machine.append(QUIET, (int) LIMITS.hardBytes() / 3);
-    machine.log().noteStopped(QUIET, 0);
-    churn(Long.MAX_VALUE);
-    churn(Long.MAX_VALUE);
+  @ParameterizedTest
+  @ValueSource(ints = {30, 200})
+  void aStoppedGroupWithVeryManyUnsavedEntriesDoesNotPinTheLog(int count) throws IOException {
+    List<byte[]> entries = appendAndStop(count);
+    for (int i = 0; i < 6; i++) {
+      churn(Long.MAX_VALUE);
+    }
 
-    assertThat(machine.log().sizeBytes()).isLessThan(2 * LIMITS.hardBytes());
+    assertThat(machine.log().sizeBytes())
+        .isLessThan(Math.max(2 * LIMITS.hardBytes(), 3 * journal(QUIET).sizeBytes()));
+    assertThat(journal(QUIET).replay(1)).toIterable().containsExactlyElementsOf(entries);
+    machine.steps(5_000);
+    long syncs = machine.log().syncs();
+    machine.steps(5_000);
+    assertThat(machine.log().syncs()).as("an idle log rests").isEqualTo(syncs);
+    machine.start();
+    assertThat(journal(QUIET).replay(1)).toIterable().containsExactlyElementsOf(entries);
+  }
+
+  @Test
+  void entriesThatAreCarriedInPartsOutlastAPowerCutAtAnyStep() throws IOException {
+    List<byte[]> entries = new ArrayList<>(appendAndStop(30));
+    machine.start();
+    int carried = 0;
+    for (int steps = 0; steps < 150; steps++) {
+      if (machine.log().sizeBytes() < 2 * LIMITS.hardBytes()) {
+        carried++;
+        churn(Long.MAX_VALUE);
+      }
+      machine.checkpoint(BUSY, Long.MAX_VALUE);
+      stopQuietGroup();
+      machine.steps(steps);
+      if (steps % 5 == 0) {
+        entries.set(entries.size() - 1, new byte[] {(byte) steps});
+        journal(QUIET).append(entries.size(), entries.getLast());
+        machine.settle();
+      }
+      machine.losePower();
+      machine.start();
+
+      assertThat(journal(QUIET).replay(1)).toIterable().containsExactlyElementsOf(entries);
+    }
+    assertThat(carried).isBetween(3, 140);
+  }
+
+  private List<byte[]> appendAndStop(int count) {
+    List<byte[]> entries = new ArrayList<>();
+    for (int index = 1; index <= count; index++) {
+      entries.add(Arrays.copyOf(new byte[] {(byte) index}, 3_000));
+      journal(QUIET).append(index, entries.getLast());
+      machine.settle();
+    }
+    stopQuietGroup();
+    return entries;
+  }
+
+  private void stopQuietGroup() {
+    machine.log().noteStopped(QUIET, 0);
+    machine.log().allowCarryingInParts();
   }
 
   @Test

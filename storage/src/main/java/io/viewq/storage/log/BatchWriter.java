@@ -37,8 +37,7 @@ final class BatchWriter {
     int offset = batch.offset() + BatchHeader.BYTES;
     for (LogRecord record : batch.records()) {
       Extent extent = new Extent(offset, record.sizeBytes());
-      Extent previous =
-          record.kind() == LogRecord.Kind.ENTRY ? newestEntries.put(record.group(), extent) : null;
+      Extent previous = record.kind().hasEntry() ? newestEntries.put(record.group(), extent) : null;
       placed.add(new PlacedRecord(record, extent, previous == null ? Extent.NONE : previous));
       offset += extent.sizeBytes();
     }

@@ -12,6 +12,10 @@ import java.util.Optional;
 final class GroupIndex {
   private final int group;
   private final List<Span> spans = new ArrayList<>();
+
+  /** Consecutive {@linkplain LogRecord.Kind#COPY copies} that have yet to replace the spans. */
+  private final List<Span> copies = new ArrayList<>();
+
   private long lastIndex;
   private Optional<byte[]> state = Optional.empty();
 
@@ -43,8 +47,24 @@ final class GroupIndex {
     LogRecord record = placed.record();
     switch (record.kind()) {
       case ENTRY -> append(segment, placed);
+      case COPY -> {
+        if (!copies.isEmpty() && copies.getLast().lastIndex() + 1 != record.index()) {
+          copies.clear(); // A crash cut those short.
+        }
+        extend(copies, segment, placed);
+      }
+      case COPIED -> {
+        Invariant.check(
+            record.index() == lastIndex
+                && (copies.isEmpty() || copies.getLast().lastIndex() == lastIndex),
+            "entries were left behind");
+        spans.clear();
+        spans.addAll(copies);
+        copies.clear();
+      }
       case STATE -> state = Optional.of(record.payload());
       case RESTART -> {
+        copies.clear();
         spans.clear();
         lastIndex = record.index() - 1;
       }
@@ -63,9 +83,13 @@ final class GroupIndex {
 
   private void append(Segment segment, PlacedRecord entry) {
     discardFrom(entry.record().index());
+    extend(spans, segment, entry);
+    lastIndex = entry.record().index();
+  }
+
+  private static void extend(List<Span> spans, Segment segment, PlacedRecord entry) {
     boolean continues = !spans.isEmpty() && spans.getLast().canAdd(segment, entry);
     spans.add(continues ? spans.removeLast().add(entry.extent()) : Span.of(segment, entry));
-    lastIndex = entry.record().index();
   }
 
   /** Has the effect of applying each of the span's entries. */
@@ -77,6 +101,7 @@ final class GroupIndex {
 
   private void discardFrom(long index) {
     Invariant.check(index <= lastIndex + 1, "the log has a gap");
+    copies.clear();
     while (!spans.isEmpty() && spans.getLast().firstIndex() >= index) {
       spans.removeLast();
     }
@@ -101,6 +126,7 @@ final class GroupIndex {
   /** Forgets the entries in the log's oldest segment. */
   void trim(Segment oldest) {
     spans.removeIf(span -> span.segment().equals(oldest));
+    copies.removeIf(span -> span.segment().equals(oldest));
   }
 
   /**

@@ -27,6 +27,7 @@ final class GroupJournal implements Journal {
   private long savedIndex;
   private long wantedIndex;
   private boolean carrying;
+  private long markBeforeCarrying;
 
   GroupJournal(GroupIndex synced, WriteQueue queue, LogHost host) {
     this.synced = synced;
@@ -163,25 +164,68 @@ final class GroupJournal implements Journal {
    * batch.
    */
   void carryForward(long keptIndex) {
-    if (carrying || !queue.isSynced(lastEntryMark)) {
-      return;
-    }
-    carrying = true;
-    long mark = lastEntryMark;
-    long fromIndex = Math.max(keptIndex, synced.firstIndex());
-    reader.read(
-        fromIndex,
-        lastIndex,
-        Long.MAX_VALUE,
-        entries -> {
-          carrying = false;
-          if (mark == lastEntryMark && fromIndex >= synced.firstIndex()) {
+    if (beginCarrying()) {
+      long fromIndex = Math.max(keptIndex, synced.firstIndex());
+      readToCarry(
+          fromIndex,
+          Long.MAX_VALUE,
+          entries -> {
             Invariant.check(
                 fromIndex + entries.size() == lastIndex + 1, "entries were left behind");
             for (int i = 0; i < entries.size(); i++) {
               lastEntryMark =
                   queue.add(LogRecord.entry(synced.group(), fromIndex + i, entries.get(i)));
             }
+            carrying = false;
+          });
+    }
+  }
+
+  /** The same for more entries than memory should hold at once. */
+  void carryForwardInParts(long keptIndex, int partBytes) {
+    if (beginCarrying()) {
+      copyPart(Math.max(keptIndex, synced.firstIndex()), partBytes);
+    }
+  }
+
+  private void copyPart(long fromIndex, int partBytes) {
+    readToCarry(
+        fromIndex,
+        partBytes,
+        entries -> {
+          for (int i = 0; i < entries.size(); i++) {
+            queue.add(LogRecord.copy(synced.group(), fromIndex + i, entries.get(i)));
+          }
+          long nextIndex = fromIndex + entries.size();
+          if (nextIndex > lastIndex) {
+            lastEntryMark = queue.add(LogRecord.copied(synced.group(), lastIndex));
+            carrying = false;
+          } else {
+            queue.await(() -> copyPart(nextIndex, partBytes));
+          }
+        });
+  }
+
+  private boolean beginCarrying() {
+    if (carrying || !queue.isSynced(lastEntryMark)) {
+      return false;
+    }
+    carrying = true;
+    markBeforeCarrying = lastEntryMark;
+    return true;
+  }
+
+  /** Gives the carrying up if the group has written, or the entries have been trimmed. */
+  private void readToCarry(long fromIndex, long maxBytes, Consumer<List<byte[]>> carry) {
+    reader.read(
+        fromIndex,
+        markBeforeCarrying == lastEntryMark ? lastIndex : 0,
+        maxBytes,
+        entries -> {
+          if (markBeforeCarrying == lastEntryMark && fromIndex >= synced.firstIndex()) {
+            carry.accept(entries);
+          } else {
+            carrying = false;
           }
         });
   }

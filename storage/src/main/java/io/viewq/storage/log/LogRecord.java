@@ -15,11 +15,27 @@ record LogRecord(Kind kind, int group, long index, byte[] payload) {
     /** Repeats the group's last index, for when the segments before this one are gone. */
     POSITION,
     /** Discards all entries and the state record: the node no longer holds the group. */
-    DROP
+    DROP,
+    /** A copy of an entry, which counts for nothing until {@link #COPIED}. From level 2. */
+    COPY,
+    /** The copies, which end with this index, replace all entries. From level 2. */
+    COPIED;
+
+    boolean hasEntry() {
+      return this == ENTRY || this == COPY;
+    }
   }
 
   static LogRecord entry(int group, long index, byte[] entry) {
     return new LogRecord(Kind.ENTRY, group, index, entry);
+  }
+
+  static LogRecord copy(int group, long index, byte[] entry) {
+    return new LogRecord(Kind.COPY, group, index, entry);
+  }
+
+  static LogRecord copied(int group, long lastIndex) {
+    return new LogRecord(Kind.COPIED, group, lastIndex, NOTHING);
   }
 
   static LogRecord restart(int group, long nextIndex) {

@@ -60,7 +60,7 @@ record PlacedRecord(LogRecord record, Extent extent, Extent previous) {
     Extent previous = new Extent(from.getInt(), from.getInt());
     int payloadBytes = sizeBytes - HEADER_BYTES;
     byte[] payload = LogRecord.NOTHING;
-    if (!skipsEntry || kind != LogRecord.Kind.ENTRY) {
+    if (!skipsEntry || !kind.hasEntry()) {
       payload = new byte[payloadBytes];
       from.get(from.position(), payload);
     }

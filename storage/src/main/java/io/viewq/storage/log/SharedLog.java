@@ -326,7 +326,15 @@ public final class SharedLog {
    * memory to be carried forward, so that they do not pin the other groups' entries.
    */
   public void noteStopped(int group, long mostCarriedBytes) {
-    trimmer.noteStopped(group, mostCarriedBytes);
+    GroupJournal journal = journals.get(group);
+    if (journal != null) {
+      trimmer.noteStopped(journal, mostCarriedBytes);
+    }
+  }
+
+  /** Lifts that limit, by means of records that release 0.3.0 cannot read. */
+  public void allowCarryingInParts() {
+    trimmer.allowCarryingInParts();
   }
 
   /** Returns whether writes are waiting for disk space. For any thread. */

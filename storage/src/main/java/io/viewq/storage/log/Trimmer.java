@@ -20,8 +20,9 @@ final class Trimmer {
   private final SegmentChain chain;
   private final Collection<GroupJournal> journals;
   private final LogLimits limits;
-  private final Map<Integer, Long> carriedBytesOfStopped = new HashMap<>();
+  private final Map<GroupJournal, Long> carriedBytesOfStopped = new HashMap<>();
   private Set<Integer> withoutReprieve = Set.of();
+  private boolean mayCarryInParts;
 
   /** The collection is a live view of all the log's groups. */
   Trimmer(SegmentChain chain, Collection<GroupJournal> journals, LogLimits limits) {
@@ -49,8 +50,13 @@ final class Trimmer {
     return tookWanted;
   }
 
-  void noteStopped(int group, long mostCarriedBytes) {
-    carriedBytesOfStopped.put(group, Math.max(MAX_CARRIED_BYTES, mostCarriedBytes));
+  void allowCarryingInParts() {
+    mayCarryInParts = true;
+  }
+
+  void noteStopped(GroupJournal journal, long mostCarriedBytes) {
+    carriedBytesOfStopped.keySet().retainAll(journals); // Some may have been dropped.
+    carriedBytesOfStopped.put(journal, Math.max(MAX_CARRIED_BYTES, mostCarriedBytes));
   }
 
   void forgoReprieveIn(Set<Integer> groups) {
@@ -99,15 +105,38 @@ final class Trimmer {
           .limit(MAX_CARRIED_BYTES / Math.max(1, maxBytes))
           .forEach(journal -> journal.carryForward(journal.keptIndex(sparingWanted)));
     } else if (!sparingWanted) {
+      carryStoppedForward(pinning, budgetBytes);
+    }
+  }
+
+  private void carryStoppedForward(List<GroupJournal> pinning, long budgetBytes) {
+    if (!mayCarryInParts) {
       pinning.stream()
           .filter(journal -> isStoppedAndFits(journal, budgetBytes))
           .limit(1)
           .forEach(journal -> journal.carryForward(journal.keptIndex(/* sparingWanted= */ false)));
+      return;
+    }
+    long stoppedBytes =
+        journals.stream().filter(this::isStopped).mapToLong(GroupJournal::sizeBytes).sum();
+    // Or the copies would fill the log again by themselves, and be carried without end.
+    if (2 * (stoppedBytes + limits.segmentBytes()) < chain.sizeBytes()) {
+      pinning.stream()
+          .filter(this::isStopped)
+          .limit(1)
+          .forEach(
+              journal ->
+                  journal.carryForwardInParts(
+                      journal.keptIndex(/* sparingWanted= */ false), limits.firstSegmentBytes()));
     }
   }
 
+  private boolean isStopped(GroupJournal journal) {
+    return carriedBytesOfStopped.containsKey(journal);
+  }
+
   private boolean isStoppedAndFits(GroupJournal journal, long budgetBytes) {
-    Long memoryBytes = carriedBytesOfStopped.get(journal.synced().group());
+    Long memoryBytes = carriedBytesOfStopped.get(journal);
     return memoryBytes != null
         && journal
             .synced()
