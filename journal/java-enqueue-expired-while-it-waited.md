@@ -26,4 +26,4 @@ It so overtook all the older ones, which then could not take new numbers. In a l
 
 **Tests.** In `SessionOrderTest`, `anOperationThatWaitsForSpaceOutlastsTheRetryWindowOfAWaitingClaim` and the three after it. Its scripted node used to call every number expired, and now only those below the claim's, as a real one does.
 `RunningAgainTest.anOperationThatExpiresWhileItIsTurnedAwayWasNotApplied` now takes the ID first.
-`anEnqueueThatWaitsForSpaceIsNotOvertakenWhenItExpires` now makes the waiting claim, without which a real node lets no number expire alone.
+`anEnqueueThatWaitsForSpaceIsNotOvertakenWhenItExpires` now makes the waiting claim, without which a real node lets no number expire alone. The test after it has two gaps.

@@ -1,6 +1,6 @@
 # A token file that was missing for a moment ended a Python Worker
 
-Suspected by a model testing the clients, and shown by a test.
+Found by a model testing the clients, which deleted the file and issued it again.
 
 **Cause.** Python asks its token function at each request, where Java asks once for a connection and allows three tries. One exception, as while the file is replaced, failed the call and so the Worker.
 

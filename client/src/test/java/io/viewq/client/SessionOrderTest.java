@@ -218,6 +218,25 @@ class SessionOrderTest extends ScriptedTest {
     assertThat(first).succeedsWithin(Duration.ofSeconds(30));
   }
 
+  @Test
+  void norIsOneThatOnlyWaitedBehindIt() throws Exception {
+    Session session = open(cluster.client());
+    var _ = session.cancel("a").start();
+    expect(1, 0).refuse(ErrorCode.DISK_FULL);
+    Received first = expect(1, 0);
+    for (String task : List.of("b", "c")) {
+      var _ = session.claim(Duration.ofSeconds(1), "other").id();
+      var _ = session.cancel(task).start();
+    }
+    expectNothingElseSent(session);
+
+    first.refuse(ErrorCode.OPERATION_EXPIRED);
+    expect(6, 0).answer(cancelled());
+
+    expect(3, 0);
+    expectNothingElseSent(session);
+  }
+
   /** Refuses the first of two operations for want of space, and returns its next copy. */
   private Received turnedAwayOnce() throws Exception {
     Received first = expect(1, 0);

@@ -113,6 +113,7 @@ final class Sender {
       return;
     }
     exchange.refusals++;
+    order.onRefusal(exchange);
     exchange.lastRefusal = failure.getMessage();
     // A node speaks for its own disk alone.
     boolean othersMayServe =

@@ -25,7 +25,7 @@ final class SessionOrder {
     private Exchange last;
     // The highest number of an exchange that has left the line, and may have been applied.
     private long appliedThrough;
-    // Whether one that has left the line had been refused, so that the rest may have waited long.
+    // Whether one of its operations has been refused, so that the rest may have waited long.
     private boolean wasTurnedAway;
     // How many runs of each number are behind the first.
     private final Map<Long, Integer> behindFirst = new HashMap<>();
@@ -65,6 +65,12 @@ final class SessionOrder {
     exchange.line = line;
   }
 
+  void onRefusal(Exchange exchange) {
+    if (exchange.line != null) {
+      exchange.line.wasTurnedAway = true;
+    }
+  }
+
   /** Takes an exchange out of its line, and returns its successor. */
   @Nullable Exchange remove(Exchange exchange) {
     Line line = exchange.line;
@@ -73,7 +79,6 @@ final class SessionOrder {
     }
     Exchange before = exchange.predecessor;
     Exchange behind = exchange.successor;
-    line.wasTurnedAway |= exchange.refusals > 0;
     if (before != null && (exchange.fate.mayBeApplied() || exchange.state == Exchange.State.SENT)) {
       line.appliedThrough = Math.max(line.appliedThrough, exchange.number());
     }
@@ -128,7 +133,7 @@ final class SessionOrder {
    */
   private static boolean mayOvertakeExpired(Exchange behind) {
     Line line = behind.line;
-    return line != null && (line.wasTurnedAway || line.first.refusals > 0) && behind.followsGap;
+    return line != null && line.wasTurnedAway && behind.followsGap;
   }
 
   /**
