@@ -1,6 +1,7 @@
 package io.viewq.dispatch;
 
 import io.viewq.dispatch.access.RevocationSource;
+import io.viewq.dispatch.holders.Lag;
 import io.viewq.dispatch.levels.LevelSource;
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.tasks.Stranded;
@@ -26,7 +27,6 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -217,8 +217,8 @@ public final class Dispatcher implements Application {
   }
 
   /** Sets how long ago a lease must have ended for its task to be requeued. */
-  public void setRequeueLag(LongSupplier lagMillis) {
-    service.setRequeueLag(lagMillis);
+  public void setRequeueLag(Supplier<Lag> lag) {
+    service.setRequeueLag(lag);
   }
 
   /** Sets whether enqueues are refused to leave room in the log for a replica to catch up. */

@@ -13,7 +13,6 @@ import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolve;
 import io.viewq.protocol.wire.Resolved;
 import io.viewq.protocol.wire.Write;
-import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,13 +83,7 @@ final class Forecasts {
                         !Ownership.usesForeignClaim(request.getActingAs(), zone, it, state.board()))
                 .flatMap(
                     it -> Stream.ofNullable(state.board().holderWith(zone, it.task(), it.token())));
-    List<String> workers = holders.distinct().limit(2).toList();
-    if (workers.isEmpty()) {
-      return EndingLeases.NONE;
-    }
-    return workers.size() == 1
-        ? state.board().endingLeasesOf(zone, workers.getFirst(), nowMillis)
-        : new EndingLeases(List.of(), /* mayHaveOthers= */ true, /* isHolder= */ true);
+    return state.board().endingLeasesOf(zone, holders.distinct().toList(), nowMillis);
   }
 
   static boolean hasBegun(Verdict verdict) {

@@ -7,6 +7,7 @@ import io.viewq.dispatch.tasks.Instruction.Hold;
 import io.viewq.dispatch.tasks.Instructions;
 import io.viewq.dispatch.tasks.LogVersion;
 import io.viewq.dispatch.tasks.Novelty;
+import io.viewq.dispatch.tasks.RequeuesDue;
 import io.viewq.dispatch.tasks.WallClock;
 import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.group.Invariant;
@@ -47,9 +48,8 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
         begin(TIMER, timer)
             .unsigned(timer.leasesDueByMillis())
             .unsigned(timer.graceEndMillis())
-            .unsigned(timer.mostRequeues())
-            .unsigned(timer.requeuesDueByMillis())
-            .unsigned(timer.firstKeptEvent());
+            .unsigned(timer.mostRequeues());
+    timer.requeuesDue().write(timer.version(), out).unsigned(timer.firstKeptEvent());
     return writeWallOffset(timer.wallOffsetMillis(), out).finish();
   }
 
@@ -173,7 +173,7 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
                   in.unsigned(),
                   in.unsigned(),
                   in.unsignedInt(),
-                  version.isAtLeast(LogVersion.V6) ? in.unsigned() : Long.MAX_VALUE,
+                  RequeuesDue.read(version, in),
                   version.isAtLeast(LogVersion.V6) ? in.unsigned() : 0,
                   readWallOffset(version, in))
               : new Ordered.Timer(
@@ -182,7 +182,7 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
                   Long.MAX_VALUE,
                   0,
                   Integer.MAX_VALUE,
-                  Long.MAX_VALUE,
+                  RequeuesDue.by(Long.MAX_VALUE),
                   0,
                   WallClock.NO_OFFSET);
       case LEVEL ->

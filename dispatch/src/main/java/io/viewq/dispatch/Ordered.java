@@ -3,6 +3,7 @@ package io.viewq.dispatch;
 import io.viewq.dispatch.access.RevokedTokens;
 import io.viewq.dispatch.tasks.Instruction;
 import io.viewq.dispatch.tasks.LogVersion;
+import io.viewq.dispatch.tasks.RequeuesDue;
 import io.viewq.dispatch.tasks.WallClock;
 import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.protocol.wire.Bearer;
@@ -59,7 +60,7 @@ sealed interface Ordered {
    * Ends the delays that are due, and marks the time. Its own times are group times.
    *
    * @param leasesDueByMillis it ends no lease that is due later
-   * @param requeuesDueByMillis it requeues no task whose lease is due later
+   * @param requeuesDue it requeues no task whose lease is due later
    * @param graceEndMillis no lease may end before this
    * @param mostRequeues it requeues no more tasks, and leaves the later leases due
    * @param firstKeptEvent the number from which on the sender keeps events
@@ -70,7 +71,7 @@ sealed interface Ordered {
       long leasesDueByMillis,
       long graceEndMillis,
       int mostRequeues,
-      long requeuesDueByMillis,
+      RequeuesDue requeuesDue,
       long firstKeptEvent,
       long wallOffsetMillis)
       implements Ordered {}

@@ -1,5 +1,6 @@
 package io.viewq.dispatch;
 
+import io.viewq.dispatch.holders.Lag;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Clock;
 import io.viewq.group.Group;
@@ -10,8 +11,8 @@ import io.viewq.protocol.wire.Request;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.BiConsumer;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Admits this replica's own requests, keeps them while it cannot serve, and then passes each to the
@@ -94,8 +95,8 @@ final class Service {
     disk.setRoom(room);
   }
 
-  void setRequeueLag(LongSupplier lagMillis) {
-    timekeeper.setRequeueLag(lagMillis);
+  void setRequeueLag(Supplier<Lag> lag) {
+    timekeeper.setRequeueLag(lag);
   }
 
   /** See {@link DiskGate#needsWriteBack}. */

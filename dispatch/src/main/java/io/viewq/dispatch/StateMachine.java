@@ -152,11 +152,7 @@ final class StateMachine {
         long dueByMillis = Math.min(nowMillis, timer.leasesDueByMillis());
         boolean isUsedUp =
             board.runTimers(
-                timer.version(),
-                nowMillis,
-                dueByMillis,
-                timer.requeuesDueByMillis(),
-                timer.mostRequeues());
+                timer.version(), nowMillis, dueByMillis, timer.requeuesDue(), timer.mostRequeues());
         board.dropFormerZones(timer.firstKeptEvent());
         rules.rememberEnded(position);
         yield isUsedUp ? new Outcome.RequeuesUsedUp() : Outcome.NONE;
@@ -186,6 +182,7 @@ final class StateMachine {
   private static String zoneOf(Ordered message) {
     return switch (message) {
       case Ordered.Operation write -> write.zone();
+      case Ordered.LeaseNotice notice -> notice.zone();
       case Ordered.AboutSession about -> about.request().getZone();
       default -> "";
     };

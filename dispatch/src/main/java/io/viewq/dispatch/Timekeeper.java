@@ -1,9 +1,11 @@
 package io.viewq.dispatch;
 
+import io.viewq.dispatch.holders.Lag;
+import io.viewq.dispatch.tasks.RequeuesDue;
 import io.viewq.dispatch.tasks.WallClock;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Sends the timer messages, while this replica is the sequencer.
@@ -34,6 +36,9 @@ final class Timekeeper {
   /** On a full disk, the pause after a message that has requeued all that it might. */
   static final long MERGE_PAUSE_MILLIS = 250;
 
+  /** While some zones' requeues wait, only a message finds out whether any other's is due. */
+  private static final long TRY_PAUSE_MILLIS = 250;
+
   /** A wait for slow disks that is longer than this ends with a view of its own. */
   private static final long LONGEST_WAIT_MILLIS = 20_000;
 
@@ -50,7 +55,8 @@ final class Timekeeper {
   private final Rest rest = new Rest(BURST_MILLIS);
   private final Rest restOfJobs = new Rest(JOB_BURST_MILLIS);
 
-  private LongSupplier requeueLagMillis = () -> 0;
+  private Supplier<Lag> requeueLag = () -> Lag.NONE;
+  private long nextTryMillis = Long.MIN_VALUE;
   private long graceEndMillis;
   private long mergePauseEndMillis = Long.MIN_VALUE;
 
@@ -62,8 +68,8 @@ final class Timekeeper {
     this.clock = clock;
   }
 
-  void setRequeueLag(LongSupplier lagMillis) {
-    requeueLagMillis = lagMillis;
+  void setRequeueLag(Supplier<Lag> lag) {
+    requeueLag = lag;
   }
 
   /** Must hear of every entry, since this replica may be the next sequencer. */
@@ -113,13 +119,14 @@ final class Timekeeper {
   }
 
   private Ordered.Timer timer(long tag) {
+    nextTryMillis = clock.monotonicMillis() + TRY_PAUSE_MILLIS;
     return new Ordered.Timer(
         state.level().logVersion(),
         tag,
         /* leasesDueByMillis= */ state.checkpoint().timeMillis(),
         graceEndMillis,
         disk.mostRequeues(),
-        requeuesDueByMillis(),
+        requeuesDue(),
         state.firstKeptEvent(),
         hasWallClockDrifted() ? wallOffsetMillis() : wallOffsetIfNeeded());
   }
@@ -141,10 +148,10 @@ final class Timekeeper {
     return clock.wallMillis() - standing.groupMillis();
   }
 
-  private long requeuesDueByMillis() {
+  private RequeuesDue requeuesDue() {
     // In this order, so that a pause between the two makes the result earlier.
     long nowMillis = standing.groupMillis();
-    return Math.max(0, nowMillis - requeueLagMillis.getAsLong());
+    return requeueLag.get().before(nowMillis).in(state.level().logVersion());
   }
 
   /** Goes by elapsed time, since a flush can lose group time without knowing it. */
@@ -164,7 +171,12 @@ final class Timekeeper {
 
   private boolean isRequeueDueBy(long groupMillis) {
     long dueMillis = state.firstPostponedMillis();
-    return dueMillis <= groupMillis && dueMillis <= requeuesDueByMillis();
+    if (dueMillis > groupMillis) {
+      return false;
+    }
+    RequeuesDue due = requeuesDue();
+    return dueMillis <= due.millis()
+        && (due.zoneMillis().isEmpty() || nextTryMillis <= clock.monotonicMillis());
   }
 
   /** Whether a timer is running whose beat is no longer than that. */

@@ -3,8 +3,11 @@ package io.viewq.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.viewq.dispatch.zones.Split;
+import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.group.Checkpoint;
 import io.viewq.protocol.Limits;
+import io.viewq.protocol.ZoneChoice;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimedTask;
@@ -25,7 +28,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskGateTest extends GroupScenario {
   private static final class Room implements DiskRoom {
@@ -413,9 +415,6 @@ class DiskGateTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the leases of a single holder are looked through",
-      withExceptions = AssertionError.class)
   void aRefusedBatchOfTwoHoldersOnlyDelaysOtherRequeues() {
     group.watchHolders();
     claimInAQueueThatRequeues("lost");
@@ -435,6 +434,29 @@ class DiskGateTest extends GroupScenario {
     }
 
     assertThat(stateOf("lost")).isEqualTo(TaskState.READY);
+  }
+
+  @Test
+  void aNoticeThatIsOrderedBehindASplitLeavesItsHolderToTheOtherGroup() {
+    FakeZoneSource directory = new FakeZoneSource();
+    group.nodes.forEach(node -> node.dispatcher.setZoneSource(directory));
+    group.nodes.forEach(node -> node.dispatcher.setLevelSource(() -> 2));
+    Request completion = complete(claimInAQueueThatRequeues("x"), 1_000);
+    room.refuseUpTo(Growth.LASTING);
+    b.sending = false;
+    Client refused = b.send(completion);
+    directory.wanted =
+        ZoneSet.ALL.with(
+            new Split(5, new ZoneChoice(List.of(Device.ZONE), 0), /* isChild= */ false, 8));
+    group.pass(2 * Dispatcher.TICK_MILLIS);
+    assertThat(directory.forks).isNotEmpty();
+    int entries = group.logSize();
+
+    b.sending = true;
+    group.settle();
+
+    assertThat(group.logSize()).as("with the notice").isGreaterThan(entries);
+    assertThat(refused.answer()).matches(Dispatcher::isSplitOffZone);
   }
 
   @Test

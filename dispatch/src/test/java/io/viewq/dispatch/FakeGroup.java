@@ -2,6 +2,7 @@ package io.viewq.dispatch;
 
 import io.viewq.dispatch.holders.HolderWaits;
 import io.viewq.dispatch.holders.Intake;
+import io.viewq.dispatch.holders.Lag;
 import io.viewq.dispatch.levels.Program;
 import io.viewq.dispatch.store.Changes;
 import io.viewq.dispatch.tasks.EntryLimits;
@@ -136,7 +137,7 @@ final class FakeGroup implements Clock {
 
   /** Has requeues wait for holders from now on, as they do on real nodes. */
   void watchHolders() {
-    holders = new HolderWaits(this, () -> ZoneTable.of(1));
+    holders = new HolderWaits(this, () -> ZoneTable.of(1), () -> true);
     intake = holders.newIntake();
   }
 
@@ -372,7 +373,7 @@ final class FakeGroup implements Clock {
     private void start() {
       era++;
       dispatcher = new Dispatcher(config, store, this, FakeGroup.this, tasks::add, memory);
-      dispatcher.setRequeueLag(() -> holders == null ? 0 : holders.requeueLagMillis(0));
+      dispatcher.setRequeueLag(() -> holders == null ? Lag.NONE : holders.requeueLag(0));
       resumeFrom(store.checkpoint());
       setServing(true);
     }

@@ -7,6 +7,7 @@ import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.tasks.Instruction;
 import io.viewq.dispatch.tasks.LogVersion;
 import io.viewq.dispatch.tasks.Novelty;
+import io.viewq.dispatch.tasks.RequeuesDue;
 import io.viewq.protocol.wire.Request;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -67,7 +68,9 @@ class LogMessageTest {
 
   @Test
   void refusesAnotherVersion() {
-    byte[] bytes = LogMessage.encode(new Ordered.Timer(LogVersion.CURRENT, 1, 0, 0, 1, 0, 0, 8));
+    byte[] bytes =
+        LogMessage.encode(
+            new Ordered.Timer(LogVersion.CURRENT, 1, 0, 0, 1, RequeuesDue.by(0), 0, 8));
     bytes[0] = 99;
 
     assertThatIllegalArgumentException()

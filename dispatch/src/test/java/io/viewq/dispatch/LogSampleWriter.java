@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.viewq.dispatch.tasks.LogVersion;
+import io.viewq.dispatch.tasks.RequeuesDue;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.protocol.wire.Cancel;
@@ -83,7 +84,7 @@ class LogSampleWriter {
                     nowMillis,
                     0,
                     3,
-                    nowMillis,
+                    RequeuesDue.by(nowMillis),
                     0,
                     WALL_OFFSET_MILLIS)),
             false);

@@ -8,6 +8,7 @@ import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.OnOverdue;
+import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Requeue;
 import io.viewq.protocol.wire.TaskInfo;
@@ -15,6 +16,8 @@ import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Leases that end in queues that requeue, while holders wait and while none does. */
@@ -30,8 +33,7 @@ class RequeuesTest extends GroupScenario {
 
   @Test
   @ExpectedToFail(
-      value =
-          "a refusal for overload or delay stops all of its group's requeues, whatever it names",
+      value = "a refusal for overload or delay stops all of its zone's requeues, whatever it names",
       withExceptions = AssertionError.class)
   void noRefusalKeepsALeaseThatItsWriteCouldNotExtend() {
     ClaimedTask held = claim(LAPSING, "x");
@@ -39,6 +41,33 @@ class RequeuesTest extends GroupScenario {
     refuseFor(LEASE_MILLIS + 500, held.toBuilder().setToken(held.getToken() + 1).build());
 
     assertThat(stateOf("x")).isEqualTo(TaskState.READY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aRefusedHolderKeepsItsTaskAndFromLevel2OnStopsNoOtherZonesRequeues(int level) {
+    group.nodes.forEach(node -> node.dispatcher.setLevelSource(() -> level));
+    ClaimedTask held = claim(LAPSING, "x");
+    refuseFor(3_000, held);
+    Device lost = new Device(inTheYard(Device.open("lost")).getSessionOpened().getSession());
+    Configure.Builder requeues =
+        Configure.newBuilder().setQueue(LAPSING).setOnOverdue(OnOverdue.REQUEUE);
+    inTheYard(Device.edit(lost.claim(), write -> write.setConfigure(requeues)));
+    inTheYard(lost.enqueue(LAPSING, Device.task("y")));
+    inTheYard(lost.claim(0, Claim.newBuilder().addQueues(LAPSING).setLeaseMs(LEASE_MILLIS)));
+
+    refuseFor(LEASE_MILLIS + 1_000, held);
+    assertThat(inTheYard(Device.getTask("y")).getTask().getState())
+        .isEqualTo(level == 1 ? TaskState.CLAIMED : TaskState.READY);
+
+    int entries = group.logSize();
+    refuseFor(20_000, held);
+    assertThat(group.logSize() - entries).isLessThan(100);
+    assertThat(b.send(robot.extend(held)).result().hasChanged()).isTrue();
+  }
+
+  private Reply inTheYard(Request request) {
+    return a.send(request.toBuilder().setZone("yard").build()).result();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.viewq.dispatch.holders;
 
+import io.viewq.dispatch.tasks.RequeuesDue;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.WaitReports;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -46,11 +48,10 @@ public final class HolderWaits implements WaitReports {
 
   private static final int ANY_GROUP = -1;
 
-  private record Refusal(NodeId node, int group) {
-    boolean holds(int asked, Predicate<NodeId> counts) {
-      return (group == asked || group == ANY_GROUP) && counts.test(node);
-    }
-  }
+  /** Refusals in further zones count for their whole groups. */
+  private static final int MOST_REFUSED_ZONES = 64;
+
+  private record Refusal(NodeId node, int key) {}
 
   /** The nodes whose waits are gathered in one report. */
   public enum Scope {
@@ -61,9 +62,10 @@ public final class HolderWaits implements WaitReports {
 
   private final Clock clock;
   private final Supplier<ZoneTable> zones;
+  private final BooleanSupplier namesZones;
   private final List<Intake> intakes = new CopyOnWriteArrayList<>();
 
-  /** When a holder's command was last refused here, by group. */
+  /** When a holder's command was last refused here, by {@link #keyOf} or by group. */
   private final Map<Integer, Long> refusedMillis = new ConcurrentHashMap<>();
 
   /** The same, for {@link #refusedWithLeasesKept}. */
@@ -83,7 +85,18 @@ public final class HolderWaits implements WaitReports {
   /** Of all nodes, including those that this one never hears from. */
   private final Reports<Scope> gathered = new Reports<>();
 
+  /** Makes one that takes each refusal for its whole group's. */
   public HolderWaits(Clock clock, Supplier<ZoneTable> zones) {
+    this(clock, zones, () -> false);
+  }
+
+  /**
+   * Makes a node's.
+   *
+   * @param namesZones whether all nodes understand a report of one zone. 0.3.0 would pass it over
+   */
+  public HolderWaits(Clock clock, Supplier<ZoneTable> zones, BooleanSupplier namesZones) {
+    this.namesZones = namesZones;
     this.clock = clock;
     this.zones = zones;
   }
@@ -96,26 +109,50 @@ public final class HolderWaits implements WaitReports {
   }
 
   /** Returns how long ago a lease of the group must have ended for its task to be requeued. */
-  public long requeueLagMillis(int group) {
-    return requeueLagMillis(group, Scope.CLUSTER, _ -> true);
+  public Lag requeueLag(int group) {
+    return requeueLag(group, Scope.CLUSTER, _ -> true);
   }
 
   /** The same for a site's group. Other sites' nodes count only over their relay links. */
-  public long requeueLagMillis(int group, Predicate<NodeId> isOfSite) {
-    return requeueLagMillis(group, Scope.SITE, isOfSite);
+  public Lag requeueLag(int group, Predicate<NodeId> isOfSite) {
+    return requeueLag(group, Scope.SITE, isOfSite);
   }
 
-  private long requeueLagMillis(int group, Scope scope, Predicate<NodeId> counts) {
+  private Lag requeueLag(int group, Scope scope, Predicate<NodeId> counts) {
     long nowMillis = clock.monotonicMillis();
     long waitMillis =
         Math.max(
             reports.millisOf(group, counts, nowMillis),
             gathered.millisOf(group, scope::equals, nowMillis));
-    // What began to wait just after a refusal may be the retry, whose lease can have ended earlier.
-    boolean mayBeRetry =
-        refusalsHeardMillis.entrySet().stream()
-            .anyMatch(
-                it -> it.getValue() >= nowMillis - waitMillis && it.getKey().holds(group, counts));
+    Map<Integer, Long> zoneMillis = new HashMap<>();
+    reports.addPartsOf(group, counts, nowMillis, zoneMillis);
+    gathered.addPartsOf(group, scope::equals, nowMillis, zoneMillis);
+
+    Map<Integer, Long> refusedAgoMillis = new HashMap<>();
+    refusalsHeardMillis.forEach(
+        (refusal, millis) -> {
+          int key = refusal.key() == ANY_GROUP ? group : refusal.key();
+          if (Waits.groupOf(key) == group && counts.test(refusal.node())) {
+            refusedAgoMillis.merge(key, nowMillis - millis, Math::min);
+            if (key != group) {
+              zoneMillis.putIfAbsent(Waits.partOf(key), 0L);
+            }
+          }
+        });
+    long anyAgoMillis = refusedAgoMillis.getOrDefault(group, Long.MAX_VALUE);
+    zoneMillis.replaceAll(
+        (hash, millis) -> {
+          long agoMillis = refusedAgoMillis.getOrDefault(Waits.keyOf(group, hash), Long.MAX_VALUE);
+          return lagMillis(Math.max(millis, waitMillis), Math.min(agoMillis, anyAgoMillis));
+        });
+    return new Lag(lagMillis(waitMillis, anyAgoMillis), zoneMillis);
+  }
+
+  /**
+   * What began to wait just after a refusal may be the retry, whose lease can have ended earlier.
+   */
+  private static long lagMillis(long waitMillis, long refusedAgoMillis) {
+    boolean mayBeRetry = refusedAgoMillis <= waitMillis;
     return Math.max(waitMillis, mayBeRetry ? Waits.UNBOUNDED_MILLIS : 0) + MARGIN_MILLIS;
   }
 
@@ -134,9 +171,9 @@ public final class HolderWaits implements WaitReports {
     waits
         .groupMillis()
         .forEach(
-            (group, millis) -> {
+            (key, millis) -> {
               if (millis == Waits.UNBOUNDED_MILLIS) {
-                refusalsHeardMillis.put(new Refusal(node, group), nowMillis);
+                refusalsHeardMillis.put(new Refusal(node, key), nowMillis);
               }
             });
     reports.add(node, process, waits, nowMillis);
@@ -185,18 +222,18 @@ public final class HolderWaits implements WaitReports {
         .and(waitsAfter(leasesKeptMillis, (int) RETRY_MILLIS, nowMillis));
   }
 
-  /** Gives that wait to each group with a recent refusal, and forgets the others. */
+  /** Gives that wait to each group or zone with a recent refusal, and forgets the others. */
   private static Waits waitsAfter(Map<Integer, Long> refusals, int waitMillis, long nowMillis) {
     if (refusals.isEmpty()) {
       return Waits.NONE;
     }
     Map<Integer, Integer> refused = new HashMap<>();
     refusals.forEach(
-        (group, millis) -> {
+        (key, millis) -> {
           if (nowMillis - millis < RETRY_MILLIS) {
-            refused.put(group, waitMillis);
+            refused.put(key, waitMillis);
           } else {
-            refusals.remove(group, millis);
+            refusals.remove(key, millis);
           }
         });
     return new Waits(refused.getOrDefault(ANY_GROUP, 0), refused);
@@ -207,12 +244,21 @@ public final class HolderWaits implements WaitReports {
    * so the leases that end from now on must wait for its next try.
    */
   void refusedWithLeasesKept(String zone) {
-    leasesKeptMillis.put(groupOf(zone), clock.monotonicMillis());
+    note(zone, leasesKeptMillis);
   }
 
   /** Notes that what may be a holder's command must be sent again. Its zone may be unknown. */
   public void refused(@Nullable String zone) {
-    refusedMillis.put(zone == null ? ANY_GROUP : groupOf(zone), clock.monotonicMillis());
+    if (zone == null) {
+      refusedMillis.put(ANY_GROUP, clock.monotonicMillis());
+    } else {
+      note(zone, refusedMillis);
+    }
+  }
+
+  private void note(String zone, Map<Integer, Long> refusals) {
+    int key = refusals.size() < MOST_REFUSED_ZONES ? keyOf(zone) : groupOf(zone);
+    refusals.put(key, clock.monotonicMillis());
   }
 
   /**
@@ -221,6 +267,12 @@ public final class HolderWaits implements WaitReports {
    */
   public void crowdedOut() {
     crowdedUntilMillis = clock.monotonicMillis() + SILENCE_MILLIS;
+  }
+
+  /** Returns the narrowest key in {@link Waits} that covers the zone. */
+  int keyOf(String zone) {
+    int group = groupOf(zone);
+    return namesZones.getAsBoolean() ? Waits.keyOf(group, RequeuesDue.hashOf(zone)) : group;
   }
 
   int groupOf(String zone) {

@@ -171,8 +171,11 @@ public final class Intake {
         anySinceMillis = Math.min(anySinceMillis, command.sinceMillis);
         break;
       }
+      long waitMillis = nowMillis - command.sinceMillis;
+      // A slow group keeps all its zones waiting, and naming each would only swell the reports.
       groupMillis.putIfAbsent(
-          node.groupOf(command.zone), Waits.bounded(nowMillis - command.sinceMillis));
+          command.isDecoded ? node.groupOf(command.zone) : node.keyOf(command.zone),
+          Waits.bounded(waitMillis));
     }
     progress =
         new Progress(new Waits(Waits.bounded(nowMillis - anySinceMillis), groupMillis), nowMillis);
@@ -202,6 +205,7 @@ public final class Intake {
   private final class Watched implements Caller {
     final String zone;
     final long sinceMillis;
+    final boolean isDecoded;
 
     volatile boolean isOver;
 
@@ -211,6 +215,7 @@ public final class Intake {
     Watched(String zone, @Nullable Caller caller, long sinceMillis) {
       this.zone = zone;
       this.caller = caller;
+      this.isDecoded = caller != null;
       this.sinceMillis = sinceMillis;
     }
 

@@ -60,6 +60,23 @@ final class Reports<K> {
     return longestMillis;
   }
 
+  /** Raises the waits of that group's parts, by their numbers, to what those sources say. */
+  synchronized void addPartsOf(
+      int group, Predicate<K> counts, long nowMillis, Map<Integer, Long> partMillis) {
+    for (Report<K> report : counted) {
+      report
+          .waits
+          .groupMillis()
+          .forEach(
+              (key, millis) -> {
+                if (Waits.isPartOf(group, key) && counts.test(report.source)) {
+                  partMillis.merge(
+                      Waits.partOf(key), millis + (nowMillis - report.atMillis), Math::max);
+                }
+              });
+    }
+  }
+
   synchronized Waits all(long nowMillis) {
     forgetOld(nowMillis);
     Waits all = Waits.NONE;

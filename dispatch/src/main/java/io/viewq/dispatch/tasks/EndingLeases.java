@@ -4,7 +4,7 @@ import io.viewq.dispatch.tasks.Instruction.Hold;
 import java.util.List;
 
 /**
- * The leases of a refused worker that could end before its next try.
+ * The leases of a refused worker, or of all that a batch names, that could end before the next try.
  *
  * @param toBeRequeued those in queues that requeue
  * @param mayHaveOthers whether it has too many tasks to look through, or one that is about to turn

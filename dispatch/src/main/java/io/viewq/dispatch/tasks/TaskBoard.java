@@ -140,9 +140,9 @@ public final class TaskBoard {
     }
   }
 
-  public EndingLeases endingLeasesOf(String zone, String worker, long nowMillis) {
+  public EndingLeases endingLeasesOf(String zone, List<String> workers, long nowMillis) {
     cache.trim();
-    return waitingHolders.endingLeasesOf(zone, worker, nowMillis);
+    return waitingHolders.endingLeasesOf(zone, workers, nowMillis);
   }
 
   private void keepLeaseOfDeferred(
@@ -332,7 +332,7 @@ public final class TaskBoard {
    * Does a bounded part of the work of timers, jobs and reopening locks, and drops what is old.
    *
    * @param leasesDueByMillis stands in for the present, at most, for leases
-   * @param requeuesDueByMillis it postpones the requeue of a task whose lease is due later
+   * @param requeuesDue it postpones the requeue of a task whose lease is due later
    * @return whether it has requeued, or its jobs have changed, {@code mostRequeues} tasks, and so
    *     may have left some due
    */
@@ -340,10 +340,10 @@ public final class TaskBoard {
       LogVersion version,
       long nowMillis,
       long leasesDueByMillis,
-      long requeuesDueByMillis,
+      RequeuesDue requeuesDue,
       int mostRequeues) {
     beginOperation("", version, null); // Timers belong to no zone.
-    return timers.run(nowMillis, leasesDueByMillis, requeuesDueByMillis, mostRequeues);
+    return timers.run(nowMillis, leasesDueByMillis, requeuesDue, mostRequeues);
   }
 
   /** Returns the number from which on this replica keeps events. */

@@ -1,5 +1,6 @@
 package io.viewq.dispatch.tasks;
 
+import io.viewq.dispatch.store.Key;
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.TaskState;
 import java.util.function.Consumer;
@@ -68,7 +69,7 @@ final class Timers {
   }
 
   /** See {@link TaskBoard#runTimers}. */
-  boolean run(long nowMillis, long leasesDueByMillis, long requeuesDueByMillis, int mostRequeues) {
+  boolean run(long nowMillis, long leasesDueByMillis, RequeuesDue requeuesDue, int mostRequeues) {
     requeuesLeft = Math.max(1, mostRequeues);
     if (firstDueMillis(tables.delays()) <= nowMillis) {
       // This ends them all. The alarms only tell the claims that are waiting.
@@ -79,13 +80,13 @@ final class Timers {
     if (leasesDueByMillis >= tables.ledger().leasesHeldUntilMillis) {
       tables.room().settleClaimsDueBy(leasesDueByMillis);
       Timetable leases = tables.leases();
-      answerAlarms(leases::firstPostponed, requeuesDueByMillis, leases::resume);
+      resumePostponed(requeuesDue);
       answerAlarms(
           leases::firstAlarm,
           leasesDueByMillis,
           queue -> {
             if (queue.settings.getOnOverdue() == OnOverdue.REQUEUE) {
-              requeueOrPostpone(queue, requeuesDueByMillis, nowMillis);
+              requeueOrPostpone(queue, requeuesDue.millisIn(zoneOf(queue.key)), nowMillis);
             } else {
               markOverdue(queue, leasesDueByMillis);
             }
@@ -145,6 +146,25 @@ final class Timers {
       }
       action.accept(tables.queues().get(alarm.target()));
     }
+  }
+
+  /** It passes over the queues of zones whose holders are still waiting. */
+  private void resumePostponed(RequeuesDue due) {
+    Timetable leases = tables.leases();
+    IndexEntry alarm = leases.firstPostponed();
+    for (int seen = 0;
+        seen < ALARMS_PER_RUN && alarm != null && alarm.rank().value() <= due.millis();
+        seen++) {
+      tables.room().make();
+      if (alarm.rank().value() <= due.millisIn(zoneOf(alarm.target()))) {
+        leases.resume(tables.queues().get(alarm.target()));
+      }
+      alarm = leases.postponedAfter(alarm);
+    }
+  }
+
+  private static String zoneOf(Key queue) {
+    return queue.fields().text();
   }
 
   private void announceDelays(TaskQueue queue, long nowMillis) {

@@ -56,6 +56,10 @@ final class Timetable {
     return postponed.first();
   }
 
+  @Nullable IndexEntry postponedAfter(IndexEntry alarm) {
+    return indexes.ceiling(postponed.key, alarm.rank().next());
+  }
+
   /** Sets the queue's alarm aside until it is resumed, or is for another task. */
   void postpone(TaskQueue queue) {
     Rank rank = requireNonNull(next(queue)).rank();

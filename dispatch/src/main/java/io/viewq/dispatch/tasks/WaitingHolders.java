@@ -20,28 +20,36 @@ record WaitingHolders(Tables tables, Lifecycle lifecycle) {
   /** Each refusal looks through its worker's tasks, and each of those may be getting refusals. */
   private static final int MOST_TASKS = 256;
 
-  EndingLeases endingLeasesOf(String zone, String worker, long nowMillis) {
-    tables.room().settleClaimsOf(worker);
+  /** A batch has paid for a look at one task of each holder, and may have a few more. */
+  private static final int TASKS_PER_FURTHER_WORKER = 4;
+
+  EndingLeases endingLeasesOf(String zone, List<String> workers, long nowMillis) {
     List<Hold> toBeRequeued = new ArrayList<>();
     boolean hasOthers = false;
-    Key index = Keys.heldBy(zone, worker);
-    IndexEntry entry = tables.indexes().first(index);
-    boolean isHolder = entry != null;
-    for (int seen = 0; entry != null && seen < MOST_TASKS; seen++) {
-      tables.room().make();
-      Task task = tables.live().peek(entry);
-      TaskQueue queue = tables.queues().of(task);
-      if (!queue.isOverdue(task)
-          && Deadlines.remainingMillis(task.dueMillis, nowMillis) < ENDING_MILLIS) {
-        if (queue.settings.getOnOverdue() == OnOverdue.REQUEUE) {
-          toBeRequeued.add(new Hold(task.id(), tables.ledger().tokenOf(task)));
-        } else if (task.dueMillis <= nowMillis) {
-          hasOthers = true;
+    boolean isHolder = false;
+    int left = MOST_TASKS + TASKS_PER_FURTHER_WORKER * (workers.size() - 1);
+    for (String worker : workers) {
+      tables.room().settleClaimsOf(worker);
+      Key index = Keys.heldBy(zone, worker);
+      IndexEntry entry = tables.indexes().first(index);
+      isHolder |= entry != null;
+      for (; entry != null && left > 0; left--) {
+        tables.room().make();
+        Task task = tables.live().peek(entry);
+        TaskQueue queue = tables.queues().of(task);
+        if (!queue.isOverdue(task)
+            && Deadlines.remainingMillis(task.dueMillis, nowMillis) < ENDING_MILLIS) {
+          if (queue.settings.getOnOverdue() == OnOverdue.REQUEUE) {
+            toBeRequeued.add(new Hold(task.id(), tables.ledger().tokenOf(task)));
+          } else if (task.dueMillis <= nowMillis) {
+            hasOthers = true;
+          }
         }
+        entry = tables.indexes().ceiling(index, entry.rank().next());
       }
-      entry = tables.indexes().ceiling(index, entry.rank().next());
+      hasOthers |= entry != null;
     }
-    return new EndingLeases(toBeRequeued, hasOthers || entry != null, isHolder);
+    return new EndingLeases(toBeRequeued, hasOthers, isHolder);
   }
 
   void keepLease(String zone, Hold hold, LogVersion version, long nowMillis) {

@@ -3,6 +3,7 @@ package io.viewq.dispatch.holders;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.tasks.RequeuesDue;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.Waits;
@@ -15,9 +16,11 @@ import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** One node takes requests, and sends heartbeats to another, which is the sequencer. */
@@ -44,8 +47,10 @@ class HolderWaitsTest {
   private long process = 1;
   private boolean isReading = true;
   private boolean isHeard = true;
+  private boolean namesZones;
   private final Clock clock = Clock.following(() -> nowMillis);
-  private final HolderWaits node = new HolderWaits(clock, () -> ZoneTable.of(GROUPS));
+  private final HolderWaits node =
+      new HolderWaits(clock, () -> ZoneTable.of(GROUPS), () -> namesZones);
   private final Intake intake = node.newIntake();
   private final HolderWaits sequencer = new HolderWaits(clock, () -> ZoneTable.of(GROUPS));
 
@@ -53,7 +58,7 @@ class HolderWaitsTest {
   void aCommandUnderWayDelaysItsOwnGroupByItsAgeUntilItIsAnswered() {
     Caller caller = intake.watch(extension(), DEVICE);
     pass(3_000);
-    assertThat(sequencer.requeueLagMillis(GROUP)).isBetween(3_000L, 3_000 + HEALTHY_MILLIS);
+    assertThat(sequencer.requeueLag(GROUP).millis()).isBetween(3_000L, 3_000 + HEALTHY_MILLIS);
     assertHealthy(OTHER_GROUP);
 
     caller.reply(Replies.failure(ErrorCode.STALE_TOKEN, "final"));
@@ -78,7 +83,7 @@ class HolderWaitsTest {
     pass(2_000);
     sequencer.parted(NODE);
 
-    assertThat(sequencer.requeueLagMillis(GROUP)).isGreaterThan(2_000);
+    assertThat(sequencer.requeueLag(GROUP).millis()).isGreaterThan(2_000);
   }
 
   @ParameterizedTest
@@ -101,10 +106,70 @@ class HolderWaitsTest {
 
     pass(HolderWaits.SILENCE_MILLIS - 100);
     assertStopped(GROUP);
-    assertThat(sequencer.requeueLagMillis(OTHER_GROUP)).isLessThan(Waits.UNBOUNDED_MILLIS);
+    assertThat(sequencer.requeueLag(OTHER_GROUP).millis()).isLessThan(Waits.UNBOUNDED_MILLIS);
 
     pass(200);
     assertHealthy(GROUP);
+  }
+
+  @Test
+  void onceAllNodesKnowOfZonesBothHoldForItsZoneAlone() {
+    namesZones = true;
+    intake.refused(ZONE);
+    pass(5_000);
+    assertThat(lagOf(ZONE)).isGreaterThan(Waits.UNBOUNDED_MILLIS);
+    assertHealthy(GROUP);
+
+    sequencer.heard(new NodeId(3), process, Waits.NONE);
+    pass(HolderWaits.SILENCE_MILLIS - 100);
+    assertThat(lagOf(ZONE)).isGreaterThan(Waits.UNBOUNDED_MILLIS);
+    assertThat(sequencer.requeueLag(GROUP).millis()).isLessThan(Waits.UNBOUNDED_MILLIS);
+
+    pass(200);
+    assertThat(lagOf(ZONE)).isLessThan(HEALTHY_MILLIS);
+  }
+
+  @Test
+  void aRetryBehindAWaitingClaimKeepsItsZoneStopped() {
+    namesZones = true;
+    intake.refused(null);
+    pass(4_000);
+    var _ = intake.watchUndecoded(ZONE);
+
+    pass(50_000);
+
+    assertThat(lagOf(ZONE)).isGreaterThan(Waits.UNBOUNDED_MILLIS);
+    assertHealthy(GROUP);
+  }
+
+  /** Each of the nodes, their heartbeats and the timer message can name only so many. */
+  @ParameterizedTest
+  @CsvSource({"1, 300", "5, 300", "2, 80"})
+  void tooManyRefusedZonesStopTheirWholeGroupAndNoOther(int relayCount, int zoneCount) {
+    List<String> zones =
+        IntStream.iterate(0, n -> n + 1)
+            .mapToObj(n -> "z" + n)
+            .filter(zone -> Zones.groupOf(zone, GROUPS) == GROUP)
+            .limit(zoneCount)
+            .toList();
+    for (int i = 0; i < relayCount; i++) {
+      HolderWaits relay = new HolderWaits(clock, () -> ZoneTable.of(GROUPS), () -> true);
+      zones
+          .subList(i * zoneCount / relayCount, (i + 1) * zoneCount / relayCount)
+          .forEach(relay::refused);
+      node.heardOverRelay(relay, relay.ofClients(), /* isLast= */ false);
+    }
+
+    pass(100);
+
+    assertThat(zones).allMatch(zone -> lagOf(zone) > Waits.UNBOUNDED_MILLIS);
+    assertStopped(GROUP);
+    assertThat(sequencer.requeueLag(OTHER_GROUP).millis()).isLessThan(Waits.UNBOUNDED_MILLIS);
+  }
+
+  private long lagOf(String zone) {
+    Lag lag = sequencer.requeueLag(GROUP);
+    return lag.zoneMillis().getOrDefault(RequeuesDue.hashOf(zone), lag.millis());
   }
 
   @Test
@@ -124,12 +189,12 @@ class HolderWaitsTest {
   void aThreadThatStopsReadingDelaysEveryGroupAndDatesWhatItReadsNext() {
     isReading = false;
     pass(4_000);
-    assertThat(sequencer.requeueLagMillis(OTHER_GROUP)).isGreaterThan(4_000);
+    assertThat(sequencer.requeueLag(OTHER_GROUP).millis()).isGreaterThan(4_000);
 
     var _ = intake.watch(extension(), DEVICE);
     isReading = true;
     pass(100);
-    assertThat(sequencer.requeueLagMillis(GROUP)).isGreaterThan(4_100);
+    assertThat(sequencer.requeueLag(GROUP).millis()).isGreaterThan(4_100);
     assertHealthy(OTHER_GROUP);
   }
 
@@ -138,7 +203,7 @@ class HolderWaitsTest {
     pass(100);
     isHeard = false;
     pass(HolderWaits.SILENCE_MILLIS);
-    assertThat(sequencer.requeueLagMillis(GROUP)).isGreaterThan(HolderWaits.SILENCE_MILLIS);
+    assertThat(sequencer.requeueLag(GROUP).millis()).isGreaterThan(HolderWaits.SILENCE_MILLIS);
 
     pass(100);
     assertHealthy(GROUP);
@@ -181,7 +246,7 @@ class HolderWaitsTest {
       pass(5_000);
     }
 
-    assertThat(sequencer.requeueLagMillis(GROUP))
+    assertThat(sequencer.requeueLag(GROUP).millis())
         .isBetween(6_300L, HolderWaits.SILENCE_MILLIS + HEALTHY_MILLIS);
   }
 
@@ -206,17 +271,17 @@ class HolderWaitsTest {
   /** No lease may end in that time that was due after the node was last heard. */
   private void assertHeldFor(long heardAgoMillis, long millis) {
     pass(millis - 100);
-    assertThat(sequencer.requeueLagMillis(GROUP)).isGreaterThan(heardAgoMillis + millis - 100);
+    assertThat(sequencer.requeueLag(GROUP).millis()).isGreaterThan(heardAgoMillis + millis - 100);
     pass(200);
     assertHealthy(GROUP);
   }
 
   private void assertStopped(int group) {
-    assertThat(sequencer.requeueLagMillis(group)).isGreaterThanOrEqualTo(Waits.UNBOUNDED_MILLIS);
+    assertThat(sequencer.requeueLag(group).millis()).isGreaterThanOrEqualTo(Waits.UNBOUNDED_MILLIS);
   }
 
   private void assertHealthy(int group) {
-    assertThat(sequencer.requeueLagMillis(group)).isLessThan(HEALTHY_MILLIS);
+    assertThat(sequencer.requeueLag(group).millis()).isLessThan(HEALTHY_MILLIS);
   }
 
   private void pass(long millis) {

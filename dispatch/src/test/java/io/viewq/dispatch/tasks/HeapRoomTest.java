@@ -199,7 +199,11 @@ class HeapRoomTest {
     board.store.beforeGet = measure;
     List<Reply> replies = entry.stream().map(board::applyInThisEntry).toList();
     board.board.runTimers(
-        board.version, board.nowMillis, board.nowMillis, board.nowMillis, Integer.MAX_VALUE);
+        board.version,
+        board.nowMillis,
+        board.nowMillis,
+        RequeuesDue.by(board.nowMillis),
+        Integer.MAX_VALUE);
     measure.run();
     board.writeBack();
     return new Outcome(replies, board.read(ListQueues.newBuilder()), most[0]);

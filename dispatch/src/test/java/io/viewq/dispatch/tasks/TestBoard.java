@@ -163,7 +163,7 @@ final class TestBoard {
 
   void runTimers() {
     board.beginEntry();
-    board.runTimers(version, nowMillis, nowMillis, nowMillis, Integer.MAX_VALUE);
+    board.runTimers(version, nowMillis, nowMillis, RequeuesDue.by(nowMillis), Integer.MAX_VALUE);
     board.dropFormerZones(board.firstKeptEvent());
     TaskBoard.Ended last = board.takeEnded();
     if (last != null) {

@@ -10,7 +10,8 @@ import java.util.TreeMap;
  * For how long a node may have kept requests waiting that its groups' timers must not overtake.
  *
  * @param anyMillis holds for every group
- * @param groupMillis the groups whose requests have waited longer than that
+ * @param groupMillis the groups, and {@linkplain #keyOf parts} of groups, whose requests have
+ *     waited longer than that
  */
 public record Waits(int anyMillis, SortedMap<Integer, Integer> groupMillis) {
   public static final Waits NONE = new Waits(0, Map.of());
@@ -23,8 +24,15 @@ public record Waits(int anyMillis, SortedMap<Integer, Integer> groupMillis) {
 
   private static final int GROUP_BYTES = 2 * Integer.BYTES;
 
-  /** If there are too many groups to name, their longest wait counts for all. */
+  private static final int GROUP_BITS = 14;
+
+  /** With too many to name, each part's wait counts for its group, or else the longest for all. */
   public Waits {
+    if (groupMillis.size() > MOST_GROUPS) {
+      SortedMap<Integer, Integer> whole = new TreeMap<>();
+      groupMillis.forEach((key, millis) -> whole.merge(groupOf(key), millis, Math::max));
+      groupMillis = whole;
+    }
     if (groupMillis.size() > MOST_GROUPS) {
       anyMillis = Math.max(anyMillis, Collections.max(groupMillis.values()));
     }
@@ -43,6 +51,24 @@ public record Waits(int anyMillis, SortedMap<Integer, Integer> groupMillis) {
     return Collections.unmodifiableSortedMap(longer);
   }
 
+  /** Takes a part's number, below 65,536. The key of a whole group is its own number. */
+  public static int keyOf(int group, int part) {
+    return (part + 1) << GROUP_BITS | group;
+  }
+
+  public static int groupOf(int key) {
+    return key & ((1 << GROUP_BITS) - 1);
+  }
+
+  public static int partOf(int key) {
+    return (key >> GROUP_BITS) - 1;
+  }
+
+  public static boolean isPartOf(int group, int key) {
+    return key > group && groupOf(key) == group;
+  }
+
+  /** Returns the wait that holds for all of the group. */
   public int millisOf(int group) {
     return groupMillis.getOrDefault(group, anyMillis);
   }

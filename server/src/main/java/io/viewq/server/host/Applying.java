@@ -2,12 +2,10 @@ package io.viewq.server.host;
 
 import io.viewq.dispatch.RequestMemory;
 import io.viewq.dispatch.holders.HolderWaits;
-import io.viewq.group.Clock;
 import io.viewq.server.config.MemoryPlan;
 import io.viewq.server.loop.Alarms;
 import io.viewq.server.loop.Budget;
 import io.viewq.server.loop.Workers;
-import io.viewq.server.topology.KnownZones;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -25,7 +23,7 @@ record Applying(
     Alarms deadlines,
     HolderWaits holders,
     LongAdder requests) {
-  Applying(HostThreads threads, MemoryPlan memory, int groups, KnownZones zones, Clock clock) {
+  Applying(HostThreads threads, MemoryPlan memory, int groups, HolderWaits holders) {
     this(
         threads.appliers(),
         new Budget(memory.arrivalBytes()),
@@ -34,7 +32,7 @@ record Applying(
             memory.assuredRequestBytes() / groups,
             memory.largeInFlightBytes()),
         threads.deadlines(),
-        new HolderWaits(clock, zones),
+        holders,
         new LongAdder());
   }
 }

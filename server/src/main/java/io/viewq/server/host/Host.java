@@ -4,6 +4,7 @@ import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.Dispatcher;
 import io.viewq.dispatch.Unconfirmed;
 import io.viewq.dispatch.holders.HolderWaits;
+import io.viewq.dispatch.levels.Program;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.NodeId;
@@ -72,8 +73,10 @@ public final class Host {
             node.threads(),
             node.tuning().memory(),
             node.cluster().mostGroupsOnANode(),
-            new KnownZones(node.cluster().groups(), node.directory()::map),
-            node.clock());
+            new HolderWaits(
+                node.clock(),
+                new KnownZones(node.cluster().groups(), node.directory()::map),
+                () -> node.directory().map().level() > Program.FIRST_LEVEL));
     tenants = new Tenants(node, ordering, applying);
     groups = tenants.groups();
     detector =

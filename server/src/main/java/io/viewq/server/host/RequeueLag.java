@@ -1,6 +1,7 @@
 package io.viewq.server.host;
 
 import io.viewq.dispatch.holders.HolderWaits;
+import io.viewq.dispatch.holders.Lag;
 import io.viewq.group.Clock;
 import io.viewq.server.topology.GroupSplit;
 import io.viewq.server.topology.SiteNodes;
@@ -8,12 +9,11 @@ import io.viewq.server.topology.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Says how long ago a lease of one group must have ended for its task to be requeued. */
-final class RequeueLag implements LongSupplier {
+final class RequeueLag implements Supplier<Lag> {
   private final int group;
   private final HolderWaits holders;
   private final Supplier<Topology> maps;
@@ -37,18 +37,18 @@ final class RequeueLag implements LongSupplier {
   }
 
   @Override
-  public long getAsLong() {
+  public Lag get() {
     Topology map = maps.get();
     if (map.version() != version) {
       follow(map);
     }
-    long lagMillis = lagOf(group);
+    Lag lag = lagOf(group);
     if (clock.monotonicMillis() < ancestorsCountUntilMillis) {
       for (int ancestor : ancestors) {
-        lagMillis = Math.max(lagMillis, lagOf(ancestor));
+        lag = lag.and(lagOf(ancestor));
       }
     }
-    return lagMillis;
+    return lag;
   }
 
   /**
@@ -75,9 +75,9 @@ final class RequeueLag implements LongSupplier {
         near == null ? Long.MAX_VALUE : Math.min(allSitesCountUntilMillis, soonMillis);
   }
 
-  private long lagOf(int number) {
+  private Lag lagOf(int number) {
     return near == null || clock.monotonicMillis() < allSitesCountUntilMillis
-        ? holders.requeueLagMillis(number)
-        : holders.requeueLagMillis(number, near);
+        ? holders.requeueLag(number)
+        : holders.requeueLag(number, near);
   }
 }

@@ -325,7 +325,8 @@ public final class Router {
    */
   private void tellOfWaits() {
     Waits waits = replicas.holderWaits().ofClients();
-    Set<Integer> groups = new TreeSet<>(waits.groupMillis().keySet());
+    Set<Integer> groups = new TreeSet<>();
+    waits.groupMillis().keySet().forEach(key -> groups.add(Waits.groupOf(key)));
     groups.removeIf(replicas::holds);
     groups.addAll(otherSites.groupsWithHolders());
     for (int group : groups) {

@@ -250,6 +250,28 @@ class WaitingHoldersTest {
   }
 
   @Test
+  void aWaitEndsOnceMoreIsBehindItThanTheNodeReadsAhead() throws Exception {
+    String claim = write("claim", "{\"queues\":[\"q\"],\"wait_ms\":50000}");
+    HttpSocket client = node.http().send(claim);
+    Call waiting = node.backend.nextCall();
+    int behind = 40;
+
+    client.send(write("complete", COMPLETE).repeat(behind));
+
+    Call again = node.backend.nextCall();
+    assertThat(waiting.caller().isGone()).isTrue();
+    assertThat(again.request().getWrite())
+        .isEqualTo(waiting.request().getWrite().toBuilder().clearWaitMs().build());
+    waiting.reply(Replies.failure(ErrorCode.NO_QUORUM, "late").toBuilder());
+    again.reply(DONE);
+    assertThat(client.receive().status()).isEqualTo(200);
+    for (int i = 0; i < behind; i++) {
+      node.backend.nextCall().reply(DONE);
+      assertThat(client.receive().status()).isEqualTo(200);
+    }
+  }
+
+  @Test
   void aClientThatAlwaysPipelinesDelaysNothingForLong() throws Exception {
     String request = write("complete", COMPLETE);
     HttpSocket client = node.http().send(request + request);

@@ -38,12 +38,12 @@ class RequeueLagTest {
     found(CHILD);
 
     holders.heard(node, 0, atParent);
-    assertThat(lag.getAsLong()).isGreaterThan(WAIT_MILLIS);
+    assertThat(lag.get().millis()).isGreaterThan(WAIT_MILLIS);
 
     for (; nowMillis < 2 * HolderWaits.SILENCE_MILLIS; nowMillis += 100) {
       holders.heard(node, 0, atParent);
     }
-    assertThat(lag.getAsLong()).isLessThan(WAIT_MILLIS);
+    assertThat(lag.get().millis()).isLessThan(WAIT_MILLIS);
   }
 
   @Test
@@ -61,7 +61,7 @@ class RequeueLagTest {
 
     holders.heard(node, 0, new Waits(0, Map.of(0, WAIT_MILLIS)));
 
-    assertThat(lag.getAsLong()).isGreaterThan(WAIT_MILLIS);
+    assertThat(lag.get().millis()).isGreaterThan(WAIT_MILLIS);
   }
 
   @Test
@@ -76,10 +76,10 @@ class RequeueLagTest {
     holders.heardOfAll(HolderWaits.Scope.CLUSTER, new Waits(WAIT_MILLIS, Map.of()));
 
     map = SiteMaps.withGroupOn(map, group, new NodeId(2));
-    assertThat(lag.getAsLong()).isGreaterThan(WAIT_MILLIS);
+    assertThat(lag.get().millis()).isGreaterThan(WAIT_MILLIS);
 
     nowMillis += HolderWaits.SILENCE_MILLIS;
-    assertThat(lag.getAsLong()).isLessThan(WAIT_MILLIS);
+    assertThat(lag.get().millis()).isLessThan(WAIT_MILLIS);
   }
 
   private void found(int group) {

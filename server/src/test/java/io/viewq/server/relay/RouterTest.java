@@ -266,12 +266,12 @@ class RouterTest {
   @Test
   void aReplicaNoticesThatAnOutsiderHasGoneThoughItPassedNothingOn() throws Exception {
     node(4).holders.refused("other");
-    TestClusters.await("its report", () -> node(2).holders.requeueLagMillis(0) > 10_000);
+    TestClusters.await("its report", () -> node(2).holders.requeueLag(0).millis() > 10_000);
 
     node(4).close();
     Thread.sleep(1_200);
 
-    assertThat(node(2).holders.requeueLagMillis(1)).isGreaterThan(1_300);
+    assertThat(node(2).holders.requeueLag(1).millis()).isGreaterThan(1_300);
   }
 
   @Test

@@ -163,6 +163,9 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     return false;
   }
 
+  /** Has that request answered as if its time were up. */
+  protected void endLongWait() {}
+
   /** Frees what is held for an unfinished request, once the connection has closed. */
   protected void forgetUnfinished() {}
 
@@ -200,6 +203,12 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   /** Writes the reply to the request that is being taken, to leave at the end of this read. */
   protected final void answerAtOnce(Exchange exchange, Reply reply) {
     write(exchange, affordable(exchange.request(), reply));
+  }
+
+  /** Gives a waiting request up, and drops its reply. */
+  protected final void cutShort(Exchange waiting) {
+    waiting.abandon();
+    waiting.isCutShort = true;
   }
 
   /** Takes no more requests, and ends the connection once its replies are sent. */
@@ -300,8 +309,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     List<Exchange> revoked =
         waitingClaims().stream().filter(claim -> gate.isRevoked(claim.tokenId())).toList();
     for (Exchange claim : revoked) {
-      claim.abandon();
-      claim.isCutShort = true;
+      cutShort(claim);
       write(claim, claim.request().hasWrite() ? REVOKED_MEANWHILE : REVOKED);
     }
     if (!revoked.isEmpty()) {
@@ -408,7 +416,7 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void end() {
-    if (isBackedUp() && !gate.isStranger() && !watchBacklog()) {
+    if (isBackedUp() && !gate.isStranger() && !watchHoldersIn(input)) {
       loop.intake().refused(null);
     } else if (isUnfinished()) {
       holdup.noteHangUp(loop.clock().monotonicMillis());
@@ -455,8 +463,13 @@ public abstract class Connection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** What stays in the socket may be any holder's, so no wait may keep it there. */
   private boolean watchBacklog() {
-    return input.readableBytes() <= BATCH_BYTES && watchHoldersIn(input);
+    if (input.readableBytes() > BATCH_BYTES) {
+      endLongWait();
+      return false;
+    }
+    return watchHoldersIn(input);
   }
 
   private boolean isBackedUp() {

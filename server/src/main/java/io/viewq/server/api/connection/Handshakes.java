@@ -180,6 +180,7 @@ public final class Handshakes implements Executor, AutoCloseable {
           drop(Drop.FAILED_HANDSHAKE);
         } else if (end()) {
           hasSucceeded = true;
+          Seats.of(channel).noteHandshake();
           var _ = channel.deregister().addListener(_ -> move());
         }
       }

@@ -1,6 +1,7 @@
 package io.viewq.server.api.connection;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -13,7 +14,11 @@ import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Ticker;
 import io.viewq.server.loop.Budget;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,6 +31,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>In a herd, each newcomer would so lose its seat to the next before it could show its token. So
  * up to half of the strangers are <em>sheltered</em> for their first seconds.
+ *
+ * <p>An address with many strangers has a <em>crowd</em>, whose members go first. So a flood from a
+ * few hosts does not keep out a slow client on another.
  *
  * <p>Accepting never pauses. A herd is larger than the kernel's backlog, and a client that finds
  * that full tries again only after a second. So connections wait in {@link Arrivals} instead.
@@ -43,6 +51,12 @@ final class Seats extends ChannelInboundHandlerAdapter {
 
   /** For how long a client that was slow to show its token lengthens the others' chance. */
   private static final long SLOWEST_KEPT_NANOS = SECONDS.toNanos(20);
+
+  /** An address's further strangers are a crowd. */
+  private static final int FEW_STRANGERS = 8;
+
+  /** The search for a crowd's oldest member passes over this many others, or a quarter of all. */
+  private static final int MOST_SPARED = 256;
 
   /** A newcomer is let in before the stranger's own thread has closed that, and both are files. */
   private static final int MAX_LEAVING = 128;
@@ -63,8 +77,14 @@ final class Seats extends ChannelInboundHandlerAdapter {
   private final SequencedSet<Seat> strangers = new LinkedHashSet<>();
   private final SequencedSet<Seat> sheltered = new LinkedHashSet<>();
   private int leaving;
-  private long slowestNanos;
-  private long slowestAtNanos;
+  private final Map<Object, Integer> strangersByAddress = new HashMap<>();
+  private final Map<Step, Slowest> slowest = new HashMap<>();
+
+  /** Getting as far as the end of the handshake, or else the token, in a crowd or anywhere. */
+  private record Step(boolean isHandshake, boolean isInCrowd) {}
+
+  /** The longest that a client with a token has lately needed for a step. */
+  private record Slowest(long tookNanos, long atNanos) {}
 
   /**
    * Makes the seats.
@@ -118,7 +138,7 @@ final class Seats extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object connection) {
     accepted++;
     Channel channel = (Channel) connection;
-    Seat seat = takeSeat(context.executor().ticker());
+    Seat seat = takeSeat(context.executor().ticker(), addressOf(channel));
     if (seat != null) {
       channel.attr(SEAT).set(seat);
       var _ = channel.closeFuture().addListener(_ -> seat.vacate());
@@ -131,39 +151,48 @@ final class Seats extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private synchronized @Nullable Seat takeSeat(Ticker ticker) {
-    long nowNanos = ticker.nanoTime();
+  private static Object addressOf(Channel channel) {
+    return channel.remoteAddress() instanceof InetSocketAddress remote
+        ? remote.getAddress()
+        : channel;
+  }
+
+  private synchronized @Nullable Seat takeSeat(Ticker ticker, Object address) {
     boolean isFull = seats.isUsedUp();
     if (isFull) {
-      SequencedSet<Seat> exposed = isShelteredNext(nowNanos) ? sheltered : strangers;
-      if (exposed.isEmpty() || leaving >= MAX_LEAVING) {
+      Seat next = nextToGo(ticker.nanoTime());
+      if (next == null || leaving >= MAX_LEAVING) {
         return null;
       }
-      Seat oldest = exposed.removeFirst();
-      oldest.noteSentAway();
-      oldest.evict();
+      next.noteSentAway();
+      next.evict();
     }
     seats.take(1);
-    return new Seat(ticker, isFull);
-  }
-
-  /** In a herd, or on slow links, those that get in show how long the others would have needed. */
-  private long chanceNanosAt(long nowNanos) {
-    return Math.max(LEAST_CHANCE_NANOS, 2 * slowestNanosAt(nowNanos));
-  }
-
-  private long slowestNanosAt(long nowNanos) {
-    return nowNanos - slowestAtNanos < SLOWEST_KEPT_NANOS ? slowestNanos : 0;
+    return new Seat(ticker, address, isFull);
   }
 
   /** Once its shelter is over, a seat takes its turn by age like any other. */
-  private boolean isShelteredNext(long nowNanos) {
-    if (sheltered.isEmpty()) {
-      return false;
-    }
-    long takenNanos = sheltered.getFirst().takenNanos;
-    return nowNanos - takenNanos >= SHELTER_NANOS
-        && (strangers.isEmpty() || strangers.getFirst().takenNanos - takenNanos >= 0);
+  private @Nullable Seat nextToGo(long nowNanos) {
+    Seat exposed = nextToGoOf(strangers);
+    Seat other = nextToGoOf(sheltered);
+    return other != null
+            && nowNanos - other.takenNanos >= SHELTER_NANOS
+            && (exposed == null || exposed.takenNanos - other.takenNanos >= 0)
+        ? other
+        : exposed;
+  }
+
+  private static @Nullable Seat nextToGoOf(SequencedSet<Seat> line) {
+    return line.stream()
+        .limit(1 + Math.min(MOST_SPARED, line.size() / 4))
+        .filter(seat -> seat.isInCrowd)
+        .findFirst()
+        .orElse(line.isEmpty() ? null : line.getFirst());
+  }
+
+  private long slowestNanosAt(Step step, long nowNanos) {
+    Slowest last = slowest.get(step);
+    return last != null && nowNanos - last.atNanos < SLOWEST_KEPT_NANOS ? last.tookNanos : 0;
   }
 
   private void noteFull() {
@@ -185,6 +214,12 @@ final class Seats extends ChannelInboundHandlerAdapter {
   final class Seat {
     private final Ticker ticker;
     private final long takenNanos;
+    private final Object address;
+    private boolean isInCrowd;
+
+    /** Null until the handshake has ended. */
+    private @Nullable Long handshakeNanos;
+
     private boolean seeksShelter;
     private Runnable closer = () -> {};
     private boolean isSilent;
@@ -192,7 +227,8 @@ final class Seats extends ChannelInboundHandlerAdapter {
     private boolean isEvicted;
     private boolean isVacated;
 
-    private Seat(Ticker ticker, boolean seeksShelter) {
+    private Seat(Ticker ticker, Object address, boolean seeksShelter) {
+      this.address = address;
       this.ticker = ticker;
       this.takenNanos = ticker.nanoTime();
       this.seeksShelter = seeksShelter;
@@ -215,6 +251,12 @@ final class Seats extends ChannelInboundHandlerAdapter {
       }
     }
 
+    void noteHandshake() {
+      synchronized (Seats.this) {
+        handshakeNanos = ticker.nanoTime() - takenNanos;
+      }
+    }
+
     /** Says whether it has made requests without a good token, and all have been answered. */
     void setAnswered(boolean isAnswered) {
       synchronized (Seats.this) {
@@ -233,12 +275,30 @@ final class Seats extends ChannelInboundHandlerAdapter {
       }
     }
 
+    /**
+     * In a herd, or on slow links, those that get in show how long its next step would have taken.
+     */
+    private long chanceNanosAt(long nowNanos) {
+      Step next = new Step(/* isHandshake= */ handshakeNanos == null, isInCrowd);
+      return Math.max(LEAST_CHANCE_NANOS, 2 * slowestNanosAt(next, nowNanos));
+    }
+
     private void noteToken() {
+      long tookNanos = ticker.nanoTime() - takenNanos;
+      if (!isAnswered && tookNanos < SHELTER_NANOS) {
+        for (boolean ofCrowd : List.of(false, isInCrowd)) {
+          note(new Step(/* isHandshake= */ false, ofCrowd), tookNanos);
+          note(
+              new Step(/* isHandshake= */ true, ofCrowd),
+              requireNonNullElse(handshakeNanos, tookNanos));
+        }
+      }
+    }
+
+    private void note(Step step, long tookNanos) {
       long nowNanos = ticker.nanoTime();
-      long tookNanos = nowNanos - takenNanos;
-      if (!isAnswered && tookNanos < SHELTER_NANOS && tookNanos >= slowestNanosAt(nowNanos)) {
-        slowestNanos = tookNanos;
-        slowestAtNanos = nowNanos;
+      if (tookNanos >= slowestNanosAt(step, nowNanos)) {
+        slowest.put(step, new Slowest(tookNanos, nowNanos));
       }
     }
 
@@ -249,21 +309,22 @@ final class Seats extends ChannelInboundHandlerAdapter {
         }
         if (!isStranger || isEvicted || isVacated) {
           unlist();
-        } else if (seeksShelter && sheltered.size() < strangers.size()) {
-          sheltered.add(this);
-        } else if (!sheltered.contains(this)) {
-          strangers.add(this);
+        } else if (!strangers.contains(this) && !sheltered.contains(this)) {
+          (seeksShelter && sheltered.size() < strangers.size() ? sheltered : strangers).add(this);
+          isInCrowd = strangersByAddress.merge(address, 1, Integer::sum) > FEW_STRANGERS;
         }
         seeksShelter = false;
       }
     }
 
     private void unlist() {
-      strangers.remove(this);
-      sheltered.remove(this);
+      if (strangers.remove(this) || sheltered.remove(this)) {
+        strangersByAddress.computeIfPresent(address, (_, count) -> count == 1 ? null : count - 1);
+      }
     }
 
     private void evict() {
+      unlist();
       isEvicted = true;
       leaving++;
       seats.giveBack(1);

@@ -51,9 +51,9 @@ final class DoubtPolls {
     if (backend.isDoubted(node)) {
       poll.complete(answer(/* isDoubted= */ true));
     }
+    Response trusted = answer(/* isDoubted= */ false);
     return new Route.LongPoll(
-        poll.completeOnTimeout(
-            answer(/* isDoubted= */ false), Integer.parseInt(wait), MILLISECONDS));
+        poll.completeOnTimeout(trusted, Integer.parseInt(wait), MILLISECONDS), trusted);
   }
 
   /** The caller has a takeover to carry out, so another thread goes through the polls. */

@@ -63,8 +63,10 @@ public final class HttpConnection extends Connection {
   /** That request, if it is a claim that may wait. */
   private @Nullable Exchange waiting;
 
+  private @Nullable ValidRequest waitingRequest;
+
   /** Its response, if it is a long poll that this node answers by itself. */
-  private @Nullable CompletableFuture<Response> longPoll;
+  private Route.@Nullable LongPoll longPoll;
 
   /** Where the first request's token is checked; null from then on, and if there are no tokens. */
   private @Nullable Executor tokenChecks;
@@ -111,6 +113,19 @@ public final class HttpConnection extends Connection {
         || (waiting != null
             && loop().clock().monotonicMillis() - currentArrivedMillis
                 < Requests.waitMillis(waiting.request()));
+  }
+
+  /** A claim is sent again without its wait, so it still gets a task that it has just taken. */
+  @Override
+  protected void endLongWait() {
+    if (longPoll != null) {
+      longPoll.response().complete(longPoll.atItsEnd());
+    } else if (waiting != null) {
+      cutShort(waiting);
+      excuseWait(currentArrivedMillis, Requests.waitMillis(waiting.request()));
+      currentArrivedMillis = loop().clock().monotonicMillis();
+      submit(requireNonNull(waitingRequest).waitingAtMost(0));
+    }
   }
 
   @Override
@@ -211,7 +226,7 @@ public final class HttpConnection extends Connection {
       pipelined.refuseAll();
     }
     if (longPoll != null) {
-      longPoll.cancel(/* mayInterruptIfRunning= */ false);
+      longPoll.response().cancel(/* mayInterruptIfRunning= */ false);
     }
     if (reader != null) {
       reader.forget();
@@ -279,9 +294,9 @@ public final class HttpConnection extends Connection {
         case Route.Call(Request request) -> submit(request);
         case Route.Done(Response response) -> respond(response);
         case Route.Pending(CompletableFuture<Response> future) -> respondOnceDone(future);
-        case Route.LongPoll(CompletableFuture<Response> future) -> {
-          longPoll = future;
-          respondOnceDone(future);
+        case Route.LongPoll poll -> {
+          longPoll = poll;
+          respondOnceDone(poll.response());
         }
       }
     } catch (InvalidRequestException e) {
@@ -294,9 +309,14 @@ public final class HttpConnection extends Connection {
   }
 
   private void submit(Request request) throws InvalidRequestException {
-    ValidRequest valid = gate().permit(ValidRequest.of(request).waitingAtMost(LONGEST_WAIT_MILLIS));
+    submit(gate().permit(ValidRequest.of(request).waitingAtMost(LONGEST_WAIT_MILLIS)));
+  }
+
+  private void submit(ValidRequest valid) {
+    Request request = valid.request();
     Exchange exchange = new Exchange(this, request, currentArrivedMillis);
     waiting = exchange.waits() ? exchange : null;
+    waitingRequest = exchange.waits() ? valid : null;
     backend.submit(valid, loop().intake().watch(request, exchange));
   }
 
@@ -321,6 +341,7 @@ public final class HttpConnection extends Connection {
     HttpRequest request = current;
     current = null;
     waiting = null;
+    waitingRequest = null;
     longPoll = null;
     endWatchesIfAnswered();
     if (request != null && !HttpUtil.isKeepAlive(request)) {

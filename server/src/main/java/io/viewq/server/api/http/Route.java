@@ -15,5 +15,5 @@ sealed interface Route {
   record Pending(CompletableFuture<Response> response) implements Route {}
 
   /** The same, but not soon. It is cancelled if its connection ends first. */
-  record LongPoll(CompletableFuture<Response> response) implements Route {}
+  record LongPoll(CompletableFuture<Response> response, Response atItsEnd) implements Route {}
 }

@@ -7,15 +7,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.viewq.server.loop.Budget;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SeatsTest {
   private static final int FREE = 10;
+  private static final String FLOODING_HOST = "127.0.0.2";
 
   private final Budget seats = new Budget(FREE);
   private final AtomicInteger refusals = new AtomicInteger();
@@ -28,6 +31,8 @@ class SeatsTest {
               () -> {},
               refusals::incrementAndGet,
               crowdedOut::incrementAndGet));
+
+  private boolean hasMoreSeats;
 
   @BeforeEach
   void fillWithStrangers() {
@@ -93,13 +98,11 @@ class SeatsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the slowest client with a token sets the time that all strangers must get",
-      withExceptions = AssertionError.class)
   void oneSlowClientThatGetsInDoesNotLetStrangersStopRequeues() {
     port.advanceTimeBy(2, SECONDS);
     Seats.Seat slow = Seats.of(arrive());
     Seats.Seat stranger = Seats.of(arrive());
+    slow.noteHandshake();
     port.advanceTimeBy(800, MILLISECONDS);
     slow.setStranger(false);
     port.advanceTimeBy(700, MILLISECONDS);
@@ -107,6 +110,49 @@ class SeatsTest {
     stranger.noteSentAway();
 
     assertThat(refusals).hasValue(0);
+  }
+
+  @Test
+  void norDoesOneWithASlowHandshakeWhichKeepsItsSeatInAFloodFromAnotherHost() {
+    flood(3_000);
+    refusals.set(0);
+
+    for (int tries = 0; tries < 5; tries++) {
+      EmbeddedChannel robot = arriveFrom("127.0.0.3");
+      flood(1_500);
+      assertThat(robot.isOpen()).isTrue();
+      Seats.of(robot).noteHandshake();
+      Seats.of(robot).setStranger(false);
+    }
+
+    assertThat(crowdedOut).hasPositiveValue();
+    assertThat(refusals).hasValue(0);
+  }
+
+  @Test
+  void butThoseThatAreSentAwayMayBeHoldersIfItIsOneOfTheirCrowd() {
+    flood(3_000);
+    refusals.set(0);
+    EmbeddedChannel robot = arriveFrom(FLOODING_HOST);
+    flood(650);
+    Seats.of(robot).noteHandshake();
+    Seats.of(robot).setStranger(false);
+
+    flood(500);
+
+    assertThat(refusals).hasPositiveValue();
+  }
+
+  /** With 200 seats, one that has no shelter is lost after about a second. */
+  private void flood(int millis) {
+    if (!hasMoreSeats) {
+      hasMoreSeats = true;
+      seats.giveBack(200 - FREE);
+    }
+    for (int left = millis; left > 0; left -= 7) {
+      port.advanceTimeBy(7, MILLISECONDS);
+      arriveFrom(FLOODING_HOST);
+    }
   }
 
   @Test
@@ -132,12 +178,25 @@ class SeatsTest {
     assertThat(slow.isOpen()).isFalse();
   }
 
+  private EmbeddedChannel arriveFrom(String host) {
+    return arrive(
+        new EmbeddedChannel() {
+          @Override
+          protected SocketAddress remoteAddress0() {
+            return new InetSocketAddress(InetAddress.ofLiteral(host), 1);
+          }
+        });
+  }
+
   private List<EmbeddedChannel> arrive(int count) {
     return Stream.generate(this::arrive).limit(count).toList();
   }
 
   private EmbeddedChannel arrive() {
-    EmbeddedChannel channel = new EmbeddedChannel();
+    return arrive(new EmbeddedChannel());
+  }
+
+  private EmbeddedChannel arrive(EmbeddedChannel channel) {
     port.writeInbound(channel);
     Seats.Seat seat = Seats.of(channel);
     seat.closeWith(() -> channel.close().syncUninterruptibly());
