@@ -15,4 +15,13 @@ A `next` also passed over a queue to which the dependant of a recalled dependant
 
 Still open: a claim waits for a wave that stands ahead, and for an update that empties its queue ahead of that queue's recall. Passing either needs an index of the spared tasks in claim order, which a recall by tag could build only by reading the whole queue.
 
+A third model weighed these, and built none:
+
+| way | why not |
+|---|---|
+| Find the wave's end by bisecting with the tag's counts | The tag's index is in the order of tickets, and claims go by priority and time. Its counts say nothing of a range of offers |
+| Rank the tag's index in claim order, or let branches sum up their tags | Every stored index would need converting, and each change of priority would write more, to cure a delay |
+| Pass over a queue that an update is emptying ahead of its recall | An update is not seen at once. Reads would go on showing ready tasks in a queue that a claim had just found empty |
+| Give out those tasks | A task would be claimed in a queue after its recall had begun |
+
 `ClaimsDuringRecallTest` shows each under both versions.

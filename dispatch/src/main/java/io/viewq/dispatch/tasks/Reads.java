@@ -50,7 +50,7 @@ final class Reads {
       case LIST_TASKS -> reply.setTasks(page(request));
       case GET_WORKER ->
           reply.setWorker(worker(zone, request.getGetWorker().getWorker(), nowMillis));
-      case GET_TAG -> reply.setTag(tag(request));
+      case GET_TAG -> reply.setTag(tag(request, nowMillis));
       case GET_LOCK -> reply.setLock(lock(request, nowMillis));
       case SEARCH ->
           reply
@@ -148,8 +148,8 @@ final class Reads {
         : info;
   }
 
-  private TagInfo.Builder tag(Request request) throws Refusal {
-    TagInfo.Builder info = tag(request.getZone(), request.getGetTag().getTag());
+  private TagInfo.Builder tag(Request request, long nowMillis) throws Refusal {
+    TagInfo.Builder info = tag(request.getZone(), request.getGetTag().getTag(), nowMillis);
     Tag tag = tables.tags().peek(request.getZone(), info.getTag());
     Inflow inflow = tag == null ? new Inflow() : tag.inflow;
     return request.getWithEpisodes()
@@ -157,8 +157,8 @@ final class Reads {
         : info;
   }
 
-  private TagInfo.Builder tag(String zone, String name) throws Refusal {
-    Counts counts = tables.tallies().of(zone, name, MAX_QUEUES);
+  private TagInfo.Builder tag(String zone, String name, long nowMillis) throws Refusal {
+    Counts counts = tables.tallies().of(zone, name, MAX_QUEUES, nowMillis);
     return TagInfo.newBuilder()
         .setTag(name)
         .setReady(counts.of(TaskState.READY))

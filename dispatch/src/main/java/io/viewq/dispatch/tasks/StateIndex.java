@@ -3,6 +3,8 @@ package io.viewq.dispatch.tasks;
 import io.viewq.dispatch.store.Key;
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.protocol.wire.TaskState;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /**
  * An index of unfinished tasks that can count them by the states that users see. It is divided into
@@ -11,6 +13,19 @@ import io.viewq.protocol.wire.TaskState;
  * not touch it, and neither does a change of priority.
  */
 record StateIndex(Indexes indexes, Key key) {
+  /** Takes the counts of one part. */
+  interface PartCounter {
+    void add(long part, Counts counts);
+  }
+
+  /** Up to when leases have ended. Only between the two times does that depend on the part. */
+  record LeaseEnds(long allBeforeMillis, long noneAfterMillis, LongUnaryOperator millisOfPart) {
+    boolean hasEnded(long part, long dueMillis) {
+      return dueMillis <= noneAfterMillis
+          && (dueMillis < allBeforeMillis || dueMillis <= millisOfPart.applyAsLong(part));
+    }
+  }
+
   static Rank startOf(long part, long state) {
     return new Rank(part, state, 0, 0);
   }
@@ -42,7 +57,7 @@ record StateIndex(Indexes indexes, Key key) {
     Counts counts = new Counts();
     IndexEntry first = indexes.ceiling(key, Rank.startOfQueue(part));
     while (first != null && first.rank().queue() == part) {
-      TaskState state = RowReader.present(TaskState.forNumber((int) first.rank().value()));
+      TaskState state = stateOf(first.rank());
       Rank start = startOf(part, state.getNumber());
       Rank end = startOf(part, state.getNumber() + 1L);
       Rank running = start;
@@ -55,6 +70,56 @@ record StateIndex(Indexes indexes, Key key) {
       first = indexes.ceiling(key, end);
     }
     return counts;
+  }
+
+  /**
+   * Counts each part, or returns false if there are more than the most. A small one is counted from
+   * the leaves, in one pass with its neighbours, since {@link #count} descends several times for
+   * each state.
+   */
+  boolean countParts(int most, long delaysEndedMillis, LeaseEnds leaseEnds, PartCounter counter) {
+    int parts = 0;
+    for (long from = 1; parts <= most; ) {
+      List<IndexEntry> entries = indexes.list(key, Rank.startOfQueue(from), Indexes.PAGE_ENTRIES);
+      if (entries.isEmpty()) {
+        return true;
+      }
+      int start = 0;
+      for (int end = 1; end < entries.size(); end++) {
+        long part = entries.get(start).rank().queue();
+        if (entries.get(end).rank().queue() != part) {
+          counter.add(part, countAll(entries.subList(start, end), delaysEndedMillis, leaseEnds));
+          start = end;
+          parts++;
+        }
+      }
+      long last = entries.getLast().rank().queue(); // It may have any number of further entries.
+      counter.add(last, count(last, delaysEndedMillis, leaseEnds.millisOfPart().applyAsLong(last)));
+      from = last + 1;
+      parts++;
+    }
+    return false;
+  }
+
+  private static Counts countAll(
+      List<IndexEntry> part, long delaysEndedMillis, LeaseEnds leaseEnds) {
+    Counts counts = new Counts();
+    for (IndexEntry entry : part) {
+      Rank rank = entry.rank();
+      long dueMillis = rank.readyMillis();
+      TaskState state = stateOf(rank);
+      if (state == TaskState.DELAYED && dueMillis <= delaysEndedMillis) {
+        state = TaskState.READY;
+      } else if (state == TaskState.CLAIMED && leaseEnds.hasEnded(rank.queue(), dueMillis)) {
+        state = TaskState.OVERDUE;
+      }
+      counts.add(state, 1);
+    }
+    return counts;
+  }
+
+  private static TaskState stateOf(Rank rank) {
+    return RowReader.present(TaskState.forNumber((int) rank.value()));
   }
 
   static boolean hasTimer(TaskState state) {

@@ -3,7 +3,10 @@ package io.viewq.dispatch.tasks;
 import io.viewq.protocol.wire.TaskState;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,12 +18,18 @@ record Tallies(Tables tables) {
   private static final List<TaskState> UNHELD =
       List.of(TaskState.READY, TaskState.DELAYED, TaskState.BLOCKED, TaskState.DEAD);
 
+  /** The name may be left empty if no running operation has it. */
+  private record QueueName(String zone, long number, String name) {}
+
   Counts of(TaskQueue queue) {
     return filedIn(queue).cancel(recalledIn(queue));
   }
 
-  /** Refuses a tag whose tasks are in more queues than that. */
-  Counts of(String zone, String name, int mostQueues) throws Refusal {
+  /**
+   * Refuses a tag whose tasks are in more queues than that. Reading each queue's row would stop the
+   * group.
+   */
+  Counts of(String zone, String name, int mostQueues, long nowMillis) throws Refusal {
     Tag tag = tables.tags().peek(zone, name);
     if (tag == null) {
       return new Counts();
@@ -31,18 +40,51 @@ record Tallies(Tables tables) {
             .add(TaskState.COMPLETED, tag.completed)
             .add(TaskState.CANCELLED, tag.cancelled);
     Counts recalled = new Counts();
-    int queues = 0;
-    for (long part = tasks.firstPartFrom(1); part != 0; part = tasks.firstPartFrom(part + 1)) {
-      if (++queues > mostQueues) {
-        throw Refusal.tagInTooManyQueues(mostQueues);
-      }
-      tables.room().make();
-      TaskQueue queue = tables.queues().numbered(zone, part);
-      Counts counts = countIn(tasks, queue);
-      all.add(counts);
-      recalled.add(recalledAmong(counts, queue, tag, name));
+    Map<Long, String> named = queuesNamedByOperations(zone);
+    boolean hasRecall = tables.bulk().hasRecallIn(zone);
+    boolean isWhole =
+        tasks.countParts(
+            mostQueues,
+            tables.ledger().delaysEndedMillis,
+            leaseEnds(zone, nowMillis),
+            (part, counts) -> {
+              tables.room().make();
+              all.add(counts);
+              if (hasRecall) {
+                QueueName queue = new QueueName(zone, part, named.getOrDefault(part, ""));
+                recalled.add(recalledAmong(counts, queue, tag, name));
+              }
+            });
+    if (!isWhole) {
+      throw Refusal.tagInTooManyQueues(mostQueues);
     }
     return all.cancel(recalled);
+  }
+
+  /** A lease that has not ended is a fresh claim's, or is no earlier than its queue's alarm. */
+  private StateIndex.LeaseEnds leaseEnds(String zone, long nowMillis) {
+    long firstRunningMillis =
+        Stream.concat(
+                Stream.ofNullable(tables.leases().firstAlarm()),
+                Stream.ofNullable(tables.leases().firstPostponed()))
+            .mapToLong(alarm -> alarm.rank().value())
+            .reduce(tables.held().fresh.firstDueMillis(), Math::min);
+    return new StateIndex.LeaseEnds(
+        firstRunningMillis,
+        nowMillis,
+        queue -> tables.queues().numbered(zone, queue).passedMillis(TaskState.CLAIMED));
+  }
+
+  private Map<Long, String> queuesNamedByOperations(String zone) {
+    return tables.bulk().in(zone).stream()
+        .flatMap(
+            it ->
+                Stream.concat(
+                    Stream.ofNullable(it.queue), Stream.of(it.command.getUpdate().getQueue())))
+        .filter(name -> !name.isEmpty())
+        .distinct()
+        .flatMap(name -> Stream.ofNullable(tables.queues().peek(zone, name)))
+        .collect(Collectors.toMap(queue -> queue.number, queue -> queue.name));
   }
 
   /** Counts the queue's tasks that are cancelled in all but their rows. */
@@ -50,8 +92,9 @@ record Tallies(Tables tables) {
     if (!tables.bulk().hasRecallIn(queue.zone)) {
       return new Counts();
     }
+    QueueName named = new QueueName(queue.zone, queue.number, queue.name);
     // First as if no task had a tag. Then each tag that an operation names is put right.
-    Counts recalled = recalledAmong(unfinishedIn(queue), queue, null, null);
+    Counts recalled = recalledAmong(unfinishedIn(queue), named, null, null);
     Set<String> seen = new HashSet<>();
     for (BulkOperation operation : tables.bulk().in(queue.zone)) {
       String name = operation.tag;
@@ -59,8 +102,8 @@ record Tallies(Tables tables) {
       if (tag != null) {
         Counts tagged = countIn(tables.tags().tasksOf(tag), queue);
         recalled
-            .add(recalledAmong(tagged, queue, tag, name))
-            .subtract(recalledAmong(tagged, queue, tag, null));
+            .add(recalledAmong(tagged, named, tag, name))
+            .subtract(recalledAmong(tagged, named, tag, null));
       }
     }
     return recalled;
@@ -74,7 +117,7 @@ record Tallies(Tables tables) {
    * @param judgedAs the tag that the operations take them to have
    */
   private Counts recalledAmong(
-      Counts all, TaskQueue queue, @Nullable Tag tag, @Nullable String judgedAs) {
+      Counts all, QueueName queue, @Nullable Tag tag, @Nullable String judgedAs) {
     List<BulkOperation> operations = tables.bulk().in(queue.zone);
     Counts recalled = new Counts();
     Counts judged = new Counts();

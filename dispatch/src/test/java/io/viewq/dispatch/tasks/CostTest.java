@@ -8,10 +8,14 @@ import static io.viewq.dispatch.tasks.TestBoard.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.dispatch.store.CountingStore;
+import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.GetTag;
+import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.protocol.wire.TagInfo;
+import io.viewq.protocol.wire.Where;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
@@ -32,9 +36,6 @@ class CostTest {
   private final CountingStore store = board.store;
 
   @Test
-  @ExpectedToFail(
-      value = "it counts queue by queue, in one turn of its thread",
-      withExceptions = AssertionError.class)
   void countingAWaveDoesNotReadEachOfItsQueues() {
     for (int i = 0; i < 2_000; i++) {
       board.enqueue("queue-" + i, task().setTag("wave"));
@@ -44,7 +45,53 @@ class CostTest {
 
     board.read(GetTag.newBuilder().setTag("wave"));
 
-    assertThat(store.gets).isLessThan(2_000);
+    assertThat(store.gets).isLessThan(200);
+  }
+
+  @Test
+  void norDoesCountingItsHeldAndRecalledTasks() {
+    for (int i = 0; i < 4_000; i++) {
+      if (i == 3_000) {
+        board.pass(2 * TaskQueue.DEFAULT_SETTINGS.getLeaseMs());
+      }
+      board.enqueue("queue-" + i, task().setTag("wave").setDelayMs(i % 4 == 1 ? 9_000 : 0));
+      if (i % 4 == 0) {
+        board.take("queue-" + i);
+      }
+    }
+    board.apply(Cancel.newBuilder().setWhere(Where.newBuilder().setTag("wave")));
+    board.restart();
+    store.resetCounts();
+
+    TagInfo wave = board.read(GetTag.newBuilder().setTag("wave")).getTag();
+
+    assertThat(wave)
+        .isEqualTo(
+            TagInfo.newBuilder()
+                .setTag("wave")
+                .setClaimed(250)
+                .setOverdue(750)
+                .setCancelled(3_000)
+                .build());
+    assertThat(store.gets).isLessThan(400);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a whole list is of one moment, so it is built in one turn",
+      withExceptions = AssertionError.class)
+  void wholeListsOfQueuesAndOfHeldTasksAreReadInParts() {
+    for (int i = 0; i < 2_000; i++) {
+      board.enqueue("queue-" + i, task());
+      board.take("queue-" + i);
+    }
+    board.restart();
+    store.resetCounts();
+
+    board.read(ListQueues.newBuilder());
+    board.board.worker(board.zone, board.worker, board.nowMillis);
+
+    assertThat(store.gets).isLessThan(400);
   }
 
   /** Ways to put a backlog in the way of claims on the queue "pick". */
