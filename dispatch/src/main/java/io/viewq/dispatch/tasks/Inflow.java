@@ -5,16 +5,17 @@ import io.viewq.dispatch.store.RowWriter;
 import io.viewq.protocol.wire.Where;
 
 /**
- * How many tasks have joined a queue or a tag, and how many have died there, since {@link
- * LogVersion#V7}. These never fall, so they show a newcomer even if another task has left.
+ * When a task last joined a queue or a tag, and when one last died there, since {@link
+ * LogVersion#V7}. Each is where the group's events then ended, or 0. No value comes twice, so they
+ * show a newcomer even if another task has left, or the row has been forgotten and made again.
  */
 final class Inflow {
   long arrivals;
   long deaths;
 
   boolean isAsExpectedBy(Where where) {
-    return (!where.hasArrivals() || where.getArrivals() == arrivals)
-        && (!where.hasDeaths() || where.getDeaths() == deaths);
+    return (!where.hasArrivals() || arrivals == 0 || where.getArrivals() == arrivals)
+        && (!where.hasDeaths() || deaths == 0 || where.getDeaths() == deaths);
   }
 
   /** Must end its row. It writes nothing below level 2, where nothing is counted. */

@@ -44,7 +44,7 @@ final class Lifecycle {
   void create(Task task, Arrival arrival, long nowMillis) {
     tables.recentKeys().note(task.key);
     events.record(task, Kind.ENQUEUED, nowMillis);
-    countInflow(task, inflow -> inflow.arrivals++);
+    noteArrival(task);
     beginWaiting(task, arrival.delayMillis(), nowMillis);
     tables.live().attach(task, arrival.payload());
     if (!filing.tryRunForNew(task, arrival.lockUnusedAtTicket(), arrival.isInBulk())) {
@@ -71,7 +71,7 @@ final class Lifecycle {
     events.record(task, Kind.ENQUEUED, nowMillis);
     task.ticket = tables.ledger().nextTicket();
     task.state = TaskState.BLOCKED;
-    countInflow(task, inflow -> inflow.arrivals++);
+    noteArrival(task);
     task.prerequisites =
         new Prerequisites(dependants.link(task, after.unfinished()), arrival.delayMillis());
     tables.live().attach(task, arrival.payload());
@@ -135,11 +135,11 @@ final class Lifecycle {
     }
     filing.unfile(task);
     task.join(tables.queues().findOrCreate(task.zone, queue));
-    if (!queue.equals(former.name)) {
-      countInflow(task, inflow -> inflow.arrivals++);
-    }
     task.priority = priority;
     events.record(task, Kind.UPDATED, nowMillis);
+    if (!queue.equals(former.name)) {
+      noteArrival(task);
+    }
     filing.file(task, nowMillis);
     tables.forgetting().noteIfIdle(former, nowMillis);
   }
@@ -252,23 +252,28 @@ final class Lifecycle {
 
   private void bury(Task task, long nowMillis) {
     events.record(task, Kind.DEAD, task.reason, null, nowMillis);
-    countInflow(task, inflow -> inflow.deaths++);
+    noteInflow(task, inflow -> inflow.deaths = events.log().end());
     report(task, TaskState.DEAD, null, nowMillis);
     leave(task);
     task.ticket = tables.ledger().nextTicket();
     enter(task, TaskState.DEAD, 0, nowMillis);
   }
 
-  private void countInflow(Task task, Consumer<Inflow> count) {
+  /** Must follow the task's event. */
+  private void noteArrival(Task task) {
+    noteInflow(task, inflow -> inflow.arrivals = events.log().end());
+  }
+
+  private void noteInflow(Task task, Consumer<Inflow> note) {
     if (!tables.budget().version().isAtLeast(LogVersion.V7)) {
       return;
     }
     TaskQueue queue = tables.queues().of(task);
-    count.accept(queue.inflow);
+    note.accept(queue.inflow);
     tables.queues().changed(queue);
     Tag tag = tables.tags().of(task);
     if (tag != null) {
-      count.accept(tag.inflow);
+      note.accept(tag.inflow);
       tables.tags().changed(tag);
     }
   }

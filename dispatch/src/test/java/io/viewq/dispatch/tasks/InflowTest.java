@@ -6,8 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.GetQueue;
+import io.viewq.protocol.wire.GetTag;
+import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.TagInfo;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Where;
@@ -32,13 +37,14 @@ class InflowTest {
   void aNewcomerStopsARecallThoughAnotherTaskHasLeft(Where where) {
     board.enqueue("other", task("first"));
     board.enqueue("pick", task("old").setTag("wave"));
+    Where counted = withArrivals(where);
     board.cancel("old");
     board.enqueue("pick", task("new").setTag("wave").addAfter("first"));
     board.restart();
 
-    assertRefused(recall(where, 1));
+    assertRefused(recall(counted));
     assertThat(board.state("new")).isEqualTo(TaskState.BLOCKED);
-    recall(where, 2);
+    recall(withArrivals(where));
     assertThat(board.state("new")).isEqualTo(TaskState.CANCELLED);
   }
 
@@ -47,14 +53,15 @@ class InflowTest {
   void aFurtherDeathStopsARelease(Where where) {
     board.enqueue("pick", task("a").setTag("wave"), task("b").setTag("wave"));
     board.apply(requeueOf(board.take("pick")).setDead(true));
+    long deaths = read(where).getDeaths();
     board.cancel("a");
     board.apply(requeueOf(board.take("pick")).setDead(true));
     board.restart();
     Release.Builder release = Release.newBuilder().setState(TaskState.DEAD);
 
-    assertRefused(board.apply(release.setWhere(where.toBuilder().setDeaths(1))));
+    assertRefused(board.apply(release.setWhere(where.toBuilder().setDeaths(deaths))));
     assertThat(board.state("b")).isEqualTo(TaskState.DEAD);
-    board.apply(release.setWhere(where.toBuilder().setDeaths(2)));
+    board.apply(release.setWhere(where.toBuilder().setDeaths(read(where).getDeaths())));
     assertThat(board.state("b")).isEqualTo(TaskState.READY);
   }
 
@@ -64,17 +71,50 @@ class InflowTest {
     Where other = Where.newBuilder().setQueue("other").build();
     assertThat(board.apply(Update.newBuilder().setWhere(other).setQueue("pick")))
         .isEqualTo(TestBoard.RUNNING);
-    long moved = board.queue("pick").getReady();
+    Where moved = withArrivals(PICK);
 
-    assertRefused(recall(PICK, moved));
+    assertRefused(recall(moved));
     board.pass(0);
-    assertRefused(recall(PICK, moved));
-    recall(PICK, 20);
+    assertRefused(recall(moved));
+    recall(withArrivals(PICK));
     assertThat(board.queue("pick").getCancelled()).isEqualTo(20);
   }
 
-  private Reply recall(Where where, long arrivals) {
-    return board.apply(Cancel.newBuilder().setWhere(where.toBuilder().setArrivals(arrivals)));
+  @ParameterizedTest
+  @MethodSource("wheres")
+  void soDoAsManyNewcomersAfterTheNameWasForgotten(Where where) {
+    board.enqueue("pick", task("old").setTag("wave"));
+    Where counted = withArrivals(where);
+    board.cancel("old");
+    board.pass(2_000_000);
+    assertThat(read(where).getArrivals()).isZero();
+    Reply ofNone = recall(counted);
+
+    board.enqueue("pick", task("new").setTag("wave"));
+
+    assertRefused(recall(counted));
+    assertThat(ofNone.hasRecalled()).isTrue();
+  }
+
+  private Where withArrivals(Where where) {
+    return read(where).toBuilder().clearDeaths().build();
+  }
+
+  /** Adds what a read of its tag or queue gives. */
+  private Where read(Where where) {
+    Request.Builder request = Request.newBuilder().setZone(board.zone).setWithEpisodes(true);
+    if (where.hasTag()) {
+      request.setGetTag(GetTag.newBuilder().setTag(where.getTag()));
+      TagInfo tag = board.board.read(request.build(), board.nowMillis).getTag();
+      return where.toBuilder().setArrivals(tag.getArrivals()).setDeaths(tag.getDeaths()).build();
+    }
+    request.setGetQueue(GetQueue.newBuilder().setQueue(where.getQueue()));
+    QueueInfo queue = board.board.read(request.build(), board.nowMillis).getQueue();
+    return where.toBuilder().setArrivals(queue.getArrivals()).setDeaths(queue.getDeaths()).build();
+  }
+
+  private Reply recall(Where where) {
+    return board.apply(Cancel.newBuilder().setWhere(where));
   }
 
   private static void assertRefused(Reply reply) {
