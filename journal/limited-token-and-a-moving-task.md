@@ -23,7 +23,7 @@ A level 1 request that is ordered after the rise is judged by the new rule.
 
 The costs are all at level 1, with tokens. A moving update begins 1.5 s later. A limited token's claims and moves by id wait for up to 8 s at a replica that has just started, and fail while ordering takes over 1.5 s.
 A model reviewing this found that refused moves held up limited claims, and that moves failed on disks that take 2.6 s. A refused move is no longer announced, and a move has longer to be ordered.
-A notice long enough for limited claims on such disks would make every move outlast its request, so that cost stays, as an expected failure.
+A notice long enough for limited claims on such disks would make every move outlast its request, so those [reserve their time](limited-claims-in-a-slow-group.md) instead.
 A node of 0.3.0 neither checks nor announces, so the hole closes once the last is upgraded.
 
 `LimitedQueuesTest` shows it at both levels.

@@ -20,24 +20,32 @@ import java.util.stream.Stream;
  * {@link #NOTICE_MILLIS} later. A limited request expires before any window can open for a move
  * that its sender has not seen begin. All times are the elapsed times of entries, so no clock need
  * be right.
+ *
+ * <p>In a slow group no request is ordered that soon. There an expired copy of a limited request
+ * first makes a <em>reservation</em>: no window that is announced behind it opens for {@link
+ * #SLOW_MILLIS}. Nobody reserves while a move is waiting, so they take turns.
  */
 final class MoveNotices {
   /** A limited request must be ordered within this time of its sender's last entry. */
   static final long NOTICE_MILLIS = 1_500;
 
-  /** A move's sender needs two round trips after its notice, and slow disks take 4 s for each. */
-  static final long WINDOW_MILLIS = 8_000 - NOTICE_MILLIS;
+  /** A move's sender needs two round trips after its notice. */
+  static final long WINDOW_MILLIS = 4_000 - NOTICE_MILLIS;
+
+  /**
+   * How long a reservation lasts, or a slow group's notice. Slow disks take 4 s for a round trip.
+   */
+  private static final long SLOW_MILLIS = 8_000;
 
   private static final int MOST_NOTICES = 256;
 
   /** The expiry of a copy that must do nothing. */
   private static final long EXPIRED = 0;
 
-  private record Notice(String zone, Write move, long opensMillis) {
-    long closesMillis() {
-      return opensMillis + WINDOW_MILLIS;
-    }
+  /** The same, from a sender that finds its group slow. */
+  private static final long EXPIRED_AND_SLOW = 1;
 
+  private record Notice(String zone, Write move, long opensMillis, long closesMillis) {
     boolean isOpenAt(long millis) {
       return opensMillis < millis && millis <= closesMillis();
     }
@@ -49,6 +57,14 @@ final class MoveNotices {
   /** Until then, the window of a notice that this replica has not kept may be open. */
   private long unsureUntilMillis = Long.MIN_VALUE;
 
+  /** The end of the reservations that this replica has seen. It may rely on only those. */
+  private long reservedUntilMillis = Long.MIN_VALUE;
+
+  /** The end of any that it has missed. Its moves must respect those too. */
+  private long mayBeReservedUntilMillis = Long.MIN_VALUE;
+
+  private boolean isSlow;
+
   MoveNotices(StateMachine state) {
     this.state = state;
     if (state.checkpoint().index() > 0) {
@@ -58,52 +74,91 @@ final class MoveNotices {
 
   /** Must hear when the state has come from a store, which keeps no notices. */
   void noteMissedEntries() {
-    unsureUntilMillis = appliedMillis() + NOTICE_MILLIS + WINDOW_MILLIS;
+    unsureUntilMillis = appliedMillis() + SLOW_MILLIS;
+    mayBeReservedUntilMillis = unsureUntilMillis;
+  }
+
+  /**
+   * Takes how long the latest entry took to be delivered. A copy may need as long to be ordered.
+   */
+  void noteLag(long millis) {
+    isSlow = 2 * millis > NOTICE_MILLIS;
   }
 
   /** Must hear of each write that had expired, and that its session would otherwise have taken. */
   void noteExpired(Ordered.Operation copy) {
-    if (copy.terms().expiresMillis() != EXPIRED
-        || !(copy.instruction() instanceof Instruction.Other(Write write))
-        || !isMove(write)) {
+    long expiry = copy.terms().expiresMillis();
+    if (expiry > EXPIRED_AND_SLOW
+        || !(copy.instruction() instanceof Instruction.Other(Write write))) {
       return;
     }
+    if (isMove(write)) {
+      addNotice(copy, write, expiry == EXPIRED ? NOTICE_MILLIS + WINDOW_MILLIS : SLOW_MILLIS);
+    } else if (expiry == EXPIRED_AND_SLOW && isLimited(write)) {
+      reservedUntilMillis = appliedMillis() + SLOW_MILLIS;
+    }
+  }
+
+  private void addNotice(Ordered.Operation copy, Write write, long lifeMillis) {
     notices.removeIf(notice -> notice.closesMillis() < appliedMillis());
     if (notices.size() == MOST_NOTICES) {
-      noteMissedEntries();
+      unsureUntilMillis = appliedMillis() + SLOW_MILLIS;
     } else {
       Write move = write.toBuilder().setSession(copy.session()).setSeq(copy.seq()).build();
-      notices.add(new Notice(copy.zone(), move, appliedMillis() + NOTICE_MILLIS));
+      long opensMillis = earliestOpeningMillis();
+      notices.add(new Notice(copy.zone(), move, opensMillis, appliedMillis() + lifeMillis));
     }
   }
 
   /** Returns the latest time at which a copy that is sent now may take effect. */
-  long latestMillisFor(Request request) {
+  long latestMillisFor(Request request, long nowMillis) {
     long appliedMillis = appliedMillis();
     if (needsNotice(request)) {
       return noticesOf(request)
-          .filter(notice -> notice.isOpenAt(appliedMillis))
+          .filter(
+              notice -> notice.isOpenAt(appliedMillis) && appliedMillis > mayBeReservedUntilMillis)
           .mapToLong(Notice::closesMillis)
-          .reduce(EXPIRED, Math::max);
+          .reduce(isSlow ? EXPIRED_AND_SLOW : EXPIRED, Math::max);
     } else if (!isLimited(request)) {
       return Long.MAX_VALUE;
+    } else if (isSlow && reservedUntilMillis <= nowMillis && !isAnyMoveWaiting()) {
+      return EXPIRED_AND_SLOW;
     }
-    return appliedMillis <= unsureUntilMillis
+    return isUnsureOf(request, appliedMillis)
         ? EXPIRED
         : noticesAgainst(request)
             .mapToLong(Notice::opensMillis)
-            .reduce(appliedMillis + NOTICE_MILLIS, Math::min);
+            .reduce(earliestOpeningMillis(), Math::min);
   }
 
   /** Whether a copy that was ordered at about that time would be of no use. */
   boolean mustWait(Request request, long nowMillis) {
     if (needsNotice(request)) {
-      return noticesOf(request).anyMatch(notice -> nowMillis <= notice.opensMillis())
-          && noticesOf(request).noneMatch(notice -> notice.isOpenAt(nowMillis));
+      return nowMillis <= mayBeReservedUntilMillis
+          || (noticesOf(request).anyMatch(notice -> nowMillis <= notice.opensMillis())
+              && noticesOf(request).noneMatch(notice -> notice.isOpenAt(nowMillis)));
     }
     return isLimited(request)
-        && (nowMillis <= unsureUntilMillis
+        && (isUnsureOf(request, nowMillis)
             || noticesAgainst(request).anyMatch(notice -> notice.isOpenAt(nowMillis)));
+  }
+
+  /** Returns when the window of a notice that is yet to be applied here can open. */
+  private long earliestOpeningMillis() {
+    return Math.max(appliedMillis() + NOTICE_MILLIS, reservedUntilMillis);
+  }
+
+  /** No unheard move matters to a request that is logged as one to refuse. */
+  private boolean isUnsureOf(Request limited, long millis) {
+    return millis <= unsureUntilMillis && state.toLog(limited).equals(limited);
+  }
+
+  private boolean isAnyMoveWaiting() {
+    return notices.stream()
+        .anyMatch(
+            it ->
+                it.closesMillis() >= appliedMillis()
+                    && !state.forecasts().isDone(it.zone(), it.move()));
   }
 
   /** A request lacks a bearer only in a cluster that has no tokens. */
@@ -112,8 +167,11 @@ final class MoveNotices {
   }
 
   private boolean isLimited(Request request) {
-    Write write = request.getWrite();
-    return write.hasOnlyFrom() && !write.getUpdate().hasWhere() && isNewAtFirstLevel(request);
+    return isLimited(request.getWrite()) && isNewAtFirstLevel(request);
+  }
+
+  private static boolean isLimited(Write write) {
+    return write.hasOnlyFrom() && !write.getUpdate().hasWhere();
   }
 
   private boolean isNewAtFirstLevel(Request request) {

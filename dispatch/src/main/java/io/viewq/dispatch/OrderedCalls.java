@@ -135,7 +135,9 @@ final class OrderedCalls {
     timekeeper.beforeAdvancingTo(next);
     lookupBytes = 0;
     entryBeganMillis = clock.monotonicMillis();
-    isOrderSlow = standing.groupMillisAt(entryBeganMillis) - next.timeMillis() > SLOW_ORDER_MILLIS;
+    long lagMillis = standing.groupMillisAt(entryBeganMillis) - next.timeMillis();
+    isOrderSlow = lagMillis > SLOW_ORDER_MILLIS;
+    moves.noteLag(lagMillis);
   }
 
   /** Takes whether any of the entry's operations was deferred, and whether it ran timers. */
@@ -408,7 +410,9 @@ final class OrderedCalls {
     long askedMillis = Math.max(0, call.askedMillis() + offsetMillis);
     long expiresMillis =
         Math.clamp(
-            call.expiryMillis(nowMillis) + offsetMillis, 0, moves.latestMillisFor(call.request()));
+            call.expiryMillis(nowMillis) + offsetMillis,
+            0,
+            moves.latestMillisFor(call.request(), nowMillis + offsetMillis));
     flights.send(
         kind,
         call,

@@ -19,11 +19,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A token that is limited to one queue names a task that a running update is moving out of it. */
 class LimitedQueuesTest extends GroupScenario {
   private static final String LAST = "t999";
+  private static final long WINDOW_MILLIS = 4_000 - MoveNotices.NOTICE_MILLIS;
 
   @BeforeEach
   void enqueueAWave() {
@@ -98,7 +98,7 @@ class LimitedQueuesTest extends GroupScenario {
     b.send(move());
     b.restart();
     group.pass(MoveNotices.NOTICE_MILLIS + Dispatcher.TICK_MILLIS);
-    group.pass(MoveNotices.WINDOW_MILLIS - 1_000);
+    group.pass(WINDOW_MILLIS - 1_000);
     Client claim = c.send(claimLast());
     group.pass(1_000);
 
@@ -132,9 +132,6 @@ class LimitedQueuesTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each copy expires before it is ordered",
-      withExceptions = AssertionError.class)
   void andALimitedClaim() {
     sendWhileEachEntryTakesSeconds(claimLast());
 
@@ -160,7 +157,7 @@ class LimitedQueuesTest extends GroupScenario {
     c.send(request);
     group.pass(MoveNotices.NOTICE_MILLIS + Dispatcher.TICK_MILLIS);
     c.sending = true;
-    group.pass(MoveNotices.WINDOW_MILLIS + Dispatcher.TICK_MILLIS);
+    group.pass(WINDOW_MILLIS + Dispatcher.TICK_MILLIS);
 
     assertThat(c.send(request).error()).isEqualTo(ErrorCode.FORBIDDEN);
   }
