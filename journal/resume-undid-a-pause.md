@@ -8,4 +8,7 @@ The command lists up to 1,000 queues, and unpauses them over some seconds with a
 
 That left a window of one round trip. So from level 2 the write also has a condition, `if_paused_by_restore`, which the group judges as it applies it. Nodes of 0.3.0 must never be sent that field.
 
+At level 1 the window stays, and no fix is possible. A `configure` there has no condition but its expiry, returns only the new settings, and leaves no event, so the pause can be neither spared nor noticed.
+It needs a cluster that 0.3.0 restored, since this release restores at level 2. `QuarantineTest.soDoesOneAtTheFirstLevel` is expected to fail.
+
 `ZoneCommandsTest` shows the read, and `QuarantineTest.aPauseJustBeforeTheWriteOfAResumeStays` the condition.

@@ -144,6 +144,21 @@ class RunningAgainTest extends ScriptedTest {
 
   @Test
   void anOperationThatExpiresWhileItIsTurnedAwayWasNotApplied() throws Exception {
+    var result = open(cluster.client()).enqueue("pick", "{}").wholeReply().start();
+    Received first = cluster.next();
+    first.refuse(ErrorCode.DISK_FULL);
+    cluster.next().refuse(ErrorCode.OPERATION_EXPIRED);
+
+    Received again = cluster.next();
+    assertThat(again.write().getSeq()).isEqualTo(2);
+    assertThat(again.write().getEnqueue()).isEqualTo(first.write().getEnqueue());
+    again.answer(Reply.newBuilder());
+
+    assertThat(result.get().hasFailure()).isFalse();
+  }
+
+  @Test
+  void norWasOneThatMustKeepItsId() throws Exception {
     Operation<?> enqueue = open(cluster.client()).enqueue("pick", "{}");
     var _ = enqueue.id(); // Otherwise it would take a new one.
     assertThat(expireOnAFullDisk(enqueue)).isExactlyInstanceOf(ViewqException.class);

@@ -15,14 +15,17 @@ import io.viewq.protocol.wire.Sought;
 import io.viewq.server.api.Backend;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
 /**
  * Reads some groups' queues for one scrape of the metrics. It asks the groups all at once, in
  * rounds, so a silent group hides no other. Of too many queues it keeps those that alerts are
- * about: first those whose tasks need a person, and then the deepest.
+ * about: first those whose tasks need a person, then the deepest of each group up to an equal
+ * share, so that a crowded group hides no other, and then the deepest of all.
  */
 final class QueueCensus {
   /** Each is six series, which Prometheus must store. */
@@ -35,21 +38,24 @@ final class QueueCensus {
 
   /** The names settle ties, so that scrapes agree whichever group answers first. */
   private static final Comparator<QueueInfo> WORST_FIRST =
-      Comparator.comparingLong(
-              (QueueInfo it) -> it.getOverdue() + it.getDead() + it.getCrashLooping())
+      Comparator.comparingLong(QueueCensus::needingAPerson)
           .thenComparingLong(
               it -> it.getReady() + it.getDelayed() + it.getBlocked() + it.getClaimed())
           .reversed()
           .thenComparing(QueueInfo::getZone)
           .thenComparing(QueueInfo::getQueue);
 
+  private record Found(int group, QueueInfo queue) {}
+
+  private final int shareOfAGroup;
   private final BiConsumer<ValidRequest, Caller> router;
   private final Clock clock;
   private final long lastRoundMillis;
-  private final List<QueueInfo> queues = new ArrayList<>();
+  private final List<Found> queues = new ArrayList<>();
   private boolean isWhole = true;
 
-  private QueueCensus(BiConsumer<ValidRequest, Caller> router, Clock clock) {
+  private QueueCensus(int groups, BiConsumer<ValidRequest, Caller> router, Clock clock) {
+    this.shareOfAGroup = MAX_QUEUES / Math.max(1, groups);
     this.router = router;
     this.clock = clock;
     this.lastRoundMillis = clock.monotonicMillis() + PATIENCE_MILLIS;
@@ -61,13 +67,15 @@ final class QueueCensus {
       BiConsumer<ValidRequest, Caller> router,
       Clock clock) {
     Search all = Search.newBuilder().setSought(Sought.ALL_QUEUES).setZonePrefix(zonePrefix).build();
-    return new QueueCensus(router, clock)
+    return new QueueCensus(groups.size(), router, clock)
         .round(groups.stream().map(group -> all.toBuilder().setGroup(group).build()).toList());
   }
 
   private CompletableFuture<Backend.Queues> round(List<Search> unread) {
     if (unread.isEmpty() || clock.monotonicMillis() > lastRoundMillis) {
-      return completedFuture(new Backend.Queues(queues, isWhole && unread.isEmpty()));
+      return completedFuture(
+          new Backend.Queues(
+              queues.stream().map(Found::queue).toList(), isWhole && unread.isEmpty()));
     }
     int share = Math.min(Math.ceilDiv(QUEUES_PER_ROUND, unread.size()), Limits.TASKS_PER_REQUEST);
     List<CompletableFuture<Reply>> replies =
@@ -83,17 +91,35 @@ final class QueueCensus {
     for (int i = 0; i < asked.size(); i++) {
       Reply reply = replies.get(i).join();
       isWhole &= reply.hasFound();
-      queues.addAll(reply.getFound().getQueuesList());
+      int group = asked.get(i).getGroup();
+      reply.getFound().getQueuesList().forEach(queue -> queues.add(new Found(group, queue)));
       if (reply.getFound().hasNext()) {
         unread.add(asked.get(i).toBuilder().setAfter(reply.getFound().getNext()).build());
       }
     }
     if (queues.size() > MAX_QUEUES) {
       isWhole = false;
-      queues.sort(WORST_FIRST);
-      queues.subList(MAX_QUEUES, queues.size()).clear();
+      dropAllButTheWorst();
     }
     return unread;
+  }
+
+  private void dropAllButTheWorst() {
+    queues.sort(Comparator.comparing(Found::queue, WORST_FIRST));
+    Map<Integer, Integer> seenByGroup = new HashMap<>();
+    List<Found> kept = new ArrayList<>();
+    List<Found> others = new ArrayList<>();
+    for (Found found : queues) {
+      boolean isInShare = seenByGroup.merge(found.group(), 1, Integer::sum) <= shareOfAGroup;
+      (isInShare || needingAPerson(found.queue()) > 0 ? kept : others).add(found);
+    }
+    kept.addAll(others);
+    queues.clear();
+    queues.addAll(kept.subList(0, MAX_QUEUES));
+  }
+
+  private static long needingAPerson(QueueInfo queue) {
+    return queue.getOverdue() + queue.getDead() + queue.getCrashLooping();
   }
 
   private CompletableFuture<Reply> ask(Search.Builder search) {

@@ -16,6 +16,7 @@ import io.viewq.server.api.Backend;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class QueueCensusTest {
@@ -33,11 +34,22 @@ class QueueCensusTest {
   }
 
   @Test
-  void ofTooManyQueuesItKeepsTheDeepestOfAllGroupsAndThoseWithDeadTasks() {
+  void groupsWithTooManyQueuesShareTheRoom() {
     Backend.Queues found = census(50_000, 10, 50_000);
 
     assertThat(found.isWhole()).isFalse();
-    assertThat(countsByGroup(found)).isEqualTo(Map.of("0", 1_000L, "1", 1L, "2", 999L));
+    assertThat(countsByGroup(found)).isEqualTo(Map.of("0", 995L, "1", 10L, "2", 995L));
+  }
+
+  @Test
+  void eachKeepsItsDeepestAndThoseWithDeadTasks() {
+    assertThat(census(50_000, 10, 50_000).queues())
+        .filteredOn(queue -> queue.getZone().equals("2"))
+        .extracting(QueueInfo::getReady)
+        .containsExactlyInAnyOrderElementsOf(
+            LongStream.concat(LongStream.of(0), LongStream.range(50_000 - 994, 50_000))
+                .boxed()
+                .toList());
   }
 
   @Test

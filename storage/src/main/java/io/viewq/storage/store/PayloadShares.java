@@ -75,8 +75,9 @@ final class PayloadShares {
       return 0;
     }
     byte[] last = rows.key();
+    long lastBytes = rows.value().length;
     rows.seekToFirst();
-    long bytes = 0;
+    long bytes = (lastBytes - rows.value().length) / 2; // Each end counts as half a sample.
     for (int left = SAMPLES; left > 0 && rows.isValid(); left--) {
       bytes += rows.value().length;
       rows.seek(stepTowards(last, rows.key(), left));

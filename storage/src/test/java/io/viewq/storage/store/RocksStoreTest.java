@@ -38,6 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.rocksdb.RocksIterator;
 
 class RocksStoreTest {
@@ -377,22 +378,37 @@ class RocksStoreTest {
 
   @Test
   void norIsOneWhoseNewestPayloadsAreMuchTheLargest() {
-    putPayloads(1, 4_000, 1_200);
+    assertThat(storedBytesWithLargePayloadsFrom(4_000)).isGreaterThan(40_000_000L);
+  }
+
+  @Test
+  void norOneWhoseLargestLieBetweenTheSamples() {
+    stores.store(1).notePayloadBytes(4_000 * 1_200 + 200 * 200_000);
+    assertThat(storedBytesWithLargePayloadsFrom(10)).isGreaterThan(40_000_000L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "tasks from before 0.4.0 are in no sum",
+      withExceptions = AssertionError.class)
+  void notEvenIfAnEarlierReleaseStoredThem() {
+    assertThat(storedBytesWithLargePayloadsFrom(10)).isGreaterThan(40_000_000L);
+  }
+
+  private long storedBytesWithLargePayloadsFrom(int first) {
     stores
         .store(1)
         .write(
             at(1),
             changes -> {
-              for (int i = 4_000; i < 4_200; i++) {
-                changes.put(
-                    Table.PAYLOADS, ByteBuffer.allocate(4).putInt(i).array(), bytes(200_000));
+              for (int i = 0; i < 4_200; i++) {
+                int size = first <= i && i < first + 200 ? 200_000 : 1_200;
+                changes.put(Table.PAYLOADS, ByteBuffer.allocate(4).putInt(i).array(), bytes(size));
               }
             });
-    stores.store(1).notePayloadBytes(4_000 * 1_200 + 200 * 200_000);
     putPayloads(2, 5_000, 1_200);
     stores.flush().join();
-
-    assertThat(stores.storedBytes(1)).isGreaterThan(40_000_000L);
+    return stores.storedBytes(1);
   }
 
   private void putPayloads(int group, int count, int size) {
