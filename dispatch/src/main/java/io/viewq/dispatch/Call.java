@@ -43,7 +43,7 @@ final class Call {
   private boolean over;
 
   Call(ValidRequest valid, Caller caller, Admission admission, long nowMillis) {
-    this(valid, caller, admission, nowMillis, caller.waitedMillis());
+    this(valid, caller, admission, nowMillis, caller.waitedMillisAt(nowMillis));
   }
 
   private Call(

@@ -1,6 +1,7 @@
 package io.viewq.dispatch;
 
 import io.viewq.protocol.wire.Reply;
+import java.util.OptionalLong;
 
 /** Whoever waits for one request's reply. Its methods may be called from any thread. */
 public interface Caller {
@@ -16,6 +17,20 @@ public interface Caller {
    */
   default long waitedMillis() {
     return 0;
+  }
+
+  /**
+   * Returns when the request reached the cluster, by this node's monotonic clock, if its exact age
+   * matters. Unlike {@link #waitedMillis}, that stays true while a thread stands still between two
+   * steps.
+   */
+  default OptionalLong arrivedMillis() {
+    return OptionalLong.empty();
+  }
+
+  /** Returns the longer of the waits that those two show. */
+  default long waitedMillisAt(long nowMillis) {
+    return Math.max(waitedMillis(), nowMillis - arrivedMillis().orElse(nowMillis));
   }
 
   /** Whether a reply of that size could be sent now. One that could not is not worth building. */

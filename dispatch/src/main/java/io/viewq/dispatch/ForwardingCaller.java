@@ -1,5 +1,7 @@
 package io.viewq.dispatch;
 
+import java.util.OptionalLong;
+
 /** A caller that stands in for another, and differs only in what it does with the reply. */
 public interface ForwardingCaller extends Caller {
   Caller caller();
@@ -12,6 +14,11 @@ public interface ForwardingCaller extends Caller {
   @Override
   default long waitedMillis() {
     return caller().waitedMillis();
+  }
+
+  @Override
+  default OptionalLong arrivedMillis() {
+    return caller().arrivedMillis();
   }
 
   @Override

@@ -29,6 +29,13 @@ final class SessionRules {
   /** A replica's estimate of group time is about this good. */
   private static final long CLOCK_ERROR_MILLIS = 100;
 
+  /**
+   * The same, less the time that word from the sequencer takes, which the answer to an earlier
+   * opening needs too. It must be well below any client's timeout, after which that opens another
+   * session.
+   */
+  private static final long PROMPT_ERROR_MILLIS = 25;
+
   /** An opening that is ordered sooner than this has not been held up. */
   private static final long PROMPT_MILLIS = 250;
 
@@ -234,9 +241,7 @@ final class SessionRules {
           : null;
     }
     return opening.version().isAtLeast(LogVersion.V5)
-            && state
-                .sessions()
-                .isOvertaken(zone, request, rivalsFromMillis(opening.terms()), nowMillis)
+            && state.sessions().isOvertaken(zone, request, rivalsFromMillis(opening), nowMillis)
         ? Refusals.OVERTAKEN
         : null;
   }
@@ -245,9 +250,12 @@ final class SessionRules {
    * Returns after when another opening of the worker counts as the newer. Within the clocks' error,
    * a prompt opening is taken to follow the other, and one that was held up to have been given up.
    */
-  private long rivalsFromMillis(Terms terms) {
+  private long rivalsFromMillis(Ordered.AboutSession opening) {
+    Terms terms = opening.terms();
+    long errorMillis =
+        opening.version().isAtLeast(LogVersion.V7) ? PROMPT_ERROR_MILLIS : CLOCK_ERROR_MILLIS;
     boolean isPrompt = state.checkpoint().elapsedMillis() - terms.askedMillis() < PROMPT_MILLIS;
-    return terms.askedMillis() + (isPrompt ? CLOCK_ERROR_MILLIS : -CLOCK_ERROR_MILLIS);
+    return terms.askedMillis() + (isPrompt ? errorMillis : -CLOCK_ERROR_MILLIS);
   }
 
   private boolean hasExpired(Terms terms) {

@@ -6,6 +6,7 @@ import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** The sender of one copy of one request. */
 final class Client implements Caller {
@@ -14,6 +15,7 @@ final class Client implements Caller {
 
   int roomBytes = Integer.MAX_VALUE;
   long waitedMillis;
+  OptionalLong arrivedMillis = OptionalLong.empty();
 
   @Override
   public void reply(Reply reply) {
@@ -29,6 +31,11 @@ final class Client implements Caller {
   @Override
   public boolean hasRoomFor(int replyBytes) {
     return replyBytes <= roomBytes;
+  }
+
+  @Override
+  public OptionalLong arrivedMillis() {
+    return arrivedMillis;
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskState;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -110,6 +111,45 @@ class LateCopiesTest extends GroupScenario {
     assertIsLive(scanner);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {30, 50, 100})
+  void norDoesOneThatWasGivenUpInAShortPause(long patienceMillis) {
+    raiseLevel();
+    c.sending = false;
+    c.send(Device.open("scanner", "first"));
+    group.stall(patienceMillis);
+    Device scanner = open(Device.open("scanner", "second"));
+    group.stall(170 - patienceMillis);
+
+    letSend(c);
+
+    assertIsLive(scanner);
+  }
+
+  @Test
+  void norDoesOneWhoseThreadStoodStillAfterItWasDated() {
+    Client first = new Client();
+    first.arrivedMillis = OptionalLong.of(group.monotonicMillis());
+    group.stall(150);
+    Device scanner = open(Device.open("scanner", "second"));
+    group.stall(20);
+
+    c.submit(Device.open("scanner", "first"), first);
+    group.settle();
+
+    assertIsLive(scanner);
+  }
+
+  @Test
+  void butOneThatIsDatedALittleEarlySupersedesTheOneThatItFollows() {
+    raiseLevel();
+    Device scanner = open(Device.open("scanner", "first"));
+
+    sendAfterWaiting(20, Device.open("scanner", "second")).result();
+
+    assertThat(a.send(scanner.claim()).error()).isEqualTo(ErrorCode.SESSION_SUPERSEDED);
+  }
+
   @Test
   void norDoesOneThatHasWaitedInASocket() {
     group.pass(1_000);
@@ -177,6 +217,11 @@ class LateCopiesTest extends GroupScenario {
 
     assertThat(arriveSoonAndBeHeldUp(Device.open("scanner", "second")).answer().hasSessionOpened())
         .isTrue();
+  }
+
+  private void raiseLevel() {
+    a.dispatcher.setLevelSource(() -> 2);
+    group.pass(Dispatcher.TICK_MILLIS);
   }
 
   private Client arriveSoonAndBeHeldUp(Request opening) {

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Works out a replica's {@link Status}, and tells the application when it changes. */
 final class StatusReporter {
   /** A follower's estimate of group time moves with every message; less than this is not news. */
-  private static final long CLOCK_NEWS_MILLIS = 40;
+  private static final long CLOCK_NEWS_MILLIS = 10;
 
   /**
    * A follower that is further behind could answer nothing in time. A sequencer that lags hands

@@ -9,6 +9,7 @@ import io.viewq.protocol.wire.Request;
 import io.viewq.server.loop.Alarms;
 import io.viewq.server.loop.Alarms.Alarm;
 import io.viewq.server.relay.Refusals;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,6 +99,12 @@ final class WatchedRequest implements Caller, Runnable {
   @Override
   public long waitedMillis() {
     return waitedMillis;
+  }
+
+  @Override
+  public OptionalLong arrivedMillis() {
+    Caller present = caller;
+    return present == null ? OptionalLong.empty() : present.arrivedMillis();
   }
 
   @Override

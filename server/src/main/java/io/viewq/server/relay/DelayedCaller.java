@@ -2,6 +2,7 @@ package io.viewq.server.relay;
 
 import io.viewq.dispatch.Caller;
 import io.viewq.protocol.wire.Reply;
+import java.util.OptionalLong;
 
 /** A caller whose request may have waited for so long before this node read it. */
 record DelayedCaller(Caller caller, long waitedMillis) implements Caller {
@@ -17,6 +18,11 @@ record DelayedCaller(Caller caller, long waitedMillis) implements Caller {
   @Override
   public boolean isGone() {
     return caller.isGone();
+  }
+
+  @Override
+  public OptionalLong arrivedMillis() {
+    return caller.arrivedMillis();
   }
 
   @Override

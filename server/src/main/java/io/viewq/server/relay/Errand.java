@@ -9,6 +9,7 @@ import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -174,7 +175,12 @@ final class Errand implements Caller {
   public long waitedMillis() {
     long excusedMillis = request.request().hasOpenSession() ? 0 : heldUpMillis.get() + waitMillis();
     long ownMillis = clock.monotonicMillis() - begunMillis - excusedMillis;
-    return caller.waitedMillis() + Math.max(0, ownMillis);
+    return caller.waitedMillisAt(begunMillis) + Math.max(0, ownMillis);
+  }
+
+  @Override
+  public OptionalLong arrivedMillis() {
+    return caller.arrivedMillis();
   }
 
   /** Ends the errand with no answer. Returns false if it was over already. */

@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -121,7 +122,7 @@ final class Guest implements RelayLinks.Listener {
       new RelayFrame.Stamp(ask.id(), clock.monotonicMillis()).sendOn(link);
     } else {
       boolean waits = Requests.waitMillis(request) > 0;
-      RemoteCaller caller = new RemoteCaller(link, ask.id(), request, group, waits);
+      RemoteCaller caller = new RemoteCaller(link, ask, waits);
       if (waits) {
         waitingClaims.put(ask.id(), caller);
       } else {
@@ -147,13 +148,19 @@ final class Guest implements RelayLinks.Listener {
 
     private final int group;
     private final boolean waits;
+    private final OptionalLong arrivedMillis;
     volatile boolean isCancelled;
 
-    RemoteCaller(End link, long id, Request request, int group, boolean waits) {
+    RemoteCaller(End link, RelayFrame.Ask ask, boolean waits) {
+      Request request = ask.request().request();
+      this.arrivedMillis =
+          Requests.isBareOpening(request)
+              ? OptionalLong.of(ask.stampMillis() - ask.waitedMillis())
+              : OptionalLong.empty();
       this.substitute = ReplyBacklog.substituteFor(request);
       this.link = link;
-      this.id = id;
-      this.group = group;
+      this.id = ask.id();
+      this.group = ask.group();
       this.waits = waits;
     }
 
@@ -169,6 +176,11 @@ final class Guest implements RelayLinks.Listener {
             }
             send(link, new RelayFrame.Answer(id, replicas.sequencerOf(group), queued));
           });
+    }
+
+    @Override
+    public OptionalLong arrivedMillis() {
+      return arrivedMillis;
     }
 
     @Override

@@ -188,6 +188,15 @@ class AwakeningTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andAgesWhileAThreadStandsStillWithIt(boolean isNative) throws Exception {
+    var _ = openInAShortPause(isNative, /* hangsUp= */ false);
+
+    assertThat(node.backend.nextCall().caller().waitedMillisAt(nowMillis.get() + PAUSE_MILLIS))
+        .isGreaterThanOrEqualTo(PAUSE_MILLIS + SHORT_PAUSE_MILLIS - KERNEL_TICK_MILLIS);
+  }
+
+  @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   void aBareOpeningsCallerIsGoneFromTheStartIfItHasHungUp(boolean isNative, boolean hangsUp)
       throws Exception {

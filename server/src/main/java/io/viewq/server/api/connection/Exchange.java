@@ -8,6 +8,7 @@ import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.server.loop.ReplyBacklog;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** One request in flight, which carries its reply back to its connection's thread. */
@@ -20,6 +21,7 @@ public final class Exchange implements Caller {
   private final String tokenId;
   private final long startNanos = System.nanoTime();
   private final long waitedMillis;
+  private final OptionalLong arrivedMillis;
   private volatile boolean abandoned;
 
   // Both reach the loop's thread through Loop.post.
@@ -40,6 +42,10 @@ public final class Exchange implements Caller {
     boolean isBare = Requests.isBareOpening(request);
     this.waitedMillis =
         Math.max(input.waitedMillis(arrivedMillis), isBare ? input.silentMillis() : 0);
+    this.arrivedMillis =
+        isBare
+            ? OptionalLong.of(Math.min(arrivedMillis, input.lastByteMillis()))
+            : OptionalLong.empty();
     this.abandoned = isBare && input.hasHungUp();
   }
 
@@ -58,6 +64,11 @@ public final class Exchange implements Caller {
   @Override
   public long waitedMillis() {
     return waitedMillis;
+  }
+
+  @Override
+  public OptionalLong arrivedMillis() {
+    return arrivedMillis;
   }
 
   @Override

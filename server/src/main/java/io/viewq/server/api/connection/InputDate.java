@@ -88,6 +88,11 @@ final class InputDate {
     }
   }
 
+  /** The same as a monotonic time. The clock is read first, so a pause can only make it earlier. */
+  long lastByteMillis() {
+    return clock.monotonicMillis() - silentMillis();
+  }
+
   /** Asks the kernel, which knows of a hang-up that lies behind bytes that are yet to be read. */
   boolean hasHungUp() {
     try {
