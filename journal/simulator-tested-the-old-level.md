@@ -19,4 +19,4 @@ A model that read these changes found five checks slightly easier. The last two 
 ## Not found
 
 `SecureClusterTest` once failed on two busy cores, as `status` reached too few nodes. It passed 15 runs of 15 on two cores of a machine at a load of 65 to 200. Sixteen more, four at a time on those cores, were stopped after 130 s without a result.
-`status` gives a node 2 s, TLS handshake included, which a starved one can miss. That is a guess, and nothing was changed.
+`status` gives a node 2 s, TLS handshake included, which a starved one can miss. That guess [proved right](status-blamed-the-cluster.md).

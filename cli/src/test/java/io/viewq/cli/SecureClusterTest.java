@@ -184,17 +184,7 @@ class SecureClusterTest {
     Credentials other = credentials(token);
 
     try (HttpClient http = other.httpClient()) {
-      Poster post =
-          (verb, key, body) ->
-              http.send(
-                      other
-                          .request(
-                              cluster.addressOf(new NodeId(node)), "/v1/zones/" + zone + "/" + verb)
-                          .header("Idempotency-Key", key)
-                          .POST(HttpRequest.BodyPublishers.ofString(body))
-                          .build(),
-                      HttpResponse.BodyHandlers.discarding())
-                  .statusCode();
+      Poster post = new Poster(http, other, node, zone);
       assertThat(
               List.of(
                   post.status("sessions", "k", "{\"worker\":\"robot-1\"}"),
@@ -212,7 +202,13 @@ class SecureClusterTest {
           .as("an ID that was only refused")
           .isEqualTo(200);
 
-      assertThat(victim.complete(task).wholeReply().run().getReplayed()).isFalse();
+      // One copy only: the Java client hedges a late answer, and may then get a replay.
+      Poster asVictim = new Poster(http, credentials(token("device", "robot-1")), node, zone);
+      HttpResponse<String> completed = asVictim.send("complete", victim.id() + ":2", holding);
+      assertThat(completed.statusCode()).isEqualTo(200);
+      assertThat(completed.body()).doesNotContain("\"replayed\":true");
+      assertThat(asVictim.send("complete", victim.id() + ":2", holding).body())
+          .contains("\"replayed\":true");
       assertThat(post.status("complete", own + ":2", holding)).as("a stale token").isEqualTo(409);
     }
   }
@@ -353,8 +349,20 @@ class SecureClusterTest {
     awaitReady();
   }
 
-  private interface Poster {
-    int status(String verb, String key, String body) throws Exception;
+  private record Poster(HttpClient http, Credentials sender, int node, String zone) {
+    int status(String verb, String key, String body) throws Exception {
+      return send(verb, key, body).statusCode();
+    }
+
+    HttpResponse<String> send(String verb, String key, String body) throws Exception {
+      return http.send(
+          sender
+              .request(cluster.addressOf(new NodeId(node)), "/v1/zones/" + zone + "/" + verb)
+              .header("Idempotency-Key", key)
+              .POST(HttpRequest.BodyPublishers.ofString(body))
+              .build(),
+          HttpResponse.BodyHandlers.ofString());
+    }
   }
 
   /** Takes every connection until it is closed, since a client tries a lone address again. */

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
+import io.viewq.cli.OwnDelay;
 import io.viewq.cli.text.Json;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.fleet.link.WholeAnswer;
@@ -105,6 +106,7 @@ final class Nodes implements AutoCloseable {
   private final Credentials credentials;
   private final HttpClient http;
   private final Semaphore turns = new Semaphore(AT_ONCE);
+  private final OwnDelay ownDelay = new OwnDelay();
 
   private Nodes(ClusterOptions.Reached reached) {
     this.reached = reached;
@@ -404,7 +406,7 @@ final class Nodes implements AutoCloseable {
   }
 
   private <T> CompletableFuture<T> fetch(HttpRequest.Builder request, Class<T> page) {
-    return sendInTurn(request.build())
+    return send(request.build())
         .thenApply(
             response -> {
               if (response.statusCode() == 401 || response.statusCode() == 403) {
@@ -423,6 +425,12 @@ final class Nodes implements AutoCloseable {
               }
               return Json.MAPPER.readValue(response.body(), page);
             });
+  }
+
+  private CompletableFuture<HttpResponse<byte[]>> send(HttpRequest request) {
+    boolean isQuickRead =
+        request.method().equals("GET") && request.timeout().equals(Optional.of(TIMEOUT));
+    return isQuickRead ? ownDelay.repeatIfSilent(() -> sendInTurn(request)) : sendInTurn(request);
   }
 
   private CompletableFuture<HttpResponse<byte[]>> sendInTurn(HttpRequest request) {
