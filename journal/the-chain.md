@@ -107,7 +107,7 @@ and 300 million tasks of 40 bytes loaded in 164 s, so about 550 million would ha
 | It returns | **611** | 319 |
 
 Claims took 6.9 ms in the median and 41 at p99. All 61.5 million answers were right. Head office read 74.7 million events once each, and its eight doubtful
-enqueues made their tasks once. Its feed of the harmed site fell up to 128 s behind, and caught up. That is longer than either cut, and was not traced. The other feeds lagged by 1.2 s at most.
+enqueues made their tasks once. Its feed of the harmed site fell up to 128 s behind, and caught up. That is longer than either cut, and was [probably the reader's own fault](reader-hung-within-a-page.md). The other feeds lagged by 1.2 s at most.
 
 **Two of the three targets are missed.** The limit on waits is 540 ms with 20 round trips, and 38 of the 42 sites stayed within it.
 

@@ -1,6 +1,9 @@
 package io.viewq.fleet.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.viewq.fleet.link.Credentials;
+import io.viewq.fleet.link.WholeAnswer;
 import io.viewq.server.config.Address;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -182,11 +185,11 @@ public final class Inspector {
   private Optional<String> get(Address node, String path) throws InterruptedException {
     try {
 
-      HttpResponse<String> response =
-          http.send(
-              credentials.request(node, path).timeout(PATIENCE).build(),
-              HttpResponse.BodyHandlers.ofString());
-      return response.statusCode() == 200 ? Optional.of(response.body()) : Optional.empty();
+      HttpResponse<byte[]> response =
+          WholeAnswer.await(credentials.request(node, path).timeout(PATIENCE).build(), http);
+      return response.statusCode() == 200
+          ? Optional.of(new String(response.body(), UTF_8))
+          : Optional.empty();
     } catch (IOException _) {
       return Optional.empty();
     }

@@ -1,5 +1,6 @@
 package io.viewq.fleet.faults;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.viewq.fleet.FleetException;
@@ -9,6 +10,7 @@ import io.viewq.fleet.history.Entry.Setup;
 import io.viewq.fleet.history.Entry.View;
 import io.viewq.fleet.history.Recorder;
 import io.viewq.fleet.link.Credentials;
+import io.viewq.fleet.link.WholeAnswer;
 import io.viewq.server.config.Address;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -189,12 +191,10 @@ final class Watcher {
 
   private Optional<JsonNode> get(Address node, String path) throws InterruptedException {
     try {
-      HttpResponse<String> response =
-          http.send(
-              credentials.request(node, path).timeout(PATIENCE).build(),
-              HttpResponse.BodyHandlers.ofString());
+      HttpResponse<byte[]> response =
+          WholeAnswer.await(credentials.request(node, path).timeout(PATIENCE).build(), http);
       return response.statusCode() == 200
-          ? Optional.of(JSON.readTree(response.body()))
+          ? Optional.of(JSON.readTree(new String(response.body(), UTF_8)))
           : Optional.empty();
     } catch (IOException _) {
       return Optional.empty();

@@ -3,6 +3,7 @@ package io.viewq.fleet.link;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -11,6 +12,7 @@ import java.net.http.HttpResponse.BodySubscribers;
 import java.net.http.HttpTimeoutException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 
 /**
  * Fetches an HTTP answer with its body. A request's own timeout ends with the headers, so a host
@@ -37,6 +39,19 @@ public final class WholeAnswer {
             .exceptionally(answer.result::completeExceptionally);
     var _ = answer.result.whenComplete((_, _) -> exchange.cancel(true));
     return answer.result;
+  }
+
+  /** Like {@link #to}, but waits, and fails as {@link HttpClient#send} does. */
+  public static HttpResponse<byte[]> await(HttpRequest request, HttpClient http)
+      throws IOException, InterruptedException {
+    CompletableFuture<HttpResponse<byte[]>> answer = to(request, http);
+    try {
+      return answer.get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+    } finally {
+      answer.cancel(true);
+    }
   }
 
   private BodySubscriber<byte[]> read() {

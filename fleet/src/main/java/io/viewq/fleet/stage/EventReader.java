@@ -3,6 +3,7 @@ package io.viewq.fleet.stage;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.link.Credentials;
+import io.viewq.fleet.link.WholeAnswer;
 import io.viewq.server.config.Address;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -99,7 +100,7 @@ public final class EventReader implements AutoCloseable {
             .timeout(PATIENCE.plus(wait))
             .build();
     try {
-      return Optional.of(http.send(request, HttpResponse.BodyHandlers.ofByteArray()))
+      return Optional.of(WholeAnswer.await(request, http))
           .filter(answer -> answer.statusCode() != 429 && answer.statusCode() < 500);
     } catch (IOException _) {
       return Optional.empty();

@@ -2,6 +2,7 @@ package io.viewq.fleet.traffic;
 
 import static io.viewq.protocol.wire.ErrorCode.NO_QUORUM;
 import static io.viewq.protocol.wire.ErrorCode.OUTCOME_UNKNOWN;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.viewq.client.IoThreads;
 import io.viewq.client.ViewqClient;
@@ -9,6 +10,7 @@ import io.viewq.client.ViewqException;
 import io.viewq.fleet.history.Entry.Exchange;
 import io.viewq.fleet.history.Recorder;
 import io.viewq.fleet.link.Credentials;
+import io.viewq.fleet.link.WholeAnswer;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Reply;
@@ -80,14 +82,15 @@ final class Wire implements AutoCloseable {
   Exchange send(int node, Request request, Duration patience) throws InterruptedException {
     long sentNanos = recorder.nowNanos();
     try {
-      HttpResponse<String> response =
-          http.send(
+      HttpResponse<byte[]> response =
+          WholeAnswer.await(
               credentials
                   .authorize(HttpRequests.of(request, credentials.scheme(), nodes.get(node - 1)))
                   .timeout(patience)
                   .build(),
-              HttpResponse.BodyHandlers.ofString());
-      Reply reply = HttpReplies.of(request, response.statusCode(), response.body());
+              http);
+      Reply reply =
+          HttpReplies.of(request, response.statusCode(), new String(response.body(), UTF_8));
       return record(node, sentNanos, request, reply);
     } catch (ConnectException _) {
       return record(node, sentNanos, request, Replies.failure(NO_QUORUM, "could not connect"));

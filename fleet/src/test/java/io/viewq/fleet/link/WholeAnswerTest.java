@@ -1,10 +1,12 @@
 package io.viewq.fleet.link;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import io.viewq.fleet.cluster.DirectoryClient;
+import io.viewq.fleet.stage.EventReader;
 import io.viewq.server.config.Address;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -52,6 +54,29 @@ class WholeAnswerTest {
     try (HttpClient http = Credentials.NONE.httpClient()) {
       assertThatThrownBy(WholeAnswer.to(request, http)::get)
           .hasCauseInstanceOf(HttpTimeoutException.class);
+    }
+  }
+
+  @Test
+  void aReaderOfEventsTurnsToTheNextNode() throws Exception {
+    byte[] page =
+        "{\"events\":[],\"next\":\"on\",\"more\":false,\"unavailable_groups\":[]}".getBytes(UTF_8);
+    HttpServer next =
+        HttpServer.create(new InetSocketAddress(node.getAddress().getAddress(), 0), 0);
+    next.createContext(
+        "/",
+        call -> {
+          call.sendResponseHeaders(200, page.length);
+          call.getResponseBody().write(page);
+          call.close();
+        });
+    next.start();
+    List<Address> nodes = List.of(address, new Address("127.0.0.1", next.getAddress().getPort()));
+
+    try (EventReader reader = new EventReader(nodes, Credentials.NONE)) {
+      assertThat(reader.next(Duration.ZERO).next()).isEqualTo("on");
+    } finally {
+      next.stop(0);
     }
   }
 
