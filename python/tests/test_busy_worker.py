@@ -107,6 +107,34 @@ class BusyWorkerTest(ScriptedTest):
 
         eventually(lambda: len({it.key for it in self.seen[before:] if it.verb == "extend"}) > 6)
 
+    def test_a_refused_report_holds_up_no_other_after_one_has_expired(self) -> None:
+        was_read = threading.Event()
+
+        def trouble(sent: Seen) -> Step | None:
+            if sent.verb == "complete" and sent.body["token"] == 1:
+                return refusal(429, "overloaded")
+            if sent.verb == "complete" and sent.body["token"] == 2 and not was_read.is_set():
+                eventually(
+                    lambda: any(it.verb == "complete" and it.body["token"] == 1 for it in self.seen)
+                )
+                return refusal(410, "operation_expired")
+            if sent.verb == "resolve":
+                return Step(body={"outcome": "aborted"})
+            if sent.verb == "w" and sent.payloads != "omit":
+                was_read.set()
+            return Step(body={"worker": "w", "held": TASKS[:2]}) if sent.verb == "w" else None
+
+        self.work(trouble, 0)
+
+        eventually(lambda: "t2" in [task.id for task in self.completed])
+
+    def test_it_reports_while_it_reads_all_its_tasks(self) -> None:
+        too_late = refusal(410, "operation_expired")
+
+        self.work(lambda it: too_late if it.key == "s:2" else {"w": WAITING}.get(it.verb), 2)
+
+        eventually(lambda: len(self.completed) == len(TASKS))
+
     def test_a_task_whose_report_waits_behind_refused_ones_is_renewed(self) -> None:
         self.result = "long" * 50
         self.enterContext(mock.patch("viewq.worker_loop._MAX_CALLS", 1))

@@ -65,8 +65,10 @@ class _Held(Tenure):
         self.is_running = False
         self.calls = 0
         self.full_report: Scope | None = None  # While it is the only report under way.
+        self.spare_report: Scope | None = None  # The full one, once a plain one is beside it.
         self.plain_report_at = math.inf  # Set once a full report has been sent.
         self.is_refused = self.was_forbidden = False
+        self.is_report_in_doubt = False
         self.outcome: Completion | Return | None = None
 
     def needs_plain_report(self, now: float) -> bool:
@@ -103,10 +105,11 @@ class WorkerLoop:
         self._last_session_id = ""
         self._reading = Scope()
         self._held: list[_Held] = []
-        self._calls = self._renewals = 0
+        self._calls = 0
+        self._side_calls = 0  # Those that can claim nothing: renewals and plain reports.
         self._light_calls = 0  # Those that a full disk refuses last, such as renewals.
         self._claim: Scope | None = None
-        self._is_unsure = True  # Of what it holds. It then only renews until it has read that.
+        self._is_unsure = True  # Of what it holds. It then starts nothing until it has read that.
         self._undecided: list[str] = []
         self._may_inherit = True  # Until it has seen all that was held before its session began.
         self._check_at = math.inf  # When it looks for tasks that a recovery has given back.
@@ -186,14 +189,24 @@ class WorkerLoop:
         return not self._is_stopping or self._calls > 0 or any(it.is_running for it in self._held)
 
     def _find_out(self, session: Session | None, now: float) -> None:
-        """Renewals go on beside the read, since they change nothing that it must tell."""
-        if self._calls == (self._renewals if session else 0) and now >= self._read_at:
+        """The read waits only for calls that can claim, since a full disk may refuse a report."""
+        if self._calls == (self._side_calls if session else 0) and now >= self._read_at:
             self._read_at = now + _RETRY_S
             read = functools.partial(self._read_holdings, session)
-            self._call(lambda: self._reading.run(read), self._take_holdings)
+            take = functools.partial(self._take_holdings, self._known_tokens())
+            self._call(lambda: self._reading.run(read), take)
         for held in sorted(self._held, key=lambda it: it.renew_at):
-            if session and now < held.sure_until and not (held.calls or "lost" in held.told):
+            if session is None or "lost" in held.told:
+                continue
+            if held.spare_report:
+                held.spare_report.cancel()
+            if held.outcome and not held.is_report_in_doubt:
+                self._advance(session, held, now)
+            elif now < held.sure_until and not held.calls:
                 self._renew_if_due(session, held, now)
+
+    def _known_tokens(self) -> set[int]:
+        return {held.task.token for held in self._held if "lost" not in held.told}
 
     def _end_grace(self, now: float) -> None:
         for held in self._held:
@@ -203,7 +216,7 @@ class WorkerLoop:
             self.returned.put(self.failure or self._mistake)
 
     def _room(self) -> int:
-        is_closed = self._is_stopping or self._may_inherit
+        is_closed = self._is_stopping or self._may_inherit or self._is_unsure
         return -1 if is_closed else self._plan.concurrency - len(self._held)
 
     def _advance(self, session: Session, held: _Held, now: float) -> None:
@@ -305,7 +318,7 @@ class WorkerLoop:
         if not self._may_call(is_light=is_light):
             return
         earlier, scope = held.full_report, Scope()
-        held.full_report = scope if is_full else None
+        held.full_report, held.spare_report = scope if is_full else None, earlier
         if is_full:
             held.plain_report_at = now + _PLAIN_REPORT_AFTER_S
 
@@ -352,7 +365,7 @@ class WorkerLoop:
 
     def _read_tokens(self, now: float) -> None:
         """Goes on beside the calls, since a read of all payloads can outlast a lease."""
-        known = {held.task.token for held in self._held if "lost" not in held.told}
+        known = self._known_tokens()
         newest = max(known | {self._newest_begun_token})  # Higher ones are of claims under way.
         self._read_at = now + _RETRY_S
         self._plan_check()
@@ -400,7 +413,8 @@ class WorkerLoop:
         leases_ms = {name: plan.lease_ms or zone.queue(name).lease_ms for name in queues}
         return _Holdings(session, not opened, tasks, is_truncated, leases_ms)
 
-    def _take_holdings(self, found: _Holdings) -> None:
+    def _take_holdings(self, known: set[int], found: _Holdings) -> None:
+        """A task that was known before the read, and is no longer, has been reported beside it."""
         if self._session is None and not found.is_new:
             return  # A renewal has found the session expired since.
         is_reopened, self._session = found.is_new, found.session
@@ -413,12 +427,14 @@ class WorkerLoop:
             return (task.id, task.enqueued_at, task.attempt) if is_reopened else task.token
 
         unlisted = {key(held.task): held for held in self._held if "lost" not in held.told}
+        for each in self._held:
+            each.is_report_in_doubt = False
         for task in found.tasks:
             held = unlisted.get(key(task))
             # Any other opening may be another process's, since a restore takes the count back.
             if held is not None and not (is_reopened and task.resumed > 1):
                 unlisted.pop(key(task)).task = task
-            else:
+            elif is_reopened or task.token not in known:
                 self._adopt(task, found.leases_ms[task.queue])
         # Beyond the end of a cut list, renewals decide. Those of a new session cannot, since they
         # would not show that another process has had the task meanwhile.
@@ -452,6 +468,8 @@ class WorkerLoop:
         is_report: bool = False,
         is_light: bool = False,
     ) -> None:
+        is_side_call = held is not None and held.full_report is None
+
         def make() -> None:
             try:
                 then = functools.partial(take, send())
@@ -462,18 +480,18 @@ class WorkerLoop:
         def end(then: Callable[[], None]) -> None:
             self._calls -= 1
             self._light_calls -= is_light
+            self._side_calls -= is_side_call
             if held is None:
                 self._claim = None
             else:
-                self._renewals -= not is_report
                 held.calls -= 1
                 held.full_report = None
             then()
 
         self._calls += 1
         self._light_calls += is_light
+        self._side_calls += is_side_call
         if held is not None:
-            self._renewals += not is_report
             held.calls += 1
         background.start(make)
 
@@ -501,14 +519,17 @@ class WorkerLoop:
         elif is_malformed or code in _FINAL or isinstance(error, AccessError):
             self._fail(error)
         else:
-            self._is_unsure = True
-            if isinstance(error, OutcomeUnknownError) and error.operation_id not in (
-                "",
-                *self._undecided,
-            ):
-                self._undecided.append(error.operation_id)
-            if code == "session_expired":
-                self._session, self._opening_key = None, str(uuid.uuid4())
+            self._doubt(error, held if is_report else None)
+
+    def _doubt(self, error: Exception, reported: _Held | None) -> None:
+        self._is_unsure = True
+        if reported is not None:
+            reported.is_report_in_doubt = True
+        operation_id = error.operation_id if isinstance(error, OutcomeUnknownError) else ""
+        if operation_id and operation_id not in self._undecided:
+            self._undecided.append(operation_id)
+        if isinstance(error, ViewqError) and error.code == "session_expired":
+            self._session, self._opening_key = None, str(uuid.uuid4())
 
     def _fail(self, failure: Exception) -> None:
         self.failure = self.failure or failure

@@ -71,6 +71,42 @@ class BusyWorkerTest extends ScriptedTest {
   }
 
   @Test
+  void itReportsWhileItReadsAllItsTasks() throws Exception {
+    CountDownLatch isReading = new CountDownLatch(1);
+    var _ = work(job -> String.valueOf(isReading.await(1, TimeUnit.HOURS)), Duration.ofMillis(50));
+    next(copy -> renews(copy, 1)).refuse(ErrorCode.OPERATION_EXPIRED);
+    next(copy -> copy.request().hasGetWorker() && !copy.request().getWithoutPayloads());
+
+    isReading.countDown();
+
+    Received report = next(copy -> copy.request().getWrite().hasComplete());
+    assertThat(report.write().getComplete().hasNext()).isFalse();
+  }
+
+  @Test
+  void aRefusedReportDoesNotHoldUpTheRead() throws Exception {
+    var _ =
+        work(job -> job.task().getToken() == 1 ? "1" : runUntilStopped(job), Duration.ofMillis(50));
+    next(copy -> copy.request().getWrite().hasComplete()).refuse(ErrorCode.DISK_FULL);
+    boolean hasExpired = false;
+
+    for (Received copy = cluster.next();
+        !copy.request().hasGetWorker() || copy.request().getWithoutPayloads();
+        copy = cluster.next()) {
+      if (copy.request().getWrite().hasComplete()) {
+        copy.refuse(ErrorCode.DISK_FULL);
+      } else if (renews(copy, 2) && !hasExpired) {
+        hasExpired = true;
+        copy.refuse(ErrorCode.OPERATION_EXPIRED);
+      } else {
+        accept(copy);
+      }
+    }
+
+    assertThat(hasExpired).isTrue();
+  }
+
+  @Test
   void aStopThatEndsItsWaitingClaimNeedsNoReadBeforeTheReports() throws Exception {
     var _ =
         work(job -> job.task().getToken() == 1 ? "1" : runUntilStopped(job), Duration.ofHours(1));

@@ -24,7 +24,10 @@ final class HeldTask {
 
   boolean isRunning;
   int calls;
-  boolean isRenewing;
+  boolean isReportInDoubt;
+
+  /** The full report, once a plain one is beside it. */
+  @Nullable DecidedOperation<?> spareReport;
 
   /** Its report that also claims or has a long reason, while that is the only one under way. */
   @Nullable DecidedOperation<?> fullReport;

@@ -80,12 +80,14 @@ final class WorkerLoop {
   private @Nullable DecidedOperation<?> claim;
   private @Nullable CompletableFuture<?> openingUnderWay;
   private int calls;
-  private int renewals;
+
+  /** The calls that can claim nothing: renewals and plain reports. */
+  private int sideCalls;
 
   /** All tries to open a session share a call, or each would count as a restart of the worker. */
   private Call<Session> opening;
 
-  /** Of what it holds. It then only renews until it has read that. */
+  /** Of what it holds. It then starts nothing until it has read that. */
   private boolean isUnsure = true;
 
   /** Until it has seen all that was held before its session began. */
@@ -189,10 +191,8 @@ final class WorkerLoop {
       return true;
     }
     for (HeldTask task : held) {
-      if (task.calls == 0 && !task.isLost()) {
+      if (!task.isLost()) {
         advance(open, task, now);
-      } else if (task.outcome != null && task.needsPlainReport(task.outcome, now)) {
-        reportPlainly(open, task, task.outcome);
       }
     }
     if (claim == null && now >= claimAt && room() > 0) {
@@ -201,17 +201,31 @@ final class WorkerLoop {
     return !isStopping || calls > 0 || running() > 0;
   }
 
-  /** Renewals go on beside the read, since they change nothing that it must tell. */
+  /** The read waits only for calls that can claim, since a full disk may refuse a report. */
   private void findOut(@Nullable Session open, long now) {
-    if (calls == (open == null ? 0 : renewals) && now >= readAt) {
+    if (calls == (open == null ? 0 : sideCalls) && now >= readAt) {
       readAt = now + RETRY_MILLIS;
       readHoldings(open);
     }
     for (HeldTask task : held) {
-      if (open != null && now < task.sureUntil && task.calls == 0 && !task.isLost()) {
+      if (open == null || task.isLost()) {
+        continue;
+      }
+      if (task.spareReport != null) {
+        task.spareReport.cancel();
+      }
+      if (task.outcome != null && !task.isReportInDoubt) {
+        advance(open, task, now);
+      } else if (now < task.sureUntil && task.calls == 0) {
         renewIfDue(open, task, now);
       }
     }
+  }
+
+  private Set<Long> knownTokens() {
+    Set<Long> known = new HashSet<>();
+    held.stream().filter(it -> !it.isLost()).forEach(it -> known.add(it.task.getToken()));
+    return known;
   }
 
   private void planCheck() {
@@ -221,8 +235,7 @@ final class WorkerLoop {
 
   /** Goes on beside the calls, since a read of all payloads can outlast a lease. */
   private void readTokens(long now) {
-    Set<Long> known = new HashSet<>();
-    held.stream().filter(it -> !it.isLost()).forEach(it -> known.add(it.task.getToken()));
+    Set<Long> known = knownTokens();
     // Higher tokens are of claims under way.
     long newest = known.stream().reduce(newestBegunToken, Math::max);
     planCheck();
@@ -245,10 +258,11 @@ final class WorkerLoop {
     CompletableFuture<Session> opened =
         open == null ? opening.start() : CompletableFuture.completedFuture(open);
     openingUnderWay = opened;
+    Set<Long> known = knownTokens();
     call(
         opened.thenApplyAsync(it -> Holdings.read(plan, it, /* isNew= */ open == null), threads),
         null,
-        this::takeHoldings);
+        found -> takeHoldings(known, found));
   }
 
   /** Returns for how much longer another process may be moving for the task. */
@@ -261,10 +275,16 @@ final class WorkerLoop {
   }
 
   private int room() {
-    return isStopping || mayInherit ? -1 : plan.concurrency - held.size();
+    return isStopping || mayInherit || isUnsure ? -1 : plan.concurrency - held.size();
   }
 
   private void advance(Session open, HeldTask task, long now) {
+    if (task.calls > 0) {
+      if (task.outcome != null && task.needsPlainReport(task.outcome, now)) {
+        reportPlainly(open, task, task.outcome);
+      }
+      return;
+    }
     if (isStopping && !task.isBegun) {
       task.outcome = Outcome.UNWANTED;
     }
@@ -335,8 +355,6 @@ final class WorkerLoop {
       return;
     }
     task.renewAt = now + RETRY_MILLIS;
-    task.isRenewing = true;
-    renewals++;
     Extend.Builder extend =
         Extend.newBuilder().setTask(task.task.getId()).setToken(task.task.getToken());
     // A shorter lease than the one that it waits out would let a third process start too soon.
@@ -377,6 +395,7 @@ final class WorkerLoop {
    */
   private void reportPlainly(Session open, HeldTask task, Outcome outcome) {
     DecidedOperation<?> full = task.fullReport;
+    task.spareReport = full;
     task.fullReport = null;
     CompletableFuture<?> sent = outcome.sendPlainly(open, task.task).result();
     call(sent, task, result -> takeReported(task, outcome));
@@ -401,7 +420,8 @@ final class WorkerLoop {
     }
   }
 
-  private void takeHoldings(Holdings found) {
+  /** A task that was known before the read, and is no longer, has been reported beside it. */
+  private void takeHoldings(Set<Long> knownBefore, Holdings found) {
     boolean isReopened = found.isNew;
     if (session == null && !isReopened) {
       return; // A renewal has found the session expired since.
@@ -416,12 +436,15 @@ final class WorkerLoop {
     planCheck();
     mayInherit |= isReopened;
     readAt = 0;
+    held.forEach(task -> task.isReportInDoubt = false);
     Map<Object, HeldTask> unlisted = new HashMap<>();
     held.stream().filter(it -> !it.isLost()).forEach(it -> unlisted.put(key.apply(it.task), it));
     for (HeldTask listed : found.tasks) {
       HeldTask known = unlisted.remove(key.apply(listed.task));
       if (known == null) {
-        adopt(listed);
+        if (isReopened || !knownBefore.contains(listed.task.getToken())) {
+          adopt(listed);
+        }
       } else if (isReopened && listed.task.getResumed() > 1) {
         // Any other opening may be another process's, since a restore takes the count back.
         known.tell(StopReason.LOST);
@@ -463,7 +486,9 @@ final class WorkerLoop {
   }
 
   private <T> void call(CompletableFuture<T> call, @Nullable HeldTask task, Consumer<T> take) {
+    boolean isSideCall = task != null && task.fullReport == null;
     calls++;
+    sideCalls += isSideCall ? 1 : 0;
     if (task != null) {
       task.calls++;
     }
@@ -472,17 +497,16 @@ final class WorkerLoop {
             (result, error) -> {
               Runnable then =
                   error == null ? () -> take.accept(result) : () -> takeError(error, task);
-              posted.add(() -> endCall(task, then));
+              posted.add(() -> endCall(task, isSideCall, then));
             });
   }
 
-  private void endCall(@Nullable HeldTask task, Runnable then) {
+  private void endCall(@Nullable HeldTask task, boolean isSideCall, Runnable then) {
     calls--;
+    sideCalls -= isSideCall ? 1 : 0;
     if (task == null) {
       claim = null;
     } else {
-      renewals -= task.isRenewing ? 1 : 0;
-      task.isRenewing = false;
       task.calls--;
       task.fullReport = null;
     }
@@ -518,6 +542,9 @@ final class WorkerLoop {
       stopWith(error); // It may not claim, but may still report what it holds.
     } else if (PASSING.contains(code)) {
       isUnsure = true;
+      if (task != null && task.outcome != null) {
+        task.isReportInDoubt = true;
+      }
       if (code == ErrorCode.SESSION_EXPIRED && session != null) {
         opening = plan.zone.reopen(session);
         session = null;
