@@ -33,7 +33,7 @@ That still let [both kinds of replica answer](mended-replica-beside-damaged-ones
 ## Cost
 
 The first start after 0.3.0 reads every waiting task. With 3,000,000 locked tasks in runs and 300,000 in rows, a node served after 15 s in place of 3. A model reviewing the change measured 26 s for a million tasks that share locks in fours, since each takes random reads.
-Up to eight groups are read at once. After a snapshot from 0.3.0 the repair still runs on an apply thread, since on another it could outlive a store that is dropped or closed.
+Up to eight groups are read at once. After a snapshot from 0.3.0 the repair [at first ran on an apply thread](lock-check-stalled-other-groups.md).
 
 ## Tests
 

@@ -49,6 +49,7 @@ public final class Dispatcher implements Application {
     void began(String session, long seq, long position);
   }
 
+  private final DispatchConfig config;
   private final Store store;
   private final Group group;
   private final Executor thread;
@@ -94,6 +95,7 @@ public final class Dispatcher implements Application {
       Clock clock,
       Executor thread,
       RequestMemory memory) {
+    this.config = config;
     this.store = store;
     this.group = group;
     this.thread = thread;
@@ -457,7 +459,11 @@ public final class Dispatcher implements Application {
     private CompletableFuture<Void> begin(Restore restore) {
       applyAll();
       standing.setRestoring(true);
-      restored = restore.commit().thenRunAsync(this::end, thread);
+      restored =
+          restore
+              .commit()
+              .thenCompose(_ -> Upgrade.repairLocksInBackground(config, store))
+              .thenRunAsync(this::end, thread);
       return restored;
     }
 

@@ -2,6 +2,7 @@ package io.viewq.dispatch;
 
 import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.tasks.TaskBoard;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 
 /**
@@ -24,6 +25,16 @@ public final class Upgrade {
     var _ = boardOf(config, store);
   }
 
+  /**
+   * The same after a snapshot, if that release wrote it. Other groups are serving, so it takes
+   * neither their thread nor much of the heap.
+   */
+  static CompletableFuture<Void> repairLocksInBackground(DispatchConfig config, Store store) {
+    return needsLockRepair(store, config.keepFinishedMillis())
+        ? store.inBackground(() -> boardOf(config, store, config.cacheBytes() / 8))
+        : CompletableFuture.completedFuture(null);
+  }
+
   /** Returns how many unfinished tasks the group has. */
   public static long countTasks(DispatchConfig config, Store store) {
     return boardOf(config, store).taskCount();
@@ -41,12 +52,16 @@ public final class Upgrade {
   }
 
   private static TaskBoard boardOf(DispatchConfig config, Store store) {
+    return boardOf(config, store, config.cacheBytes());
+  }
+
+  private static TaskBoard boardOf(DispatchConfig config, Store store, long cacheBytes) {
     return new TaskBoard(
         store,
         config.keepFinishedMillis(),
         config.keepEventsMillis(),
         config.entryLimits(),
-        config.cacheBytes(),
+        cacheBytes,
         config.overrunBytes(),
         config.hashSalt(),
         (_, _) -> {});

@@ -11,6 +11,7 @@ import io.viewq.group.Checkpoint;
 import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** A store that counts its calls, and fails the test if it is called during a restore's commit. */
@@ -24,6 +25,7 @@ public final class WatchedStore implements Store {
   /** Until this finishes, no rehearsal finds its rows in memory. */
   CompletableFuture<Void> disk = CompletableFuture.completedFuture(null);
 
+  Executor background = Runnable::run;
   boolean behind;
   long finishingBytes;
   Runnable onGet = () -> {};
@@ -70,6 +72,11 @@ public final class WatchedStore implements Store {
   public void write(Checkpoint checkpoint, Consumer<Changes> writer) {
     onWrite.run();
     use().write(checkpoint, writer);
+  }
+
+  @Override
+  public CompletableFuture<Void> inBackground(Runnable work) {
+    return CompletableFuture.runAsync(work, background);
   }
 
   @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewq.group.NodeId;
 import io.viewq.storage.disk.Checksums;
 import io.viewq.storage.disk.RealDisk;
+import io.viewq.storage.identity.DiskHistory;
 import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.Owner;
 import io.viewq.storage.identity.Standing;
@@ -15,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -181,6 +183,38 @@ class OldDiskTest {
   }
 
   @Test
+  void aReplacedDiskIsSetAsideThoughGroupsHaveMovedSince() throws Exception {
+    serve("home", "other", 1);
+    for (int added = 1; added < 4; added++) {
+      try (RealNode node = start("home", "other")) {
+        node.journal(added).append(1, new byte[1]);
+        IntStream.rangeClosed(0, added).forEach(node.storage.directory().admissions()::add);
+        node.sync();
+      }
+    }
+    reboot();
+
+    assertThat(standingWith("home", "other")).isEqualTo(Standing.UNPROVEN);
+    reboot();
+    assertThat(standingWith("home", "data")).isEqualTo(Standing.BLANK);
+  }
+
+  @Test
+  void twelveDisksAreRememberedThoughTheGroupsOfEachHaveChanged() {
+    DiskHistory history = DiskHistory.EMPTY;
+    for (long disk = 1; disk <= 13; disk++) {
+      SyncMark.Note note = new SyncMark.Note(disk, 0, 1, 0);
+      history = history.with(note, 1).with(note, 2);
+    }
+
+    assertThat(history.entries())
+        .extracting(entry -> entry.note().disk())
+        .hasSize(12)
+        .doesNotHaveDuplicates()
+        .startsWith(13L);
+  }
+
+  @Test
   void onceSomeGroupHasAdmittedAnotherDiskBothAreKeptButNoOldCopy() throws Exception {
     try (RealNode node = start("home", "other")) {
       node.journal(0).append(1, new byte[1]);
@@ -223,7 +257,7 @@ class OldDiskTest {
   @ExpectedToFail(
       value = "a disk with other groups may hold the only copy of some",
       withExceptions = AssertionError.class)
-  void aReplacedDiskIsSetAsideAfterTheNodesGroupsHaveChanged() throws Exception {
+  void aDiskIsSetAsideThoughGroupsMovedWhileItWasBeingReplaced() throws Exception {
     try (RealNode node = start("home", "other")) {
       for (int group = 0; group < 2; group++) {
         node.journal(group).append(1, new byte[1]);

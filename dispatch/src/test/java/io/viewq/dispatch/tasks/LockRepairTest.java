@@ -7,14 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.viewq.dispatch.store.MemoryStore;
 import io.viewq.dispatch.store.Table;
 import io.viewq.group.Checkpoint;
-import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.Complete;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
@@ -77,18 +75,6 @@ class LockRepairTest {
     assertThat(board.board.mayBeDamagedElsewhere()).isFalse();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "it reads every waiting task, and after a snapshot does so on the apply thread",
-      withExceptions = AssertionError.class)
-  void itOpensWithoutReadingItsBacklog() {
-    TestBoard board = soundStoreOfThatRelease();
-    board.store.resetCounts();
-    board.open();
-
-    assertThat(board.store.gets).isLessThan(100);
-  }
-
   /** The unmended board stands for a replica of 0.3.0, beside which the mended one serves. */
   @Test
   @ExpectedToFail(
@@ -108,7 +94,6 @@ class LockRepairTest {
     }
   }
 
-  /** Its ledger is cut back to the fields of 0.3.0. */
   private static TestBoard soundStoreOfThatRelease() {
     TestBoard board = new TestBoard(MixedRun.KEEP_MILLIS, 64 << 20);
     board.version = LogVersion.V6;
@@ -116,21 +101,8 @@ class LockRepairTest {
       board.enqueue("q" + i % 2, TestBoard.task().setLock("pallet-" + i / 4));
     }
     board.writeBack();
-    byte[] row = board.store.get(Table.ROWS, Keys.LEDGER.bytes());
-    for (int length = row.length; !asksForRepair(board); length--) {
-      byte[] cut = Arrays.copyOf(row, length);
-      board.store.write(
-          Checkpoint.ORIGIN, changes -> changes.put(Table.ROWS, Keys.LEDGER.bytes(), cut));
-    }
+    FormerLedger.cutBack(board.store, MixedRun.KEEP_MILLIS);
     return board;
-  }
-
-  private static boolean asksForRepair(TestBoard board) {
-    try {
-      return TaskBoard.needsLockRepair(board.store, MixedRun.KEEP_MILLIS);
-    } catch (Invariant.Violation _) {
-      return false; // The row ends among the newer fields.
-    }
   }
 
   private static void finishEverything(TestBoard board) {

@@ -113,7 +113,10 @@ public final class CrossCheck {
   }
 
   private boolean hasHeardAll(Point point) {
-    return local.whereabouts().latest().replicas().stream()
+    List<NodeId> roster = local.whereabouts().latest().replicas();
+    // An upgraded majority sends the older replicas nothing that they could attest.
+    return roster.stream()
+        .filter(node -> !local.older().mayDiffer(node) || local.older().mayOutvote(roster))
         .allMatch(node -> point.said.containsKey(node) || yielding.contains(node));
   }
 
@@ -125,8 +128,9 @@ public final class CrossCheck {
   }
 
   private void repairIfExplained() {
-    if (isExplained(local.state().divergence())) {
-      beginRepair();
+    String verdict = local.state().divergence();
+    if (isExplained(verdict)) {
+      beginRepair(verdict);
     }
   }
 
@@ -137,7 +141,10 @@ public final class CrossCheck {
                 || local.whereabouts().peers().stream().anyMatch(local.older()::mayDiffer)));
   }
 
-  private void beginRepair() {
+  private void beginRepair(String verdict) {
+    if (!verdict.endsWith(EXPLAINED)) {
+      local.state().diverged(verdict + EXPLAINED);
+    }
     needsRepair = true;
     noteYielding(local.self());
   }
@@ -262,8 +269,8 @@ public final class CrossCheck {
         local.environment().records().tied(opponents);
       }
     }
-    if (losesTie(point)) {
-      beginRepair();
+    if (!isCondemned() && losesTie(point)) {
+      beginRepair("the %s of %s have lost a tie".formatted(RESULTS, local.self()));
     }
   }
 
@@ -300,7 +307,7 @@ public final class CrossCheck {
     String verdict =
         "up to log entry %d, the %s of %s differ from those of %s"
             .formatted(own.mark().index(), what, local.self(), opponents);
-    local.state().diverged(isExplained(verdict) ? verdict + EXPLAINED : verdict);
+    local.state().diverged(verdict);
     repairIfExplained();
     local.environment().journal().sync(this::stopIfCondemned);
   }

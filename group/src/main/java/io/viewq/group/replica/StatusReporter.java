@@ -124,11 +124,7 @@ final class StatusReporter {
       return "its history, which a recovery has outranked, to be set aside";
     }
     if (phase.loss() != null) {
-      List<NodeId> barred = local.older().barredInContact();
-      return barred.isEmpty()
-          ? search.waitingFor()
-          : "%s; or an upgrade of %s, whose release may have damaged the group's state"
-              .formatted(search.waitingFor(), barred);
+      return orUpgrade(search.waitingFor());
     }
     if (receiver.isActive()) {
       return "a state transfer";
@@ -157,7 +153,17 @@ final class StatusReporter {
     if (delivered == null || !delivered.founded()) {
       return "every replica to take part in founding the group, and the directory to record that";
     }
-    return local.groupClock().hasServedLately() ? null : "a majority to acknowledge the sequencer";
+    return local.groupClock().hasServedLately()
+        ? null
+        : orUpgrade("a majority to acknowledge the sequencer");
+  }
+
+  private String orUpgrade(String awaited) {
+    List<NodeId> barred = local.older().barredInContact();
+    return barred.isEmpty()
+        ? awaited
+        : "%s; or an upgrade of %s, whose release may have damaged the group's state"
+            .formatted(awaited, barred);
   }
 
   private Role role(Phase phase) {

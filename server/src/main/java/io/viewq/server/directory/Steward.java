@@ -2,6 +2,7 @@ package io.viewq.server.directory;
 
 import io.viewq.group.Clock;
 import io.viewq.group.Group;
+import io.viewq.group.Invariant;
 import io.viewq.server.config.ConfigException;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Editor;
@@ -14,6 +15,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Turns proposals into versions of the map, at a replica of the directory. It offers the {@link
@@ -22,6 +25,10 @@ import java.util.function.LongSupplier;
  * lost.
  */
 final class Steward {
+  private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
+
+  private static final int COMPLAINT_MILLIS = 60_000;
+
   /** Each version goes to every node, so they are spaced out, and changes share one. */
   private static final int LEAST_SPACING_MILLIS = 100;
 
@@ -49,6 +56,7 @@ final class Steward {
   private long passedBarrier;
   private long offeredBarrier;
   private long offeredVersion;
+  private long complainedMillis = Long.MIN_VALUE / 2;
   private long offeredMillis = Long.MIN_VALUE / 2;
 
   /**
@@ -90,7 +98,11 @@ final class Steward {
             .filter(each -> each.barrier() <= passedBarrier && !settle(each, map))
             .toList();
     if (!open.isEmpty() && sinceOfferMillis() >= spacingMillis(map, open.getFirst())) {
-      offer(Editor.publish(withAll(open.stream().map(Waiting::proposal).toList(), map)));
+      try {
+        offer(Editor.publish(withAll(open.stream().map(Waiting::proposal).toList(), map)));
+      } catch (RuntimeException | Invariant.Violation e) {
+        open.forEach(each -> fail(each, e));
+      }
     }
   }
 
@@ -146,8 +158,23 @@ final class Steward {
       }
     } catch (ConfigException e) {
       each.verdict().complete(new Verdict.Refused(String.valueOf(e.getMessage())));
+    } catch (RuntimeException | Invariant.Violation e) {
+      fail(each, e);
     }
     return each.verdict().isDone();
+  }
+
+  /**
+   * Working out a map changes nothing, so a bug there costs only the proposal. A halt would come
+   * again at the next replica, since proposals are repeated. It is no refusal, on which a node
+   * would give up the revocations that it proposes.
+   */
+  private void fail(Waiting each, Throwable thrown) {
+    if (clock.monotonicMillis() - complainedMillis >= COMPLAINT_MILLIS) {
+      complainedMillis = clock.monotonicMillis();
+      LOG.error("a bug keeps the directory from changing the map; please report it", thrown);
+    }
+    each.verdict().complete(new Verdict.Unavailable());
   }
 
   private void offer(Topology published) {

@@ -1,6 +1,7 @@
 package io.viewq.server.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNullPointerException;
 
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
@@ -90,6 +91,23 @@ class StewardTest implements Group, Register.Seat, Register.Listener {
     deliverAll();
 
     assertThat(map).isEqualTo(logged);
+  }
+
+  @Test
+  void aThrowInWorkingOutAChangeFailsOnlyThatChange() {
+    Proposal broken = Proposal.of(new Change.Remind(null));
+    assertThatNullPointerException().isThrownBy(() -> new Editor(cluster).apply(map, broken));
+    CompletableFuture<Verdict> failed = new CompletableFuture<>();
+    first.take(broken, failed);
+    CompletableFuture<Verdict> sound = drain(first, 1);
+    first.barrierPassed(2);
+
+    step();
+    deliverAll();
+    step();
+
+    assertThat(failed).isCompletedWithValue(new Verdict.Unavailable());
+    assertThat(sound).isCompletedWithValue(new Verdict.Accepted(map));
   }
 
   @Test

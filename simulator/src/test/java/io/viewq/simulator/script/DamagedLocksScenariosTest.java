@@ -30,6 +30,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * C is upgraded first. All nodes run today's code, so a changed payload on C stands for what its
@@ -91,6 +92,41 @@ final class DamagedLocksScenariosTest {
     story.start(C);
 
     awaitRepair();
+  }
+
+  @Test
+  void anUpgradedMajorityRepairsItselfWithoutTheOlderNodesWord() {
+    story.node(C).allowSettingAside(false);
+    releaseADeadTaskBesideAnUpdate();
+    claimAt(A);
+    story.runUntil("C is outvoted", () -> !story.isReady(C));
+    story.runFor(Duration.ofSeconds(3));
+    story.crash(A, B, C);
+    story.node(B).install(Programs.NEWER);
+    story.node(C).allowSettingAside(true);
+
+    story.start(B, C);
+
+    story.awaitView(B, C);
+    assertThat(story.seen(Installing.class)).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it would have to apply the entries to its wrong state, or keep them on a low disk",
+      withExceptions = AssertionError.class)
+  void aReplicaVotesWhileItHasNoRoomToSetItsStateAside() {
+    story.node(C).allowSettingAside(false);
+    releaseADeadTaskBesideAnUpdate();
+    claimAt(A);
+    story.runUntil("C is outvoted", () -> !story.isReady(C));
+    story.crash(B);
+    story.node(B).install(Programs.NEWER);
+    story.start(B);
+
+    story.runFor(Duration.ofSeconds(15));
+
+    assertThat(story.isReady(B)).isTrue();
   }
 
   @Test

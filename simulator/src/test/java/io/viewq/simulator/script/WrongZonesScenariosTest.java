@@ -116,6 +116,28 @@ final class WrongZonesScenariosTest {
   }
 
   @Test
+  void aTieThatWasLostIsRememberedThroughARiseOfTheLevelAndARestart() {
+    changePayload(B, "X");
+    changePayload(C, "Y");
+    List.of(B, C).forEach(node -> story.node(node).allowSettingAside(false));
+    claimWithAll(B, C);
+    story.runUntil("both yield", () -> !story.isReady(B) && !story.isReady(C));
+    story.runFor(Duration.ofSeconds(1));
+    story.crash(A, B, C);
+    story.cluster().nodes().forEach(node -> node.install(Programs.NEWER));
+    story.start(A, B, C);
+    story.runFor(Duration.ofSeconds(5));
+    story.sites().askForUpgrade(story.cluster().nodes()).run();
+    story.runFor(Duration.ofSeconds(5));
+
+    story.crash(B, C);
+    List.of(B, C).forEach(node -> story.node(node).allowSettingAside(true));
+    story.start(B, C);
+
+    assertAllAreRightAfter(/* copies= */ 2);
+  }
+
+  @Test
   void aWrongReplicaIsNotCopiedWhileTheRightOneIsAway() {
     changePayload(B, "X");
     story.node(B).allowSettingAside(false);

@@ -164,12 +164,22 @@ public final class RealDisk implements Disk, Closeable {
     @Override
     public void read(ByteBuffer into, long offset) throws IOException {
       for (long at = offset; into.hasRemaining(); ) {
-        int bytes = channel.read(nextPart(into), at);
+        int bytes = readPart(nextPart(into), at);
         if (bytes < 0) {
           throw new EOFException(path + " ends at " + at);
         }
         into.position(into.position() + bytes);
         at += bytes;
+      }
+    }
+
+    /** The system's message names no file. */
+    private int readPart(ByteBuffer part, long offset) throws IOException {
+      try {
+        return channel.read(part, offset);
+      } catch (IOException e) {
+        throw new IOException(
+            "cannot read %s: %s".formatted(root.resolve(path), e.getMessage()), e);
       }
     }
 

@@ -16,7 +16,8 @@ import java.util.stream.Stream;
  * The last {@link SyncMark} of each disk that a node has served from, kept in the node's own
  * directory. That stays as it is when the data directory is replaced by an old one.
  *
- * @param entries one for each disk id, the most recently used first
+ * @param entries the most recently used disk first. One whose groups have changed may have a second
+ *     entry with its first groups, which were those of the disk that it replaced
  */
 public record DiskHistory(List<Entry> entries) {
   public static final DiskHistory EMPTY = new DiskHistory(List.of());
@@ -91,7 +92,23 @@ public record DiskHistory(List<Entry> entries) {
   public DiskHistory with(Note note, long groups) {
     boolean goesOn = !entries.isEmpty() && entries.getFirst().note().disk() == note.disk();
     Entry newest = new Entry(note, groups == 0 && goesOn ? entries.getFirst().groups() : groups);
-    Stream<Entry> others = entries.stream().filter(entry -> entry.note().disk() != note.disk());
-    return new DiskHistory(Stream.concat(Stream.of(newest), others).limit(MOST_DISKS).toList());
+    List<Entry> next = new ArrayList<>(List.of(newest));
+    entries.stream()
+        .takeWhile(entry -> entry.note().disk() == note.disk())
+        .reduce((_, earlier) -> earlier)
+        .filter(first -> first.groups() != 0 && first.groups() != newest.groups())
+        .ifPresent(next::add);
+    entries.stream().filter(entry -> entry.note().disk() != note.disk()).forEach(next::add);
+    return new DiskHistory(fitted(next));
+  }
+
+  /** Second entries go before any disk is forgotten. */
+  private static List<Entry> fitted(List<Entry> entries) {
+    for (int i = entries.size() - 1; i > 0 && entries.size() > MOST_DISKS; i--) {
+      if (entries.get(i).note().disk() == entries.get(i - 1).note().disk()) {
+        entries.remove(i);
+      }
+    }
+    return entries.stream().limit(MOST_DISKS).toList();
   }
 }

@@ -5,6 +5,7 @@ import java.util.concurrent.Executor;
 
 /** The store's background work. */
 record StoreThreads(
+    Executor background,
     Executor sender,
     Throttle throttle,
     Throttle mirrorThrottle,
@@ -21,6 +22,7 @@ record StoreThreads(
   static StoreThreads start(IoThreads pools, Database database, long transferBytesPerSecond) {
     int receivers = Math.min(Runtime.getRuntime().availableProcessors(), MOST_RECEIVERS);
     return new StoreThreads(
+        pools.start("store-background", 2), // First, since it needs the others until it has ended.
         pools.start("snapshot-sender", Math.ceilDiv(receivers, 2)),
         new Throttle(transferBytesPerSecond),
         new Throttle(transferBytesPerSecond / MIRROR_SLOWDOWN),

@@ -348,6 +348,7 @@ class BackgroundWriteTest {
   private StoreThreads threadsOf(Database database) {
     Executor direct = Runnable::run;
     return new StoreThreads(
+        Runnable::run,
         direct,
         new Throttle(1),
         new Throttle(1),
