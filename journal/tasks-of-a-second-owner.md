@@ -35,13 +35,12 @@ A recovered directory skips 1,000 node numbers (`NodeNumbers`). The map lists th
 
 | suspected from the code, and shown in `RelearningTest` | now |
 |---|---|
-| A map that had a node brought it back after a later map had removed it | The directory also learns back which numbers have been used. If the older map comes first, the removal must still be repeated |
+| A map that had a node brought it back after a later map had removed it | The directory also learns back which numbers have been used. [So are removals](removed-node-came-back.md) |
 | A site that the recovered directory knew only as planned was founded again on empty disks, without a word, and repeated its tokens | Its groups wait for `viewq recover --start-empty`. This needs level 2 |
 | Such a site got its groups before its nodes were heard, perhaps with other kept zones | It waits for them |
 
-**Not closed.** A zone move or a new site after the recovery takes the numbers of the forgotten groups, and keeps them out. The site then goes on serving by its own map, beside a second owner.
-Groups cannot skip numbers as nodes do: maps, backups and the clients' tables all list them without gaps. Nodes collide only if over 1,000 were forgotten, or if two recoveries begin from one map.
+A zone move or a new site after the recovery still [took the numbers of the forgotten groups](forgotten-site-kept-out.md). Nodes collide only if over 1,000 were forgotten, or if two recoveries begin from one map.
 
 **Cost.** After a recovery of the directory, n1004 follows n3. A group stands still while it writes the files. A site that really had not started when the directory was lost needs `--start-empty`.
 
-**Tests.** `ForgetfulDirectoryTest.aSecondOwnersTasksCanBeImportedThoughANodeWasAddedBeforeTheSiteCameBack`, `OwnedZonesTest` and `RelearningTest`, whose `aZoneThatIsMovedAfterARecoveryKeepsNoSiteOut` is expected to fail.
+**Tests.** `ForgetfulDirectoryTest.aSecondOwnersTasksCanBeImportedThoughANodeWasAddedBeforeTheSiteCameBack`, `OwnedZonesTest` and `RelearningTest`.

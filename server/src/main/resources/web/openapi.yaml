@@ -1777,6 +1777,7 @@ components:
                   emptied: { type: boolean, description: It has been drained of groups' only copies. }
             last_number: { type: integer, description: No node's number is used twice. }
             skipped_numbers: { type: array, description: "The `first` and `last` of those that nodes may have which a recovery forgot." }
+            next_group: { type: integer, description: "New groups skip the numbers below this, which groups may have that a recovery forgot." }
             level: { type: integer, description: Absent at level 1. }
             ring: { $ref: "#/components/schemas/Nodes" }
             sites:
@@ -1828,7 +1829,7 @@ components:
                   stage: { enum: [copying, decided, called_off] }
                   copied: { $ref: "#/components/schemas/Nodes" }
             groups:
-              description: "By number: the shared groups, the directory, and those of sites and splits."
+              description: "By number: the shared groups, the directory, and those of sites and splits. A number that was skipped has an empty `target`."
               type: array
               items:
                 type: object

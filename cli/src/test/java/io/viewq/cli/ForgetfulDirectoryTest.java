@@ -103,6 +103,41 @@ class ForgetfulDirectoryTest extends InProcessClusterScenario {
   }
 
   @Test
+  void aSiteAndAZoneThatMovedThereComeBackThoughTheirGroupHasBeenSplitSince() throws Exception {
+    serve(3, "--groups=1");
+    keepOldCopies();
+    addThreeNodes(" --site=west");
+    succeed(cluster.viewq("zone move dock --site=west"));
+    List<String> zones = List.of("dock", "west-dock");
+    zones.forEach(cluster::enqueue);
+    zones.forEach(cluster::enqueue);
+    goBackWithoutTheSite();
+    succeed(withOldFiles("recover --yes"));
+    for (String zone : List.of("dock", "west-dock", "office")) {
+      succeed(withOldFiles("enqueue " + zone + " pick 1 --id=late"));
+    }
+    succeed(withOldFiles("zone move dock office"));
+
+    cluster.start(SITE);
+
+    for (String zone : zones) {
+      await(() -> cluster.readyIn(zone, 1) == 2);
+    }
+    await(() -> withOldFiles("status").err().contains("of-group-257"));
+    assertThat(cluster.readyIn("office", 4)).isOne();
+    Path backup = scratch.resolve("backup");
+    succeed(withOldFiles("backup " + backup));
+    Path restored = scratch.resolve("restored");
+    String init =
+        "init %s --for-restore --groups-of=%s --groups=1 --replicas=1 --site-groups=8 --sites=-,west --nodes=%s,%s";
+    succeed(
+        run(
+            init.formatted(restored, backup, cluster.address(8), cluster.address(9))
+                .split(" ", -1)));
+    succeed(run("restore", backup.toString(), restored.toString()));
+  }
+
+  @Test
   void whatTheOperatorsFilesKnowIsNeverForgotten() throws Exception {
     loseANewSite();
 

@@ -180,7 +180,7 @@ final class OwnedZones {
     logged = message.wanted().cessions();
     noteRepeatedSplits(message.wanted(), now);
     changeTo(share.following(message.wanted(), zonesWithState), now);
-    noteSurrender(before, era);
+    noteSurrender(before);
     dueFork = share.forkAskedBy(message.wanted()).orElse(dueFork);
     confirmedEra = Math.max(confirmedEra, message.confirmsEra());
     isWritten = false;
@@ -193,9 +193,9 @@ final class OwnedZones {
    * Without a recovery, a site takes only zones that have no tasks. And until a group has served
    * after some recovery, all that it has of a moved zone is from before the move.
    */
-  private void noteSurrender(ZoneSet before, long era) {
+  private void noteSurrender(ZoneSet before) {
     boolean hasServed = confirmedEra > 0;
-    if (era > 0 ? !share.equals(before) : !share.keptByOthers().equals(before.keptByOthers())) {
+    if (!share.equals(before)) {
       Predicate<String> lost =
           zone -> before.owns(zone) && !share.owns(zone) && (hasServed || !share.isSplitOff(zone));
       surrendered = surrendered == null ? lost : surrendered.or(lost);
@@ -259,9 +259,14 @@ final class OwnedZones {
   }
 
   private void changeTo(ZoneSet next, Lineage.Point now) {
-    for (int made = share.splits().size(); made < next.splits().size(); made++) {
-      lineage = lineage.withChild(now);
-      isPurgeDue = true;
+    int later = share.splits().size();
+    for (Split split : next.splits()) {
+      if (share.lists(split)) {
+        later--;
+      } else {
+        lineage = later == 0 ? lineage.withChild(now) : lineage.withChildBefore(later);
+        isPurgeDue = true;
+      }
     }
     share = next;
   }

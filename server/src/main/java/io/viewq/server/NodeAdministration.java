@@ -50,15 +50,32 @@ record NodeAdministration(ClusterConfig cluster, Directory directory, Host host,
           .thenCompose(directory::propose);
     }
     if (proposal.change() instanceof Change.Remind(Topology older)) {
-      // Only a node's own map shows that all nodes could work at its level.
-      Change reminder = new Change.Remind(older.withLevel(Program.FIRST_LEVEL));
-      return directory.propose(
-          new Proposal(reminder, proposal.dryRun(), proposal.force(), proposal.token()));
+      return atALevelOfAllNodes(older)
+          .thenApply(Change.Remind::new)
+          .thenApply(it -> new Proposal(it, proposal.dryRun(), proposal.force(), proposal.token()))
+          .thenCompose(directory::propose);
     }
     CompletableFuture<Verdict> made = directory.propose(proposal);
     return proposal.change() instanceof Change.Revoke(var ids) && !proposal.dryRun()
         ? made.thenCompose(verdict -> confirm(ids, verdict))
         : made;
+  }
+
+  /**
+   * All nodes once had that map's level, but hosts may since have been installed from old images.
+   */
+  private CompletableFuture<Topology> atALevelOfAllNodes(Topology older) {
+    Topology unraised = older.withLevel(Program.FIRST_LEVEL);
+    if (older.level() <= directory.map().level()) {
+      return CompletableFuture.completedFuture(unraised);
+    }
+    return directory
+        .askPrograms()
+        .thenApply(
+            all ->
+                all.stream().allMatch(it -> it.program().highestLevel() >= older.level())
+                    ? older
+                    : unraised);
   }
 
   /** A new site's zones would be out of service for as long as any former owner was. */

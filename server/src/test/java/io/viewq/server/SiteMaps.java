@@ -61,6 +61,7 @@ public final class SiteMaps {
         map.skippedNumbers(),
         map.ring(),
         groups,
+        map.nextGroup(),
         map.sites(),
         map.plannedSites(),
         map.splits(),

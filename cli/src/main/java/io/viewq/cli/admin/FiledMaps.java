@@ -1,7 +1,6 @@
 package io.viewq.cli.admin;
 
 import io.viewq.cli.ClusterOptions;
-import io.viewq.dispatch.levels.Program;
 import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.group.NodeId;
 import io.viewq.server.config.Address;
@@ -94,10 +93,8 @@ public record FiledMaps(List<Topology> maps, Consumer<String> warn) {
         : directory.propose(Proposal.of(new Change.Revoke(filed.revoked()))).map();
   }
 
-  /** The directory takes a level only from a node. */
   private static boolean knowsMore(Topology filed, Topology present) {
-    return Relearning.isDue(present, filed.withLevel(Program.FIRST_LEVEL))
-        || !lostRevocations(filed, present).isEmpty();
+    return Relearning.isDue(present, filed) || !lostRevocations(filed, present).isEmpty();
   }
 
   private static List<String> lostRevocations(Topology filed, Topology present) {

@@ -49,7 +49,7 @@ public record BackupWriter(Path target, Credentials credentials, Instant began, 
               List.copyOf(Placements.all(unsplit).keySet()),
               group -> download.copy(group, draft.directory()),
               download::firstSplits,
-              download::begunSplits);
+              download::begunGroups);
       List<String> otherSites = download.sitesMissingFrom(map);
       Optional<ClusterMap> newer = download.mapWithAnyOf(otherSites);
       if (newer.isEmpty()) {

@@ -4,14 +4,15 @@ import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
 import io.viewq.server.backup.Frozen;
 import io.viewq.server.backup.Parallel;
+import io.viewq.server.config.PastGroups;
 import io.viewq.server.config.PastSplit;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 
 /**
  * The groups of one backup. They are frozen at different moments, so the map cannot say which
@@ -19,8 +20,9 @@ import java.util.stream.IntStream;
  * frozen after it has not. So a child is copied after its parent, and only if that copy is from
  * after the split.
  *
- * <p>A restored cluster keeps the groups' numbers, and can have no gap in them. So a split that has
- * not ended is listed too if there is a later group. The restore makes its child from the parent.
+ * <p>A restored cluster keeps the groups' numbers, and has no gap in them but those of the map. So
+ * a split that has not ended is listed too if there is a later group. The restore makes its child
+ * from the parent.
  */
 record Contents(List<Frozen> groups, List<PastSplit> splits) {
   /** The cluster. Several threads may use it. */
@@ -33,19 +35,21 @@ record Contents(List<Frozen> groups, List<PastSplit> splits) {
     List<PastSplit> first(int count, int parent) throws InterruptedException;
   }
 
-  /** Lists all the splits that have begun, oldest first. */
+  /** Lists all the splits that have begun, oldest first, and the numbers that were skipped. */
   interface Begun {
-    List<PastSplit> splits() throws IOException, InterruptedException;
+    PastGroups groups() throws IOException, InterruptedException;
   }
 
   /** Takes the groups that no split has made. */
   static Contents copy(List<Integer> roots, Source source, Children children, Begun begun)
       throws IOException, InterruptedException {
     Contents contents = copyMade(roots, source, children);
-    if (contents.hasGap()) {
-      contents = contents.withUnfinished(begun.splits());
+    if (contents.missingNumbers().isEmpty()) {
+      return contents;
     }
-    if (contents.hasGap()) {
+    PastGroups known = begun.groups();
+    contents = contents.withUnfinished(known.splits());
+    if (!known.skippedGroups().containsAll(contents.missingNumbers())) {
       throw new CommandException(
           ExitCode.UNAVAILABLE,
           "the cluster has gained a site and then split a group meanwhile, so no backup was written; run this again");
@@ -53,12 +57,13 @@ record Contents(List<Frozen> groups, List<PastSplit> splits) {
     return contents;
   }
 
-  /** Only the directory's number may be missing. */
-  private boolean hasGap() {
-    IntStream numbers =
-        IntStream.concat(
-            groups.stream().mapToInt(Frozen::group), splits.stream().mapToInt(PastSplit::child));
-    return groups.getLast().group() > numbers.distinct().count();
+  /** Returns the numbers that no group has, but for the first, which is the directory's. */
+  List<Integer> missingNumbers() {
+    BitSet missing = new BitSet();
+    missing.set(0, groups.getLast().group());
+    groups.forEach(frozen -> missing.clear(frozen.group()));
+    splits.forEach(split -> missing.clear(split.child()));
+    return missing.stream().skip(1).boxed().toList();
   }
 
   private Contents withUnfinished(List<PastSplit> begun) {

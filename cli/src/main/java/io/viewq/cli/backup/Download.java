@@ -13,6 +13,7 @@ import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.server.backup.Frozen;
 import io.viewq.server.config.Address;
+import io.viewq.server.config.PastGroups;
 import io.viewq.server.config.PastSplit;
 import io.viewq.server.topology.Change;
 import io.viewq.server.topology.Member;
@@ -127,19 +128,21 @@ final class Download {
   }
 
   /** The clients' map leaves out a split until it has been decided, so this reads the whole one. */
-  List<PastSplit> begunSplits() throws IOException, InterruptedException {
+  PastGroups begunGroups() throws IOException, InterruptedException {
     try (DirectoryClient directory = directory()) {
       Topology map = directory.map(newest.getVersion()).map();
-      return map.splits().stream()
-          .map(
-              it ->
-                  new PastSplit(
-                      it.parent(),
-                      it.child(),
-                      it.zones(),
-                      it.salt(),
-                      map.siteOf(it.isCalledOff() ? it.parent() : it.child())))
-          .toList();
+      List<PastSplit> splits =
+          map.splits().stream()
+              .map(
+                  it ->
+                      new PastSplit(
+                          it.parent(),
+                          it.child(),
+                          it.zones(),
+                          it.salt(),
+                          map.siteOf(it.isCalledOff() ? it.parent() : it.child())))
+              .toList();
+      return new PastGroups(List.of(), splits, map.skippedGroups());
     } catch (FleetException _) {
       throw new CommandException(
           ExitCode.UNAVAILABLE,

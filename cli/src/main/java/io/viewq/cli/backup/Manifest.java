@@ -157,7 +157,10 @@ record Manifest(
   }
 
   PastGroups pastGroups() {
-    return new PastGroups(sites.stream().map(SiteSummary::site).toList(), splitsInItsSites());
+    return new PastGroups(
+        sites.stream().map(SiteSummary::site).toList(),
+        splitsInItsSites(),
+        new Contents(groups, splits).missingNumbers());
   }
 
   private List<PastSplit> splitsInItsSites() {

@@ -103,6 +103,7 @@ class RecoveryPlanTest {
             List.of(),
             nodes,
             groups,
+            0,
             List.of(),
             List.of(),
             List.of(split),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewq.server.backup.Frozen;
+import io.viewq.server.config.PastGroups;
 import io.viewq.server.config.PastSplit;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -51,7 +52,7 @@ class ContentsTest {
         List.of(0),
         group -> new Frozen(group, 1, 1, 1, 1, 0, group == 2 ? 1 : 2, 0),
         ContentsTest::firstSplits,
-        () -> begun);
+        () -> new PastGroups(List.of(), begun, List.of()));
   }
 
   private static List<PastSplit> firstSplits(int count, int parent) {

@@ -2,6 +2,7 @@ package io.viewq.dispatch.zones;
 
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -30,6 +31,20 @@ public record Lineage(List<Point> ancestors, List<Point> children) {
 
   public Lineage withChild(Point split) {
     return new Lineage(ancestors, adding(children, split));
+  }
+
+  /**
+   * Returns it with a child that goes before so many later splits, and shares the point of the
+   * first of those. If that split is not listed, neither is the child.
+   */
+  public Lineage withChildBefore(int laterSplits) {
+    int index = children.size() - laterSplits;
+    if (index < 0) {
+      return this;
+    }
+    List<Point> all = new ArrayList<>(children);
+    all.add(index, children.get(index));
+    return new Lineage(ancestors, List.copyOf(all));
   }
 
   /** Returns the group in which the session with that number was opened. */

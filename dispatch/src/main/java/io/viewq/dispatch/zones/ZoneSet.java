@@ -5,6 +5,7 @@ import io.viewq.dispatch.store.RowWriter;
 import io.viewq.dispatch.zones.Cession.State;
 import io.viewq.protocol.Zones;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param site whose zones are hashed over {@code count} groups, of which this is the one at {@code
  *     index}. It is empty for the shared groups, which begin with all zones
  * @param keptByOthers the site's zones that stayed with their former owners
- * @param cessions by the names of the sites that have taken zones from this one
+ * @param cessions by the names of the sites that have taken zones from this one. One under this
+ *     site's own name takes them all
  * @param splits those of the group and of its ancestors, oldest first. The other fields are then
  *     the first ancestor's, wherever this group lives
  */
@@ -64,6 +66,7 @@ public record ZoneSet(
     if (!Zones.isWithin(zone, site)
         || Zones.groupOf(zone, count) != index
         || keptByOthers.contains(zone)
+        || cessions.containsKey(site)
         || isSplitOff(zone)) {
       return false;
     }
@@ -126,7 +129,7 @@ public record ZoneSet(
         });
     Stream<Split> missed =
         wanted.splits.stream()
-            .filter(it -> !it.asksForFork() && !has(it.version()))
+            .filter(it -> !it.asksForFork() && (!has(it.version()) || wasPassedOver(it, wanted)))
             .map(it -> it.made(it.isChild()));
     return new ZoneSet(
         site,
@@ -134,7 +137,21 @@ public record ZoneSet(
         count,
         union(keptByOthers, wanted.keptByOthers),
         next,
-        Stream.concat(splits.stream(), missed).toList());
+        Stream.concat(splits.stream(), missed)
+            .sorted(Comparator.comparingLong(Split::version))
+            .toList());
+  }
+
+  /**
+   * Whether a recovery lost that split, and the directory learned it back only after later ones.
+   */
+  private boolean wasPassedOver(Split split, ZoneSet wanted) {
+    return !lists(split) && splits.stream().allMatch(wanted::lists);
+  }
+
+  /** Whether either side of that very split is among the {@link #splits}. */
+  public boolean lists(Split split) {
+    return splits.stream().anyMatch(it -> it.version() == split.version());
   }
 
   /** Whether a site was added, or called off, while the cluster ran. */

@@ -55,6 +55,7 @@ public final class NodeFile {
       List<String> sites,
       List<String> siteOrder,
       List<PastSplit> splits,
+      List<Integer> skippedGroups,
       List<Integer> numbers,
       int founder,
       String founderAddress) {
@@ -71,7 +72,7 @@ public final class NodeFile {
               restored,
               created,
               mayHaveServed,
-              new PastGroups(siteOrder, splits),
+              new PastGroups(siteOrder, splits, skippedGroups),
               firstLevel)
           : new Origin.Added(
               numbers.stream().map(NodeId::new).toList(),
@@ -236,6 +237,7 @@ public final class NodeFile {
     defaults.putArray("racks");
     defaults.putArray("splits");
     defaults.putArray("site_order");
+    defaults.putArray("skipped_groups");
     defaults.putArray("numbers");
     Fields fields =
         TOML.treeToValue(defaults.setAll(TOML.readValue(text, ObjectNode.class)), Fields.class);

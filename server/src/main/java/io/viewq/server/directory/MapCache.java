@@ -10,6 +10,7 @@ import io.viewq.server.topology.GroupSplit;
 import io.viewq.server.topology.Member;
 import io.viewq.server.topology.NodeNumbers;
 import io.viewq.server.topology.Relearning;
+import io.viewq.server.topology.ReplacedSite;
 import io.viewq.server.topology.Revocations;
 import io.viewq.server.topology.Site;
 import io.viewq.server.topology.Topology;
@@ -240,6 +241,8 @@ public final class MapCache implements Supplier<Topology> {
             : Optional.of(seeded).filter(it -> Relearning.isDue(newest, it));
     if (!mustWait && !losesOwnSite(newest) && !losesOwnSplit(newest)) {
       map = newest;
+    } else {
+      map = ReplacedSite.yielding(map, newest);
     }
   }
 
@@ -311,8 +314,7 @@ public final class MapCache implements Supplier<Topology> {
         map.decidedSplits().stream()
             .filter(
                 own ->
-                    mayRun(own.child())
-                        || (mayRun(own.parent()) && own.child() >= offered.groups().size()))
+                    mayRun(own.child()) || (mayRun(own.parent()) && !offered.hasGroup(own.child())))
             .filter(
                 own ->
                     offered
@@ -336,7 +338,7 @@ public final class MapCache implements Supplier<Topology> {
 
   /**
    * Like {@link #losesOwnSplit}, for the numbers of a site's groups or nodes. The site goes on
-   * serving.
+   * serving, unless it is a {@link ReplacedSite}.
    */
   private boolean losesOwnSite(Topology offered) {
     Site own = map.find(self).flatMap(member -> map.site(member.site())).orElse(null);

@@ -25,7 +25,7 @@ public record NewestNodeMap(String clusterName, MapSource source, Supplier<ZoneT
   @Override
   public boolean isFirstGroup(int group) {
     Topology map = source.map();
-    return group < map.groups().size()
+    return map.hasGroup(group)
         && map.splitOf(group)
             .map(GroupSplit::isRestored)
             .orElseGet(() -> map.site(map.siteOf(group)).filter(it -> it.added() > 0).isEmpty());

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Locale;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +31,7 @@ final class MapZones implements ZoneSource {
   private final ReplicaTap tap;
   private final Splitter splitter;
   private volatile ZoneSet owned = ZoneSet.ALL;
-  private long version = -1;
+  private @Nullable Topology read;
   private ZoneSet wanted = ZoneSet.ALL;
 
   MapZones(int group, Surroundings node, Splitter splitter) {
@@ -47,10 +48,11 @@ final class MapZones implements ZoneSource {
   }
 
   @Override
+  @SuppressWarnings("ReferenceEquality") // A map that the node keeps can change within a version.
   public ZoneSet wanted() {
     Topology map = maps.map();
-    if (map.version() != version) {
-      version = map.version();
+    if (map != read) {
+      read = map;
       wanted = ZoneSets.wanted(map, group);
     }
     return wanted;

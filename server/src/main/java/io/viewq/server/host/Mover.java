@@ -145,7 +145,7 @@ final class Mover {
   /** Starts the stored groups and those assigned ones, each parent before its children. */
   private void start(Predicate<Integer> isWanted) {
     Set<Integer> due = new TreeSet<>(stored);
-    due.removeIf(group -> group >= map.groups().size());
+    due.removeIf(group -> !map.hasGroup(group));
     for (Integer group : assigned) {
       if (tenants.group(group) == null && isWanted.test(group)) {
         due.add(group);

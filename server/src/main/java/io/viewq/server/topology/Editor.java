@@ -80,7 +80,8 @@ public final class Editor {
 
   private Topology relearn(Topology map, Topology older) {
     MapShape.require(older, cluster);
-    Topology merged = Relearning.merge(map, older);
+    Topology merged = Relearning.merge(remove(map, Relearning.needlessNodes(map, older)), older);
+    merged = remove(merged, ForgottenRemovals.of(merged, older));
     return older.revoked().isEmpty() ? merged : revoke(merged, older.revoked());
   }
 
@@ -333,7 +334,7 @@ public final class Editor {
   }
 
   private static Topology edit(Topology map, int group, UnaryOperator<Placement> edit) {
-    if (group < 0 || group >= map.groups().size()) {
+    if (!map.hasGroup(group)) {
       throw new ConfigException("the cluster has no group " + group);
     }
     List<Placement> groups = new ArrayList<>(map.groups());

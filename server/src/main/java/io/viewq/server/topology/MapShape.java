@@ -22,7 +22,10 @@ final class MapShape {
             && NodeNumbers.areWhole(map)
             && isDistinct(map.sites().stream().map(Site::name).toList())
             && map.groups().size() <= ClusterConfig.MAX_GROUPS + 1
-            && map.groups().stream().allMatch(group -> isWhole(group, cluster.replicas()))
+            && map.groups().stream()
+                .allMatch(
+                    group -> group.equals(Placement.VACANT) || isWhole(group, cluster.replicas()))
+            && map.nextGroup() <= ClusterConfig.MAX_GROUPS + 1
             && map.sites().stream().allMatch(site -> isWhole(site, map, cluster))
             && map.splits().stream().allMatch(split -> isWhole(split, map, cluster))
             && hasOneOriginForEachGroup(map, cluster);
@@ -59,7 +62,7 @@ final class MapShape {
   }
 
   private static boolean hasZones(int group, Topology map, ClusterConfig cluster) {
-    return group >= 0 && group < map.groups().size() && group != cluster.directory();
+    return map.hasGroup(group) && group != cluster.directory();
   }
 
   private static boolean hasOneOriginForEachGroup(Topology map, ClusterConfig cluster) {
@@ -67,12 +70,16 @@ final class MapShape {
         map.sites().stream()
             .flatMapToInt(it -> IntStream.range(it.firstGroup(), it.firstGroup() + it.groups()));
     IntStream ofSplits = map.splits().stream().mapToInt(GroupSplit::child);
-    return map.groups().size() > cluster.directory()
+    return IntStream.rangeClosed(0, cluster.directory()).allMatch(map::hasGroup)
         && IntStream.concat(ofSites, ofSplits)
             .sorted()
             .boxed()
             .toList()
-            .equals(IntStream.range(cluster.directory() + 1, map.groups().size()).boxed().toList());
+            .equals(
+                IntStream.range(cluster.directory() + 1, map.groups().size())
+                    .filter(map::hasGroup)
+                    .boxed()
+                    .toList());
   }
 
   private static boolean isDistinct(List<?> items) {

@@ -5,7 +5,6 @@ import io.viewq.protocol.Zones;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ConfigException;
 import io.viewq.server.config.FirstSites;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +40,7 @@ record NewSites(ClusterConfig cluster) {
                 .formatted(name, other.name()));
       }
     }
-    if (map.groups().size() - 1 + (others.size() + 1L) * cluster.groupsOfASite()
+    if (GroupNumbers.next(map) - 1 + (others.size() + 1L) * cluster.groupsOfASite()
         > ClusterConfig.MAX_GROUPS) {
       throw new ConfigException(
           "a site needs %d groups, and a cluster has at most %d in all"
@@ -139,19 +138,24 @@ record NewSites(ClusterConfig cluster) {
   private Topology open(Topology map, PlannedSite site, List<Member> hosts) {
     Ring ring = new Ring(hosts, cluster.replicas()).interleaved();
     int count = cluster.groupsOfASite();
-    List<Placement> groups = new ArrayList<>(map.groups());
-    Planner.found(ring, count, /* endsWithDirectory= */ false)
-        .forEach(group -> groups.add(site.mayHaveServed() ? group.asFounded() : group));
-    return map.with(
+    List<Placement> groups =
+        Planner.found(ring, count, /* endsWithDirectory= */ false).stream()
+            .map(group -> site.mayHaveServed() ? group.asFounded() : group)
+            .toList();
+    // Disks that return must find its groups under the numbers that they had.
+    int first = site.mayHaveServed() ? map.groups().size() : GroupNumbers.next(map);
+    return GroupNumbers.placing(map, first, groups)
+        .with(
             new Site(
                 site.name(),
-                map.groups().size(),
+                first,
                 count,
                 ring.names(),
                 site.version(),
                 site.keptZones(),
-                site.lastNumber()))
-        .withGroups(groups);
+                site.lastNumber(),
+                /* learnedBack= */ 0,
+                null));
   }
 
   private static boolean isAwaited(Topology map, Change.Ceded report) {

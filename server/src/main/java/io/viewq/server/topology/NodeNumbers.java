@@ -2,6 +2,7 @@ package io.viewq.server.topology;
 
 import io.viewq.group.NodeId;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -29,6 +30,23 @@ public final class NodeNumbers {
 
   public static boolean isRemoved(Topology map, NodeId node) {
     return isUsed(map, node) && map.find(node).isEmpty();
+  }
+
+  /** Whether no other node can have had that number. A map without gaps cannot tell. */
+  static boolean isFromBeforeARecovery(Topology map, NodeId node) {
+    return map.skippedNumbers().stream().anyMatch(gap -> node.number() < gap.first());
+  }
+
+  /** Returns the map as if it had never had those nodes. */
+  static Topology without(Topology map, List<Member> members) {
+    Stream<Gap> theirs =
+        members.stream().map(it -> new Gap(it.node().number(), it.node().number()));
+    return map.withNodes(map.nodes().stream().filter(it -> !members.contains(it)).toList())
+        .withNumbers(
+            map.lastNumber(),
+            Stream.concat(map.skippedNumbers().stream(), theirs)
+                .sorted(Comparator.comparingInt(Gap::first))
+                .toList());
   }
 
   static Topology skipping(Topology map) {

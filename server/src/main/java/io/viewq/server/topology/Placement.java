@@ -3,6 +3,7 @@ package io.viewq.server.topology;
 import io.viewq.group.Assignment;
 import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
+import io.viewq.group.Wish;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -17,6 +18,13 @@ import java.util.stream.Stream;
  *     moves a group always forbids founding it again
  */
 public record Placement(Assignment assignment, List<NodeId> target, boolean founded) {
+  /** That of a number which was {@linkplain GroupNumbers skipped}. Nothing is ever due for it. */
+  static final Placement VACANT =
+      new Placement(
+          new Assignment(Wish.NOWHERE, new Lineup(0, List.of(), null, Wish.NOWHERE)),
+          List.of(),
+          /* founded= */ true);
+
   public Placement {
     target = List.copyOf(target);
   }
@@ -86,13 +94,17 @@ public record Placement(Assignment assignment, List<NodeId> target, boolean foun
 
   /** Whether it has ever been asked to take a step. */
   public boolean hasSetOut() {
-    return !assignment.equals(Assignment.founding(replicas()));
+    return !isVacant() && !assignment.equals(Assignment.founding(replicas()));
   }
 
   /** Whether it has yet to be founded, and by other nodes than at first. */
   public boolean hasOtherFounders() {
     Lineup lineup = assignment.lineup();
     return !founded && lineup.generation() == 0 && lineup.wish().version() > 0;
+  }
+
+  boolean isVacant() {
+    return target.isEmpty();
   }
 
   Placement asFounded() {
@@ -113,8 +125,12 @@ public record Placement(Assignment assignment, List<NodeId> target, boolean foun
   }
 
   Placement recording(Lineup lineup) {
+    Wish heeded = lineup.wish();
+    Assignment merged = assignment.merge(new Assignment(heeded, lineup));
+    // A recovered directory may have used a version again, and the group would never heed that.
+    boolean isTie = merged.wish().version() == heeded.version() && !merged.wish().equals(heeded);
     return new Placement(
-        assignment.merge(new Assignment(lineup.wish(), lineup)), target, /* founded= */ true);
+        isTie ? merged.wishing(heeded.replicas()) : merged, target, /* founded= */ true);
   }
 
   static List<NodeId> without(List<NodeId> nodes, List<NodeId> others) {

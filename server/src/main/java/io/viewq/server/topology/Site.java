@@ -1,13 +1,17 @@
 package io.viewq.server.topology;
 
+import static java.util.stream.Collectors.toMap;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.viewq.group.NodeId;
+import io.viewq.protocol.Zones;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some nodes in one place, and the groups that live only on them.
@@ -18,6 +22,10 @@ import java.util.TreeMap;
  * @param keptZones the group of each of its zones that had state by then, and so stayed there
  * @param lastNumber no position or token of its zones' former owners was higher, so its groups
  *     count on from there
+ * @param learnedBack the version of the map that took it back after a recovery, if that map had
+ *     given its zones to a newer site meanwhile. Otherwise 0
+ * @param foundedBeside the {@link #innerSitesAtFounding}, if a recovery has changed which sites are
+ *     older than this one
  */
 public record Site(
     String name,
@@ -28,7 +36,11 @@ public record Site(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         Map<String, Integer> keptZones,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        long lastNumber) {
+        long lastNumber,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        long learnedBack,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @JsonSetter(nulls = Nulls.SET)
+        @Nullable Map<String, Long> foundedBeside) {
   public Site {
     ring = List.copyOf(ring);
     keptZones = Collections.unmodifiableMap(new TreeMap<>(keptZones));
@@ -41,14 +53,62 @@ public record Site(
       List<NodeId> ring,
       long added,
       Map<String, Integer> keptZones) {
-    this(name, firstGroup, groups, ring, added, keptZones, /* lastNumber= */ 0);
+    this(
+        name,
+        firstGroup,
+        groups,
+        ring,
+        added,
+        keptZones,
+        /* lastNumber= */ 0,
+        /* learnedBack= */ 0,
+        null);
+  }
+
+  /** Returns the version of the last word that gave it its zones. */
+  long cessionVersion() {
+    return Math.max(added, learnedBack);
+  }
+
+  Site learnedBackIn(long version) {
+    return new Site(
+        name, firstGroup, groups, ring, added, keptZones, lastNumber, version, foundedBeside);
+  }
+
+  /** Returns the {@link #cessionVersion} of each site whose zones its groups never had. */
+  Map<String, Long> innerSitesAtFounding(Topology map) {
+    if (foundedBeside != null) {
+      return foundedBeside;
+    }
+    return map.sites().stream()
+        .filter(it -> !it.name.equals(name) && Zones.isWithin(it.name, name) && it.added <= added)
+        .collect(toMap(Site::name, Site::cessionVersion));
+  }
+
+  /** Returns it for the merged map, so that its groups' logs begin as they did by their own. */
+  Site foundedAsIn(Topology origin, Topology merged) {
+    Map<String, Long> inner = innerSitesAtFounding(origin);
+    return inner.equals(innerSitesAtFounding(merged))
+        ? this
+        : new Site(
+            name, firstGroup, groups, ring, added, keptZones, lastNumber, learnedBack, inner);
   }
 
   Site withRing(List<NodeId> newRing) {
-    return new Site(name, firstGroup, groups, newRing, added, keptZones, lastNumber);
+    return new Site(
+        name,
+        firstGroup,
+        groups,
+        newRing,
+        added,
+        keptZones,
+        lastNumber,
+        learnedBack,
+        foundedBeside);
   }
 
   Site keeping(Map<String, Integer> zones) {
-    return new Site(name, firstGroup, groups, ring, added, zones, lastNumber);
+    return new Site(
+        name, firstGroup, groups, ring, added, zones, lastNumber, learnedBack, foundedBeside);
   }
 }

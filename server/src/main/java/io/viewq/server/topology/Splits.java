@@ -9,7 +9,6 @@ import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.group.NodeId;
 import io.viewq.server.config.ClusterConfig;
 import io.viewq.server.config.ConfigException;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -155,13 +154,7 @@ record Splits(ClusterConfig cluster) {
   }
 
   private static Topology place(Topology map, int group, Placement placement) {
-    List<Placement> groups = new ArrayList<>(map.groups());
-    if (group == groups.size()) {
-      groups.add(placement);
-    } else {
-      groups.set(group, placement);
-    }
-    return map.withGroups(groups);
+    return GroupNumbers.placing(map, group, List.of(placement));
   }
 
   private Topology move(Topology map, int group, List<String> zones, String site, boolean force) {
@@ -205,7 +198,7 @@ record Splits(ClusterConfig cluster) {
             .filter(split -> split.parent() == parent && split.isCalledOff())
             .mapToInt(GroupSplit::child)
             .findFirst()
-            .orElse(map.groups().size());
+            .orElse(GroupNumbers.next(map));
     Placement first = Placement.at(map.group(parent).target()).towards(placeFor(map, parent, site));
     return place(map, child, first)
         .with(
@@ -251,7 +244,7 @@ record Splits(ClusterConfig cluster) {
       throw new ConfigException(
           "group %d %s; run 'viewq cluster wait' first".formatted(group, obstacle));
     }
-    if (map.groups().size() + (long) map.sitesUnderWay().size() * cluster.groupsOfASite()
+    if (GroupNumbers.next(map) + (long) map.sitesUnderWay().size() * cluster.groupsOfASite()
         > ClusterConfig.MAX_GROUPS) {
       throw new ConfigException(
           "a cluster has at most %d groups".formatted(ClusterConfig.MAX_GROUPS));

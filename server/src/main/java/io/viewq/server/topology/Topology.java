@@ -1,6 +1,7 @@
 package io.viewq.server.topology;
 
 import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingInt;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -37,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  * @param ring the nodes that take replicas of the shared groups, in the order that {@link Ring}
  *     explains
  * @param groups by number: the shared ones, then the directory, which keeps this map, then each
- *     site's, and those that splits have made, in the order of their coming
+ *     site's, and those that splits have made. Some numbers may have no group
+ * @param nextGroup no new group gets a lower number: see {@link GroupNumbers}
  * @param sites in the order of their groups
  * @param plannedSites those that have been added, and have no groups
  * @param splits in the order of their children
@@ -53,6 +55,7 @@ public record Topology(
         List<NodeNumbers.Gap> skippedNumbers,
     List<NodeId> ring,
     List<Placement> groups,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) int nextGroup,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Site> sites,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
@@ -103,6 +106,7 @@ public record Topology(
         List.of(),
         ring,
         groups,
+        /* nextGroup= */ 0,
         List.of(),
         List.of(),
         List.of(),
@@ -153,6 +157,7 @@ public record Topology(
       byFirstNumber.put(
           split.child(), List.of(Placement.at(windows.get(split.child() % windows.size()))));
     }
+    past.skippedGroups().forEach(number -> byFirstNumber.put(number, List.of(Placement.VACANT)));
     return new Topology(
         1,
         nodes,
@@ -160,6 +165,7 @@ public record Topology(
         List.of(),
         shared.names(),
         byFirstNumber.values().stream().flatMap(List::stream).toList(),
+        /* nextGroup= */ 0,
         sites,
         List.of(),
         past.splits().stream().map(GroupSplit::restored).toList(),
@@ -170,7 +176,22 @@ public record Topology(
   /** Returns the directory's number, or -1 if the map has not been heard yet. */
   public int directory() {
     int end = sites.isEmpty() ? groups.size() : sites.getFirst().firstGroup();
-    return (splits.isEmpty() ? end : Math.min(end, splits.getFirst().child())) - 1;
+    int last = (splits.isEmpty() ? end : Math.min(end, splits.getFirst().child())) - 1;
+    return isSkipped(last) ? groups.indexOf(Placement.VACANT) - 1 : last;
+  }
+
+  /** Whether that number has been given to a group, or reserved for one. */
+  public boolean hasGroup(int number) {
+    return number >= 0 && number < groups.size() && !isSkipped(number);
+  }
+
+  /** Returns the numbers that no group has, though one has a higher number. */
+  public List<Integer> skippedGroups() {
+    return IntStream.range(0, groups.size()).filter(this::isSkipped).boxed().toList();
+  }
+
+  private boolean isSkipped(int number) {
+    return number >= 0 && number < groups.size() && group(number).isVacant();
   }
 
   /** Returns the numbers of the groups that have zones, in ascending order. */
@@ -182,7 +203,8 @@ public record Topology(
   private IntStream numbersInUse() {
     List<Integer> reserved =
         splits.stream().filter(split -> !split.isDecided()).map(GroupSplit::child).toList();
-    return IntStream.range(0, groups.size()).filter(number -> !reserved.contains(number));
+    return IntStream.range(0, groups.size())
+        .filter(number -> hasGroup(number) && !reserved.contains(number));
   }
 
   /** Builds the table of a map that has been heard. {@link KnownZones} keeps one. */
@@ -400,6 +422,7 @@ public record Topology(
         skippedNumbers,
         ring,
         groups,
+        nextGroup,
         sites,
         plannedSites,
         splits,
@@ -415,6 +438,7 @@ public record Topology(
         skippedNumbers,
         ring,
         groups,
+        nextGroup,
         sites,
         plannedSites,
         splits,
@@ -431,6 +455,7 @@ public record Topology(
         skippedNumbers,
         ring,
         groups,
+        nextGroup,
         sites,
         plannedSites,
         splits,
@@ -440,7 +465,34 @@ public record Topology(
 
   Topology withNumbers(int last, List<NodeNumbers.Gap> skipped) {
     return new Topology(
-        version, nodes, last, skipped, ring, groups, sites, plannedSites, splits, revoked, level);
+        version,
+        nodes,
+        last,
+        skipped,
+        ring,
+        groups,
+        nextGroup,
+        sites,
+        plannedSites,
+        splits,
+        revoked,
+        level);
+  }
+
+  Topology withNextGroup(int number) {
+    return new Topology(
+        version,
+        nodes,
+        lastNumber,
+        skippedNumbers,
+        ring,
+        groups,
+        number,
+        sites,
+        plannedSites,
+        splits,
+        revoked,
+        level);
   }
 
   /** Adds the member, or replaces the one of that name. */
@@ -457,6 +509,7 @@ public record Topology(
         skippedNumbers,
         newRing,
         groups,
+        nextGroup,
         sites,
         plannedSites,
         splits,
@@ -472,6 +525,7 @@ public record Topology(
         skippedNumbers,
         ring,
         newGroups,
+        nextGroup,
         sites,
         plannedSites,
         splits,
@@ -479,10 +533,11 @@ public record Topology(
         level);
   }
 
-  /** Puts the site in the place of the one of that name, or else last. It is no longer planned. */
+  /** Adds the site, or replaces the one of that name. It is no longer planned. */
   Topology with(Site site) {
     List<Site> all = new ArrayList<>(sites);
     site(site.name()).ifPresentOrElse(old -> all.set(all.indexOf(old), site), () -> all.add(site));
+    all.sort(comparingInt(Site::firstGroup));
     return new Topology(
         version,
         nodes,
@@ -490,6 +545,7 @@ public record Topology(
         skippedNumbers,
         ring,
         groups,
+        nextGroup,
         all,
         plannedBut(site.name()).toList(),
         splits,
@@ -507,6 +563,7 @@ public record Topology(
         skippedNumbers,
         ring,
         groups,
+        nextGroup,
         sites,
         all,
         splits,
@@ -519,6 +576,7 @@ public record Topology(
     List<GroupSplit> next = new ArrayList<>(splits);
     splitOf(split.child())
         .ifPresentOrElse(old -> next.set(next.indexOf(old), split), () -> next.add(split));
+    next.sort(comparingInt(GroupSplit::child));
     return new Topology(
         version,
         nodes,
@@ -526,6 +584,7 @@ public record Topology(
         skippedNumbers,
         ring,
         groups,
+        nextGroup,
         sites,
         plannedSites,
         next,
@@ -545,6 +604,7 @@ public record Topology(
         skippedNumbers,
         ring,
         groups,
+        nextGroup,
         sites,
         plannedSites,
         splits,

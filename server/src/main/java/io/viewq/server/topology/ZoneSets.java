@@ -41,11 +41,8 @@ public final class ZoneSets {
   private static ZoneSet founded(Topology map, int group) {
     Site home = homeOf(map, group);
     Map<String, Cession> cessions = new HashMap<>();
-    for (Site site : map.sites()) {
-      if (takesFrom(site.name(), home) && site.added() <= home.added()) {
-        cessions.put(site.name(), new Cession(site.added(), State.MADE));
-      }
-    }
+    home.innerSitesAtFounding(map)
+        .forEach((site, version) -> cessions.put(site, new Cession(version, State.MADE)));
     return of(home, group, home.added() == 0 ? Set.of() : home.keptZones().keySet(), cessions);
   }
 
@@ -71,14 +68,15 @@ public final class ZoneSets {
     return zones;
   }
 
-  /** Takes a group's {@link Descent#line}. */
+  /** Takes a group's {@link Descent#line}. One of a {@link ReplacedSite} is to own nothing. */
   private static ZoneSet beforeSplits(Topology map, List<Integer> line) {
     int group = line.getFirst();
     Site home = homeOf(map, group);
     Map<String, Cession> cessions = new HashMap<>();
     for (Site site : map.sites()) {
       cessions.put(
-          site.name(), new Cession(site.added(), State.MADE, keptBy(line, site.keptZones())));
+          site.name(),
+          new Cession(site.cessionVersion(), State.MADE, keptBy(line, site.keptZones())));
     }
     for (PlannedSite site : map.plannedSites()) {
       State state =
@@ -88,6 +86,8 @@ public final class ZoneSets {
       cessions.put(site.name(), new Cession(site.version(), state, keptBy(line, site.keptZones())));
     }
     cessions.keySet().removeIf(site -> !takesFrom(site, home));
+    map.plannedSite(map.siteOf(line.getLast()))
+        .ifPresent(heir -> cessions.put(home.name(), new Cession(heir.version(), State.MADE)));
     return of(home, group, home.keptZones().keySet(), cessions);
   }
 

@@ -5,13 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewq.dispatch.zones.Cession;
+import io.viewq.dispatch.zones.ZoneSet;
+import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
+import io.viewq.group.Wish;
 import io.viewq.server.config.ConfigException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -157,13 +162,13 @@ class RelearningTest {
     assertThat(staysRemoved(/* isOlderFirst= */ false)).isTrue();
   }
 
-  @ExpectedToFail(value = "a removal is not learned back", withExceptions = AssertionError.class)
   @Test
   void aLaterMapRemovesANodeThatAnOlderOneHasBroughtBack() {
     assertThat(staysRemoved(/* isOlderFirst= */ true)).isTrue();
   }
 
   private boolean staysRemoved(boolean isOlderFirst) {
+    cluster.map = cluster.map.withLevel(isOlderFirst ? 2 : 1);
     Topology old = cluster.map;
     Topology withNode = cluster.make(addNodes("", 1)).settle().map;
     Topology without = cluster.make(new Change.Remove(nodes(5))).settle().map;
@@ -205,9 +210,6 @@ class RelearningTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the move takes the number of the site's first group",
-      withExceptions = AssertionError.class)
   void aZoneThatIsMovedAfterARecoveryKeepsNoSiteOut() {
     cluster.map = cluster.map.withLevel(2).withVersion(2);
     Topology old = cluster.map;
@@ -217,6 +219,134 @@ class RelearningTest {
     cluster.make(new Change.MoveZones(List.of("x"), "")).make(new Change.Remind(forgotten));
 
     assertThat(cluster.map.sites()).hasSize(1);
+    assertThat(cluster.map.hasMoved()).isFalse();
+  }
+
+  @Test
+  void whateverIsDoneAfterARecoveryKeepsNoOtherSiteOutAndEachZoneHasOneOwner() {
+    forEachSeed(
+        () -> {
+          Topology old = cluster.map.withLevel(2).withVersion(2);
+          cluster.map = old;
+          Topology forgotten = finishChanges(changeAtRandom(30).getLast());
+          recoverFrom(old);
+          Topology diverged = finishChanges(changeAtRandom(20).getLast());
+
+          Topology map = cluster.make(new Change.Remind(forgotten)).map;
+
+          assertThat(forgotten.sites()).allMatch(site -> map.site(site.name()).isPresent());
+          if (forgotten.splits().stream().anyMatch(it -> diverged.site(it.site()).isPresent())) {
+            return; // See aZoneThatHadMovedBetweenForgottenSitesKeepsAnOwnerIfOneIsOpenedAgain.
+          }
+          for (int group : map.dataGroups().toArray()) {
+            Topology origin = diverged.hasGroup(group) ? diverged : forgotten;
+            ZoneSet share = asLogged(ZoneSets.wanted(origin, group));
+            ZoneSet followed = share.following(ZoneSets.wanted(map, group), _ -> Stream.empty());
+            assertThat(ZONES)
+                .as(
+                    "those of group %d, %s, by %s and %s",
+                    group, followed, map.sites(), map.splits())
+                .allMatch(zone -> followed.owns(zone) == (map.zones().groupOf(zone) == group));
+            if (map.splitOf(group).isEmpty()) {
+              assertThat(ZoneSets.first(map, group)).isEqualTo(ZoneSets.first(origin, group));
+            }
+          }
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "its parent is learned back, and it is not",
+      withExceptions = AssertionError.class)
+  void aZoneThatHadMovedBetweenForgottenSitesKeepsAnOwnerIfOneIsOpenedAgain() {
+    cluster.map = cluster.map.withLevel(2).withVersion(2);
+    Topology old = cluster.map;
+    random.setSeed(0);
+    finishChanges(cluster.make(addNodes("a", 3)).make(addNodes("c", 3)).map);
+    Topology forgotten = finishChanges(cluster.make(new Change.MoveZones(List.of("c-1"), "a")).map);
+    recoverFrom(old);
+    openSite();
+
+    Topology map = cluster.make(new Change.Remind(forgotten)).map;
+
+    assertThat(asLogged(ZoneSets.wanted(forgotten, map.zones().groupOf("c-1"))).owns("c-1"))
+        .isTrue();
+  }
+
+  private static ZoneSet asLogged(ZoneSet wanted) {
+    return new ZoneSet(wanted.site(), wanted.index(), wanted.count(), Set.of(), Map.of())
+        .following(wanted, _ -> Stream.empty());
+  }
+
+  private Topology finishChanges(Topology map) {
+    cluster.map = map;
+    for (int round = 0; !cluster.map.isSettled(); round++) {
+      assertThat(round).isLessThan(1_000);
+      someReports().forEach(cluster::make);
+      IntStream.range(0, cluster.map.groups().size()).forEach(cluster::grantWish);
+      cluster.map = Editor.publish(cluster.map);
+    }
+    return cluster.map;
+  }
+
+  @Test
+  void aSiteThatIsBeingAddedAgainMakesWayForTheOneThatHasServed() {
+    cluster.map = cluster.map.withLevel(2).withVersion(2);
+    Topology old = cluster.map;
+    Change add = addNodes("a", 3);
+    cluster.make(add);
+    Topology forgotten = awaitSite();
+    recoverFrom(old);
+    Topology planned = cluster.make(add).map;
+    int keeper = planned.zones().groupOf("a-1");
+    ZoneSet share =
+        ZoneSets.first(planned, keeper)
+            .following(ZoneSets.wanted(planned, keeper), _ -> Stream.of("a-1"));
+
+    Topology map = cluster.make(new Change.Remind(forgotten)).map;
+
+    assertThat(map.nodes()).extracting(Member::node).isEqualTo(nodes(1, 2, 3, 4, 5, 6, 7));
+    assertThat(map.zones().groupOf("a-1")).isEqualTo(forgotten.zones().groupOf("a-1"));
+    assertThat(share.following(ZoneSets.wanted(map, keeper), _ -> Stream.empty()).owns("a-1"))
+        .isFalse();
+  }
+
+  @Test
+  void aSiteThatHasBeenOpenedAgainTakesAllZonesFromTheForgottenOne() {
+    cluster.map = cluster.map.withLevel(2).withVersion(2);
+    Topology old = cluster.map;
+    Topology forgotten = openSite();
+    recoverFrom(old);
+    Topology reopened = openSite();
+
+    Topology map = cluster.make(new Change.Remind(forgotten)).map;
+
+    assertThat(map.nodes()).isEqualTo(reopened.nodes());
+    assertThat(NodeNumbers.isRemoved(map, new NodeId(5))).isFalse();
+    Topology kept = ReplacedSite.yielding(forgotten, map);
+    assertThat(ZoneSets.wanted(kept, kept.zones().groupOf("a-1")).owns("a-1")).isFalse();
+  }
+
+  @Test
+  void aMapOfTheFirstLevelTakesNoForgottenNodeForRemoved() {
+    Topology old = cluster.map.withLevel(1).withVersion(2);
+    recoverFrom(old.withLevel(2));
+    Topology filed = cluster.make(addNodes("", 1)).map.withLevel(1);
+    cluster.map = old.withVersion(2_000_000);
+
+    cluster.make(new Change.Remind(filed));
+
+    assertThat(NodeNumbers.isRemoved(cluster.map, new NodeId(5))).isFalse();
+  }
+
+  @Test
+  void aGroupThatHasHeededAForgottenWishOfTheSameVersionGoesOnMoving() {
+    Placement start = Placement.at(nodes(1)).asFounded();
+    Wish forgotten = start.wishing(nodes(2)).assignment().wish();
+
+    Placement told = start.wishing(nodes(3)).recording(new Lineup(4, nodes(2), null, forgotten));
+
+    assertThat(told.assignment().wish().version()).isGreaterThan(forgotten.version());
   }
 
   private void recoverFrom(Topology old) {

@@ -50,6 +50,7 @@ class SplitRoomTest {
         IntStream.range(0, 3 + parents)
             .mapToObj(group -> new Placement(Assignment.founding(NODES), NODES, group < 3))
             .toList(),
+        0,
         List.of(),
         List.of(),
         IntStream.range(0, parents)
