@@ -129,11 +129,9 @@ class ForgetfulDirectoryTest extends InProcessClusterScenario {
     succeed(withOldFiles("backup " + backup));
     Path restored = scratch.resolve("restored");
     String init =
-        "init %s --for-restore --groups-of=%s --groups=1 --replicas=1 --site-groups=8 --sites=-,west --nodes=%s,%s";
-    succeed(
-        run(
-            init.formatted(restored, backup, cluster.address(8), cluster.address(9))
-                .split(" ", -1)));
+        "init %s --for-restore --groups-of=%s --groups=1 --replicas=1 --site-groups=8 --sites=-,west --nodes=%s,%s"
+            .formatted(restored, backup, cluster.address(8), cluster.address(9));
+    succeed(run(init.split(" ", -1)));
     succeed(run("restore", backup.toString(), restored.toString()));
   }
 

@@ -79,7 +79,13 @@ final class DirectoryPages {
   CompletableFuture<Response> change(Received received, Target target, Gate gate)
       throws InvalidRequestException {
     target.allowOnly(List.of());
-    Proposal proposal = read(received.body()).by(tokenOf(gate));
+    Proposal proposal;
+    try {
+      proposal = read(received.body());
+    } catch (InvalidRequestException e) {
+      gate.requireRevocations();
+      throw e;
+    }
     // A reminder may be for a directory that is down, and whose recovery judges the token.
     if (!(proposal.change() instanceof Change.Remind)) {
       gate.requireRevocations();
@@ -88,6 +94,7 @@ final class DirectoryPages {
       gate.requireNonePremature(revocations);
     }
     Administration administration = backend.administration();
+    proposal = proposal.by(tokenOf(gate));
     return NodePages.inTime(
         SplitProposer.takes(proposal.change())
             ? new SplitProposer(administration, surveyor, HttpApi.tokenOf(received))
