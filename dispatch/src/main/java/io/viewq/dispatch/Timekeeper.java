@@ -18,7 +18,8 @@ import java.util.function.Supplier;
  * waiting had arrived. See {@link io.viewq.dispatch.holders.HolderWaits}.
  *
  * <p>While any lease or delay runs, one is sent whenever nothing else has been logged for a {@link
- * Beat}. A much longer gap in the log then shows a stall, whether or not a view records one.
+ * Beat}. A much longer gap in the log then shows a stall, whether or not a view records one. Only a
+ * gap between two entries counts: the time since the last may be this node's own pause.
  *
  * <p>A flood of requeues could outrun the merges of a full disk, so it is slowed there. It is never
  * stopped, since the full disk may be this replica's alone.
@@ -74,7 +75,12 @@ final class Timekeeper {
 
   /** Must hear of every entry, since this replica may be the next sequencer. */
   void beforeAdvancingTo(Checkpoint next) {
-    noteGapUntil(next.timeMillis(), next.elapsedMillis());
+    // This goes by elapsed time, since a flush can lose group time without knowing it.
+    long gapMillis = next.elapsedMillis() - state.checkpoint().elapsedMillis();
+    if (gapMillis > StateMachine.SHORT_OUTAGE_MILLIS && spansABeat(gapMillis / 2)) {
+      graceEndMillis =
+          Math.max(graceEndMillis, next.timeMillis() + StateMachine.LEASE_GRACE_MILLIS);
+    }
   }
 
   /**
@@ -113,7 +119,6 @@ final class Timekeeper {
         && isDueBy(groupMillis)
         && Math.max(rest.endMillis(), restOfJobs.endMillis()) <= clock.monotonicMillis()
         && (mergePauseEndMillis <= clock.monotonicMillis() || !disk.awaitsMerges())) {
-      noteGapUntil(standing.groupMillis(), state.elapsedAt(standing.groupMillis()));
       flights.sendTimer(this::timer);
     }
   }
@@ -152,14 +157,6 @@ final class Timekeeper {
     // In this order, so that a pause between the two makes the result earlier.
     long nowMillis = standing.groupMillis();
     return requeueLag.get().before(nowMillis).in(state.level().logVersion());
-  }
-
-  /** Goes by elapsed time, since a flush can lose group time without knowing it. */
-  private void noteGapUntil(long groupMillis, long elapsedMillis) {
-    long gapMillis = elapsedMillis - state.checkpoint().elapsedMillis();
-    if (gapMillis > StateMachine.SHORT_OUTAGE_MILLIS && spansABeat(gapMillis / 2)) {
-      graceEndMillis = Math.max(graceEndMillis, groupMillis + StateMachine.LEASE_GRACE_MILLIS);
-    }
   }
 
   private boolean isDueBy(long groupMillis) {

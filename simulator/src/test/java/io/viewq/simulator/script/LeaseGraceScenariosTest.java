@@ -151,6 +151,22 @@ final class LeaseGraceScenariosTest extends DeviceStory {
     story.finish();
   }
 
+  /** It runs its timers before it hears that the others have served all along. */
+  @Test
+  void notAfterAFormerSequencerWakes() {
+    hold("later", Duration.ofSeconds(12));
+    story.node(A).setPaused(true);
+    story.partition(A);
+    story.runFor(Duration.ofSeconds(6));
+    story.node(A).setPaused(false);
+    story.runFor(Duration.ofMillis(60));
+    story.mend();
+    story.runFor(Duration.ofSeconds(7));
+
+    assertThat(story.stateOf("later", D)).isEqualTo(TaskState.OVERDUE);
+    story.finish();
+  }
+
   @Test
   void notAfterTheFounding() {
     assertThat(dueAt).isLessThan(GRACE.dividedBy(2));
