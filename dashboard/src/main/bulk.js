@@ -30,7 +30,7 @@ import { nameOf, readCounts } from "./task-set.js";
  * @property {string} permission
  * @property {boolean} takesReason
  * @property {(counts: Counts) => number} size
- * @property {(set: TaskSet, counts: Counts) => Plan | Promise<Plan>} plan
+ * @property {(set: TaskSet, counts: Counts, isRepeated: boolean) => Plan | Promise<Plan>} plan
  */
 
 const unheld = (/** @type {Counts} */ it) => it.ready + it.delayed + (it.blocked ?? 0) + it.dead;
@@ -90,7 +90,7 @@ async function ask(action, set, failure, reason = "") {
   let plan;
   try {
     counts = await readCounts(set);
-    plan = await action.plan(set, counts);
+    plan = await action.plan(set, counts, failure !== undefined);
   } catch (error) {
     announce(nameOf(set), unread(error));
     return;
@@ -126,9 +126,11 @@ function unread(error) {
   return { kind: "refused", text: `${messageOf(error)} Nothing was changed.`, mayRetry };
 }
 
-/** @param {TaskSet} set @param {Counts} counts @returns {Promise<Plan>} */
-async function planRecall(set, counts) {
+/** @param {TaskSet} set @param {Counts} counts @param {boolean} isRepeated @returns {Promise<Plan>} */
+async function planRecall(set, counts, isRepeated) {
   const shown = await countDependants(set, counts);
+  // A busy zone's bound may rise all the time, which must not stand in a recall's way for ever.
+  const isOpenEnded = isRepeated && !shown.isExact;
   let latest = shown;
   const write = new BulkWrite(set, "cancel", { arrivals: counts.arrivals });
   return {
@@ -147,12 +149,13 @@ async function planRecall(set, counts) {
           `Devices hold ${counted(held(counts), "more task")}. They are asked to stop, and may still finish.`,
         ),
       mostOf(shown) > 0 && el("p", {}, el("b", {}, describeDependants(shown))),
+      isOpenEnded && el("p", {}, "Any that are added meanwhile are cancelled too."),
     ],
     reachesFurther: async (now) => {
-      if (!shown.isExact) {
+      latest = await countDependants(set, now);
+      if (isOpenEnded) {
         return false;
       }
-      latest = await countDependants(set, now);
       return latest.isExact ? mostOf(latest) > mostOf(shown) : latest.candidates > shown.candidates;
     },
     write: () =>

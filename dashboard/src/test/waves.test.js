@@ -311,6 +311,12 @@ test("among too many blocked tasks, it gives a bound", async (t) => {
   await tap(page, "Recall all");
 
   await sees(page, "dialog", "up to 2,001 other tasks");
+  enqueue("web", 1, "--after", "m");
+  await press(page, "Recall 1 task");
+  await sees(page, "dialog", /up to 2,002 other tasks.*Any that are added/);
+  enqueue("web", 1, "--after", "m");
+  await press(page, "Recall 1 task");
+  await sees(page, "#notices", /1 task cancelled.*up to 2,003 other tasks/);
 });
 
 test("a search has a link, and says what a blocked task waits for", async (t) => {
