@@ -101,6 +101,13 @@ class WorkerTest(ScriptedTest):
         # Its own is 600,000, and a restart can hide a fifteenth of the other's.
         self.assertGreater(seen[4].body["lease_ms"], 910_000)
 
+    def test_a_crash_loop_does_not_lengthen_that_lease_at_each_turn(self) -> None:
+        seen = self.play(opened(TASK | {"resumed": 4}), SUPERSEDED)
+
+        self.assertRaises(viewq.SessionEndedError, self.make().run)
+
+        self.assertEqual(seen[1].body["lease_ms"], TASK["lease_ms"])
+
     def test_the_renewals_of_many_tasks_overlap(self) -> None:
         held = [TASK | {"id": str(number), "token": number} for number in range(20)]
         self.zone = self.connect()

@@ -62,6 +62,7 @@ class _Held(Tenure):
         self.lease_ms = lease_ms
         self.renew_at = -math.inf
         self.others_halt_by = -math.inf  # Any other process that had the task.
+        self.most_passed_on_ms = math.inf  # Of that wait, by its renewals.
         self.is_running = False
         self.calls = 0
         self.full_report: Scope | None = None  # While it is the only report under way.
@@ -241,7 +242,8 @@ class WorkerLoop:
             return
         held.renew_at = now + _RETRY_S
         # A shorter lease than the one that it waits out would let a third process start too soon.
-        lease_ms = int(max(held.lease_ms, 1000 * (held.others_halt_by - now)))
+        wait_ms = min(1000 * (held.others_halt_by - now), held.most_passed_on_ms)
+        lease_ms = int(max(held.lease_ms, wait_ms))
         renew = functools.partial(session.extend, held.task, lease_ms=lease_ms)
         self._call(renew, lambda change: self._take_renewal(held, change, now), held, is_light=True)
 
@@ -454,6 +456,7 @@ class WorkerLoop:
             held.others_halt_by = progress.now() + wait_ms / 1000
             LOG.info("Task %r waits %d ms for an earlier session's lease.", task.id, wait_ms)
             if task.resumed > self._plan.max_resumes:
+                held.most_passed_on_ms = task.lease_ms  # Or a crash loop's margins would add up.
                 held.outcome = Return(f"its worker restarted {task.resumed} times while holding it")
 
     def _may_call(self, *, is_light: bool) -> bool:

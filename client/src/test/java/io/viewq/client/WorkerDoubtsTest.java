@@ -84,6 +84,20 @@ class WorkerDoubtsTest extends ScriptedTest {
   }
 
   @Test
+  void aCrashLoopDoesNotLengthenThatLeaseAtEachTurn() throws Exception {
+    cluster.answersOpenings = false;
+    completion.refuse(ErrorCode.SESSION_EXPIRED);
+
+    var inherited = TASK.toBuilder().setResumed(4).setLeaseMs(900_000);
+    var opened = SessionOpened.newBuilder().setSession("second").addHeld(inherited);
+    cluster
+        .next(copy -> copy.request().hasOpenSession())
+        .answer(Reply.newBuilder().setSessionOpened(opened));
+
+    assertThat(nextWrite().write().getExtend().getLeaseMs()).isEqualTo(900_000);
+  }
+
+  @Test
   void anEarlierTaskOfTheSameIdThatARestoreBringsBackIsNotCompletedUndone() throws Exception {
     cluster.answersOpenings = false;
     completion.refuse(ErrorCode.SESSION_EXPIRED);

@@ -19,6 +19,9 @@ final class HeldTask {
   /** By {@link LeaseClock#awake}, when any other process that had the task must have halted. */
   long othersHaltBy;
 
+  /** How much of that wait its renewals pass on. */
+  long mostPassedOnMillis = LeaseClock.NEVER;
+
   /** Whether a handler may have worked on it, here or before a reboot. */
   boolean isBegun;
 

@@ -358,7 +358,7 @@ final class WorkerLoop {
     Extend.Builder extend =
         Extend.newBuilder().setTask(task.task.getId()).setToken(task.task.getToken());
     // A shorter lease than the one that it waits out would let a third process start too soon.
-    extend.setLeaseMs(Math.max(task.leaseMillis, waitFor(task)));
+    extend.setLeaseMs(Math.max(task.leaseMillis, Math.min(waitFor(task), task.mostPassedOnMillis)));
     call(
         new DecidedOperation<>(open.extend(extend.build())).result(),
         task,
@@ -478,6 +478,7 @@ final class WorkerLoop {
               + leaseMillis
               + " ms for an earlier session's lease.");
       if (task.task.getResumed() > plan.maxResumes) {
+        task.mostPassedOnMillis = shownMillis; // Or a crash loop's margins would add up.
         String reason =
             "its worker restarted " + task.task.getResumed() + " times while holding it";
         task.outcome = Outcome.requeued(reason, Requeue.newBuilder());
