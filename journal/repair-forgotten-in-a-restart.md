@@ -2,15 +2,15 @@
 
 Found by a model trying leads on repairs, in the simulator. No release had it.
 
-**How it showed.** Two replicas had lost a tie and waited for room to set their states aside. The level was raised, and they restarted. Both served their wrong states from then on.
+**How it showed.** Two replicas had lost a tie and waited for room to set their states aside. They restarted while the right one was down, and both served their wrong states.
 
-**Cause.** Only a replica that was outvoted stored a verdict, and above level 1 nothing breaks a tie. Likewise, a verdict that 0.3.0 had stored was excused only by a sign in the state, which a rise of the level or a copied state removes. A restart just then would have stopped the node for good.
+**Cause.** Only a replica that was outvoted stored a verdict. Likewise, by the code, a verdict that 0.3.0 had stored was excused only by a sign in the state, which a rise of the level or a copied state removes. A restart just then would have stopped the node for good.
 
 **Fix.** Every repair begins by storing a verdict that says it is explained. And an upgraded majority no longer waits for the digests of [older replicas that it leaves out](older-minority-answered-from-damaged-locks.md).
 
 **Cost.** If the winner's disk is lost before anybody has copied it, a restart no longer lets the others serve. Their states are in `set-aside/`, and can be put back.
 
-**Tests.** `WrongZonesScenariosTest.aTieThatWasLostIsRememberedThroughARiseOfTheLevelAndARestart` and `DamagedLocksScenariosTest.anUpgradedMajorityRepairsItselfWithoutTheOlderNodesWord`.
+**Tests.** `WrongZonesScenariosTest.aTieThatWasLostIsRememberedAfterARestart` and `DamagedLocksScenariosTest.anUpgradedMajorityRepairsItselfWithoutTheOlderNodesWord`.
 
 ## A repair on a low disk
 

@@ -18,6 +18,13 @@ The space must be the node's to use once it is freed. A program that grabs it wi
 So can a disk of 0.1.0 whose log had no spare. The node then says "no space left", and loses nothing. RocksDB cannot open for writing without making files,
 and no call hands freed blocks to one program. `FullDiskTest.aNodeStartsThoughItsHeadroomHasBeenTaken` is expected to fail.
 
+Two more things were tried, and neither is kept.
+
+| case | change | result |
+|---|---|---|
+| The freed space is taken | RocksDB's `reuse_manifest_on_open` and `optimize_manifest_for_recovery`, so that a start needs no new manifest | The start then fails at RocksDB's options file, which it writes at each opening |
+| The node was killed in an entry that had spilled 47 MiB | Free all of the headroom before the old rows are put back | With 2 MiB of it, the group still waited after 30 s. The old rows have no bound, so no fixed amount of disk or memory is enough |
+
 ## Test
 
 `FullDiskTest`: `aNodeStartsAnyNumberOfTimesOnADiskThatStaysFull` and `aNodeThatHasKeptNoHeadroomStartsOnAFullDisk`. `scripts/check-archive` runs a secure node with no temporary directory.

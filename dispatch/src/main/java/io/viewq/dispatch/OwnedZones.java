@@ -109,7 +109,7 @@ final class OwnedZones {
     return share.hasLaterSites() || wanted.hasLaterSites() ? KnownFault.POSSIBLE : KnownFault.NONE;
   }
 
-  /** Speaks of the state as it was last loaded. For any thread. */
+  /** Speaks of the state since it was last loaded. For any thread. */
   KnownFault knownFault() {
     return fault;
   }
@@ -181,6 +181,9 @@ final class OwnedZones {
     noteRepeatedSplits(message.wanted(), now);
     changeTo(share.following(message.wanted(), zonesWithState), now);
     noteSurrender(before);
+    if (fault == KnownFault.NONE && isAtFirstLevel.getAsBoolean() && share.hasLaterSites()) {
+      fault = KnownFault.POSSIBLE;
+    }
     dueFork = share.forkAskedBy(message.wanted()).orElse(dueFork);
     confirmedEra = Math.max(confirmedEra, message.confirmsEra());
     isWritten = false;

@@ -42,7 +42,12 @@ public final class OlderReplicas {
 
   /** Whether they keep this release from a majority of that roster. For any thread. */
   public boolean mayOutvote(List<NodeId> roster) {
-    return isFaultKnown && 2 * roster.stream().filter(runsOlderRelease).count() >= roster.size();
+    return isFaultKnown && areHalfOf(roster);
+  }
+
+  /** The same, whether or not they may differ. */
+  public boolean areHalfOf(List<NodeId> roster) {
+    return 2 * roster.stream().filter(runsOlderRelease).count() >= roster.size();
   }
 
   public boolean isBarred(NodeId node) {

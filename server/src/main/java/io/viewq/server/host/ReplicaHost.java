@@ -5,6 +5,7 @@ import io.viewq.group.Assignment;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Group;
 import io.viewq.group.GroupConfig;
+import io.viewq.group.KnownFault;
 import io.viewq.group.NodeId;
 import io.viewq.group.local.Environment;
 import io.viewq.group.replica.Replica;
@@ -24,6 +25,7 @@ final class ReplicaHost {
   private final Agenda.Item drain;
   private final Replica replica;
   private final Group input;
+  private final Application application;
   private volatile Assignment assignment;
   private volatile boolean isLeaving;
   private volatile long currentUntilMillis = Long.MIN_VALUE;
@@ -36,6 +38,7 @@ final class ReplicaHost {
       Application application) {
     this.group = group;
     this.self = node.self();
+    this.application = application;
     setAssignment(config.assignment());
     this.thread = thread;
     this.loop = thread.loop();
@@ -88,7 +91,9 @@ final class ReplicaHost {
    * has no majority. An answer from here could then be taken back. For any thread.
    */
   boolean mayBeOutvoted() {
-    return replica.olderReplicas().mayOutvote(roster());
+    return application.knownFault() == KnownFault.NONE
+        ? replica.olderReplicas().mayOutvote(roster())
+        : replica.olderReplicas().areHalfOf(roster());
   }
 
   int group() {

@@ -7,13 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewq.group.NodeId;
+import io.viewq.group.message.Message.Attestation;
 import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.Request;
+import io.viewq.server.topology.Change;
 import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.cluster.Programs;
 import io.viewq.simulator.cluster.Setup;
 import io.viewq.simulator.cluster.Sites;
+import io.viewq.simulator.observe.Observation.Forked;
 import io.viewq.simulator.observe.Observation.Installing;
 import io.viewq.simulator.observe.Observation.Owns;
 import io.viewq.simulator.observe.Observation.SetAside;
@@ -28,7 +31,8 @@ final class WrongZonesScenariosTest {
   private static final String KEPT = "new-a";
 
   private final Scenario story =
-      Scenario.founded(Setup.plain(3).beginningOn(Programs.OLDER).with(Sites.FIRST_IS_ADDED));
+      Scenario.founded(
+          Setup.plain(3).beginningOn(Programs.OLDER).with(Sites.FIRST_IS_ADDED.withSplits(1)));
   private final Node.Image beforeTheSite = story.node(C).image();
   private final Session manager = story.openSession("manager");
 
@@ -116,7 +120,7 @@ final class WrongZonesScenariosTest {
   }
 
   @Test
-  void aTieThatWasLostIsRememberedThroughARiseOfTheLevelAndARestart() {
+  void aTieThatWasLostIsRememberedAfterARestart() {
     changePayload(B, "X");
     changePayload(C, "Y");
     List.of(B, C).forEach(node -> story.node(node).allowSettingAside(false));
@@ -124,17 +128,49 @@ final class WrongZonesScenariosTest {
     story.runUntil("both yield", () -> !story.isReady(B) && !story.isReady(C));
     story.runFor(Duration.ofSeconds(1));
     story.crash(A, B, C);
-    story.cluster().nodes().forEach(node -> node.install(Programs.NEWER));
-    story.start(A, B, C);
-    story.runFor(Duration.ofSeconds(5));
-    story.sites().askForUpgrade(story.cluster().nodes()).run();
-    story.runFor(Duration.ofSeconds(5));
 
-    story.crash(B, C);
-    List.of(B, C).forEach(node -> story.node(node).allowSettingAside(true));
     story.start(B, C);
+    story.runFor(Duration.ofSeconds(10));
 
+    assertThat(List.of(B, C)).noneMatch(node -> story.node(node).status(0).serving());
+    List.of(B, C).forEach(node -> story.node(node).allowSettingAside(true));
+    story.start(A);
     assertAllAreRightAfter(/* copies= */ 2);
+  }
+
+  @Test
+  void anUpgradedMinorityConfirmsNothingThatTwoWrongReplicasCouldTakeBack() {
+    changePayload(A, "X");
+    changePayload(B, "X");
+    story.crash(C);
+    story.node(C).install(Programs.NEWER);
+    story.start(A, B, C);
+    story.awaitView(A, B, C);
+    story.runFor(Duration.ofSeconds(1));
+
+    assertThat(story.await(manager.claim(C)).getClaims().getTasks(0).getPayload())
+        .isEqualTo(Verbs.task("X").getPayload());
+  }
+
+  @Test
+  void aChildThatAWrongReplicaForkedIsRepairedToo() {
+    changePayload(C, "X");
+    story.start(C);
+    story.awaitView(A, B, C);
+    String zone = story.cluster().setup().zones().getFirst();
+    story.sites().split(new Change.MoveZones(List.of(zone), ""), /* force= */ false);
+    var digests = story.intercept(it -> it.message() instanceof Attestation && it.group() == 0);
+    story.await(manager.claim(B));
+    story.runUntil("all have forked", () -> story.seen(Forked.class).size() == 3);
+    digests.lift();
+
+    story.runUntil(
+        "C copies the child",
+        () ->
+            story.seen(Installing.class).stream()
+                .anyMatch(it -> it.replica().node().equals(C) && it.replica().group() != 0));
+
+    assertThat(story.seen(SetAside.class)).anyMatch(it -> it.replica().group() != 0);
   }
 
   @Test
