@@ -39,6 +39,14 @@ final class ToDispatcher implements Application {
   /** On a resting node, a dispatcher without timers takes one of so many ticks. */
   private static final int RESTING_TICKS = 10;
 
+  /**
+   * During a job, a replica whose backlog spans this time applies so many deliveries in a turn. The
+   * sequencer adds one in each of its own, so on a busy node one a turn would never catch up.
+   */
+  private static final long BEHIND_MILLIS = 250;
+
+  private static final int CATCH_UP_DELIVERIES = 4;
+
   private final Dispatcher dispatcher;
   private final OrderingThread thread;
   private final Strand strand;
@@ -55,7 +63,7 @@ final class ToDispatcher implements Application {
   private boolean isServing;
 
   // The group times of the last delivery, and of the last for which a turn has been asked.
-  private long deliveredMillis;
+  private volatile long deliveredMillis;
   private long askedMillis;
 
   private long gatheredBytes;
@@ -69,6 +77,9 @@ final class ToDispatcher implements Application {
    * See journal/turns-during-jobs.md.
    */
   private volatile boolean hasJobs;
+
+  /** Only for the dispatcher's turns. */
+  private int appliedInTurn;
 
   ToDispatcher(
       Dispatcher dispatcher,
@@ -114,6 +125,7 @@ final class ToDispatcher implements Application {
 
   /** Learns how soon deliveries need a turn from now on. For the end of the dispatcher's turns. */
   void turnEnded() {
+    appliedInTurn = 0;
     hasJobs = dispatcher.hasJobs();
     hasTimers = dispatcher.hasTimers();
     boolean hadWaitingClaims = hasWaitingClaims;
@@ -206,7 +218,8 @@ final class ToDispatcher implements Application {
       if (ticksDue.get() > 1) {
         tickIfDue(); // The deadlines of requests must not wait behind a backlog of deliveries.
       }
-      if (dispatcher.hasJobs()) {
+      boolean isBehind = deliveredMillis - delivery.after().timeMillis() > BEHIND_MILLIS;
+      if (dispatcher.hasJobs() && (!isBehind || ++appliedInTurn >= CATCH_UP_DELIVERIES)) {
         strand.putOffOtherEvents();
       }
     }

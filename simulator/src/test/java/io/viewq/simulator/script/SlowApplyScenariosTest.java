@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Long jobs, the calls that wait for them, and replicas that apply more slowly than the others. */
 final class SlowApplyScenariosTest extends DeviceStory {
@@ -125,6 +126,33 @@ final class SlowApplyScenariosTest extends DeviceStory {
     story.node(C).setApplyPass(QUICK);
     story.runUntil("C serves", story.node(C)::isServing);
     story.finish();
+  }
+
+  @Test
+  void aFollowerWithAsManyTurnsAsItsSequencerCatchesUpDuringAJob() {
+    beginRecall();
+    Stream.of(A, C).forEach(node -> story.node(node).setApplyPass(Duration.ofMillis(50)));
+    story.node(C).setApplyBlocked(true);
+    story.runFor(Duration.ofSeconds(4));
+    story.node(C).setApplyBlocked(false);
+
+    story.runFor(Duration.ofSeconds(2));
+
+    assertThat(story.node(C).isServing()).isTrue();
+    story.finish();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a job goes at its sequencer's pace",
+      withExceptions = AssertionError.class)
+  void aJobWaitsForAFollowerThatIsMuchSlower() {
+    beginRecall();
+    story.node(C).setApplyPass(Duration.ofMillis(30));
+
+    story.runFor(Duration.ofSeconds(6));
+
+    assertThat(story.node(C).isServing()).isTrue();
   }
 
   @Test
