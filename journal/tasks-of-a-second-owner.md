@@ -21,7 +21,7 @@ At the entry that takes a zone away, every replica writes the zone's unfinished 
 The files are synced before the replica goes on, so a crash repeats them. A replica that cannot write them stops, with its data and the cause. No entry changes its meaning, so this works at level 1.
 
 The same holds for a moved zone that a recovered parent has served. Its tasks were set aside before, but only as a store that no command reads.
-A model testing the fix found that they got no files after a second recovery, that a blocked task lost its delay, and that `import` refused a reply's id. That now has `~` for its control character.
+A model testing the fix found that they got no files after a second recovery, that a blocked task lost its delay, and that `import` refused a reply's id. That now has `~` for its control character. More followed in [names](set-aside-names-were-cleaned.md), [steps](set-aside-steps-out-of-order.md) and [searches](given-back-zone-in-searches.md).
 
 A recovered directory skips 1,000 node numbers (`NodeNumbers`). The map lists the gap, so that a node from it counts as new, and not as removed. That needs level 2.
 

@@ -155,7 +155,7 @@ final class Service {
   }
 
   void viewChanged(View view) {
-    timekeeper.noteOutage(view.outageMillis());
+    timekeeper.noteOutage(view);
     ordered.viewChanged();
   }
 

@@ -5,9 +5,12 @@ import io.viewq.dispatch.zones.SurrenderedTask;
 import io.viewq.dispatch.zones.ZoneSource;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Invariant;
+import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.ListTasks;
+import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskPage;
 import io.viewq.protocol.wire.TaskState;
 import java.util.List;
@@ -32,9 +35,26 @@ record SurrenderedZones(TaskBoard board, Checkpoint at, Predicate<String> zones)
   void saveTasksTo(ZoneSource source) {
     if (board.zonesWithState("").anyMatch(zones)) {
       for (TaskState state : UNFINISHED) {
-        source.saveTasks(at.position(), state, out -> list(state, out));
+        source.saveTasks(
+            at.position(),
+            state,
+            out ->
+                list(
+                    state, state == TaskState.BLOCKED ? new InOrderOfSteps(this::find, out) : out));
       }
     }
+  }
+
+  private SurrenderedTask find(String zone, String id) {
+    Request request =
+        Request.newBuilder().setZone(zone).setGetTask(GetTask.newBuilder().setTask(id)).build();
+    TaskInfo task = board.read(request, at.timeMillis()).getTask();
+    return new SurrenderedTask(
+        zone,
+        task,
+        task.getState() == TaskState.BLOCKED
+            ? board.unlistedTermsOf(zone, id)
+            : NewTask.getDefaultInstance());
   }
 
   private void list(TaskState state, Consumer<SurrenderedTask> out) {

@@ -5,6 +5,7 @@ import io.viewq.dispatch.tasks.RequeuesDue;
 import io.viewq.dispatch.tasks.WallClock;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
+import io.viewq.group.View;
 import java.util.function.Supplier;
 
 /**
@@ -87,9 +88,12 @@ final class Timekeeper {
    * A view can tell of a wait for slow disks that is not over yet, so the grace counts from its
    * delivery. But a replica that is catching up delivers it long after the others.
    */
-  void noteOutage(long outageMillis) {
-    boolean isRestart = outageMillis == Long.MAX_VALUE;
-    if (outageMillis > StateMachine.SHORT_OUTAGE_MILLIS && !isRestart) {
+  void noteOutage(View view) {
+    // Only a restored group has timers as it is founded, and no view records its outage.
+    boolean isRestored =
+        view.cause() == View.Cause.FOUNDED && state.firstRunningTimerMillis() < Long.MAX_VALUE;
+    boolean isRestart = view.outageMillis() == Long.MAX_VALUE;
+    if (isRestored || (view.outageMillis() > StateMachine.SHORT_OUTAGE_MILLIS && !isRestart)) {
       long backMillis =
           Math.min(standing.groupMillis(), state.checkpoint().timeMillis() + LONGEST_WAIT_MILLIS);
       graceEndMillis = Math.max(graceEndMillis, backMillis + StateMachine.LEASE_GRACE_MILLIS);

@@ -180,6 +180,10 @@ final class FakeGroup implements Clock {
 
   /** Orders a view that ends an outage. Group time has missed {@code downtimeMillis} in all. */
   void resume(long outageMillis, long downtimeMillis) {
+    orderView(View.Cause.RESUMED, outageMillis, downtimeMillis);
+  }
+
+  void orderView(View.Cause cause, long outageMillis, long downtimeMillis) {
     List<NodeId> members = nodes.stream().map(node -> node.id).toList();
     long index = log.size() + 1L;
     View view =
@@ -190,7 +194,7 @@ final class FakeGroup implements Clock {
             a.id,
             members,
             Roster.vacant(members),
-            View.Cause.RESUMED,
+            cause,
             "a test",
             true,
             outageMillis,

@@ -7,9 +7,13 @@ import io.viewq.dispatch.zones.Cession.State;
 import io.viewq.dispatch.zones.Split;
 import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.protocol.ZoneChoice;
+import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.ReadEvents;
+import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Search;
+import io.viewq.protocol.wire.Sought;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -175,6 +179,49 @@ class OwnedZonesTest extends GroupScenario {
     assertThat(directory.saved).hasSize(group.nodes.size() * ids.size());
     assertThat(directory.saved).extracting(task -> task.info().getId()).hasSameElementsAs(ids);
     assertThat(directory.saved).anyMatch(task -> task.info().hasHolder());
+  }
+
+  @Test
+  void noSearchOrCountShowsTheTasksOfAZoneThatWasGivenBack() {
+    group.recover();
+    group.pass(100);
+    Device clerk = open(SITE);
+    a.send(in(SITE, clerk.enqueue("x")));
+    a.send(in(SITE, clerk.claim()));
+    group.pass(Duration.ofMinutes(6).toMillis());
+    assertThat(a.dispatcher.stranded().overdue()).isOne();
+
+    want(new Cession(5, State.MADE));
+
+    Search queues = Search.newBuilder().setSought(Sought.ALL_QUEUES).build();
+    Reply found = a.send(Request.newBuilder().setSearch(queues).build()).answer();
+    assertThat(found.hasFound()).isTrue();
+    assertThat(found.getFound().getQueuesList()).isEmpty();
+    assertThat(a.dispatcher.stranded().overdue()).isZero();
+  }
+
+  @Test
+  void aBlockedTaskIsSavedAfterThoseThatItWaitsForInAnyQueue() {
+    group.recover();
+    group.pass(100);
+    Device clerk = open(SITE);
+    List<String> queues = List.of("a", "c", "b", "a", "c");
+    for (int step = 0; step < queues.size(); step++) {
+      Request.Builder request = in(SITE, clerk.enqueue("t" + step)).toBuilder();
+      Enqueue.Builder enqueue =
+          request.getWrite().getEnqueue().toBuilder().setQueue(queues.get(step));
+      if (step > 0) {
+        enqueue.setTasks(0, enqueue.getTasks(0).toBuilder().addAfter("t" + (step - 1)));
+      }
+      a.send(request.setWrite(request.getWrite().toBuilder().setEnqueue(enqueue)).build());
+    }
+
+    want(new Cession(5, State.MADE));
+
+    assertThat(directory.saved)
+        .extracting(task -> task.info().getId())
+        .startsWith("t0", "t1", "t2", "t3", "t4")
+        .hasSize(5 * group.nodes.size());
   }
 
   @Test

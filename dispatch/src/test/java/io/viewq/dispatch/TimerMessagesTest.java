@@ -3,6 +3,7 @@ package io.viewq.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.dispatch.store.Table;
+import io.viewq.group.View;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.WorkerInfo;
@@ -125,6 +126,16 @@ class TimerMessagesTest extends GroupScenario {
     assertThat(stateOf("y")).isEqualTo(TaskState.CLAIMED);
     group.pass(1_000);
     assertThat(stateOf("y")).isEqualTo(TaskState.OVERDUE);
+  }
+
+  @Test
+  void theLeasesWithWhichARestoredGroupIsFoundedGetTheGrace() {
+    a.send(manager.enqueue("x"));
+    claimFor(1_000);
+
+    group.orderView(View.Cause.FOUNDED, 0, 0);
+
+    assertGraceOf("x");
   }
 
   @Test

@@ -36,9 +36,14 @@ record Purge(Rank from, boolean hasFound, long dueMillis) {
           TaskState.DEAD);
 
   static void begin(Tables tables) {
+    countStranded(tables);
+    tables.ledger().purge = new Purge(Rank.LOWEST, /* hasFound= */ false, 0);
+  }
+
+  /** Must follow each change of the group's zones. */
+  static void countStranded(Tables tables) {
     tables.ledger().stranded =
         new Stranded(countOwn(tables, TaskState.OVERDUE), countOwn(tables, TaskState.DEAD));
-    tables.ledger().purge = new Purge(Rank.LOWEST, /* hasFound= */ false, 0);
   }
 
   /** Counts the tasks that are yet to be deleted. */
@@ -58,7 +63,10 @@ record Purge(Rank from, boolean hasFound, long dueMillis) {
     IndexEntry next = tables.indexes().first(index);
     for (; next != null; next = tables.indexes().ceiling(index, next.rank().next())) {
       tables.room().make();
-      count += isSplitOff(tables, next) ? 0 : tables.queues().peek(next.target()).count(state);
+      count +=
+          tables.ledger().splits.isElsewhere(next.target().fields().text())
+              ? 0
+              : tables.queues().peek(next.target()).count(state);
     }
     return count;
   }

@@ -101,7 +101,7 @@ final class Queues {
   }
 
   private void noteStranded(TaskQueue queue, TaskState state, long change) {
-    if (!ledger.splits.isSplitOff(queue.zone)) {
+    if (!ledger.splits.isElsewhere(queue.zone)) {
       ledger.stranded = ledger.stranded.plus(state, change);
     }
     Rank rank = ZoneOrder.rank(queue.zone, queue.number);

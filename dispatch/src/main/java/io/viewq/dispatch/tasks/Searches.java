@@ -78,7 +78,7 @@ final class Searches {
       room--; // A prefix that is longer than a rank shares its run of the index with other zones.
       return null;
     }
-    if (tables.ledger().splits.isSplitOff(zone)) {
+    if (tables.ledger().splits.isElsewhere(zone)) {
       return skipsLeft-- > 0 ? null : from;
     }
     TaskQueue queue = tables.queues().peek(queueKey);

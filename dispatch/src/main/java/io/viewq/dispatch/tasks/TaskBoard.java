@@ -9,6 +9,7 @@ import io.viewq.dispatch.store.Store;
 import io.viewq.dispatch.store.UndoLog;
 import io.viewq.dispatch.tasks.Instruction.Hold;
 import io.viewq.dispatch.zones.SplitHistory;
+import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Reply;
@@ -270,9 +271,12 @@ public final class TaskBoard {
 
   /** Must hear of the group's splits at its start, and of each further one. */
   public void noteSplits(SplitHistory splits) {
-    int known = tables.ledger().splits.zones().splits().size();
+    ZoneSet known = tables.ledger().splits.zones();
     tables.ledger().splits = splits;
-    if (splits.zones().splits().size() != known) {
+    if (splits.zones().involvesSites() && !splits.zones().equals(known)) {
+      Purge.countStranded(tables);
+    }
+    if (splits.zones().splits().size() != known.splits().size()) {
       tables.live().finishingSpace().leaveOut(Purge.countLeft(tables));
     }
     tables.formerZones().noteSites(splits.zones());

@@ -17,6 +17,11 @@ public record SplitHistory(ZoneSet zones, Lineage lineage) {
     return zones.isSplitOff(zone);
   }
 
+  /** The same, or what a recovered group had of a zone that it has given back to a site. */
+  public boolean isElsewhere(String zone) {
+    return zones.isSplitOff(zone) || zones.isCeded(zone);
+  }
+
   /** Whether the group is a child that a recovery has started empty. */
   public boolean hasLostInheritance() {
     return lineage.ancestors().isEmpty() && zones.splits().stream().anyMatch(Split::isChild);

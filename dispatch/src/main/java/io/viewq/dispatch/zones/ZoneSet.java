@@ -63,15 +63,19 @@ public record ZoneSet(
   }
 
   public boolean owns(String zone) {
-    if (!Zones.isWithin(zone, site)
-        || Zones.groupOf(zone, count) != index
-        || keptByOthers.contains(zone)
-        || cessions.containsKey(site)
-        || isSplitOff(zone)) {
-      return false;
+    return Zones.isWithin(zone, site)
+        && Zones.groupOf(zone, count) == index
+        && !isSplitOff(zone)
+        && !isCeded(zone);
+  }
+
+  /** Whether the zone is with a site that took it from this group, or with its former owner. */
+  boolean isCeded(String zone) {
+    if (keptByOthers.contains(zone) || cessions.containsKey(site)) {
+      return true;
     }
-    Cession cession = Zones.ofLongestSite(zone, this::madeTo);
-    return cession == null || cession.kept().contains(zone);
+    Cession cession = cessions.isEmpty() ? null : Zones.ofLongestSite(zone, this::madeTo);
+    return cession != null && !cession.kept().contains(zone);
   }
 
   /** Whether a split has left the zone to its other side. */
