@@ -18,7 +18,6 @@ For the first row, reading the former owner to its end was rejected. The site's 
 
 ## What stays
 
-- If no group answers both a reader's first page and the later one, only wall clocks give its age.
-- A cursor of 0.3.0 that has yet to begin in a group does not say when its reader began. If that group has dropped events, nobody can tell whether the reader was owed them, so it gets 410.
-- A reader that was away over two restores gets its 410, but `next` may be past the point where the histories part. Finding that point would take each group's whole history of eras in the cursor.
-  Going back to the origin would instead repeat events after every plain restore. `FeedModelTest` still excuses this, and has it as an expected failure.
+A cursor of 0.3.0 that has yet to begin in a group does not say when its reader began. If that group has dropped events, nobody can tell whether the reader was owed them, so it gets 410.
+
+Two more were mended later: [a fast clock](fast-clock-hid-expired-events.md), and [a reader that was away over two restores](reader-away-over-two-restores.md).

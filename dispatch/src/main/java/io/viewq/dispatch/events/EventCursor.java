@@ -32,6 +32,9 @@ public final class EventCursor {
   /** Enough for the most groups that a cluster can have, each with a history of its own. */
   private static final int MOST_CHARS = 160 << 10;
 
+  /** A cursor leaves earlier stretches out if they would make it too long for a URL. */
+  private static final int MOST_CHARS_WITH_EARLIER = 6_000;
+
   private EventCursor() {}
 
   /** Returns the cursor of a read of one group. It names none, so it outlasts a zone's move. */
@@ -50,18 +53,32 @@ public final class EventCursor {
 
   /** Takes places by the numbers of their groups. */
   public static String format(Scope scope, SortedMap<Integer, Place> places) {
+    int earlier =
+        places.values().stream()
+            .mapToInt(it -> it.withEarlier(Place.MOST_BEFORE).size() - 1)
+            .max()
+            .orElse(0);
+    String body = encode(places, earlier);
+    while (earlier > 0 && body.length() > MOST_CHARS_WITH_EARLIER) {
+      body = encode(places, --earlier);
+    }
+    return PREFIX + body + checksum(scope, body);
+  }
+
+  /** Earlier stretches repeat their group. Release 0.3.0 reads only the last place of each. */
+  private static String encode(SortedMap<Integer, Place> places, int mostEarlier) {
     RowWriter out = new RowWriter();
     int group = ANY_GROUP;
     long mark = 0;
     for (Map.Entry<Integer, Place> entry : places.entrySet()) {
-      Place place = entry.getValue();
-      out.unsigned((long) entry.getKey() - group).signed(place.mark() - mark);
-      out.signed(place.start() - EventLog.FIRST).unsigned(place.next() - place.start());
-      group = entry.getKey();
-      mark = place.mark();
+      for (Place place : entry.getValue().withEarlier(mostEarlier)) {
+        out.unsigned((long) entry.getKey() - group).signed(place.mark() - mark);
+        out.signed(place.start() - EventLog.FIRST).unsigned(place.next() - place.start());
+        group = entry.getKey();
+        mark = place.mark();
+      }
     }
-    String body = Base64.getUrlEncoder().withoutPadding().encodeToString(out.finish());
-    return PREFIX + body + checksum(scope, body);
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(out.finish());
   }
 
   /** Returns null unless it is the cursor of a read of one group, in that scope. */
@@ -113,7 +130,10 @@ public final class EventCursor {
       group += in.upTo(Character.MAX_VALUE);
       mark += in.signed();
       long start = EventLog.FIRST + in.signed();
-      Place place = new Place(mark, start, start + in.unsigned());
+      Place place = new Place(mark, start, start + in.unsigned(), places.get(group));
+      if (place.withEarlier(Place.MOST_BEFORE).getFirst().before() != null) {
+        return null;
+      }
       if (!place.equals(Place.OLDEST) && (start < EventLog.FIRST || place.next() < start)) {
         return null;
       }

@@ -49,6 +49,10 @@ public record EventReads(EventLog log, Change.LargeResults largeResults) {
           ? page(new Scope(scope.name(), /* isPrefix= */ false), request, splits, nowMillis)
           : Reply.newBuilder().setFailure(EventRefusals.BAD_CURSOR);
     }
+    if (!scope.isPrefix() && splits.zones().keptByOthers().contains(scope.name())) {
+      // This group is asked as a former owner, but the zone has passed its site by.
+      return Reply.newBuilder().setEvents(EventPage.newBuilder().setNext(request.getAfter()));
+    }
     long unread =
         place.equals(Place.OLDEST) ? log.first() : log.stretches().firstUnread(place, log.end());
     long firstOwn = scope.isPrefix() ? splits.lineage().firstOwnEvent() : 0;

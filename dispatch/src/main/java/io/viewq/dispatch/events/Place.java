@@ -1,5 +1,9 @@
 package io.viewq.dispatch.events;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Where a reader stands among one group's events. Numbers are alike on all replicas, and a copy of
  * the group goes on from them. But after a recovery or a restore, lost events' numbers are given
@@ -8,8 +12,12 @@ package io.viewq.dispatch.events;
  * @param mark that stretch's, or 0 if there was no event before it
  * @param start the number with which that stretch began
  * @param next the reader has passed all events with lower numbers
+ * @param before the end of the stretch before that one, if there was any and the cursor has it
  */
-public record Place(long mark, long start, long next) {
+public record Place(long mark, long start, long next, @Nullable Place before) {
+  /** A cursor names at most so many stretches before the last. */
+  static final int MOST_BEFORE = 8;
+
   /** Before every event that the group has ever had. */
   public static final Place ORIGIN = new Place(0, EventLog.FIRST, EventLog.FIRST);
 
@@ -33,6 +41,19 @@ public record Place(long mark, long start, long next) {
    * history that a restore undid, or in a group that the reader's zones had left when it began.
    */
   public static final Place OF_LOST_GROUP = new Place(0, EventLog.FIRST, Long.MAX_VALUE);
+
+  public Place(long mark, long start, long next) {
+    this(mark, start, next, null);
+  }
+
+  /** Returns the ends of at most so many earlier stretches, oldest first, and then this place. */
+  List<Place> withEarlier(int most) {
+    List<Place> all = new ArrayList<>();
+    for (Place place = this; place != null && all.size() <= most; place = place.before) {
+      all.add(place);
+    }
+    return all.reversed();
+  }
 
   /**
    * Returns {@link #ORIGIN} for a reader that knows that the group was started empty after that

@@ -35,7 +35,11 @@ final class Stretches {
   Place placeBefore(long number) {
     for (Stretch stretch : all.reversed()) {
       if (stretch.start() < number) {
-        return new Place(stretch.mark(), stretch.start(), number);
+        return new Place(
+            stretch.mark(),
+            stretch.start(),
+            number,
+            stretch.equals(all.getFirst()) ? null : placeBefore(stretch.start()));
       }
     }
     return Place.ORIGIN;
@@ -46,6 +50,10 @@ final class Stretches {
    * That is the place's own only if all that it has passed is still part of it.
    */
   long firstUnread(Place place, long end) {
+    if (place.before() != null && !all.contains(new Stretch(place.mark(), place.start()))) {
+      return firstUnread(place.before(), end);
+    }
+    // Of a place that names no earlier stretch, the older ones here are taken to be the past.
     long shared = place.start();
     for (Stretch stretch : all) {
       if (stretch.mark() == place.mark() && stretch.start() == place.start()) {

@@ -7,6 +7,9 @@ package io.viewq.server.feed;
 final class ReaderAge {
   static final int NO_GROUP = -1;
 
+  /** Wall clocks that differ by more say nothing of the age. */
+  private static final long MOST_SKEW_MILLIS = 1_000;
+
   /** The reader's beginning by its first node's wall clock, and by that group's clock. */
   record Beginning(long wallMillis, int group, long groupMillis) {
     static Beginning at(long wallMillis) {
@@ -19,24 +22,42 @@ final class ReaderAge {
   /** The reader's beginning, if it were to begin with this page. */
   private Beginning present;
 
-  private long byGroupMillis;
+  /** The beginning on this node's wall clock, as that group's clock shows it. */
+  private long byGroupMillis = Long.MAX_VALUE;
+
+  private int awaitedGroup;
+  private final boolean isUnknown;
 
   ReaderAge(Beginning beginning, long wallMillis) {
     this.beginning = beginning;
     this.present = Beginning.at(wallMillis);
+    this.awaitedGroup = beginning.group();
+    this.isUnknown =
+        beginning.group() == NO_GROUP && beginning.wallMillis() > wallMillis + MOST_SKEW_MILLIS;
+  }
+
+  void noteAnswerOf(int group) {
+    awaitedGroup = group == awaitedGroup ? NO_GROUP : awaitedGroup;
+  }
+
+  /** Returns the group by whose clock the reader began, unless that has answered. */
+  int awaitedGroup() {
+    return awaitedGroup;
   }
 
   void noteClock(int group, long groupMillis, long wallMillis) {
     present = new Beginning(wallMillis, group, groupMillis);
-    if (beginning.group() == NO_GROUP) {
+    if (beginning.group() == NO_GROUP && !isUnknown) {
       beginning = new Beginning(beginning.wallMillis(), group, groupMillis - millisAt(wallMillis));
     } else if (beginning.group() == group) {
-      byGroupMillis = Math.max(0, groupMillis - beginning.groupMillis());
+      byGroupMillis = wallMillis - Math.max(0, groupMillis - beginning.groupMillis());
     }
   }
 
   long millisAt(long wallMillis) {
-    return Math.max(byGroupMillis, wallMillis - beginning.wallMillis());
+    return isUnknown
+        ? Long.MAX_VALUE
+        : Math.max(0, wallMillis - Math.min(byGroupMillis, beginning.wallMillis()));
   }
 
   Beginning beginning() {

@@ -10,10 +10,8 @@ import io.viewq.server.gather.NodeMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -65,9 +63,6 @@ final class ReaderPlaces {
   private final @Nullable Place initial;
 
   private final ReaderAge age;
-
-  /** The first answers of the groups that have dropped events, and missed the first page. */
-  private final Map<Integer, EventPage> lateStarts = new HashMap<>();
 
   /** The groups that have yet to judge the reader's place, since there is a doubt. */
   private final Set<Integer> unjudged = new HashSet<>();
@@ -241,24 +236,25 @@ final class ReaderPlaces {
     return place.equals(Place.PAST_SPLIT) ? Place.ORIGIN : place;
   }
 
-  /** Whether a group's first answer begins behind events that it had when the reader began. */
-  boolean missesEventsIn(int group, EventPage part, long wallMillis) {
+  void noteClock(int group, EventPage part, long wallMillis) {
+    age.noteAnswerOf(group);
     if (part.hasClockMs()) {
       age.noteClock(group, part.getClockMs(), wallMillis);
     }
-    if (!part.hasDroppedAgoMs() || Place.OLDEST.equals(initial)) {
-      return false;
-    } else if (part.getDroppedAgoMs() <= age.millisAt(wallMillis)) {
-      return true;
-    }
-    lateStarts.put(group, part.toBuilder().clearEvents().build());
-    return false;
   }
 
-  /** Returns the answers that another group's clock has shown to do so only afterwards. */
-  Map<Integer, EventPage> partsThatMissEvents(long wallMillis) {
-    lateStarts.values().removeIf(part -> part.getDroppedAgoMs() > age.millisAt(wallMillis));
-    return lateStarts;
+  /** Whether a group's first answer begins behind events that it had when the reader began. */
+  boolean missesEventsIn(EventPage part, long wallMillis) {
+    return beginsLate(part) && part.getDroppedAgoMs() <= age.millisAt(wallMillis);
+  }
+
+  /** Returns the group whose clock may yet show that it does, or {@link ReaderAge#NO_GROUP}. */
+  int clockAwaitedFor(EventPage part) {
+    return beginsLate(part) ? age.awaitedGroup() : ReaderAge.NO_GROUP;
+  }
+
+  private boolean beginsLate(EventPage part) {
+    return part.hasDroppedAgoMs() && !Place.OLDEST.equals(initial);
   }
 
   /** Takes a cursor from the group's answer. */

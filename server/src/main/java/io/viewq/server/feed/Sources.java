@@ -103,6 +103,11 @@ final class Sources implements Iterable<Source> {
   /** Whether the reader has done without the group, and only an old map may have led to it. */
   boolean mayBeNeedless(Source source) {
     int group = source.group;
+    if (places.isPassedOver(group)
+        && places.doubt() == ReaderPlaces.Doubt.NONE
+        && !places.isAheadOfMap()) {
+      return true; // This map has all its children, though it may take one for unfinished.
+    }
     return (places.isPassedOver(group) || (places.isAheadOfMap() && places.isNew(group)))
         && (mapCheck.groupsInDoubt().contains(group) || !isPresent(source));
   }

@@ -7,6 +7,7 @@ import io.viewq.dispatch.events.Scope;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Clock;
 import io.viewq.protocol.Replies;
+import io.viewq.protocol.ZoneChoice;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.ReadEvents;
@@ -70,11 +71,87 @@ class FeedExpiryTest {
     groups.add("office", "unread", nowMillis);
     cutOff.add(groups.table().groupOf("office"));
     pageAt(groups::table, 2 * LONG_MILLIS);
-    nowMillis += LONG_MILLIS;
+    dropEventsOfOffice();
     cutOff.clear();
 
     assertThat(page().getFailure().getCode()).isEqualTo(ErrorCode.EVENTS_EXPIRED);
     assertThat(page().hasEvents()).isTrue();
+  }
+
+  @Test
+  void norIfTheGroupsThatAnsweredItsFirstPageAreCutOffInTurn() {
+    groups.add("office", "unread", nowMillis);
+    int late = groups.table().groupOf("office");
+    cutOff.add(late);
+    pageAt(groups::table, LONG_MILLIS + 5_000);
+    dropEventsOfOffice();
+    cutOff.remove(late);
+    cutOff.add(1 - late);
+
+    assertThat(page().getEvents().getUnavailableGroupsList()).contains(late);
+    cutOff.clear();
+
+    assertThat(page().getFailure().getCode()).isEqualTo(ErrorCode.EVENTS_EXPIRED);
+    assertThat(page().hasEvents()).isTrue();
+  }
+
+  @Test
+  void norIfNoGroupAnsweredAndItSeemsToBeginInTheFuture() {
+    groups.add("office", "unread", nowMillis);
+    cutOff.addAll(List.of(0, 1));
+    pageAt(groups::table, 2 * LONG_MILLIS);
+    dropEventsOfOffice();
+    cutOff.clear();
+
+    assertThat(page().getFailure().getCode()).isEqualTo(ErrorCode.EVENTS_EXPIRED);
+    assertThat(page().hasEvents()).isTrue();
+  }
+
+  @Test
+  void aNodeThatTakesAMoveForUnfinishedLetsItPassOverTheParent() {
+    groups.add("a-1", "kept", nowMillis);
+    groups.addSite("a", List.of("a-1"));
+    ZoneTable before = groups.table();
+    int parent = before.groupOf("a-1");
+    groups.split("a-1", /* isInHalf= */ false);
+    ZoneTable.Child child =
+        new ZoneTable.Child(
+            groups.table().groupOf("a-1"),
+            parent,
+            new ZoneChoice(List.of("a-1"), 0),
+            "",
+            /* isFounded= */ false);
+    read.setZonePrefix("a-").setAfter("now");
+    cutOff.add(parent);
+    page();
+    cutOff.clear();
+    groups.add("a-1", "first", nowMillis);
+
+    Reply reply =
+        pageAt(() -> new ZoneTable(2, before.sites(), before.namedZones(), List.of(child)), 0);
+
+    assertThat(reply.getEvents().getEventsList()).hasSize(1);
+  }
+
+  @Test
+  void aSiteThatNeverHadAZoneDoesNotJudgeItsReader() {
+    Scope zone = new Scope("a-annex-1", false);
+    groups.add(zone.name(), "kept", nowMillis);
+    groups.addSite("a", List.of(zone.name()));
+    groups.add("a-1", "other", nowMillis);
+    nowMillis += LONG_MILLIS;
+    Supplier<Reply> ofOwner =
+        () -> groups.read(groups.table().groupOf(zone.name()), zone, read.build(), nowMillis);
+    read.setAfter(ofOwner.get().getEvents().getNext());
+    groups.addSite("a-annex", List.of());
+    List<Reply> replies = new ArrayList<>();
+    Request request = Request.newBuilder().setZone(zone.name()).setReadEvents(read).build();
+
+    new FormerOwnerCheck(request, collecting(replies), groups::table, this::answer)
+        .reply(ofOwner.get());
+
+    assertThat(answers).as("the former owners that were asked").isEqualTo(2);
+    assertThat(replies.getFirst().hasEvents()).isTrue();
   }
 
   @Test
@@ -118,6 +195,13 @@ class FeedExpiryTest {
     assertThat(page().getFailure().getCode()).isEqualTo(ErrorCode.EVENTS_EXPIRED);
   }
 
+  private void dropEventsOfOffice() {
+    nowMillis += LONG_MILLIS;
+    Scope zone = new Scope("office", /* isPrefix= */ false);
+    groups.read(groups.table().groupOf("office"), zone, ReadEvents.getDefaultInstance(), nowMillis);
+    nowMillis += 10_000;
+  }
+
   private void dropEventsOfSharedGroups() {
     IntStream.range(0, 10).forEach(i -> groups.add("office" + i, "t", nowMillis));
     nowMillis += LONG_MILLIS;
@@ -137,25 +221,27 @@ class FeedExpiryTest {
             Clock.following(() -> nowMillis + clockErrorMillis),
             tasks::add,
             (_, _) -> {})
-        .read(
-            Request.newBuilder().setReadEvents(read).build(),
-            new Caller() {
-              @Override
-              public void reply(Reply reply) {
-                replies.add(reply);
-              }
-
-              @Override
-              public boolean isGone() {
-                return false;
-              }
-            });
+        .read(Request.newBuilder().setReadEvents(read).build(), collecting(replies));
     while (!tasks.isEmpty()) {
       tasks.remove().run();
     }
     Reply reply = replies.getFirst();
     read.setAfter(reply.getEvents().getNext() + reply.getFailure().getNext());
     return reply;
+  }
+
+  private static Caller collecting(List<Reply> replies) {
+    return new Caller() {
+      @Override
+      public void reply(Reply reply) {
+        replies.add(reply);
+      }
+
+      @Override
+      public boolean isGone() {
+        return false;
+      }
+    };
   }
 
   private void answer(ValidRequest request, Caller caller) {

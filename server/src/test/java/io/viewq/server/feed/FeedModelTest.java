@@ -31,7 +31,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Compares readers by zone, by prefix and of all zones with the groups' own events, through splits,
@@ -41,7 +40,6 @@ class FeedModelTest {
   private static final List<String> ZONES = List.of("a-1", "a-2", "a-3", "b-1", "b-2", "office");
 
   private final Set<String> seen = new HashSet<>();
-  private boolean excusesMissedClusters = true;
 
   @Test
   void noReaderMissesOrRepeatsAnEventUntold() {
@@ -59,15 +57,6 @@ class FeedModelTest {
       }
     }
     assertThat(seen).contains("event", "whole page", "named group", "expiry", "undone event");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a cursor names only the last stretch of each group's history",
-      withExceptions = AssertionError.class)
-  void aReaderThatWasAwayOverTwoRestoresIsToldWhereTheHistoriesPart() {
-    excusesMissedClusters = false;
-    new Story(667).run();
   }
 
   private record Line(Caller reader, String text) {}
@@ -222,8 +211,6 @@ class FeedModelTest {
 
       private final Set<Made> excused = new HashSet<>();
       private Reply reply;
-      private int lastCluster = Integer.MAX_VALUE;
-      private boolean hasMissedACluster;
 
       Reader(Scope scope, boolean isFromNow) {
         this.scope = scope;
@@ -243,7 +230,7 @@ class FeedModelTest {
         // A child still has the effects of the events that its parent has lost.
         List<Made> inForce =
             Stream.concat(truth.stream(), eventsOf(/* isByPrefix= */ false).stream()).toList();
-        if (read.getAfter().equals("now") || (reply.hasFailure() && hasMissedACluster)) {
+        if (read.getAfter().equals("now")) {
           excused.addAll(truth);
         } else if (!read.hasAfter() || reply.hasFailure()) {
           truth.stream()
@@ -294,9 +281,6 @@ class FeedModelTest {
       }
 
       private void ask() {
-        hasMissedACluster |= excusesMissedClusters && cluster - 1 > lastCluster;
-        lastCluster = cluster;
-
         read.setLimit(random.nextBoolean() ? 1 + random.nextInt(3) : 100);
         if (scope.isPrefix()) {
           reply = null;

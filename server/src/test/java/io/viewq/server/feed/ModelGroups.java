@@ -151,6 +151,7 @@ final class ModelGroups {
         zone ->
             !Zones.isWithin(zone, site)
                 || (eventsOf(zone, true).isEmpty() && eventsOf(zone, false).isEmpty()));
+    keptZones.keySet().removeIf(zone -> Zones.isWithin(zone, site));
     kept.forEach(zone -> keptZones.put(zone, before.groupOf(zone)));
     for (Group group : groups.values()) {
       ZoneSet old = group.share;

@@ -1,0 +1,58 @@
+package io.viewq.dispatch.events;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class StretchesTest {
+  private static final Scope ZONE = new Scope("z", /* isPrefix= */ false);
+  private static final long MONDAY = 300;
+  private static final long TUESDAY = 400;
+
+  @Test
+  void historiesPartAtTheEarlierBackupWhateverWasRestoredSince() {
+    Stretches fromMonday = history(1, MONDAY);
+    fromMonday.note(Stretches.markOf(3, 3), 500);
+    Stretches fromTuesday = history(2, TUESDAY);
+
+    assertThat(fromTuesday.firstUnread(readerAtTheEndOf(fromMonday), 600)).isEqualTo(MONDAY);
+    assertThat(fromMonday.firstUnread(readerAtTheEndOf(fromTuesday), 600)).isEqualTo(MONDAY);
+  }
+
+  @Test
+  void earlierStretchesMakeNoCursorTooLongForAUrl() {
+    assertThat(cursorOfManyGroups()).hasSizeLessThan(6_100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "its cursor has no room for earlier stretches",
+      withExceptions = AssertionError.class)
+  void aReaderOfHundredsOfGroupsIsToldWhereTheHistoriesPartToo() {
+    SortedMap<Integer, Place> places = EventCursor.parse(ZONE, cursorOfManyGroups());
+
+    assertThat(history(1, MONDAY).firstUnread(places.get(0), 600)).isEqualTo(MONDAY);
+  }
+
+  private static String cursorOfManyGroups() {
+    SortedMap<Integer, Place> all = new TreeMap<>();
+    for (int group = 0; group < 500; group++) {
+      all.put(group, history(1_800_000_000, TUESDAY).placeBefore(600));
+    }
+    return EventCursor.format(ZONE, all);
+  }
+
+  private static Stretches history(long era, long restoredAt) {
+    Stretches stretches = new Stretches();
+    stretches.note(Stretches.markOf(0, 0), EventLog.FIRST);
+    stretches.note(Stretches.markOf(era, era), restoredAt);
+    return stretches;
+  }
+
+  private static Place readerAtTheEndOf(Stretches history) {
+    return EventCursor.parseOne(ZONE, EventCursor.format(ZONE, history.placeBefore(600)));
+  }
+}
