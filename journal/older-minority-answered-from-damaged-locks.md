@@ -1,6 +1,6 @@
 # The last node on 0.3.0 gave a pallet to a second robot
 
-Found by a model testing a rolling upgrade. It is the other half of [an earlier bug](mended-replica-beside-damaged-ones.md).
+Found by a model testing a rolling upgrade. It is fixed but for a moment of the upgrade, and is the other half of [an earlier bug](mended-replica-beside-damaged-ones.md).
 
 ## How it showed
 
@@ -21,10 +21,17 @@ Where locks may be damaged, a release answers only while its own replicas are a 
 
 Two other rules were rejected. Barring old replicas only once a majority is upgraded leaves the whole restart of the deciding node open. Letting the upgraded replica answer during that restart is wrong if the node comes back on 0.3.0.
 
-## What no fix can reach
+## What stays open
 
 An upgraded node replays the entries since its last checkpoint with sound locks, and [cannot compute what 0.3.0 did](mended-replica-beside-damaged-ones.md#what-cannot-work). If 0.3.0 acted on the damage in just those entries of the deciding node, that answer is lost.
-After SIGTERM they are the entries of its last moment, and after a crash those of some seconds. An upgrade with all nodes stopped has the same gap.
+After SIGTERM they are the entries between its last checkpoint and its exit, and after a crash those of some seconds. With robots taking damaged locks without a pause during that stop, one claim was lost in each of three runs, and in one a second robot got the pallet.
+
+Two old nodes make those entries stable by themselves, so no rule of the upgraded ones can prevent them. Their results can only be copied from an old node that still runs. Two ways were worked out, and not built:
+
+| way | why not |
+|---|---|
+| The deciding node always copies an old one in place of replaying | The group would be down for a whole transfer in nearly every such upgrade, and the other upgraded replica could still differ |
+| Copy only if the old node's last digest differs | Replicas would need a digest for each entry, and to go back to a state before what they have delivered. Copying an old node at the wrong time would lose far more |
 
 ## Cost
 

@@ -15,3 +15,4 @@ Found by the model that made [a throw stop one replica](one-groups-throw-halted-
 **Cost.** Two kinds of record, which 0.3.0 cannot read. So at level 1 the old limit stays. The entries are written again each time the log has grown by its cap.
 
 **Tests.** In `SharedLogTest`: `aStoppedGroupWithVeryManyUnsavedEntriesDoesNotPinTheLog` and `entriesThatAreCarriedInPartsOutlastAPowerCutAtAnyStep`. The first now has many entries in place of one, and allows the new records.
+A real node with a planted throw logged 450 MB on a disk of 500 MiB, through three kills. It used at most 65 MiB, and the stopped group then had all its tasks.

@@ -31,6 +31,8 @@ None served after the upgrade. Restarted as 0.1.0, two of them stopped serving w
 Pacing helps with the first cause only. To be reliable it would have to replay all groups in the log's order, also those that have no view yet. The second needs a way to
 rewrite a table file in less space than it takes. Neither is a small change.
 
+0.4.0 was tried once, with 42,000 tasks and 8 to 13 MiB free. All nodes became ready, all sessions opened, and 4,720 tasks were finished. Claims then got `overloaded` for the minute that was watched, with 26 to 53 MiB free, as the second cause predicts.
+
 **What works.** More space, also after the upgrade has stalled. Two of the clusters ran this version for 30 s on their full disks, were killed, and were started on disks grown
 to 600 MiB. All of their 44,100 and 42,300 confirmed tasks were then claimed and completed, in under 90 s. The changelog says to make room before the upgrade.
 

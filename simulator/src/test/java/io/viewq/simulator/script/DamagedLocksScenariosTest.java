@@ -13,7 +13,9 @@ import io.viewq.group.message.Message.Attestation;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.Release;
+import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Where;
@@ -31,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /**
  * C is upgraded first. All nodes run today's code, so a changed payload on C stands for what its
@@ -157,6 +160,23 @@ final class DamagedLocksScenariosTest {
 
     story.runFor(Duration.ofSeconds(5)); // A would stop if it had applied that claim.
     assertThat(story.isReady(A)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the node whose upgrade gives the majority replays that entry with sound locks",
+      withExceptions = AssertionFailedError.class)
+  void anAnswerFromJustBeforeTheDecidingNodeStopsStands() {
+    releaseADeadTaskBesideAnUpdate();
+    ClaimedTask claimed = claimAt(A);
+    story.crash(B);
+    StoredRows.replace(story.node(B), "payload of x", "payload of X");
+    upgrade(B);
+
+    Request.Builder read = Request.newBuilder().setGetTask(GetTask.newBuilder().setTask("x"));
+
+    assertThat(story.await(story.call(B, read)).getTask().getPayload())
+        .isEqualTo(claimed.getPayload());
   }
 
   @Test
