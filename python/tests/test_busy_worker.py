@@ -69,15 +69,33 @@ class BusyWorkerTest(ScriptedTest):
 
         self.assertLessEqual(check.call_count, 3)
 
-    def test_sleeping_handlers_halt_when_the_device_wakes_after_their_leases(self) -> None:
-        slept_s, now = [0], progress.now
+    def test_it_halts_after_the_devices_sleep_though_on_completed_blocks(self) -> None:
+        slept_s, now, has_halted = [0], progress.now, threading.Event()
         self.enterContext(mock.patch("viewq.progress.now", lambda: now() + sum(slept_s)))
-        self.work(lambda _: None, 100_000)
-        eventually(lambda: len({it.key for it in self.seen if it.verb == "extend"}) > 20)
+        self.play(OPENED, Step(body={"tasks": TASKS[:2]}), Step(delay_s=0.2), WAITING)
 
-        slept_s.append(1000)
+        def handle(job: viewq.Job) -> None:
+            if job.task.token == 2:
+                self.assertRaises(viewq.JobStoppedError, job.sleep, 100_000)
+                has_halted.set()
 
-        eventually(lambda: self.resumed)
+        def sleep_and_block(_: viewq.Claim) -> None:
+            slept_s.append(1000)
+            has_halted.wait(40)
+
+        worker = viewq.Worker(
+            self.zone,
+            "w",
+            "q",
+            handle,
+            concurrency=2,
+            heartbeat_s=600,
+            on_completed=sleep_and_block,
+        )
+        self.enterContext(ThreadPoolExecutor()).submit(worker.run)
+        self.addCleanup(worker.stop)
+
+        self.assertTrue(has_halted.wait(20))
 
     def test_it_renews_while_it_reads_its_tokens(self) -> None:
         self.lose_a_task(WAITING)

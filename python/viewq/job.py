@@ -3,6 +3,7 @@
 import concurrent.futures
 import copy
 import math
+import threading
 from typing import Any, Literal
 
 from viewq import progress
@@ -38,13 +39,15 @@ class Tenure:
         self.sure_until = -math.inf
         self.told: set[StopReason] = set()
         self.next_alarm: concurrent.futures.Future[None] = concurrent.futures.Future()
+        self._waking = threading.Lock()
 
     def tell(self, reason: StopReason) -> None:
         self.told.add(reason)
         self.wake_handler()
 
     def wake_handler(self) -> None:
-        alarm, self.next_alarm = self.next_alarm, concurrent.futures.Future()
+        with self._waking:
+            alarm, self.next_alarm = self.next_alarm, concurrent.futures.Future()
         alarm.set_result(None)
 
 
@@ -88,7 +91,7 @@ class Job:
     def _nap(self, seconds: float, *others: concurrent.futures.Future[Any]) -> None:
         """Returns early if there may be a reason to stop, or if one of `others` is done.
 
-        A wait does not count the time for which the device sleeps. The worker's loop looks out for
+        A wait does not count the time for which the device sleeps. The worker looks out for
         that, since a thousand handlers that each did so would leave no CPU for the renewals.
         """
         alarm = self._tenure.next_alarm  # First, so that what is told from here on rings it.

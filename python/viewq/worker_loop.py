@@ -6,6 +6,7 @@ import functools
 import math
 import queue
 import threading
+import time
 import uuid
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -131,20 +132,25 @@ class WorkerLoop:
     def run(self) -> None:
         _called_by.set(self)
         self._opening_key = str(uuid.uuid4())  # Not sooner, or children of `fork` would share it.
-        sleeps = progress.SleepWatch()
         try:
+            background.start(functools.partial(self._watch_for_sleeps, progress.SleepWatch()))
             self._take_posts(0)
             while self._step(now := progress.now()):
                 self._take_posts(self._next_moment(now) - now)
-                if sleeps.has_slept():
-                    for held in self._held:
-                        held.wake_handler()
         except Exception as failure:  # Such as that no thread can be started.
             self._fail(failure)
         if self._token_read is not None:
             self._token_read.cancel()
         self.has_ended = True
         self.returned.put(self.failure or self._mistake)
+
+    def _watch_for_sleeps(self, sleeps: progress.SleepWatch) -> None:
+        """Has a thread of its own, since `on_completed` can hold up the loop's."""
+        while not self.has_ended:
+            time.sleep(LONGEST_NAP_S)
+            if sleeps.has_slept():
+                for held in list(self._held):
+                    held.wake_handler()
 
     def _take_posts(self, wait_s: float) -> None:
         try:
