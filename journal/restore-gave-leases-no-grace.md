@@ -9,8 +9,10 @@ Found by a model checking records of clients' requests across restores.
 **Fix.** A group that is founded with running timers takes that for the end of an outage. The sequencer puts the grace into its timer messages, as after a stall, so no entry changes its meaning, and a backup of any release gets it.
 To write the grace into the restored state would not do: the group's clock runs while it waits for its last founder.
 
+The same model suspected a second case. A recovered group refuses its clients until it has reached the directory, while its grace ran from the recovery. That wait now counts as part of the outage.
+
 **Cost.** A task that was held in the backup turns overdue up to 30 s later.
 
 **What no fix can do.** A lease that was lengthened after the backup ends by the backup's terms, since nothing in the new cluster knows of the renewal. That is one reason why a restore pauses all queues.
 
-**Test.** `TimerMessagesTest.theLeasesWithWhichARestoredGroupIsFoundedGetTheGrace`.
+**Test.** `TimerMessagesTest.theLeasesWithWhichARestoredGroupIsFoundedGetTheGrace` and `OwnedZonesTest.aRecoveredGroupsLeasesGetTheirGraceFromWhenItHearsFromTheDirectory`.

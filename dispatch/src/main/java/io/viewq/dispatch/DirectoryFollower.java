@@ -46,6 +46,11 @@ final class DirectoryFollower {
     }
   }
 
+  /** Whether clients are refused until the directory has answered. */
+  boolean isAwaited() {
+    return (copier != null && !state.takesTokens()) || !knowsItsZones();
+  }
+
   /** Any zone may have left since the disks that a group was recovered from were written. */
   @Nullable Reply doubtAbout(Request request) {
     if (request.hasBearer() && !state.takesTokens()) {

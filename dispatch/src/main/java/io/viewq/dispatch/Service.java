@@ -64,11 +64,11 @@ final class Service {
     this.state = state;
     this.disk = new DiskGate(state);
     this.flights = new Flights(state, group, disk, clock, this::lose);
-    this.timekeeper = new Timekeeper(state, standing, flights, disk, clock);
+    this.directory = new DirectoryFollower(state, standing, flights);
+    this.timekeeper = new Timekeeper(state, standing, flights, disk, directory, clock);
     this.fetching = new FetchingCalls(state, wake);
     this.reads = new Reads(group, state.zones(), clock);
     this.refusedHolders = new RefusedHolders(state, flights, reads, disk, this::groupMillis);
-    this.directory = new DirectoryFollower(state, standing, flights);
     AnswerSizes sizes = new AnswerSizes(state);
     this.answers =
         new LocalAnswers(state, reads, waiters.readers, sizes, fetching, clock, this::groupMillis);

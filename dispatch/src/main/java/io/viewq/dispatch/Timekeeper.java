@@ -53,6 +53,7 @@ final class Timekeeper {
   private final Standing standing;
   private final Flights flights;
   private final DiskGate disk;
+  private final DirectoryFollower directory;
   private final Clock clock;
   private final Rest rest = new Rest(BURST_MILLIS);
   private final Rest restOfJobs = new Rest(JOB_BURST_MILLIS);
@@ -62,11 +63,18 @@ final class Timekeeper {
   private long graceEndMillis;
   private long mergePauseEndMillis = Long.MIN_VALUE;
 
-  Timekeeper(StateMachine state, Standing standing, Flights flights, DiskGate disk, Clock clock) {
+  Timekeeper(
+      StateMachine state,
+      Standing standing,
+      Flights flights,
+      DiskGate disk,
+      DirectoryFollower directory,
+      Clock clock) {
     this.state = state;
     this.standing = standing;
     this.flights = flights;
     this.disk = disk;
+    this.directory = directory;
     this.clock = clock;
   }
 
@@ -78,7 +86,10 @@ final class Timekeeper {
   void beforeAdvancingTo(Checkpoint next) {
     // This goes by elapsed time, since a flush can lose group time without knowing it.
     long gapMillis = next.elapsedMillis() - state.checkpoint().elapsedMillis();
-    if (gapMillis > StateMachine.SHORT_OUTAGE_MILLIS && spansABeat(gapMillis / 2)) {
+    boolean refusesHolders =
+        directory.isAwaited() && state.firstRunningTimerMillis() < Long.MAX_VALUE;
+    if (refusesHolders
+        || (gapMillis > StateMachine.SHORT_OUTAGE_MILLIS && spansABeat(gapMillis / 2))) {
       graceEndMillis =
           Math.max(graceEndMillis, next.timeMillis() + StateMachine.LEASE_GRACE_MILLIS);
     }

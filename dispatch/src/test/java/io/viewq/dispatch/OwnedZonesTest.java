@@ -182,6 +182,22 @@ class OwnedZonesTest extends GroupScenario {
   }
 
   @Test
+  void aRecoveredGroupsLeasesGetTheirGraceFromWhenItHearsFromTheDirectory() {
+    a.send(manager.enqueue("x"));
+    a.send(robot.claim());
+    directory.isUp = false;
+    group.recover();
+    group.pass(Duration.ofMinutes(6).toMillis());
+
+    directory.isUp = true;
+    group.pass(29_000);
+
+    assertThat(a.dispatcher.stranded().overdue()).isZero();
+    group.pass(3_000);
+    assertThat(a.dispatcher.stranded().overdue()).isOne();
+  }
+
+  @Test
   void noSearchOrCountShowsTheTasksOfAZoneThatWasGivenBack() {
     group.recover();
     group.pass(100);
