@@ -46,7 +46,8 @@ final class DiskGate {
     long mostBytes = mostBytesOf(request);
     Write write = request.getWrite();
     long tasks = mostTasksOf(write) + (waitsForItsPages(write) ? mostChangedBy(write) : 0);
-    long furtherBytes = PAGE_BYTES * tasks - mostBytes;
+    long furtherBytes =
+        PAGE_BYTES * tasks + (isBulkUpdate(write) ? room.bulkChangeBytes() : 0) - mostBytes;
     return furtherBytes <= 0
         ? mostBytes
         : mostBytes + Math.clamp(room.unreservedBytes(), 0, furtherBytes);
@@ -134,9 +135,22 @@ final class DiskGate {
    */
   boolean admit(Request request) {
     setReserved(reservedBytes + mostBytesOf(request));
-    return room.admits(Growth.LASTING)
-        || room.admits(growthOf(request))
+    boolean hasRoom = room.admits(Growth.LASTING) || room.admits(growthOf(request));
+    return (hasRoom && fitsBehindJobs(request.getWrite()))
         || state.forecasts().storesNothing(request);
+  }
+
+  /**
+   * Nothing stops a job, and each may yet add an event for every task. The room for finishing the
+   * tasks covers one such event, which is the new operation's.
+   */
+  private boolean fitsBehindJobs(Write write) {
+    return !isBulkUpdate(write)
+        || room.admitsLastingAfter(state.board().jobCount() * room.bulkChangeBytes());
+  }
+
+  private static boolean isBulkUpdate(Write write) {
+    return write.getUpdate().hasWhere();
   }
 
   private Growth growthOf(Request request) {
@@ -144,7 +158,9 @@ final class DiskGate {
     if (request.hasOpenSession()) {
       return Growth.SESSION;
     }
-    if (write.hasEnqueue() || longestTextIn(write) > FinishingSpace.SLIGHT_TEXT_BYTES) {
+    if (write.hasEnqueue()
+        || write.hasUpdate()
+        || longestTextIn(write) > FinishingSpace.SLIGHT_TEXT_BYTES) {
       return Growth.LASTING;
     }
     boolean mayFindTasks =

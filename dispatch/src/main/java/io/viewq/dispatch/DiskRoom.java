@@ -11,6 +11,16 @@ public interface DiskRoom {
         }
 
         @Override
+        public boolean admitsLastingAfter(long owedBytes) {
+          return true;
+        }
+
+        @Override
+        public long bulkChangeBytes() {
+          return 0;
+        }
+
+        @Override
         public long unreservedBytes() {
           return Long.MAX_VALUE;
         }
@@ -26,6 +36,12 @@ public interface DiskRoom {
 
   /** Whether there is room for an operation of that kind, for which bytes have been reserved. */
   boolean admits(Growth growth);
+
+  /** Whether there is room for {@link Growth#LASTING} once that much more has been written. */
+  boolean admitsLastingAfter(long owedBytes);
+
+  /** Returns the most that an event for each of the node's tasks takes. */
+  long bulkChangeBytes();
 
   /** Returns how much more the operations that this node has in flight may turn out to add. */
   long unreservedBytes();

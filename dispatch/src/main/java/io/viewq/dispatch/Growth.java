@@ -2,7 +2,10 @@ package io.viewq.dispatch;
 
 /** What an operation adds to the disk, which decides how soon a shortage of space stops it. */
 public enum Growth {
-  /** Bytes that the client supplies, and that outlast the retry window: tasks and their results. */
+  /**
+   * What outlasts the retry window, and has no room kept for it: tasks, large results, and the
+   * events of updates.
+   */
   LASTING,
   /** A session, which is small but stays for a day. No work can be done without one. */
   SESSION,

@@ -20,9 +20,11 @@ import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Requeue;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Update;
+import io.viewq.protocol.wire.Where;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,11 +36,23 @@ class DiskGateTest extends GroupScenario {
     final Set<Growth> refused = EnumSet.noneOf(Growth.class);
     long limitBytes = Long.MAX_VALUE;
     long reservedBytes;
+    long lastingBytes = Long.MAX_VALUE;
+    long bulkChangeBytes;
     long mostUnwrittenBytes = Long.MAX_VALUE;
 
     @Override
     public boolean admits(Growth growth) {
       return !refused.contains(growth);
+    }
+
+    @Override
+    public boolean admitsLastingAfter(long owedBytes) {
+      return lastingBytes > owedBytes;
+    }
+
+    @Override
+    public long bulkChangeBytes() {
+      return bulkChangeBytes;
     }
 
     @Override
@@ -208,6 +222,51 @@ class DiskGateTest extends GroupScenario {
     b.send(Device.edit(robot.extend(held), write -> write.setRequeue(requeue)));
     assertThat(stateOf("y")).isEqualTo(TaskState.READY);
     assertThat(b.send(complete(held, 2)).result().hasCompleted()).isTrue();
+  }
+
+  @Test
+  void updatesMayNotUseTheRoomForFinishingTasks() {
+    b.send(manager.enqueue("x"));
+    Request decided = updateAll(1);
+    b.send(decided).result();
+    Update.Builder one = Update.newBuilder().setTask("x").setPriority(2);
+
+    room.refuseUpTo(Growth.LASTING);
+
+    assertThat(b.send(updateAll(2)).error()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(b.send(Device.edit(manager.claim(), write -> write.setUpdate(one))).error())
+        .isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(b.send(decided).result().getReplayed()).isTrue();
+    assertThat(b.send(cancel("x")).result().hasChanged()).isTrue();
+  }
+
+  @Test
+  void norTheRoomThatRunningUpdatesWillTake() {
+    for (int batch = 0; batch < 3; batch++) {
+      String prefix = batch + "-";
+      b.send(
+          manager.enqueue(
+              IntStream.range(0, 1_000).mapToObj(n -> prefix + n).toArray(String[]::new)));
+    }
+    room.lastingBytes = 1_500;
+    room.bulkChangeBytes = 1_000;
+    a.sending = false; // Jobs advance with the sequencer's timer messages.
+
+    List<Client> running = List.of(b.send(updateAll(1)), b.send(updateAll(2)));
+    assertThat(b.send(updateAll(3)).error()).isEqualTo(ErrorCode.OVERLOADED);
+
+    a.sending = true;
+    group.pass(1_000);
+    assertThat(running).allMatch(update -> update.result().getPosition() > 0);
+    assertThat(b.send(updateAll(3)).result().getPosition()).isPositive();
+  }
+
+  private Request updateAll(int priority) {
+    Update.Builder update =
+        Update.newBuilder()
+            .setWhere(Where.newBuilder().setQueue(Device.QUEUE))
+            .setPriority(priority);
+    return Device.edit(manager.claim(), write -> write.setUpdate(update));
   }
 
   @Test

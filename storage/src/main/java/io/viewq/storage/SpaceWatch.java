@@ -2,6 +2,7 @@ package io.viewq.storage;
 
 import io.viewq.dispatch.DiskRoom;
 import io.viewq.dispatch.Growth;
+import io.viewq.dispatch.tasks.FinishingSpace;
 import io.viewq.storage.disk.Disk;
 import io.viewq.storage.log.SharedLog;
 import io.viewq.storage.store.Reclaimer;
@@ -229,6 +230,16 @@ public final class SpaceWatch implements DiskSpace, Closeable {
                   spareBytes(Growth.SLIGHT) > ADMITTING_NODES * inFlightBytes.get();
               case PAGES, SLIGHT -> true;
             };
+      }
+
+      @Override
+      public boolean admitsLastingAfter(long owedBytes) {
+        return spareBytes(Growth.LASTING) > owedBytes;
+      }
+
+      @Override
+      public long bulkChangeBytes() {
+        return last.store().finishingBytes() / FinishingSpace.COPIES_OF_NAMES;
       }
 
       // With no room at all, operations must not wait, but go on to be refused.

@@ -33,7 +33,7 @@ public final class FinishingSpace {
    * Two events and the finished task repeat a task's names. The copy that is freed with the task
    * pays for a third event, such as its unblocking.
    */
-  private static final int COPIES_OF_NAMES = 3;
+  public static final int COPIES_OF_NAMES = 3;
 
   /** A reply is a task too, with a made-up id, one more event, and the result in its payload. */
   private static final int REPLY_BYTES = FIXED_BYTES + 128 + SLIGHT_TEXT_BYTES;

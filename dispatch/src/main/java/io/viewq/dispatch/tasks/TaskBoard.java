@@ -312,6 +312,10 @@ public final class TaskBoard {
     return !tables.jobs().isEmpty();
   }
 
+  public long jobCount() {
+    return tables.jobs().count();
+  }
+
   /** See {@link Dependants#haveOutcomesToCome}. */
   public boolean hasOutcomesToCome(String zone) {
     return lifecycle.dependants().haveOutcomesToCome(zone);
