@@ -6,8 +6,8 @@ import io.viewq.protocol.wire.Where;
 
 /**
  * When a task last joined a queue or a tag, and when one last died there, since {@link
- * LogVersion#V7}. Each is where the group's events then ended, or 0. No value comes twice, so they
- * show a newcomer even if another task has left, or the row has been forgotten and made again.
+ * LogVersion#V7}. Each is a number that only rises in its group, or 0. No value comes twice, so
+ * they show a newcomer even if another task has left, or the row has been forgotten and made again.
  */
 final class Inflow {
   long arrivals;

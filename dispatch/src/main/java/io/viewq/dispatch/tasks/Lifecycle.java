@@ -252,7 +252,7 @@ final class Lifecycle {
 
   private void bury(Task task, long nowMillis) {
     events.record(task, Kind.DEAD, task.reason, null, nowMillis);
-    noteInflow(task, inflow -> inflow.deaths = events.log().end());
+    noteInflow(task, inflow -> inflow.deaths = inflowMark());
     report(task, TaskState.DEAD, null, nowMillis);
     leave(task);
     task.ticket = tables.ledger().nextTicket();
@@ -261,7 +261,12 @@ final class Lifecycle {
 
   /** Must follow the task's event. */
   private void noteArrival(Task task) {
-    noteInflow(task, inflow -> inflow.arrivals = events.log().end());
+    noteInflow(task, inflow -> inflow.arrivals = inflowMark());
+  }
+
+  /** Events rise with every change. A restore takes some back, but makes tickets leap further. */
+  private long inflowMark() {
+    return events.log().end() + tables.ledger().lastTicket();
   }
 
   private void noteInflow(Task task, Consumer<Inflow> note) {

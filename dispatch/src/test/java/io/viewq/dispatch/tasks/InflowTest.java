@@ -53,7 +53,7 @@ class InflowTest {
   void aFurtherDeathStopsARelease(Where where) {
     board.enqueue("pick", task("a").setTag("wave"), task("b").setTag("wave"));
     board.apply(requeueOf(board.take("pick")).setDead(true));
-    long deaths = read(where).getDeaths();
+    long deaths = read(board, where).getDeaths();
     board.cancel("a");
     board.apply(requeueOf(board.take("pick")).setDead(true));
     board.restart();
@@ -61,7 +61,7 @@ class InflowTest {
 
     assertRefused(board.apply(release.setWhere(where.toBuilder().setDeaths(deaths))));
     assertThat(board.state("b")).isEqualTo(TaskState.DEAD);
-    board.apply(release.setWhere(where.toBuilder().setDeaths(read(where).getDeaths())));
+    board.apply(release.setWhere(where.toBuilder().setDeaths(read(board, where).getDeaths())));
     assertThat(board.state("b")).isEqualTo(TaskState.READY);
   }
 
@@ -87,7 +87,7 @@ class InflowTest {
     Where counted = withArrivals(where);
     board.cancel("old");
     board.pass(2_000_000);
-    assertThat(read(where).getArrivals()).isZero();
+    assertThat(read(board, where).getArrivals()).isZero();
     Reply ofNone = recall(counted);
 
     board.enqueue("pick", task("new").setTag("wave"));
@@ -96,12 +96,25 @@ class InflowTest {
     assertThat(ofNone.hasRecalled()).isTrue();
   }
 
+  @ParameterizedTest
+  @MethodSource("wheres")
+  void andAsManyAfterARestore(Where where) {
+    TestBoard lost = new TestBoard(1_000_000, 20_000);
+    lost.enqueue("pick", task("old").setTag("wave"));
+    Where counted = read(lost, where);
+
+    board.board.skipTokensTo(1 << 20);
+    board.enqueue("pick", task("new").setTag("wave"));
+
+    assertRefused(recall(counted));
+  }
+
   private Where withArrivals(Where where) {
-    return read(where).toBuilder().clearDeaths().build();
+    return read(board, where).toBuilder().clearDeaths().build();
   }
 
   /** Adds what a read of its tag or queue gives. */
-  private Where read(Where where) {
+  private static Where read(TestBoard board, Where where) {
     Request.Builder request = Request.newBuilder().setZone(board.zone).setWithEpisodes(true);
     if (where.hasTag()) {
       request.setGetTag(GetTag.newBuilder().setTag(where.getTag()));
