@@ -51,8 +51,10 @@ class SessionOrderTest extends ScriptedTest {
       var _ = session.cancel(task).start();
     }
     Received first = expect(1, 0);
-    expect(2, 1).refuse(ErrorCode.INVALID_REQUEST);
-    expect(3, 2).refuse(ErrorCode.OUT_OF_ORDER);
+    Received second = expect(2, 1);
+    Received last = expect(3, 2); // First, or it might be sent only after the refusal.
+    second.refuse(ErrorCode.INVALID_REQUEST);
+    last.refuse(ErrorCode.OUT_OF_ORDER);
     first.refuse(ErrorCode.OVERLOADED);
     expect(1, 0);
     expect(3, 1);
@@ -347,8 +349,9 @@ class SessionOrderTest extends ScriptedTest {
       var _ = session.cancel(task).start();
     }
     Received first = expect(1, 0);
-    expect(2, 1).refuse(ErrorCode.OPERATION_ABORTED);
+    Received second = expect(2, 1);
     Received last = expect(3, 2);
+    second.refuse(ErrorCode.OPERATION_ABORTED);
     assertThat(last.write().getAfterApplied()).isTrue();
 
     last.refuse(ErrorCode.OUT_OF_ORDER);
