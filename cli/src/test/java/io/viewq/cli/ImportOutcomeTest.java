@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An import succeeds only if each row is one task that will be done, or was. */
 @Timeout(120)
@@ -165,6 +166,17 @@ class ImportOutcomeTest {
     succeed(load("later --label morning --header-line 1", table));
 
     assertAddsNothing("later", "--header-line 1", table + "pikc,S-2\n", table + "q,S-2\n");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The first queue never hears of the mistyped one",
+      withExceptions = AssertionError.class)
+  void norOneThatCameInAFileOfItsOwn() throws IOException {
+    succeed(load("alone --label morning --header-line 1", "queue,sku\nq,S-1\n"));
+
+    assertAddsNothing(
+        "alone", "--header-line 1", "queue,sku\npikc,S-2\n", "queue,sku\nq,S-1\nq,S-2\n");
   }
 
   @Test
