@@ -12,7 +12,7 @@ Each replica answers from its own state, and the upgraded ones' votes let the ol
 
 ## Fix
 
-Where locks may be damaged, a release answers only while its own replicas are a majority (`OlderReplicas`).
+Where [damage was found](sound-store-taken-for-damaged.md), a release answers only while its own replicas are a majority (`OlderReplicas`).
 0.3.0 cannot know that rule, so the upgraded replicas enforce it. Once the old ones in contact are no majority, nobody follows them, orders their messages or sends them the log. Their nodes then relay, as any does whose replica cannot serve, and their states stay right until they are upgraded.
 
 - An upgraded node that has rebooted needs a majority of voters to admit it. Only then is an old replica sent the log, and no message is ordered meanwhile.
@@ -26,7 +26,9 @@ Two other rules were rejected. Barring old replicas only once a majority is upgr
 An upgraded node replays the entries since its last checkpoint with sound locks, and [cannot compute what 0.3.0 did](mended-replica-beside-damaged-ones.md#what-cannot-work). If 0.3.0 acted on the damage in just those entries of the deciding node, that answer is lost.
 After SIGTERM they are the entries between its last checkpoint and its exit, and after a crash those of some seconds. With robots taking damaged locks without a pause during that stop, one claim was lost in each of three runs, and in one a second robot got the pallet.
 
-Two old nodes make those entries stable by themselves, so no rule of the upgraded ones can prevent them. Their results can only be copied from an old node that still runs. Two ways were worked out, and not built:
+Damage that an old node does after the last upgraded one has started is not found, so that node goes on answering.
+
+Two old nodes make those last entries stable by themselves, so no rule of the upgraded ones can prevent them. Their results can only be copied from an old node that still runs. Two ways were worked out, and not built:
 
 | way | why not |
 |---|---|
@@ -35,7 +37,7 @@ Two old nodes make those entries stable by themselves, so no rule of the upgrade
 
 ## Cost
 
-Only groups with a sign of the damage pay. Such a group does not serve while the deciding node restarts, which took 4 to 10 s. Nor does it while an old node is down and the upgraded ones are still a minority; `status` then names the nodes to upgrade.
+Only groups in which damage was found pay. Such a group does not serve while the deciding node restarts, which took 4 to 10 s. Nor does it while an old node is down and the upgraded ones are still a minority; `status` then names the nodes to upgrade.
 From then on it has only its upgraded replicas, so `can-stop --spare 1` says no until the old ones are upgraded.
 
 ## Tests

@@ -63,7 +63,7 @@ final class StateMachine {
   private Checkpoint writtenBack;
 
   /** Whether replicas of release 0.3.0 may still act on damage that this one has mended. */
-  private volatile boolean mayHaveUnmendedPeers;
+  private volatile KnownFault lockFault = KnownFault.NONE;
 
   StateMachine(DispatchConfig config, Store store, Listener listener) {
     this.config = config;
@@ -190,15 +190,18 @@ final class StateMachine {
 
   /** For any thread. */
   KnownFault knownFault() {
-    KnownFault ofZones = zones.knownFault();
-    return ofZones != KnownFault.FOUND && mayHaveUnmendedPeers
-        ? KnownFault.IN_OLDER_PEERS
-        : ofZones;
+    return zones.knownFault().orGraver(lockFault);
   }
 
   /** Must follow each entry's messages. */
   void publishKnownFault() {
-    mayHaveUnmendedPeers = level.isFirst() && board.mayBeDamagedElsewhere();
+    if (!level.isFirst()) {
+      lockFault = KnownFault.NONE;
+    } else if (board.hadDamagedLocks()) {
+      lockFault = KnownFault.IN_OLDER_PEERS;
+    } else {
+      lockFault = board.mayBeDamagedElsewhere() ? KnownFault.POSSIBLE : KnownFault.NONE;
+    }
   }
 
   OwnedZones zones() {

@@ -8,9 +8,14 @@ public enum KnownFault {
   /** It may have struck any replica of the group. */
   POSSIBLE,
 
-  /** As {@link #POSSIBLE}, and replicas that still run that release may act on it at any entry. */
+  /** It was mended here, and replicas that still run that release may act on it at any entry. */
   IN_OLDER_PEERS,
 
   /** It has struck this replica, though perhaps without changing a result. */
-  FOUND
+  FOUND;
+
+  /** Returns the one of the two that is declared later. */
+  public KnownFault orGraver(KnownFault other) {
+    return compareTo(other) >= 0 ? this : other;
+  }
 }

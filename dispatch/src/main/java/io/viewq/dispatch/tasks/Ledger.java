@@ -80,10 +80,10 @@ final class Ledger {
    */
   boolean needsLockRepair;
 
-  /**
-   * Whether 0.3.0 may have damaged locks at this point of the log: that repair has found some, or
-   * an entry has been applied by which 0.3.0 damages them.
-   */
+  /** Whether that repair has found damage. */
+  boolean hadDamagedLocks;
+
+  /** Whether an entry has been applied of the kind by which 0.3.0 can damage locks. */
   boolean mayBeDamagedElsewhere;
 
   /** Not stored here: see {@link TaskBoard#noteSplits}. */
@@ -205,6 +205,7 @@ final class Ledger {
         .unsigned(eventsOfDroppedZonesEnd)
         .unsigned(sitesGivenTo)
         .flag(mayBeDamagedElsewhere)
+        .flag(hadDamagedLocks)
         .finish();
   }
 
@@ -253,6 +254,7 @@ final class Ledger {
         eventsOfDroppedZonesEnd = in.unsigned();
         sitesGivenTo = in.unsigned();
         mayBeDamagedElsewhere = in.flag();
+        hadDamagedLocks = in.flag();
       }
     }
   }

@@ -31,19 +31,23 @@ final class LockRepair {
   /** Whether the present pass over a queue has given a lane a task back. */
   private boolean hasChangedLane;
 
+  private boolean hasFoundDamage;
+
   LockRepair(Tables tables) {
     this.tables = tables;
     this.met = new LockFilter(tables.live().count() + tables.runs().taskCount());
     this.metAgainInRun = new LockFilter(tables.runs().taskCount());
   }
 
-  void run() {
+  /** Returns whether anything was damaged. */
+  boolean run() {
     tables.room().settleClaims();
     forEach(Keys.allQueues(), queue -> mendLanes(queue.target()));
     forEach(Keys.allQueues(), queue -> countOffers(queue.target()));
     if (!metAgainInRun.isEmpty()) {
       forEach(Keys.allQueues(), queue -> tables.runs().forEachRun(queue.target(), this::mendRun));
     }
+    return hasFoundDamage;
   }
 
   /**
@@ -75,6 +79,7 @@ final class LockRepair {
             ? null
             : tables.locks().named(queue.zone, task.lock).frontIn(queue);
     if (front == null || !notice.equals(front.notice())) {
+      hasFoundDamage = true;
       tables.offers().withdrawNotice(queue, notice);
     }
   }
@@ -87,7 +92,9 @@ final class LockRepair {
     Locks.Lock lock = tables.locks().named(queue.zone, name);
     met.add(lock.lanes);
     hasChangedLane |= lock.restoreToLane(queue, task);
+    hasFoundDamage |= hasChangedLane;
     if (!hasChangedLane && !isShownRightly(queue, lock, task)) {
+      hasFoundDamage = true;
       hideLane(queue, lock);
       lock.showAfresh(tables.queues().get(queue.key)); // Its row may have left the cache.
     }
@@ -132,6 +139,7 @@ final class LockRepair {
     long offered =
         inRuns[0] + tables.indexes().countBelow(queue.offeredIndex, Rank.startOfQueue(1));
     if (queue.offered != offered) {
+      hasFoundDamage = true;
       queue.offered = offered;
       tables.queues().changed(queue);
     }
@@ -167,6 +175,7 @@ final class LockRepair {
 
   private void moveToLane(Run run, String lock) {
     TaskQueue queue = tables.queues().get(Keys.queue(run.zone, run.queue));
+    hasFoundDamage = true;
     tables.offers().uncount(queue);
     for (Task task : tables.runs().removeLock(queue, run, lock)) {
       tables.live().addRow(task);

@@ -88,8 +88,7 @@ public final class TaskBoard {
       store.write(store.checkpoint(), this::writeBack);
     }
     if (ledger.needsLockRepair) {
-      new LockRepair(tables).run();
-      ledger.mayBeDamagedElsewhere = cache.unwrittenBytes() > 0 || !undo.isEmpty();
+      ledger.hadDamagedLocks = new LockRepair(tables).run();
       settleClaims();
       store.write(store.checkpoint(), this::writeBack);
     }
@@ -434,6 +433,11 @@ public final class TaskBoard {
   /** Whether a replica on release 0.3.0 may have damaged locks where these are sound. */
   public boolean mayBeDamagedElsewhere() {
     return tables.ledger().mayBeDamagedElsewhere;
+  }
+
+  /** Whether a {@link LockRepair} has found damage, which replicas on 0.3.0 are likely to share. */
+  public boolean hadDamagedLocks() {
+    return tables.ledger().hadDamagedLocks;
   }
 
   /** Whether opening the store takes a {@link LockRepair}. */

@@ -45,7 +45,7 @@ class LockRepairTest {
       board.open();
       assertThat(BoardAudit.check(board)).hasSize((int) unmended.board.taskCount());
       board.open();
-      assertThat(board.board.mayBeDamagedElsewhere()).isTrue();
+      assertThat(board.board.hadDamagedLocks()).isTrue();
       board.nowMillis = 100_000;
       finishEverything(board);
     }
@@ -72,7 +72,24 @@ class LockRepairTest {
     board.open();
 
     assertThat(board.board.tables().ledger().needsLockRepair).isTrue();
-    assertThat(board.board.mayBeDamagedElsewhere()).isFalse();
+    assertThat(board.board.hadDamagedLocks()).isFalse();
+  }
+
+  @Test
+  void noStoreThatRandomCommandsLeaveIsTakenForDamaged() {
+    for (long seed = 0; seed < Long.getLong("viewq.stores", 40); seed++) {
+      MixedRun run = new MixedRun(seed, new VerbTally());
+      for (int round = 0; round < 5; round++) {
+        run.takeSteps(50);
+        run.harried.writeBack();
+        FormerLedger.cutBack(run.harried.store, run.keepMillis);
+
+        run.harried.open();
+
+        assertThat(run.harried.board.hadDamagedLocks()).as("seed %d", seed).isFalse();
+        List.of(run.calm, run.harried).forEach(it -> it.board.beginEntry());
+      }
+    }
   }
 
   /** The unmended board stands for a replica of 0.3.0, beside which the mended one serves. */
@@ -100,6 +117,7 @@ class LockRepairTest {
     for (int i = 0; i < 1_000; i++) {
       board.enqueue("q" + i % 2, TestBoard.task().setLock("pallet-" + i / 4));
     }
+    board.claim(10, "q0"); // Held tasks are carried, and so unwritten as the store opens.
     board.writeBack();
     FormerLedger.cutBack(board.store, MixedRun.KEEP_MILLIS);
     return board;

@@ -30,6 +30,7 @@ final class MixedRun {
 
   final TestBoard calm;
   final TestBoard harried;
+  final long keepMillis;
 
   private final Dice dice;
   private final VerbTally tally;
@@ -49,7 +50,7 @@ final class MixedRun {
         dice.chance(15)
             ? EntryLimits.DEFAULT
             : new EntryLimits(dice.below(3), dice.below(6), 1 + dice.below(dice.oneOf(12, 60)));
-    long keepMillis = dice.chance(25) ? dice.below(300) : KEEP_MILLIS;
+    keepMillis = dice.chance(25) ? dice.below(300) : KEEP_MILLIS;
     calm = new TestBoard(keepMillis, limits, Long.MAX_VALUE);
     harried = new TestBoard(keepMillis, limits, dice.chance(50) ? 0 : dice.below(60_000));
     harried.overrunBytes = dice.chance(30) ? 0 : harried.overrunBytes;

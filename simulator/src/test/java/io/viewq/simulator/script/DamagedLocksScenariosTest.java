@@ -6,6 +6,7 @@ import static io.viewq.simulator.script.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.viewq.dispatch.store.Table;
 import io.viewq.dispatch.tasks.EntryLimits;
 import io.viewq.group.NodeId;
 import io.viewq.group.log.Mark;
@@ -28,6 +29,7 @@ import io.viewq.simulator.cluster.Programs;
 import io.viewq.simulator.cluster.Setup;
 import io.viewq.simulator.observe.Observation.Installing;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,7 +102,7 @@ final class DamagedLocksScenariosTest {
   @Test
   void anUpgradedMajorityRepairsItselfWithoutTheOlderNodesWord() {
     story.node(C).allowSettingAside(false);
-    releaseADeadTaskBesideAnUpdate();
+    findDamageOnC();
     claimAt(A);
     story.runUntil("C is outvoted", () -> !story.isReady(C));
     story.runFor(Duration.ofSeconds(3));
@@ -120,7 +122,7 @@ final class DamagedLocksScenariosTest {
       withExceptions = AssertionError.class)
   void aReplicaVotesWhileItHasNoRoomToSetItsStateAside() {
     story.node(C).allowSettingAside(false);
-    releaseADeadTaskBesideAnUpdate();
+    findDamageOnC();
     claimAt(A);
     story.runUntil("C is outvoted", () -> !story.isReady(C));
     story.crash(B);
@@ -145,7 +147,7 @@ final class DamagedLocksScenariosTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void theLastOlderNodeGivesTheMajoritysAnswer(boolean reboots) {
-    releaseADeadTaskBesideAnUpdate();
+    findDamageOnC();
     story.runFor(Duration.ofSeconds(3));
     story.crash(B);
     if (reboots) {
@@ -167,9 +169,9 @@ final class DamagedLocksScenariosTest {
       value = "the node whose upgrade gives the majority replays that entry with sound locks",
       withExceptions = AssertionFailedError.class)
   void anAnswerFromJustBeforeTheDecidingNodeStopsStands() {
-    releaseADeadTaskBesideAnUpdate();
+    findDamageOnC();
     ClaimedTask claimed = claimAt(A);
-    story.crash(B);
+    story.crash(A, B);
     StoredRows.replace(story.node(B), "payload of x", "payload of X");
     upgrade(B);
 
@@ -181,7 +183,7 @@ final class DamagedLocksScenariosTest {
 
   @Test
   void theLastOlderNodeIsBackOnceItIsUpgraded() {
-    releaseADeadTaskBesideAnUpdate();
+    findDamageOnC();
     upgrade(B);
     story.awaitView(B, C);
     story.await(manager.enqueue(A, "y"));
@@ -194,7 +196,7 @@ final class DamagedLocksScenariosTest {
   /** B may come back on either release, and would then outvote the other. */
   @Test
   void nobodyAnswersWhileNeitherReleaseHasAMajority() {
-    releaseADeadTaskBesideAnUpdate();
+    findDamageOnC();
     story.crash(B);
     story.runFor(Duration.ofMillis(100));
 
@@ -210,7 +212,7 @@ final class DamagedLocksScenariosTest {
 
   @Test
   void aTieGoesToTheOlderNodeThatHasAnswered() {
-    releaseADeadTaskBesideAnUpdate();
+    findDamageOnC();
     claimAt(A);
     story.runFor(Duration.ofMillis(100));
     story.crash(B);
@@ -228,11 +230,25 @@ final class DamagedLocksScenariosTest {
     assertThat(claimAt(C).getPayload()).isEqualTo(Verbs.task("x").getPayload());
 
     awaitRepair();
-    releaseADeadTaskBesideAnUpdate();
+    story.runFor(Duration.ofSeconds(3));
+    findDamageOnC();
     upgrade(B);
     assertThat(story.sent(packet -> packet.message().equals(WARNING)))
         .extracting(Packet::to)
-        .containsOnly(B, C);
+        .containsOnly(B);
+  }
+
+  @Test
+  void whereNoDamageWasFoundTheReleasesMakeAMajorityTogether() {
+    releaseADeadTaskBesideAnUpdate();
+    story.crash(B);
+    story.runFor(Duration.ofSeconds(1));
+    assertThat(story.await(manager.enqueue(A, "y")).hasEnqueued()).isTrue();
+
+    upgrade(B);
+
+    story.runFor(Duration.ofSeconds(5));
+    assertThat(List.of(A, B, C)).allMatch(story::isReady);
   }
 
   @Test
@@ -241,6 +257,21 @@ final class DamagedLocksScenariosTest {
 
     assertThatThrownBy(() -> story.runFor(Duration.ofSeconds(5)))
         .hasMessageContaining("the results of %s differ", C);
+  }
+
+  /** Sets the last flag of its ledger, as a check of its locks would have. */
+  private void findDamageOnC() {
+    story.crash(C);
+    StoredRows.change(
+        story.node(C),
+        (table, key, row) -> {
+          byte[] changed = row.clone();
+          if (table == Table.ROWS && Arrays.equals(key, new byte[] {1})) {
+            changed[row.length - 1] = 1;
+          }
+          return changed;
+        });
+    upgrade(C);
   }
 
   private void releaseADeadTaskBesideAnUpdate() {
