@@ -8,6 +8,8 @@ Found by models testing the core. It is the rest of [the refused completion](ref
 | On a low disk, a bridge's batch with two robots' tasks stopped them too | Only a single holder's leases were looked through | Those of all that it names are |
 | With 200 KB pipelined behind a waiting claim, another zone's task had not been requeued after 45 s | The node reads only 64 KiB ahead, and the rest might be any holder's | That much input ends the wait. The claim is submitted again without one, so it is decided like any other. The requeue came after 0.6 s |
 
+At first a refusal of that second copy was passed on, though the first could still take a task. A model testing the fix found that. It is now `outcome_unknown` (`suchAClaimIsNeverToldThatItWasNotApplied`).
+
 **What stays.** A refusal for overload still stops its own zone, and `RequeuesTest` has the expected failure. Two narrower designs were worked out, and dropped:
 
 - Naming the refused claims is not enough. A Worker has only so many calls under way, so its other tasks would be lost unasked.

@@ -272,6 +272,19 @@ class WaitingHoldersTest {
   }
 
   @Test
+  void suchAClaimIsNeverToldThatItWasNotApplied() throws Exception {
+    String claim = write("claim", "{\"queues\":[\"q\"],\"wait_ms\":50000}");
+    HttpSocket client = node.http().send(claim);
+    var _ = node.backend.nextCall();
+    client.send(write("complete", COMPLETE).repeat(40));
+
+    for (int status : List.of(504, 503)) {
+      node.backend.nextCall().reply(Replies.failure(ErrorCode.NO_QUORUM, "alone").toBuilder());
+      assertThat(client.receive().status()).isEqualTo(status);
+    }
+  }
+
+  @Test
   void aClientThatAlwaysPipelinesDelaysNothingForLong() throws Exception {
     String request = write("complete", COMPLETE);
     HttpSocket client = node.http().send(request + request);

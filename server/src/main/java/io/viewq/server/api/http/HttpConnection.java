@@ -43,6 +43,11 @@ public final class HttpConnection extends Connection {
           ErrorCode.OVERLOADED,
           "The node has no memory left for large requests. Try again, here or elsewhere.");
 
+  private static final Response IN_DOUBT =
+      Errors.of(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "The requests behind this claim ended its wait, and it may have taken a task. Retry the same ID.");
+
   private final Backend backend;
   private final HttpApi api;
   private final Runnable inviteBody;
@@ -64,6 +69,9 @@ public final class HttpConnection extends Connection {
   private @Nullable Exchange waiting;
 
   private @Nullable ValidRequest waitingRequest;
+
+  /** Whether it is a claim whose wait was ended. A refusal says nothing of the copy that waited. */
+  private boolean mayBeApplied;
 
   /** Its response, if it is a long poll that this node answers by itself. */
   private Route.@Nullable LongPoll longPoll;
@@ -122,6 +130,7 @@ public final class HttpConnection extends Connection {
       longPoll.response().complete(longPoll.atItsEnd());
     } else if (waiting != null) {
       cutShort(waiting);
+      mayBeApplied = waiting.request().hasWrite();
       excuseWait(currentArrivedMillis, Requests.waitMillis(waiting.request()));
       currentArrivedMillis = loop().clock().monotonicMillis();
       submit(requireNonNull(waitingRequest).waitingAtMost(0));
@@ -198,7 +207,8 @@ public final class HttpConnection extends Connection {
     if (exchange.waits()) {
       excuseWait(currentArrivedMillis, Requests.waitMillis(exchange.request()));
     }
-    respond(ReplyJson.responseTo(reply));
+    boolean isRefusal = reply.hasFailure() && reply.getPosition() == 0;
+    respond(isRefusal && mayBeApplied ? IN_DOUBT : ReplyJson.responseTo(reply));
   }
 
   @Override
@@ -342,6 +352,7 @@ public final class HttpConnection extends Connection {
     current = null;
     waiting = null;
     waitingRequest = null;
+    mayBeApplied = false;
     longPoll = null;
     endWatchesIfAnswered();
     if (request != null && !HttpUtil.isKeepAlive(request)) {
