@@ -25,7 +25,7 @@ The two histories can then meet in ways that they could not before:
 | Have a site that cannot be learned back always give up its zones | That stops a warehouse with its whole history, in favour of an empty second owner |
 | Keep a replaced site in the map under another name | No site can be taken out, so if its nodes are gone, no backup could be made again |
 
-**Cost.** Each recovery of the directory lowers the most groups that the cluster can have. After it, group 257 can follow group 1, and the map lists the numbers between with no nodes.
+**Cost.** Each recovery of the directory lowers the most groups that the cluster can have. After it, group 257 can follow group 1, and the map lists the numbers between on n999999999, which is no node. With no node at all, 0.3.0's `status` and `can-stop` could not read it, as a model testing the fix found.
 
 **Not closed.**
 

@@ -1829,7 +1829,7 @@ components:
                   stage: { enum: [copying, decided, called_off] }
                   copied: { $ref: "#/components/schemas/Nodes" }
             groups:
-              description: "By number: the shared groups, the directory, and those of sites and splits. A number that was skipped has an empty `target`."
+              description: "By number: the shared groups, the directory, and those of sites and splits. A number that was skipped names only n999999999, which is no node."
               type: array
               items:
                 type: object

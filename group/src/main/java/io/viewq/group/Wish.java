@@ -11,12 +11,9 @@ import java.util.Set;
  * @param replicas in the order in which they prefer to be the sequencer
  */
 public record Wish(long version, List<NodeId> replicas) {
-  /** Stands where a record has no group. No message can carry it, since its version is negative. */
-  public static final Wish NOWHERE = new Wish(-1, List.of());
-
   public Wish {
     replicas = List.copyOf(replicas);
-    if ((replicas.isEmpty() && version >= 0) || Set.copyOf(replicas).size() < replicas.size()) {
+    if (replicas.isEmpty() || Set.copyOf(replicas).size() < replicas.size()) {
       throw new IllegalArgumentException(
           "a group needs one or more different nodes, not " + replicas);
     }

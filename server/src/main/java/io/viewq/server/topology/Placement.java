@@ -18,12 +18,11 @@ import java.util.stream.Stream;
  *     moves a group always forbids founding it again
  */
 public record Placement(Assignment assignment, List<NodeId> target, boolean founded) {
-  /** That of a number which was {@linkplain GroupNumbers skipped}. Nothing is ever due for it. */
-  static final Placement VACANT =
-      new Placement(
-          new Assignment(Wish.NOWHERE, new Lineup(0, List.of(), null, Wish.NOWHERE)),
-          List.of(),
-          /* founded= */ true);
+  /**
+   * That of a number which was {@linkplain GroupNumbers skipped}. Nothing is ever due for it. It
+   * names a node that no cluster can have, since the commands of 0.3.0 cannot read an empty one.
+   */
+  static final Placement VACANT = at(List.of(new NodeId(999_999_999))).asFounded();
 
   public Placement {
     target = List.copyOf(target);
@@ -94,7 +93,7 @@ public record Placement(Assignment assignment, List<NodeId> target, boolean foun
 
   /** Whether it has ever been asked to take a step. */
   public boolean hasSetOut() {
-    return !isVacant() && !assignment.equals(Assignment.founding(replicas()));
+    return !assignment.equals(Assignment.founding(replicas()));
   }
 
   /** Whether it has yet to be founded, and by other nodes than at first. */
@@ -104,7 +103,7 @@ public record Placement(Assignment assignment, List<NodeId> target, boolean foun
   }
 
   boolean isVacant() {
-    return target.isEmpty();
+    return target.equals(VACANT.target);
   }
 
   Placement asFounded() {

@@ -316,7 +316,7 @@ public record Topology(
 
   /** Returns the group's replicas, or none if this map does not have the group. */
   public List<NodeId> replicasOf(int group) {
-    return group < 0 || group >= groups.size() ? List.of() : group(group).replicas();
+    return hasGroup(group) ? group(group).replicas() : List.of();
   }
 
   public List<NodeId> directoryReplicas() {
