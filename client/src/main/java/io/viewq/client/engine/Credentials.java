@@ -22,7 +22,8 @@ public final class Credentials {
 
   public Credentials(
       @Nullable SSLContext trust, @Nullable Supplier<String> token, String clusterId) {
-    this(trust, token, clusterId, /* isIdLearned= */ false);
+    this(
+        trust, token == null ? null : new LastingToken(token), clusterId, /* isIdLearned= */ false);
   }
 
   private Credentials(
@@ -62,7 +63,7 @@ public final class Credentials {
           Request.newBuilder()
               .setAuthenticate(
                   Authenticate.newBuilder()
-                      .setToken(token == null ? "" : token.get().trim())
+                      .setToken(token == null ? "" : token.get())
                       .setClusterId(clusterId))
               .build();
       connection.send(new Frame(credentials).withId(REQUEST_ID));
