@@ -32,4 +32,4 @@ The two histories can then meet in ways that they could not before:
 - Numbers still collide at level 1, if more groups were forgotten than are skipped, or if two recoveries begin from one map and groups are made after each.
 - If two forgotten sites had passed a zone between them, and only the receiving one is opened again, that zone has no owner. Its tasks are set aside.
 
-**Tests.** `ForgetfulDirectoryTest.aSiteAndAZoneThatMovedThereComeBackThoughTheirGroupHasBeenSplitSince` and `RelearningTest`, which merges random histories and demands one owner for each zone. It has the last case as an expected failure.
+**Tests.** `ForgetfulDirectoryTest.aSiteAndAZoneThatMovedThereComeBackThoughTheirGroupHasBeenSplitSince` and `RelearningTest`, which merges random histories and demands one owner for each zone. It has the two recoveries and the zone without an owner as expected failures.

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A reader of many zones is told of dropped events just if they may have been its own. */
 class FeedExpiryTest {
@@ -105,6 +106,20 @@ class FeedExpiryTest {
 
     assertThat(page().getFailure().getCode()).isEqualTo(ErrorCode.EVENTS_EXPIRED);
     assertThat(page().hasEvents()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only that node's clock dates the reader",
+      withExceptions = AssertionError.class)
+  void norIfNoGroupAnsweredAndItSeemsToHaveBegunLater() {
+    groups.add("office", "unread", nowMillis);
+    cutOff.addAll(List.of(0, 1));
+    pageAt(groups::table, LONG_MILLIS + 5_000);
+    dropEventsOfOffice();
+    cutOff.clear();
+
+    assertThat(page().getFailure().getCode()).isEqualTo(ErrorCode.EVENTS_EXPIRED);
   }
 
   @Test

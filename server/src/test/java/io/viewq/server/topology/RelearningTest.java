@@ -273,6 +273,21 @@ class RelearningTest {
         .isTrue();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "both recoveries skip to the same number",
+      withExceptions = AssertionError.class)
+  void aSecondRecoveryFromTheSameMapKeepsNoSiteOut() {
+    Topology old = cluster.map.withLevel(2).withVersion(2);
+    recoverFrom(old);
+    Topology forgotten = openSite();
+    cluster.map = Relearning.afterRecovery(old, List.of()).withVersion(2_000_000);
+
+    cluster.make(new Change.MoveZones(List.of("x"), "")).make(new Change.Remind(forgotten));
+
+    assertThat(cluster.map.sites()).hasSize(1);
+  }
+
   private static ZoneSet asLogged(ZoneSet wanted) {
     return new ZoneSet(wanted.site(), wanted.index(), wanted.count(), Set.of(), Map.of())
         .following(wanted, _ -> Stream.empty());
