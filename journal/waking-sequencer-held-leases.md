@@ -8,6 +8,9 @@ A sequencer that wakes runs its timers before it hears of its successor, which t
 **Fix.** Only a gap between two entries counts. The guess was not needed: the first timer message after a true stall ends only leases that were due before it, and its delivery shows the gap to the next.
 Having replicas ignore a former sequencer's timer messages would have changed what an entry does, and so needed level 2.
 
-**Cost.** None.
+The same model saw the opposite once: all disks of an idle group froze for 5.4 s, and a lease ended at the thaw. The sequencer had ordered one more beat, up to a second into the stall, so the gap was under 5 s.
+An entry's delay, with the quiet beat before it, now counts too, but only as far as the gap after it bears that out.
 
-**Test.** `LeaseGraceScenariosTest.notAfterAFormerSequencerWakes` fails without the fix.
+**Cost.** A quiet group may give the grace after a stall of 4 s.
+
+**Tests.** In `LeaseGraceScenariosTest`, `notAfterAFormerSequencerWakes` and `afterAllDisksOfAnIdleGroupStall` each fail without their fix.

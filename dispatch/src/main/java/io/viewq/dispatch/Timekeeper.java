@@ -61,6 +61,11 @@ final class Timekeeper {
   private Supplier<Lag> requeueLag = () -> Lag.NONE;
   private long nextTryMillis = Long.MIN_VALUE;
   private long graceEndMillis;
+
+  // Of the last entry: the time without any before it, and that from its ordering to its delivery.
+  private long lastQuietMillis;
+  private long lastDelayMillis;
+
   private long mergePauseEndMillis = Long.MIN_VALUE;
 
   Timekeeper(
@@ -86,10 +91,14 @@ final class Timekeeper {
   void beforeAdvancingTo(Checkpoint next) {
     // This goes by elapsed time, since a flush can lose group time without knowing it.
     long gapMillis = next.elapsedMillis() - state.checkpoint().elapsedMillis();
+    // If the last entry was late, the stall may have begun in the quiet beat before it.
+    long stallMillis = Math.max(gapMillis, lastQuietMillis + Math.min(lastDelayMillis, gapMillis));
+    lastQuietMillis = Math.min(gapMillis, Beat.unloggedMillisFor(0));
+    lastDelayMillis = standing.groupMillis() - next.timeMillis();
     boolean refusesHolders =
         directory.isAwaited() && state.firstRunningTimerMillis() < Long.MAX_VALUE;
     if (refusesHolders
-        || (gapMillis > StateMachine.SHORT_OUTAGE_MILLIS && spansABeat(gapMillis / 2))) {
+        || (stallMillis > StateMachine.SHORT_OUTAGE_MILLIS && spansABeat(gapMillis / 2))) {
       graceEndMillis =
           Math.max(graceEndMillis, next.timeMillis() + StateMachine.LEASE_GRACE_MILLIS);
     }

@@ -16,6 +16,8 @@ import java.time.Duration;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A lease would run out during an outage, or soon after it. */
 final class LeaseGraceScenariosTest extends DeviceStory {
@@ -59,6 +61,20 @@ final class LeaseGraceScenariosTest extends DeviceStory {
 
     story.runUntil("the group resumes", () -> causes().contains(View.Cause.RESUMED));
     story.runFor(GRACE.minusSeconds(1));
+    assertThat(story.stateOf("x", D)).isEqualTo(TaskState.CLAIMED);
+    story.finish();
+  }
+
+  /** The first beat after the disks have stopped is still ordered, and hides part of the gap. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 400, 700, 1_000})
+  void afterAllDisksOfAnIdleGroupStall(int fromMillis) {
+    story.runFor(Duration.ofMillis(fromMillis));
+    Stream.of(ALL).forEach(node -> story.node(node).setDiskStalled(true));
+    story.runFor(OUTAGE);
+    Stream.of(ALL).forEach(node -> story.node(node).setDiskStalled(false));
+    story.runFor(GRACE.minusSeconds(1));
+
     assertThat(story.stateOf("x", D)).isEqualTo(TaskState.CLAIMED);
     story.finish();
   }
