@@ -9,6 +9,7 @@ import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -24,6 +25,9 @@ final class Service {
 
   /** A write that may have waited so long would expire before it could be ordered. */
   private static final long STALE_MILLIS = 3_000;
+
+  /** A claim whose wait ended longer ago stays here, since elsewhere its time would begin again. */
+  private static final long PASSING_MILLIS = 300;
 
   private static final long DIRECTORY_WAIT_MILLIS = 2_000;
 
@@ -166,13 +170,16 @@ final class Service {
   }
 
   void passWaitsTo(BiConsumer<ValidRequest, Caller> other) {
-    Queue<Call> calls = new ArrayDeque<>();
+    long nowMillis = clock.monotonicMillis();
     waiters.endWaitsIf(_ -> true);
-    waiters.moveUnparkedTo(calls);
-    Predicate<Call> waits = call -> Call.isWaitingClaim(call.request());
-    pending.stream().filter(waits).forEach(calls::add);
+    waiters.moveUnparkedTo(pending);
+    Predicate<Call> waits =
+        call ->
+            Call.isWaitingClaim(call.request())
+                && nowMillis < call.waitEndMillis() + PASSING_MILLIS;
+    List<Call> calls = pending.stream().filter(waits).toList();
     pending.removeIf(waits);
-    calls.forEach(call -> call.passTo(other, clock.monotonicMillis()));
+    calls.forEach(call -> call.passTo(other, nowMillis));
   }
 
   void depart() {

@@ -40,6 +40,18 @@ final class DepartureTest extends GroupScenario {
   }
 
   @Test
+  void aClaimWhoseWaitEndedLongAgoKeepsItsDeadline() {
+    Client ended = b.send(robot.claim(100));
+    b.setServing(false);
+    group.pass(1_200);
+
+    b.dispatcher.passWaitsTo((_, _) -> {});
+    group.pass(3_000);
+
+    assertThat(ended.error()).isEqualTo(ErrorCode.NO_QUORUM);
+  }
+
+  @Test
   void whatWasInFlightLeavesTheNodesBudgets() {
     Request enqueue = manager.enqueue("x");
     b.sending = false;
