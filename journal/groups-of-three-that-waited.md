@@ -40,6 +40,10 @@ Two of a view's four members are then left, and the product promises that nothin
 Removing every leaver from the view first would keep it, but then a single failure would stop a healthy move. A third failure in that step, of the sequencer, also stops the group, since a flush needs three of the four.
 Nothing is lost, and the group goes on when either node is back, or after `viewq recover`. `theOtherTwoGoOnIfBothDieAtOnce` is expected to fail.
 
+One more way was built later, and not kept. `SEATED` left the newcomer out of the members, and `RELEASED` swapped it for the leaver, so that no view had four. That test then passed.
+But it cannot help if the leaver is the sequencer, since a flush needs three of the four seats. It also ends the rule that a view changes one replica, and two stories of this step no longer reached their situations.
+That is much risk for a wait that takes two deaths, in a group of three, within two round trips.
+
 ## Cost
 
 A move whose leaver has just died waits up to 8 seconds, for its removal from the view. No format changed.

@@ -18,6 +18,16 @@ Five secure nodes were killed under 6,000 clients and started again. They shared
 In the last run the groups served after 6 s, and the nodes' compilers took over twice the time of their handshakes. So most of what is left is a cold start on few cores.
 The fix as it stands accepted 11,500 connections and took 14 s, but at a load of 64. The old client then took 26,100 and 33 s at a load of 127, so those times cannot be compared.
 
+**What is left** was traced later, with five secure nodes and 64 groups on six cores, at a machine load of 50 to 58. Each row is one run, and counts from the start of the processes.
+
+| Java clients | nodes listen | groups serve | last client answered |
+|---|---|---|---|
+| 2 | 8 s | 12 s | 12 s |
+| 8,000 | 8 s | 17 s | 24 s |
+
+So half of the wait is five JVMs' start, with or without a fleet. With it the six cores were full from the tenth second on: compilers took 50 of the nodes' 139 CPU-seconds, and the 22,400 handshakes 12.
+No pacing of dials could therefore gain more than 2 s. Every client was answered without an error, no member was removed, and each group had one flush, which is what a stampede is promised.
+
 **Cost.** After such an outage, a client whose first node comes back frozen or cut off waits five seconds for the next. A failure in the next 20 to 40 s costs it a handshake.
 A device whose address changes during three unanswered handshakes waits until they are closed, after 10 to 14 s.
 
