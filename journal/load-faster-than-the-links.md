@@ -1,6 +1,6 @@
 # A load that is faster than the links holds up other requests
 
-Found by a model testing [the fixes for slow links](slow-links.md). It stays open.
+Found by a model testing [the fixes for slow links](slow-links.md). It is only partly mended.
 
 **How it showed.** Five nodes could each send 20 Mbit/s. An import of 40 MB ended after 94 s with all its tasks, but with seven failovers, and 817 MB passed between the nodes where 160 MB were needed.
 Of a robot's 79 claims, 14 failed. The machine's load average was over 150.
@@ -9,9 +9,24 @@ Openings of sessions seemed to starve behind batches, which is the same fault. B
 At 20 Mbit/s, 7 of 11 openings failed, and so did 5 of 13 claims.
 
 **Cause.** A node has about 4,000 turns of batches in flight, whatever its links carry. At that speed they take longer than a request may, and all that is ordered after them waits too.
-Why sequencers then resign was not traced.
+A sequencer's heartbeats queue behind its own data, so its peers find it slower than the others and replace it. Its successor then fares alike.
 
 **What was tried.** A batch that has got 504 gives its room to the next, although it is still on the link. Keeping the room until its copy had expired gained nothing: 101 s, ten failovers and 859 MB, in one run.
-The room would have to follow the links' speed, over all the nodes that send to a sequencer, and batches would have to shrink with it. That was not built.
+The room would have to follow the links' speed, over all the nodes that send to a sequencer, and batches would have to shrink with it.
 
-**Test.** `SlowLinkScenariosTest.aLoadThatIsFasterThanTheLinksLeavesRoomForAClaim` is expected to fail.
+**Fix.** `BatchRoom` does the first part, for each node by itself. A node's first batch goes alone, and from then on it has no more in flight than has been delivered in a second.
+The same import ran again on five nodes of 20 Mbit/s, at machine loads from 20 to 110. A cell lists each run.
+
+| zones | build | claims that failed | MB between the nodes | import, s |
+|---|---|---|---|---|
+| 1 | Before | 27 of 92; 29 of 93 | 489; 511 | 130; 130 |
+| 1 | After | 12 of 108; 18 of 107 | 436; 476 | 123; 132 |
+| 16 | Before | 4 of 37 | 361 | 45 |
+| 16 | After | 5 of 60 | 260 | 44 |
+
+The failovers stayed, five to seven with one zone. Excusing the heartbeats of a node with full links was not tried, since that would also excuse a distant or lossy one under load. And one batch can still be too long for the links.
+
+**Cost.** A node's first batches take one more round trip. Wherever a batch takes over a second, as on slow disks, they go one at a time.
+
+**Tests.** In `SlowLinkScenariosTest`, `aLoadThatIsFasterThanTheLinksLeavesRoomForAClaim` now passes, and `oneBatchThatIsLongOnTheWireLeavesRoomForAClaim` is expected to fail.
+`OverloadTest.aClaimPassesBatchesWithoutWaitingForOneToLand` sends one batch first, and keeps its assertions.

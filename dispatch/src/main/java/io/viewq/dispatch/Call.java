@@ -35,6 +35,7 @@ final class Call {
   private final long askedMillis;
 
   private final int work;
+  private long multicastMillis;
   private long copyExpiryMillis = Long.MIN_VALUE;
   private @Nullable Novelty novelty;
   private int waitsForJobs;
@@ -178,7 +179,13 @@ final class Call {
 
   void markMulticast(long nowMillis) {
     multicast = true;
+    multicastMillis = nowMillis;
     copyExpiryMillis = expiryMillis(nowMillis);
+  }
+
+  /** Returns when its latest copy was sent. */
+  long multicastMillis() {
+    return multicastMillis;
   }
 
   void markDelivered() {

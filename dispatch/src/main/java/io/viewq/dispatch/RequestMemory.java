@@ -46,6 +46,8 @@ public final class RequestMemory {
 
   private final BulkPace bulkPace = new BulkPace();
 
+  final BatchRoom batchRoom = new BatchRoom(bulkPace.inFlight.limitBytes());
+
   /**
    * Makes the budgets of one node.
    *

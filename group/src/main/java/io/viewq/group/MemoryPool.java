@@ -28,6 +28,10 @@ public final class MemoryPool {
     return new Account(onTurn);
   }
 
+  public long limitBytes() {
+    return limitBytes;
+  }
+
   public long usedBytes() {
     return usedBytes;
   }
