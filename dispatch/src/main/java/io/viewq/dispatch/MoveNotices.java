@@ -170,7 +170,7 @@ final class MoveNotices {
     return isLimited(request.getWrite()) && isNewAtFirstLevel(request);
   }
 
-  private static boolean isLimited(Write write) {
+  static boolean isLimited(Write write) {
     return write.hasOnlyFrom() && !write.getUpdate().hasWhere();
   }
 
@@ -210,7 +210,7 @@ final class MoveNotices {
     return state.checkpoint().elapsedMillis();
   }
 
-  private static boolean isMove(Write write) {
+  static boolean isMove(Write write) {
     return write.getUpdate().hasWhere()
         && write.getUpdate().hasQueue()
         && (!write.hasOnlyFrom()

@@ -29,6 +29,15 @@ public final class Ownership {
         || queues.getPrefixesList().stream().anyMatch(queue::startsWith);
   }
 
+  /**
+   * Whether, at level 1, a token's limit to some queues relies on the replica that logs this
+   * request.
+   */
+  public static boolean reliesOnItsSender(Request request) {
+    Write write = request.getWrite();
+    return MoveNotices.isLimited(write) || (request.hasBearer() && MoveNotices.isMove(write));
+  }
+
   static boolean covers(QueueSet queues, Where where) {
     return where.hasQueue() && covers(queues, where.getQueue());
   }

@@ -138,6 +138,10 @@ public final class Host {
     return applying.holders();
   }
 
+  int highestLevelOf(NodeId peer) {
+    return node.peers().highestLevelOf(peer);
+  }
+
   public Suspicions suspicions() {
     return ordering.suspicions();
   }

@@ -41,6 +41,11 @@ public record HostedReplicas(Host host) implements Replicas {
   }
 
   @Override
+  public int highestLevelOf(NodeId node) {
+    return host.highestLevelOf(node);
+  }
+
+  @Override
   public boolean doubts(NodeId node) {
     return host.suspicions().isDoubted(node);
   }

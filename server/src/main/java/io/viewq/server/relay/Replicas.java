@@ -22,6 +22,9 @@ public interface Replicas {
   /** Whether it is suspected, or else late or slow, which is known much sooner. */
   boolean doubts(NodeId node);
 
+  /** See {@link io.viewq.server.peer.Peers#highestLevelOf}. */
+  int highestLevelOf(NodeId node);
+
   HolderWaits holderWaits();
 
   /** Gives a request to the replica of a group that this node holds, serving or not. */

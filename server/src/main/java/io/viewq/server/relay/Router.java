@@ -3,7 +3,9 @@ package io.viewq.server.relay;
 import static java.util.Comparator.comparing;
 
 import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.Ownership;
 import io.viewq.dispatch.WaitingRoom;
+import io.viewq.dispatch.levels.Program;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
@@ -278,7 +280,7 @@ public final class Router {
   private void advance(Errand errand) {
     for (NodeId node = errand.nextCandidate(); node != null; node = errand.nextCandidate()) {
       boolean isPassedOver = errand.insists() ? replicas.suspects(node) : replicas.doubts(node);
-      if (!isPassedOver && routeTo(node).take(errand)) {
+      if (!isPassedOver && !wouldSkipACheck(node, errand) && routeTo(node).take(errand)) {
         return;
       }
     }
@@ -292,6 +294,17 @@ public final class Router {
     } else {
       errand.reply(Refusals.NO_QUORUM);
     }
+  }
+
+  /**
+   * A node of 0.3.0 lets a limited token take a task that is being moved, so the replica here is
+   * better.
+   */
+  private boolean wouldSkipACheck(NodeId node, Errand errand) {
+    return map.get().level() == Program.FIRST_LEVEL
+        && replicas.holds(errand.group())
+        && replicas.highestLevelOf(node) == Program.FIRST_LEVEL
+        && Ownership.reliesOnItsSender(errand.request(clock.monotonicMillis()).request());
   }
 
   private boolean isLinkedTo(NodeId node) {

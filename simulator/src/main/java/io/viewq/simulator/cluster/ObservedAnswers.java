@@ -49,6 +49,11 @@ record ObservedAnswers(Node node, Replicas replicas) implements Replicas {
   }
 
   @Override
+  public int highestLevelOf(NodeId peer) {
+    return replicas.highestLevelOf(peer);
+  }
+
+  @Override
   public boolean doubts(NodeId peer) {
     return replicas.doubts(peer);
   }
