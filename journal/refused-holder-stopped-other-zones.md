@@ -15,7 +15,7 @@ At first a refusal of that second copy was passed on, though the first could sti
 - Naming the refused claims is not enough. A Worker has only so many calls under way, so its other tasks would be lost unasked.
 - Naming the worker is not enough either. Any session may finish any task, so it takes a look-up of each named task, which is the work that an overloaded node has just refused. Large requests are refused undecoded.
 
-Over 64 such zones in a group or at a node stop their whole groups, and so can 1,000 queues with lapsed leases in them. Input that a node drops unread stops all groups for 10 s, as before.
+Over 64 such zones in a group or at a node stop their whole groups, and so can 1,000 queues with lapsed leases in them. Input that a node drops unread stops all groups for 10 s, as before. Beside 150 clients that flooded a node with completions of 3 MB, another zone's requeue still came 37 s late.
 
 **A lease that grows.** A holder that a low disk refuses still sees its lease lengthened to 10 s. Without that notice its whole zone would have to wait again. A hidden second deadline would need a second index of leases, only to show a shorter time than the one that holds.
 

@@ -20,6 +20,8 @@ A recovered directory must then learn a decided split back over an undecided one
 - Calling a move off by moving the zone back, as the expected failure had it. A repeat of that command would begin a new split, and a move within a site could not be named. That test now uses the replica's report.
 - Going on without the full node, as for a dead one: the new group would be a replica short.
 
+**A lead that was tried.** Moving a zone of 100,000 queues on restarted nodes held its group's other writes up once, for 1.1 s. All counts were right, and nothing was changed.
+
 **Cost.** An operator has two minutes to free space, and must otherwise run the command again. A healthy newcomer may have to copy the group twice. Calling off needs level 2.
 
 **Tests.** Seven in `SplitsTest`, from `aMoveWhoseCopyDoesNotFitIsCalledOffAndHoldsNothingUp` on. The dead newcomer's now lets the group take up the directory's wish before it demands the decision.

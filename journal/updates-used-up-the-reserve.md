@@ -10,9 +10,11 @@ Found by a model checking clients' records against the promises, on real nodes.
 
 On disks of 80, 100 and 400 MiB, the second or third update now got 429, and all tasks were then completed.
 
+A model testing this found that a node with a larger disk still admitted them. Heartbeats do not tell it how much of the others' room for finishing is left, so it refuses updates whenever a majority needs a low disk (`norTheRoomOfSmallerDisksElsewhere`).
+
 **What stays.** Each failed attempt leaves events too. After ten lapsed leases for every task of a full disk of 128 MiB, claims of 1,000 were refused, while single claims, reads and a recall worked.
 Nothing tells a claim that will fail from one that drains the disk, and refusing requeues would strand the same tasks as held. Room for all 25 attempts would take most of a disk, and a `release` begins them anew.
 
-**Cost.** On a full disk, updates get `overloaded` sooner. No level is needed.
+**Cost.** On a full disk, updates get `overloaded` sooner. Each job is charged for all of the node's tasks, so many at once can be refused on a roomy disk too: 21 of 30, with 300,000 tasks on 600 MiB. Their retries succeed as the others end. No level is needed.
 
 **Tests.** `DiskGateTest.updatesMayNotUseTheRoomForFinishingTasks`, and the one after it.

@@ -32,6 +32,7 @@ final class DiskGate {
   private final StateMachine state;
   private DiskRoom room = DiskRoom.UNLIMITED;
   private long reservedBytes;
+  private boolean needsLowDisk;
 
   DiskGate(StateMachine state) {
     this.state = state;
@@ -88,6 +89,10 @@ final class DiskGate {
     room = next;
   }
 
+  void setNeedsLowDisk(boolean needsLowDisk) {
+    this.needsLowDisk = needsLowDisk;
+  }
+
   /** Replaces this replica's reservation. */
   void setReserved(long bytes) {
     if (bytes != reservedBytes) {
@@ -136,7 +141,9 @@ final class DiskGate {
   boolean admit(Request request) {
     setReserved(reservedBytes + mostBytesOf(request));
     boolean hasRoom = room.admits(Growth.LASTING) || room.admits(growthOf(request));
-    return (hasRoom && fitsBehindJobs(request.getWrite()))
+    // Other nodes do not say how much of their room for finishing tasks is left.
+    boolean mayFillOthers = request.getWrite().hasUpdate() && needsLowDisk && room.isAmpleHere();
+    return (hasRoom && !mayFillOthers && fitsBehindJobs(request.getWrite()))
         || state.forecasts().storesNothing(request);
   }
 

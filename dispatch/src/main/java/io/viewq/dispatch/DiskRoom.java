@@ -40,6 +40,11 @@ public interface DiskRoom {
   /** Whether there is room for {@link Growth#LASTING} once that much more has been written. */
   boolean admitsLastingAfter(long owedBytes);
 
+  /** Whether this node's own disk has been measured, and is not low. */
+  default boolean isAmpleHere() {
+    return false;
+  }
+
   /** Returns the most that an event for each of the node's tasks takes. */
   long bulkChangeBytes();
 

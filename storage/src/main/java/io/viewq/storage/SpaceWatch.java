@@ -33,6 +33,9 @@ public final class SpaceWatch implements DiskSpace, Closeable {
   /** A node that has ample room and takes nothing on measures once in so many intervals. */
   private static final int IDLE_ROUNDS = 5;
 
+  /** The spare is freed after so many, by when a program that stops at a full disk has stopped. */
+  private static final int SPARE_ROUNDS = 100;
+
   /**
    * The other replicas' operations land here too, so a node reserves only this part of its room.
    */
@@ -70,6 +73,7 @@ public final class SpaceWatch implements DiskSpace, Closeable {
   private final AtomicLong inFlightBytes = new AtomicLong();
   private final AtomicInteger dropsUnderWay = new AtomicInteger();
   private long roundsRationed;
+  private long roundsUsedUp;
   private volatile Measurement last;
   private volatile boolean low;
   private volatile long rationedMillis;
@@ -101,6 +105,11 @@ public final class SpaceWatch implements DiskSpace, Closeable {
           headroom.lendToDrop();
         } else {
           headroom.keep();
+          headroom.keepSpare(reserve.spareBytes(), spareBytes());
+        }
+        roundsUsedUp = reserve.isUsedUpAt(last.roomBytes()) ? roundsUsedUp + 1 : 0;
+        if (roundsUsedUp == SPARE_ROUNDS) {
+          headroom.freeSpare();
         }
       }
     } catch (IOException e) {
@@ -235,6 +244,11 @@ public final class SpaceWatch implements DiskSpace, Closeable {
       @Override
       public boolean admitsLastingAfter(long owedBytes) {
         return spareBytes(Growth.LASTING) > owedBytes;
+      }
+
+      @Override
+      public boolean isAmpleHere() {
+        return !low;
       }
 
       @Override

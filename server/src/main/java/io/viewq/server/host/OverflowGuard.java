@@ -39,6 +39,9 @@ final class OverflowGuard {
   /** How long compaction is given, before replicas are given up and after. */
   private static final int PATIENCE_MILLIS = 10_000;
 
+  /** Copies may use the top of the reserve once most of that has been free for this long. */
+  private static final int CALM_MILLIS = 60_000;
+
   /** It is given longer to free large replicas, at this slow pace. */
   private static final long FREED_BYTES_PER_MILLI = 10_000;
 
@@ -59,6 +62,7 @@ final class OverflowGuard {
   private int lastGivenUp;
   private long patienceEndMillis;
   private long steeredMillis;
+  private long calmFromMillis = Long.MIN_VALUE;
   private boolean isAmple;
 
   OverflowGuard(Surroundings node, OrderingThread ordering, List<HostedGroup> groups) {
@@ -86,6 +90,9 @@ final class OverflowGuard {
       long awaitedBytes = Math.min(giveUpEnough(), storage.space().lackingBytes());
       patienceEndMillis = nowMillis + PATIENCE_MILLIS + awaitedBytes / FREED_BYTES_PER_MILLI;
     }
+    if (storage.space().shortage() > 0) {
+      calmFromMillis = nowMillis + CALM_MILLIS;
+    }
     long deliveryBytes = paused ? 0 : deliveryBytes();
     boolean wasAmple = isAmple;
     isAmple = !storage.isDiskLow() && deliveryBytes >= node.tuning().replicas().windowBytes();
@@ -93,7 +100,9 @@ final class OverflowGuard {
       return;
     }
     steeredMillis = nowMillis;
-    boolean isFilledByStore = storage.space().isNearItsReserve() && storage.space().isStoreLarge();
+    boolean isCalm = nowMillis >= calmFromMillis;
+    boolean isFilledByStore =
+        storage.space().isNearItsReserve() && storage.space().isStoreLarge() && !isCalm;
     for (HostedGroup group : groups) {
       group.limitDeliveries(deliveryBytes);
       // Where the others' disks are low too, a replica is worth more than the reserve.

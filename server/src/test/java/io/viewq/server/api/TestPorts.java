@@ -26,10 +26,10 @@ final class TestPorts implements AutoCloseable {
   static final int PATIENCE_SECONDS = 20;
   private static final int BIND_ATTEMPTS = 20;
 
-  final FakeBackend backend = new FakeBackend();
   final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
   private final List<Socket> sockets = new ArrayList<>();
   private PrometheusRegistry registry;
+  FakeBackend backend;
   ClientPorts ports;
   int port;
 
@@ -49,6 +49,7 @@ final class TestPorts implements AutoCloseable {
     for (int attempt = 1; ports == null; attempt++) {
       try {
         port = belowEphemeralPorts();
+        backend = new FakeBackend(); // Ports that fail to open report a refusal as they close.
         registry = new PrometheusRegistry();
         ports =
             ClientPorts.open("127.0.0.1", port, backend, registry, loops, secured, limits, clock);

@@ -7,6 +7,8 @@ public enum Crowding {
   NONE(0),
   /** The disk is low, but most of the reserve is left. */
   LOW(0),
+  /** About a third of the reserve is gone. */
+  VERY_LOW(1),
   /** Three quarters of the reserve are gone. */
   NEARLY_FULL(4);
 

@@ -12,6 +12,7 @@ import io.viewq.simulator.observe.Observation.Erased;
 import java.time.Duration;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One node's store outgrows its disk, while the others have room. */
 final class SmallDiskScenariosTest extends DeviceStory {
@@ -51,6 +52,30 @@ final class SmallDiskScenariosTest extends DeviceStory {
     story.runUntil("it votes again", () -> story.isReady(C));
     Stream.of(A, B, C, D).forEach(node -> story.node(node).setCrowding(Crowding.NONE));
     story.finish();
+  }
+
+  @Test
+  void orOnceMostOfTheReserveHasStayedFreeForAMinute() {
+    giveUpCAndLeaveItsDiskLow();
+
+    story.runFor(Duration.ofSeconds(45));
+
+    assertThat(story.isReady(C)).isTrue();
+    story.node(C).setCrowding(Crowding.NONE);
+    story.finish();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "copies leave most of the reserve for finishing tasks",
+      withExceptions = AssertionError.class)
+  void orIfItFitsOnlyDeeperInTheReserve() {
+    giveUpCAndLeaveItsDiskLow();
+    story.node(C).setCrowding(Crowding.VERY_LOW);
+
+    story.runFor(Duration.ofSeconds(90));
+
+    assertThat(story.isReady(C)).isTrue();
   }
 
   private void giveUpCAndLeaveItsDiskLow() {
