@@ -93,6 +93,7 @@ final class Service {
 
   void setDiskLow(boolean diskLow) {
     this.diskLow = diskLow;
+    disk.setNeedsLowDisk(diskLow);
   }
 
   void setDiskRoom(DiskRoom room) {

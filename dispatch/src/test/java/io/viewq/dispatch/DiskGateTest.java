@@ -51,6 +51,11 @@ class DiskGateTest extends GroupScenario {
     }
 
     @Override
+    public boolean isAmpleHere() {
+      return refused.isEmpty();
+    }
+
+    @Override
     public long bulkChangeBytes() {
       return bulkChangeBytes;
     }
@@ -259,6 +264,16 @@ class DiskGateTest extends GroupScenario {
     group.pass(1_000);
     assertThat(running).allMatch(update -> update.result().getPosition() > 0);
     assertThat(b.send(updateAll(3)).result().getPosition()).isPositive();
+  }
+
+  @Test
+  void norTheRoomOfSmallerDisksElsewhere() {
+    b.send(manager.enqueue("x"));
+
+    b.dispatcher.setDiskLow(true);
+
+    assertThat(b.send(updateAll(1)).error()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(b.send(cancel("x")).result().hasChanged()).isTrue();
   }
 
   private Request updateAll(int priority) {
