@@ -4,12 +4,14 @@ Left open by the model that [first mended this](feed-after-moves-and-sites.md).
 
 **How it showed.** A reader of all zones began at a node with a fast clock, while a group was away. That group dropped events, and returned while the group whose clock the cursor names was away. Wall clocks made the reader seem younger than the drop, so it got no 410.
 
-**Fix.** Such a group's answer now waits for that clock. Until then the page lists it as unavailable. That also replaces the second check at the end of a page.
+**Fix, in part.** If no group's clock dates the reader, and it seems to begin over a second in the future, such a group's drop gives 410.
 
-If no group at all answered the first page, there is no clock but the node's. The reader then gets 410 if it seems to begin over a second in the future.
-A smaller error cannot be found: the cursor is the same, to the byte, as that of a reader that really began later, and which must get no 410.
+**Tried and undone.** The late group's answer waited for the other group's clock, which is exact. But a model testing it found that a plain partition then withheld a serving group's events until they expired.
+It also found a false 410: an answer was judged again at the end of a long wait, against the reader's grown age. It is now judged as of its arrival.
 
-**Cost.** A group that missed a reader's first page is withheld from it while the other group is away.
+**Not closed.** An error that is smaller than the time between the two pages goes unnoticed. Without a common clock, the node sees just what it would see of a reader that really began later, and which must get its events.
 
-**Tests.** In `FeedExpiryTest`, `norIfTheGroupsThatAnsweredItsFirstPageAreCutOffInTurn` and `norIfNoGroupAnsweredAndItSeemsToBeginInTheFuture`.
+**Cost.** A 410 that may be needless, where clocks differ by over a second.
+
+**Tests.** In `FeedExpiryTest`, `norIfTheGroupsThatAnsweredItsFirstPageAreCutOffInTurn`, `norIfNoGroupAnsweredAndItSeemsToBeginInTheFuture` and `aLateGroupThatDroppedNothingSinceItBeganGivesItsEventsThoughAnotherIsAway`. The smaller error is an expected failure.
 `aFastClockAtItsFirstNodeHidesNoGap` dropped its events at the moment of the second page, which any clock shows. It now drops them 10 s earlier.

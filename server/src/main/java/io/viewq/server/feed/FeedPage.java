@@ -15,9 +15,9 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.server.feed.Source.State;
 import io.viewq.server.relay.Refusals;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
@@ -80,9 +80,6 @@ final class FeedPage {
   private final Queue<Offer> offers =
       new PriorityQueue<>(
           1, Comparator.comparingLong(offer -> offer.part().getEvents(0).getAtMs()));
-
-  /** The answers of the sources that are {@link State#UNDATED}. */
-  private final List<Offer> undated = new ArrayList<>();
 
   private boolean hasAskedForTooMany;
   private @Nullable Failure expiry;
@@ -264,24 +261,9 @@ final class FeedPage {
   }
 
   private void take(Source source, EventPage part, long heldBytes) {
-    places.noteClock(source.group, part, feed.clock.wallMillis());
-    List<Offer> due = new ArrayList<>(undated);
-    undated.clear();
-    due.add(new Offer(source, part, heldBytes));
-    due.forEach(offer -> takeIfDated(offer.source(), offer.part(), offer.heldBytes()));
-  }
-
-  private void takeIfDated(Source source, EventPage part, long heldBytes) {
-    if (places.missesEventsIn(part, feed.clock.wallMillis())) {
+    if (places.missesEventsIn(source.group, part, feed.clock.wallMillis())) {
       gathered.giveBack(heldBytes);
       noteGone(source, EventRefusals.DROPPED.toBuilder().setNext(part.getStart()).build());
-      return;
-    }
-    int clock = places.clockAwaitedFor(part);
-    if (clock != ReaderAge.NO_GROUP
-        && sources.stream().anyMatch(it -> it.group == clock && it.state != State.BEHIND_PARENT)) {
-      source.state = State.UNDATED;
-      undated.add(new Offer(source, part, heldBytes));
       return;
     }
     if (!part.getStart().isEmpty()) {
@@ -448,16 +430,16 @@ final class FeedPage {
   }
 
   private Reply page(Set<Integer> inDoubt) {
+    if (!places.partsThatMissEvents().isEmpty()) {
+      return expired(EventRefusals.DROPPED);
+    }
     SortedSet<Integer> unavailable = new TreeSet<>(inDoubt);
     EventPage.Builder page =
         EventPage.newBuilder().addAllEvents(gathered.inOrderOfTime()).setNext(places.next());
     for (Source source : sources) {
       if (source.state == State.BEHIND) {
         page.setMore(true);
-      } else if (source.state == State.FAILED
-          || source.state == State.ASKED
-          || source.state == State.UNDATED
-          || isLate(source)) {
+      } else if (source.state == State.FAILED || source.state == State.ASKED || isLate(source)) {
         unavailable.add(source.group);
       }
     }
@@ -465,6 +447,13 @@ final class FeedPage {
   }
 
   private Reply expired(Failure ofGroup) {
+    Map<Integer, EventPage> missing = places.partsThatMissEvents();
+    for (Source source : sources) {
+      EventPage part = missing.get(source.group);
+      if (part != null && source.mergedWith == source.group) {
+        places.noteGone(source.group, part.getStart());
+      }
+    }
     String next = places.nextAfterExpiry();
     return Reply.newBuilder().setFailure(ofGroup.toBuilder().setNext(next)).build();
   }
@@ -475,8 +464,6 @@ final class FeedPage {
     gathered.clear();
     offers.forEach(offer -> gathered.giveBack(offer.heldBytes()));
     offers.clear();
-    undated.forEach(offer -> gathered.giveBack(offer.heldBytes()));
-    undated.clear();
     for (Source source : sources) {
       feed.noteCount(source.group, source.events);
       if (source.state == State.ASKED && places.has(source.group)) {

@@ -22,27 +22,15 @@ final class ReaderAge {
   /** The reader's beginning, if it were to begin with this page. */
   private Beginning present;
 
-  /** The beginning on this node's wall clock, as that group's clock shows it. */
+  /** The beginning on this node's wall clock, once that group's clock has shown it. */
   private long byGroupMillis = Long.MAX_VALUE;
 
-  private int awaitedGroup;
-  private final boolean isUnknown;
+  private boolean isUnknown;
 
   ReaderAge(Beginning beginning, long wallMillis) {
     this.beginning = beginning;
     this.present = Beginning.at(wallMillis);
-    this.awaitedGroup = beginning.group();
-    this.isUnknown =
-        beginning.group() == NO_GROUP && beginning.wallMillis() > wallMillis + MOST_SKEW_MILLIS;
-  }
-
-  void noteAnswerOf(int group) {
-    awaitedGroup = group == awaitedGroup ? NO_GROUP : awaitedGroup;
-  }
-
-  /** Returns the group by whose clock the reader began, unless that has answered. */
-  int awaitedGroup() {
-    return awaitedGroup;
+    this.isUnknown = beginning.wallMillis() > wallMillis + MOST_SKEW_MILLIS;
   }
 
   void noteClock(int group, long groupMillis, long wallMillis) {
@@ -50,14 +38,18 @@ final class ReaderAge {
     if (beginning.group() == NO_GROUP && !isUnknown) {
       beginning = new Beginning(beginning.wallMillis(), group, groupMillis - millisAt(wallMillis));
     } else if (beginning.group() == group) {
+      isUnknown = false;
       byGroupMillis = wallMillis - Math.max(0, groupMillis - beginning.groupMillis());
     }
   }
 
   long millisAt(long wallMillis) {
-    return isUnknown
-        ? Long.MAX_VALUE
-        : Math.max(0, wallMillis - Math.min(byGroupMillis, beginning.wallMillis()));
+    return Math.max(0, wallMillis - Math.min(byGroupMillis, beginning.wallMillis()));
+  }
+
+  /** Whether the wall clocks plainly disagree, and no group's clock has made up for that. */
+  boolean isUnknown() {
+    return isUnknown;
   }
 
   Beginning beginning() {

@@ -10,8 +10,10 @@ import io.viewq.server.gather.NodeMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
@@ -51,6 +53,8 @@ final class ReaderPlaces {
   private static final List<Doubt> DOUBTS =
       List.of(Doubt.NONE, Doubt.UNDONE, Doubt.UNDONE_OR_DROPPED);
 
+  private record LateStart(EventPage part, long wallMillis) {}
+
   private final Scope scope;
 
   /** With {@code after=now}, a group has none until it has answered. */
@@ -63,6 +67,9 @@ final class ReaderPlaces {
   private final @Nullable Place initial;
 
   private final ReaderAge age;
+
+  /** The first answers of the groups that have dropped events, and missed the first page. */
+  private final Map<Integer, LateStart> lateStarts = new HashMap<>();
 
   /** The groups that have yet to judge the reader's place, since there is a doubt. */
   private final Set<Integer> unjudged = new HashSet<>();
@@ -236,25 +243,30 @@ final class ReaderPlaces {
     return place.equals(Place.PAST_SPLIT) ? Place.ORIGIN : place;
   }
 
-  void noteClock(int group, EventPage part, long wallMillis) {
-    age.noteAnswerOf(group);
+  /** Whether a group's first answer begins behind events that it had when the reader began. */
+  boolean missesEventsIn(int group, EventPage part, long wallMillis) {
     if (part.hasClockMs()) {
       age.noteClock(group, part.getClockMs(), wallMillis);
     }
+    if (!part.hasDroppedAgoMs() || Place.OLDEST.equals(initial)) {
+      return false;
+    } else if (part.getDroppedAgoMs() <= age.millisAt(wallMillis)) {
+      return true;
+    }
+    lateStarts.put(group, new LateStart(part.toBuilder().clearEvents().build(), wallMillis));
+    return false;
   }
 
-  /** Whether a group's first answer begins behind events that it had when the reader began. */
-  boolean missesEventsIn(EventPage part, long wallMillis) {
-    return beginsLate(part) && part.getDroppedAgoMs() <= age.millisAt(wallMillis);
-  }
-
-  /** Returns the group whose clock may yet show that it does, or {@link ReaderAge#NO_GROUP}. */
-  int clockAwaitedFor(EventPage part) {
-    return beginsLate(part) ? age.awaitedGroup() : ReaderAge.NO_GROUP;
-  }
-
-  private boolean beginsLate(EventPage part) {
-    return part.hasDroppedAgoMs() && !Place.OLDEST.equals(initial);
+  /** Returns the answers that may do so, as only the end of the page shows. */
+  Map<Integer, EventPage> partsThatMissEvents() {
+    Map<Integer, EventPage> parts = new HashMap<>();
+    lateStarts.forEach(
+        (group, late) -> {
+          if (age.isUnknown() || late.part().getDroppedAgoMs() <= age.millisAt(late.wallMillis())) {
+            parts.put(group, late.part());
+          }
+        });
+    return parts;
   }
 
   /** Takes a cursor from the group's answer. */

@@ -8,8 +8,6 @@ final class Source {
     ASKED,
     /** It has answered with events, which wait for the end of the round. */
     OFFERED,
-    /** It has dropped events, and only another group's clock can tell if they were the reader's. */
-    UNDATED,
     /** It has no more, as of its last answer. */
     LEVEL,
     /** It is level, and has been asked to wait for its next event. */

@@ -84,16 +84,27 @@ class FeedExpiryTest {
     groups.add("office", "unread", nowMillis);
     int late = groups.table().groupOf("office");
     cutOff.add(late);
-    pageAt(groups::table, LONG_MILLIS + 5_000);
+    pageAt(groups::table, 2 * LONG_MILLIS);
     dropEventsOfOffice();
     cutOff.remove(late);
     cutOff.add(1 - late);
 
-    assertThat(page().getEvents().getUnavailableGroupsList()).contains(late);
-    cutOff.clear();
-
     assertThat(page().getFailure().getCode()).isEqualTo(ErrorCode.EVENTS_EXPIRED);
     assertThat(page().hasEvents()).isTrue();
+  }
+
+  @Test
+  void aLateGroupThatDroppedNothingSinceItBeganGivesItsEventsThoughAnotherIsAway() {
+    groups.add("office", "gone", nowMillis);
+    dropEventsOfOffice();
+    groups.add("office", "kept", nowMillis);
+    int late = groups.table().groupOf("office");
+    cutOff.add(late);
+    page();
+    cutOff.remove(late);
+    cutOff.add(1 - late);
+
+    assertThat(page().getEvents().getEventsList()).hasSize(1);
   }
 
   @Test
