@@ -143,17 +143,21 @@ final class DiskGate {
     boolean hasRoom = room.admits(Growth.LASTING) || room.admits(growthOf(request));
     // Other nodes do not say how much of their room for finishing tasks is left.
     boolean mayFillOthers = request.getWrite().hasUpdate() && needsLowDisk && room.isAmpleHere();
-    return (hasRoom && !mayFillOthers && fitsBehindJobs(request.getWrite()))
+    return (hasRoom && !mayFillOthers && fitsBehindJobs(request))
         || state.forecasts().storesNothing(request);
   }
 
   /**
-   * Nothing stops a job, and each may yet add an event for every task. The room for finishing the
-   * tasks covers one such event, which is the new operation's.
+   * Nothing stops a running update, and each adds an event to its tasks. The room for finishing a
+   * task covers one such event, so only updates of the same tasks need more.
    */
-  private boolean fitsBehindJobs(Write write) {
-    return !isBulkUpdate(write)
-        || room.admitsLastingAfter(state.board().jobCount() * room.bulkChangeBytes());
+  private boolean fitsBehindJobs(Request request) {
+    Write write = request.getWrite();
+    if (!isBulkUpdate(write)) {
+      return true;
+    }
+    long others = state.board().updatesOverlapping(request.getZone(), write.getUpdate().getWhere());
+    return room.admitsLastingAfter(others * room.bulkChangeBytes());
   }
 
   private static boolean isBulkUpdate(Write write) {

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskGateTest extends GroupScenario {
   private static final class Room implements DiskRoom {
@@ -260,6 +261,11 @@ class DiskGateTest extends GroupScenario {
     List<Client> running = List.of(b.send(updateAll(1)), b.send(updateAll(2)));
     assertThat(b.send(updateAll(3)).error()).isEqualTo(ErrorCode.OVERLOADED);
 
+    Update.Builder other =
+        Update.newBuilder().setWhere(Where.newBuilder().setQueue("other")).setPriority(3);
+    Request ofOtherTasks = Device.edit(manager.claim(), write -> write.setUpdate(other));
+    assertThat(b.send(ofOtherTasks).result().getPosition()).isPositive();
+
     a.sending = true;
     group.pass(1_000);
     assertThat(running).allMatch(update -> update.result().getPosition() > 0);
@@ -274,6 +280,27 @@ class DiskGateTest extends GroupScenario {
 
     assertThat(b.send(updateAll(1)).error()).isEqualTo(ErrorCode.OVERLOADED);
     assertThat(b.send(cancel("x")).result().hasChanged()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing tells a claim that will fail from one that drains the disk",
+      withExceptions = AssertionError.class)
+  void norMayFailedAttemptsUseThatRoom() {
+    b.send(manager.enqueue("x"));
+    room.refuseUpTo(Growth.LASTING);
+
+    boolean isRefused = false;
+    for (int attempt = 0; attempt < 10 && !isRefused; attempt++) {
+      long token = b.send(robot.claim()).tasks().getFirst().getToken();
+      Requeue.Builder again = Requeue.newBuilder().setTask("x").setToken(token).setDelayMs(0);
+      isRefused =
+          b.send(Device.edit(robot.claim(), write -> write.setRequeue(again)))
+              .answer()
+              .hasFailure();
+    }
+
+    assertThat(isRefused).isTrue();
   }
 
   private Request updateAll(int priority) {

@@ -81,6 +81,14 @@ final class BulkOperation {
     return takesTag(task.tag) && takesQueue(task.queue) && zone.equals(task.zone);
   }
 
+  boolean mayUpdateSomeOf(Where other) {
+    return command.hasUpdate()
+        && (!other.hasTag() || takesTag(other.getTag()))
+        && (!other.hasQueue()
+            || takesQueue(other.getQueue())
+            || command.getUpdate().getQueue().equals(other.getQueue()));
+  }
+
   boolean isPending(Task task) {
     return isNewerThan(task) && matches(task);
   }

@@ -28,10 +28,6 @@ final class Jobs {
     return rows.count() == 0;
   }
 
-  long count() {
-    return rows.count();
-  }
-
   /** Puts the job behind all others. No row leaves the cache. */
   void add(Job job) {
     IndexEntry last = indexes.floor(inTurn, Rank.ofTicket(Long.MAX_VALUE));

@@ -14,6 +14,7 @@ import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.WorkerInfo;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -311,8 +312,9 @@ public final class TaskBoard {
     return !tables.jobs().isEmpty();
   }
 
-  public long jobCount() {
-    return tables.jobs().count();
+  /** Counts the running updates that may change some of the same tasks as that selection. */
+  public long updatesOverlapping(String zone, Where where) {
+    return tables.bulk().in(zone).stream().filter(it -> it.mayUpdateSomeOf(where)).count();
   }
 
   /** See {@link Dependants#haveOutcomesToCome}. */
