@@ -13,7 +13,7 @@ Each replica answers from its own state, and the upgraded ones' votes let the ol
 ## Fix
 
 Where [damage was found](sound-store-taken-for-damaged.md), a release answers only while its own replicas are a majority (`OlderReplicas`).
-0.3.0 cannot know that rule, so the upgraded replicas enforce it. Once the old ones in contact are no majority, nobody follows them, orders their messages or sends them the log. Their nodes then relay, as any does whose replica cannot serve, and their states stay right until they are upgraded.
+0.3.0 cannot know that rule, so the upgraded replicas enforce it. Once the old ones in contact are no majority, nobody follows them, orders their messages or sends them the log. Their nodes then relay, as any does whose replica cannot serve, and apply nothing more to their damage.
 
 - An upgraded node that has rebooted needs a majority of voters to admit it. Only then is an old replica sent the log, and no message is ordered meanwhile.
 - Replicas of 0.3.0 differ, so not every upgraded one finds damage. Those that do tell the others.
@@ -34,6 +34,8 @@ Two old nodes make those last entries stable by themselves, so no rule of the up
 |---|---|
 | The deciding node always copies an old one in place of replaying | The group would be down for a whole transfer in nearly every such upgrade, and the other upgraded replica could still differ |
 | Copy only if the old node's last digest differs | Replicas would need a digest for each entry, and to go back to a state before what they have delivered. Copying an old node at the wrong time would lose far more |
+
+An old replica that is needed again, because an upgraded node reboots or goes back, applies all that it has missed. A model testing this saw it outvoted and halted if robots had used damaged locks meanwhile. The group can then wait until that node is upgraded.
 
 ## Cost
 

@@ -81,13 +81,15 @@ class LockRepairTest {
       MixedRun run = new MixedRun(seed, new VerbTally());
       for (int round = 0; round < 5; round++) {
         run.takeSteps(50);
-        run.harried.writeBack();
-        FormerLedger.cutBack(run.harried.store, run.keepMillis);
+        for (TestBoard board : List.of(run.calm, run.harried)) {
+          board.writeBack();
+          FormerLedger.cutBack(board.store, run.keepMillis);
 
-        run.harried.open();
+          board.open();
 
-        assertThat(run.harried.board.hadDamagedLocks()).as("seed %d", seed).isFalse();
-        List.of(run.calm, run.harried).forEach(it -> it.board.beginEntry());
+          assertThat(board.board.hadDamagedLocks()).as("seed %d", seed).isFalse();
+          board.board.beginEntry();
+        }
       }
     }
   }

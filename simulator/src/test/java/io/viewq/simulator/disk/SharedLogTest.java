@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SharedLogTest {
   private static final LogLimits LIMITS = LogLimits.TINY;
@@ -234,6 +235,19 @@ class SharedLogTest {
     assertThat(machine.log().syncs()).as("an idle log rests").isEqualTo(syncs);
     machine.start();
     assertThat(journal(QUIET).replay(1)).toIterable().containsExactlyElementsOf(entries);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "at level 1, entries can be carried forward only in one batch",
+      withExceptions = AssertionError.class)
+  void norDoesItAtTheFirstLevel() {
+    machine.append(QUIET, (int) LIMITS.hardBytes() / 3);
+    machine.log().noteStopped(QUIET, 0);
+    churn(Long.MAX_VALUE);
+    churn(Long.MAX_VALUE);
+
+    assertThat(machine.log().sizeBytes()).isLessThan(2 * LIMITS.hardBytes());
   }
 
   @Test

@@ -182,6 +182,19 @@ final class DamagedLocksScenariosTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "no upgraded node has found that damage",
+      withExceptions = AssertionFailedError.class)
+  void anOlderNodeThatIsDamagedAfterTheOthersUpgradeGivesTheirAnswer() {
+    story.crash(B);
+    StoredRows.replace(story.node(B), "payload of x", "payload of X");
+    upgrade(B);
+    releaseADeadTaskBesideAnUpdate();
+
+    assertThat(claimAt(A).getPayload()).isEqualTo(Verbs.task("X").getPayload());
+  }
+
+  @Test
   void theLastOlderNodeIsBackOnceItIsUpgraded() {
     findDamageOnC();
     upgrade(B);
