@@ -134,6 +134,8 @@ When you add an entry, list it here.
 - [Five tests that each failed once on a loaded machine](failures-on-a-loaded-machine.md)
 - [The random tests of waves had most of their verbs refused](random-tests-had-their-verbs-refused.md)
 - [Leads that nobody has tried in 0.4.0](untried-leads-in-0.4.md)
+- [Three checks that had become easier than in 0.3.0](three-checks-restored.md)
+- [Three tests had become easier than they were](three-tests-made-strict-again.md)
 
 ## Measurements
 
@@ -166,6 +168,15 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [A bulk release damaged a lock, and a later claim halted every replica](released-task-left-its-lock-in-a-run.md)
 - [Replicas disagreed on the zones that stay out of a new site](scans-missed-pending-writes.md)
 - [A waiting claim slept behind one recalled task](waiting-claim-behind-a-recalled-task.md)
+- [A count from before a tag was forgotten covered new tasks](arrivals-began-again.md)
+- [After a snapshot from 0.3.0, the check of its locks stalled other groups](lock-check-stalled-other-groups.md)
+- [An upgraded replica confirmed what two wrong ones on 0.3.0 took back](mended-minority-beside-wrong-zones.md)
+- [The last node on 0.3.0 gave a pallet to a second robot](older-minority-answered-from-damaged-locks.md)
+- [A replica forgot in a restart that it needed repair](repair-forgotten-in-a-restart.md)
+- [Every rolling upgrade was taken for one over damaged locks](sound-store-taken-for-damaged.md)
+- [A replica that stopped during a bulk load pinned its node's log](stopped-replica-pinned-the-log.md)
+- [A throw while the directory worked out a change would have halted its nodes](throw-in-a-change-of-the-map.md)
+- [`undrain` never ended after a replica had stopped](undrain-waited-for-a-stopped-replica.md)
 
 ### Workers
 
@@ -191,6 +202,9 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [A Worker that wakes after a day ends its successor](sleeping-worker-ends-its-successor.md)
 - [A stop suspended a Worker's renewals and reports](stop-suspended-renewals.md)
 - [A Python Worker with a timeout never opened its session](worker-never-opened.md)
+- [One expired report held up a Worker's others](checking-worker-sent-no-reports.md)
+- [A Worker in a crash loop made its task's lease grow without end](crash-loop-lengthened-a-lease.md)
+- [A token file that was missing for a moment ended a Worker](token-file-missing-for-a-moment.md)
 
 ### Feeds and searches
 
@@ -201,6 +215,10 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [A search trusted its node's map](old-maps-hid-zones.md)
 - [Python's endless feed ended](python-feed-ended.md)
 - [A search by lock missed blocked tasks](search-missed-blocked-tasks.md)
+- [A fast clock could still hide expired events from a new reader](fast-clock-hid-expired-events.md)
+- [Searches showed the tasks of a zone that had been given back to a site](given-back-zone-in-searches.md)
+- [A reader that was away over two restores was told a wrong place](reader-away-over-two-restores.md)
+- [Two more readers got 410 though they had missed nothing](two-more-false-expiries.md)
 
 ### Old, damaged and misplaced disks
 
@@ -221,6 +239,7 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [A power cut that tore RocksDB's manifest](torn-manifest.md)
 - [A wrong data path after an upgrade founded an empty cluster](wrong-path-after-an-upgrade.md)
 - [Damage that RocksDB's own check does not find](damage-that-rocksdb-does-not-check.md)
+- [A sector that always fails to read](sector-that-always-fails.md)
 
 ### Backups, founding and recovery
 
@@ -258,6 +277,12 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [Hosts that restored with different releases got different replicas](restore-by-two-releases.md)
 - [After a restore, a Worker completed an earlier task of the same id](restore-completed-a-namesake.md)
 - [A restore hid a Worker's predecessor](restore-hid-a-predecessor.md)
+- [A move or a new site after a recovery kept a forgotten site out for good](forgotten-site-kept-out.md)
+- [A directory that was recovered at level 1 took forgotten nodes for removed](recovered-at-the-first-level.md)
+- [A recovery of the directory brought a removed node back](removed-node-came-back.md)
+- [A restored group ended leases in its first 30 seconds](restore-gave-leases-no-grace.md)
+- [Importing a second owner's tasks changed their locks](set-aside-names-were-cleaned.md)
+- [`import` refused a second owner's blocked tasks](set-aside-steps-out-of-order.md)
 
 ### Leases, sessions and time
 
@@ -294,6 +319,13 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [One completion that a low disk refused stopped its group's requeues](refused-complete-held-requeues.md)
 - [A successor waited too little just after a restart of all replicas](restart-understated-a-lease.md)
 - [Strangers that began handshakes stopped all requeues](speaking-strangers-held-requeues.md)
+- [A flush lost seven seconds, and a copy outlived its 504](late-word-hid-an-outage-from-copies.md)
+- [An opening that was given up within 100 ms ended the next session](opening-given-up-within-100-ms.md)
+- [A call that waited for a job missed its deadline](parked-call-missed-its-deadline.md)
+- [A claim that a leaving replica passed on was answered late](passed-on-claim-got-more-time.md)
+- [A refused holder stopped other zones' requeues](refused-holder-stopped-other-zones.md)
+- [A slow client among strangers stopped all requeues, or was kept out](slow-client-among-strangers.md)
+- [A sequencer that woke from a pause stopped its groups' leases for 30 s](waking-sequencer-held-leases.md)
 
 ### Moves
 
@@ -316,6 +348,7 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [A split waited for a dead replica](split-waited-for-a-dead-replica.md)
 - [A split kept twice the room for finishing its tasks](split-counted-finishing-room-twice.md)
 - [A split waited for a replica that had stopped](split-waited-for-a-stopped-replica.md)
+- [A split that could no longer finish waited for ever](split-that-waited-for-ever.md)
 
 ### Slow nodes and links
 
@@ -335,6 +368,8 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [A replica that installed a snapshot gave its writes up too soon](snapshot-answered-too-soon.md)
 - [Snapshots that the log's trimming spoiled](spoiled-snapshots.md)
 - [Each connection that was reset early logged a stack trace](warning-for-each-reset.md)
+- [A follower never caught up while a job ran](follower-never-caught-up-during-a-job.md)
+- [A node that is short of CPU is taken for silent](starved-node-looks-frozen.md)
 
 ### Full disks
 
@@ -355,6 +390,8 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [After an upgrade on tiny full disks, the cluster does not serve](upgrade-on-a-tiny-full-disk.md)
 - [A drain used up the reserve](a-drain-used-up-the-reserve.md)
 - [A full disk hid that an operation was decided](full-disk-hid-decisions.md)
+- [A group that fitted only in a small node's reserve stayed a replica short](replica-that-fits-only-in-the-reserve.md)
+- [Bulk updates on full disks stopped the cluster](updates-used-up-the-reserve.md)
 
 ### Overload and memory
 
@@ -409,6 +446,9 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [After 100,000 revocations no more can be made](limit-of-revocations.md)
 - [A limited token took a task that was being moved out of its queue](limited-token-and-a-moving-task.md)
 - [A revoked token worked after a recovery](returning-node-kept-a-revocation.md)
+- [An upgraded node passed a limited token's claim to a node of 0.3.0](limited-claim-passed-to-an-old-node.md)
+- [At level 1, a slow group never served a limited token's claim by id](limited-claims-in-a-slow-group.md)
+- [A host that had missed the voiding of its signing key let revoked tokens through](voided-key-at-a-host-that-missed-it.md)
 
 ### The Java client
 
@@ -516,6 +556,8 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [A refused holder lost its task if its retry went to a node that froze](retry-at-a-node-that-froze.md)
 - [A disk from before a snapshot kept its vote](snapshot-that-no-witness-saw.md)
 - [Beside 0.3.0's damaged locks, an upgraded node gave a pallet to a second robot](mended-replica-beside-damaged-ones.md)
+- [The bench's reader of events hung within a page](reader-hung-within-a-page.md)
+- [`status` on a busy host called a healthy cluster down](status-blamed-the-cluster.md)
 
 ### Import
 
@@ -540,6 +582,8 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [A labelled import doubled its rows after a change of columns](label-with-other-columns.md)
 - [A slip in the heading `after` or `tag` went into the payload](misspelt-after-and-tag.md)
 - [Some edits still doubled a labelled import](label-counts-its-tasks.md)
+- [A file that was first imported at level 1 doubles its edited rows](label-from-level-1.md)
+- [A row whose mistyped queue came in a later run was doubled](label-missed-a-later-queue.md)
 
 ### The dashboard and alerts
 
@@ -555,3 +599,4 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [Two slow surveys seemed to hold up a node's own report](two-slow-surveys.md)
 - [The dashboard recalled and redrove tasks that it had not counted](bulk-action-covered-newcomers.md)
 - [The dashboard left out dependants, and called a growing queue falling](dashboard-misleading-words.md)
+- [A recall's dialog said "up to 1 other task", and 3,001 were cancelled](recall-exceeded-its-bound.md)
