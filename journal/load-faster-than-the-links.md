@@ -1,6 +1,6 @@
 # A load that is faster than the links holds up other requests
 
-Found by a model testing [the fixes for slow links](slow-links.md). It is only partly mended.
+Found by a model testing [the fixes for slow links](slow-links.md). It stays open.
 
 **How it showed.** Five nodes could each send 20 Mbit/s. An import of 40 MB ended after 94 s with all its tasks, but with seven failovers, and 817 MB passed between the nodes where 160 MB were needed.
 Of a robot's 79 claims, 14 failed. The machine's load average was over 150.
@@ -14,7 +14,7 @@ A sequencer's heartbeats queue behind its own data, so its peers find it slower 
 **What was tried.** A batch that has got 504 gives its room to the next, although it is still on the link. Keeping the room until its copy had expired gained nothing: 101 s, ten failovers and 859 MB, in one run.
 The room would have to follow the links' speed, over all the nodes that send to a sequencer, and batches would have to shrink with it.
 
-**Fix.** `BatchRoom` does the first part, for each node by itself. A node's first batch goes alone, and from then on it has no more in flight than has been delivered in a second.
+**A fix that was undone** did the first part, for each node by itself. A node's first batch went alone, and from then on it had no more in flight than had been delivered in a second.
 The same import ran again on five nodes of 20 Mbit/s, at machine loads from 20 to 110. A cell lists each run.
 
 | zones | build | claims that failed | MB between the nodes | import, s |
@@ -26,7 +26,8 @@ The same import ran again on five nodes of 20 Mbit/s, at machine loads from 20 t
 
 The failovers stayed, five to seven with one zone. Excusing the heartbeats of a node with full links was not tried, since that would also excuse a distant or lossy one under load. And one batch can still be too long for the links.
 
-**Cost.** A node's first batches take one more round trip. Wherever a batch takes over a second, as on slow disks, they go one at a time.
+**Why it was undone.** A slow disk looked like a full link, so that even tiny batches went one at a time. A model testing the fix added 1.1 s to each sync, and 13 of 100 requests succeeded, where all 136 had before.
+Another attempt would have to tell a link's rate from its delay.
 
-**Tests.** In `SlowLinkScenariosTest`, `aLoadThatIsFasterThanTheLinksLeavesRoomForAClaim` now passes, and `oneBatchThatIsLongOnTheWireLeavesRoomForAClaim` is expected to fail.
+**Test.** `SlowLinkScenariosTest.aLoadThatIsFasterThanTheLinksLeavesRoomForAClaim` is expected to fail.
 `OverloadTest.aClaimPassesBatchesWithoutWaitingForOneToLand` sends one batch first, and keeps its assertions.

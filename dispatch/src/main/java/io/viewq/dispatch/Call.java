@@ -35,7 +35,6 @@ final class Call {
   private final long askedMillis;
 
   private final int work;
-  private long multicastMillis;
   private long copyExpiryMillis = Long.MIN_VALUE;
   private @Nullable Novelty novelty;
   private int waitsForJobs;
@@ -179,13 +178,7 @@ final class Call {
 
   void markMulticast(long nowMillis) {
     multicast = true;
-    multicastMillis = nowMillis;
     copyExpiryMillis = expiryMillis(nowMillis);
-  }
-
-  /** Returns when its latest copy was sent. */
-  long multicastMillis() {
-    return multicastMillis;
   }
 
   void markDelivered() {

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class LargeCalls {
   private final AnswerSizes answerSizes;
   private final BulkPace pace;
-  private final BatchRoom batchRoom;
   private final OwnedZones zones;
   private final PoolQueue batches;
   private final PoolQueue bytes;
@@ -25,11 +24,8 @@ final class LargeCalls {
   LargeCalls(OwnedZones zones, AnswerSizes answerSizes, RequestMemory memory, Runnable wake) {
     this.answerSizes = answerSizes;
     this.pace = memory.bulkPace();
-    this.batchRoom = memory.batchRoom;
     this.zones = zones;
-    this.batches =
-        new PoolQueue(
-            pace.inFlight, call -> call.isBatch() ? batchRoom.roomFor(call.work()) : 0, wake);
+    this.batches = new PoolQueue(pace.inFlight, call -> call.isBatch() ? call.work() : 0, wake);
     this.bytes = new PoolQueue(memory.largeInFlight, this::bytesOf, wake);
   }
 
@@ -64,7 +60,6 @@ final class LargeCalls {
   /** Like {@link #end}, for a call that every replica now has to apply. */
   void delivered(Call call, long nowMillis) {
     if (call.isBatch()) {
-      batchRoom.noteFlight(call.work(), nowMillis - call.multicastMillis());
       pace.delivered(call.work(), zones.share().site().isEmpty(), nowMillis);
     }
     end(call);

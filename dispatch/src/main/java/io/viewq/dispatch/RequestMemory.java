@@ -46,8 +46,6 @@ public final class RequestMemory {
 
   private final BulkPace bulkPace = new BulkPace();
 
-  final BatchRoom batchRoom = new BatchRoom(bulkPace.inFlight.limitBytes());
-
   /**
    * Makes the budgets of one node.
    *

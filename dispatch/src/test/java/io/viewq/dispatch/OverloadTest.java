@@ -37,7 +37,6 @@ final class OverloadTest extends GroupScenario {
   void aClaimPassesBatchesWithoutWaitingForOneToLand() {
     List<Device> producers = IntStream.range(0, 20).mapToObj(i -> group.open("p" + i)).toList();
     String[] ids = IntStream.range(0, 1_000).mapToObj(i -> "t" + i).toArray(String[]::new);
-    b.send(group.open("first").enqueue(ids)); // A node's first batch goes alone.
     List<Client> batches = producers.stream().map(p -> b.submit(p.enqueue(ids))).toList();
     b.sending = false;
     group.settle();

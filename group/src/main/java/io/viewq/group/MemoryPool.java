@@ -28,10 +28,6 @@ public final class MemoryPool {
     return new Account(onTurn);
   }
 
-  public long limitBytes() {
-    return limitBytes;
-  }
-
   public long usedBytes() {
     return usedBytes;
   }

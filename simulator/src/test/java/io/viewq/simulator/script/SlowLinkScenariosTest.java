@@ -146,6 +146,9 @@ final class SlowLinkScenariosTest extends DeviceStory {
     story.finish();
   }
 
+  @ExpectedToFail(
+      value = "the room for batches in flight does not shrink with the links' speed",
+      withExceptions = AssertionError.class)
   @Test
   void aLoadThatIsFasterThanTheLinksLeavesRoomForAClaim() {
     story.limitBandwidth(MUCH_BYTES_PER_SECOND);
@@ -161,18 +164,6 @@ final class SlowLinkScenariosTest extends DeviceStory {
     Operation claim = robot.prepare(Verbs.claim());
 
     assertThat(story.send(claim, A).await().hasClaims()).isTrue();
-  }
-
-  @ExpectedToFail(
-      value = "whatever is ordered behind a batch waits until that has crossed the links",
-      withExceptions = AssertionError.class)
-  @Test
-  void oneBatchThatIsLongOnTheWireLeavesRoomForAClaim() {
-    story.limitBandwidth(BYTES_PER_SECOND);
-    story.send(manager.prepare(enqueueOf(6)), A);
-    story.runFor(Duration.ofSeconds(1));
-
-    assertThat(story.send(robot.prepare(Verbs.claim()), A).await().hasClaims()).isTrue();
   }
 
   @Test
