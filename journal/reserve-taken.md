@@ -1,6 +1,6 @@
 # A drain stops if another program takes the reserve
 
-Known from the design, and fixed only for small disks.
+Known from the design, and still open.
 
 Nothing is acknowledged before it is written, and a claim or a completion must be logged and its result stored before any task's space comes back. So with no space there can be no drain,
 and the question is only whether a node can keep space from other programs. These ways were weighed.
@@ -19,13 +19,14 @@ With EDQUOT injected into the store's writes, all three nodes of a cluster stopp
 
 ## A spare on small disks
 
-A model later built a part of the first way. On a disk of up to 2 GiB, `store/headroom` also holds an eighth of the reserve's size, and frees it once there has been no room for 10 s. Three disks of 512 MiB had 2,000 tasks, with one run each:
+A model later built a part of the first way. On a disk of up to 2 GiB, `store/headroom` also held an eighth of the reserve's size, and freed it once there had been no room for 10 s. Three disks of 512 MiB had 2,000 tasks, with one run each:
 
-| the other program | finished in a minute before | now |
+| the other program | finished in a minute without it | with it |
 |---|---|---|
 | Stops at the full disk | 0 | All, the first after 9 s |
 | Keeps taking what is freed | 0 | 0 |
 
-It costs 3% of such a disk. A larger one gets no spare: it would need up to 512 MiB, which every node that shares it would write as it starts. The test is `aSmallDiskFreesItsSpareOnceTheOtherProgramHasStopped`.
+It was undone. It cost 3% of such a disk, and could not serve a larger one, which would need up to 512 MiB. A model testing it found that claims of 20 tasks were still refused, so only single claims drained the disk.
+It also ended a full disk after 10 s, so a script that needs a store's writes to wait for longer could no longer set its trigger up.
 
 `FullDiskTest.tasksCanBeClaimedAfterAnotherProgramHasTakenTheReserve` is expected to fail.

@@ -16,9 +16,6 @@ import java.nio.ByteBuffer;
  *
  * <p>Dropping a group also takes space before it frees any, and gets this file's if there is no
  * other.
- *
- * <p>On a small disk the file also holds a <i>spare</i>, with which tasks can be finished after
- * another program has taken the reserve.
  */
 final class Headroom implements Closeable {
   private static final String FILE = Layout.STORE + "/headroom";
@@ -48,7 +45,6 @@ final class Headroom implements Closeable {
 
   private boolean isShort;
   private boolean isFull;
-  private boolean hasSpare;
 
   Headroom(Disk disk) throws IOException {
     this.disk = disk;
@@ -86,7 +82,6 @@ final class Headroom implements Closeable {
 
   private void free(long bytes) throws IOException {
     if (bytes > 0 && disk.exists(FILE)) {
-      hasSpare = false;
       try (DiskFile file = disk.open(FILE)) {
         file.truncate(Math.max(0, file.size() - bytes));
       }
@@ -108,17 +103,6 @@ final class Headroom implements Closeable {
     }
   }
 
-  /** Adds the spare, if the disk stays far from low. */
-  void keepSpare(long bytes, long bytesUntilLow) throws IOException {
-    if (isFull && !hasSpare && bytesUntilLow >= LEAST_FREE_FACTOR * bytes) {
-      hasSpare = holdBytes(fullBytes + bytes);
-    }
-  }
-
-  void freeSpare() throws IOException {
-    free(sizeOf(disk, FILE) - fullBytes);
-  }
-
   /** Takes what the node has left over. Call it once the store is closed. */
   @Override
   public void close() throws IOException {
@@ -130,7 +114,7 @@ final class Headroom implements Closeable {
   /** Returns false if the disk was full first. */
   private boolean fill() throws IOException {
     boolean hasInodes = holdInodes();
-    return holdBytes(fullBytes) && hasInodes;
+    return holdBytes() && hasInodes;
   }
 
   private boolean holdInodes() throws IOException {
@@ -144,10 +128,10 @@ final class Headroom implements Closeable {
     }
   }
 
-  private boolean holdBytes(long bytes) throws IOException {
+  private boolean holdBytes() throws IOException {
     try (DiskFile file = disk.exists(FILE) ? disk.open(FILE) : disk.create(FILE)) {
-      for (long size = file.size(); size < bytes; size += STEP_BYTES) {
-        file.write(ByteBuffer.allocate((int) Math.min(STEP_BYTES, bytes - size)), size);
+      for (long size = file.size(); size < fullBytes; size += STEP_BYTES) {
+        file.write(ByteBuffer.allocate((int) Math.min(STEP_BYTES, fullBytes - size)), size);
       }
       return true;
     } catch (DiskFullException _) {

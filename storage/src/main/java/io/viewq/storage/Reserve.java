@@ -21,8 +21,6 @@ record Reserve(long bytes) {
   private static final long LARGE_BYTES = 2L << 30;
   private static final long MAX_BYTES = 4L << 30;
 
-  private static final long MOST_SPARE_BYTES = 64 << 20;
-
   /** A group is held back by this many times its own results, since others may have as many. */
   private static final int GROUP_WEIGHT = 4;
 
@@ -94,19 +92,6 @@ record Reserve(long bytes) {
    */
   long rationedBytes(long rationedMillis) {
     return bytes * 5 / 8 - bytes / 4 * Math.min(rationedMillis, RATION_MILLIS) / RATION_MILLIS;
-  }
-
-  /**
-   * Returns the size of the {@link Headroom}'s spare, which is twice what claims need. A larger
-   * disk gets none, since every node that shares it would write hundreds of MiB as it starts.
-   */
-  long spareBytes() {
-    return bytes / 8 <= MOST_SPARE_BYTES ? bytes / 8 : 0;
-  }
-
-  /** Whether that room is too little for a session, and so for any work. */
-  boolean isUsedUpAt(long roomBytes) {
-    return roomBytes <= stopBytes(Growth.SESSION, new Pressure(0, 0, 0, 0));
   }
 
   /** Returns the room that a snapshot must leave, in a store that would then be that large. */

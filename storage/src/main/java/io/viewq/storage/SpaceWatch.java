@@ -33,9 +33,6 @@ public final class SpaceWatch implements DiskSpace, Closeable {
   /** A node that has ample room and takes nothing on measures once in so many intervals. */
   private static final int IDLE_ROUNDS = 5;
 
-  /** The spare is freed after so many, by when a program that stops at a full disk has stopped. */
-  private static final int SPARE_ROUNDS = 100;
-
   /**
    * The other replicas' operations land here too, so a node reserves only this part of its room.
    */
@@ -73,7 +70,6 @@ public final class SpaceWatch implements DiskSpace, Closeable {
   private final AtomicLong inFlightBytes = new AtomicLong();
   private final AtomicInteger dropsUnderWay = new AtomicInteger();
   private long roundsRationed;
-  private long roundsUsedUp;
   private volatile Measurement last;
   private volatile boolean low;
   private volatile long rationedMillis;
@@ -105,11 +101,6 @@ public final class SpaceWatch implements DiskSpace, Closeable {
           headroom.lendToDrop();
         } else {
           headroom.keep();
-          headroom.keepSpare(reserve.spareBytes(), spareBytes());
-        }
-        roundsUsedUp = reserve.isUsedUpAt(last.roomBytes()) ? roundsUsedUp + 1 : 0;
-        if (roundsUsedUp == SPARE_ROUNDS) {
-          headroom.freeSpare();
         }
       }
     } catch (IOException e) {

@@ -326,28 +326,6 @@ class FullDiskTest {
     }
   }
 
-  /** The same, but the other program stops at the full disk. Fails by never ending. */
-  static final class WithSpare {
-    private WithSpare() {}
-
-    public static void main(String[] args) throws Exception {
-      Path data = Path.of(args[0], "data");
-      try (RealNode node = new RealNode(data, new Owner(args[1], new NodeId(1)))) {
-        node.runUntil(() -> data.resolve("store/headroom").toFile().length() >= 4 << 20);
-        DiskRoom room = node.storage.space().roomOf(0, 0);
-        // A log gives its spare segments back once the disk is low.
-        for (int round = 0; round < 10 || room.admits(Growth.SLIGHT); round++) {
-          Path ballast = Path.of(args[0], "ballast" + round);
-          assertThatThrownBy(() -> Files.write(ballast, new byte[DISK_BYTES]))
-              .isInstanceOf(IOException.class);
-          long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(100);
-          node.runUntil(() -> System.nanoTime() - endNanos > 0);
-        }
-        node.runUntil(() -> room.admits(Growth.SESSION) && room.admits(Growth.PAYLOADS));
-      }
-    }
-  }
-
   /** Resumes a group that was killed in a large entry, on a full disk. Fails by throwing. */
   static final class Spilled {
     private static final int ROWS = 1_500;
@@ -507,12 +485,6 @@ class FullDiskTest {
       withExceptions = AssertionError.class)
   void anUpgradedNodeReplaysMoreThanItsDiskHasRoomFor() throws Exception {
     runOnSmallDisk(Upgraded.class);
-  }
-
-  @Test
-  @Tag("slow")
-  void aSmallDiskFreesItsSpareOnceTheOtherProgramHasStopped() throws Exception {
-    runOnSmallDisk(WithSpare.class);
   }
 
   private void runOnSmallDisk(Class<?> main) throws Exception {
