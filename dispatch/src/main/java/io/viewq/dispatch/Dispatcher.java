@@ -305,6 +305,11 @@ public final class Dispatcher implements Application {
   }
 
   @Override
+  public byte[] backdate(ByteBuffer message, long lostMillis) {
+    return LogMessage.backdate(message, lostMillis);
+  }
+
+  @Override
   public boolean canTake(ByteBuffer message) {
     return LogMessage.isInKnownFormat(message);
   }

@@ -89,16 +89,33 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
     if (request.hasWrite()) {
       Write write = request.getWrite();
       out.unsigned(kind == Kind.PROBE ? PROBING_OPERATION : OPERATION).unsigned(tag);
-      writeTerms(out).fixed(fingerprint).text(request.getZone()).text(request.getActingAs());
+      writeTerms(terms, out).fixed(fingerprint).text(request.getZone()).text(request.getActingAs());
       out.text(write.getSession()).unsigned(write.getSeq()).unsigned(write.getAfter());
       out.flag(write.getAfterApplied());
       writeBearer(version, out);
       Instructions.write(write, novelty, out);
     } else {
-      writeTerms(out.unsigned(ABOUT_SESSION).unsigned(tag))
+      writeTerms(terms, out.unsigned(ABOUT_SESSION).unsigned(tag))
           .bytes(requestUnder(version).toByteString());
     }
     return out.finish();
+  }
+
+  /**
+   * Returns one of this program's messages with its terms {@linkplain Terms#backdated backdated}.
+   */
+  static byte[] backdate(ByteBuffer message, long lostMillis) {
+    int base = message.arrayOffset();
+    RowReader in =
+        new RowReader(message.array(), base + message.position(), base + message.limit());
+    RowWriter out = new RowWriter(message.remaining()).unsigned(in.unsigned());
+    int form = in.unsignedInt();
+    out.unsigned(form).unsigned(in.unsigned());
+    if (form == OPERATION || form == PROBING_OPERATION || form == ABOUT_SESSION) {
+      writeTerms(readTerms(LogVersion.CURRENT, in).backdated(lostMillis), out);
+    }
+    return out.raw(message.array(), base + message.limit() - in.remaining(), in.remaining())
+        .finish();
   }
 
   static boolean isInKnownFormat(ByteBuffer message) {
@@ -227,7 +244,7 @@ record LogMessage(Kind kind, long tag, Terms terms, long fingerprint, Request re
         .build();
   }
 
-  private RowWriter writeTerms(RowWriter out) {
+  private static RowWriter writeTerms(Terms terms, RowWriter out) {
     out.unsigned(terms.askedMillis()).unsigned(terms.expiresMillis()).unsigned(terms.follows());
     return writeWallOffset(terms.wallOffsetMillis(), out);
   }

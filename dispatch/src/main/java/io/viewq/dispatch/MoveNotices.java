@@ -43,7 +43,7 @@ final class MoveNotices {
   private static final long EXPIRED = 0;
 
   /** The same, from a sender that finds its group slow. */
-  private static final long EXPIRED_AND_SLOW = 1;
+  static final long EXPIRED_AND_SLOW = 1;
 
   private record Notice(String zone, Write move, long opensMillis, long closesMillis) {
     boolean isOpenAt(long millis) {

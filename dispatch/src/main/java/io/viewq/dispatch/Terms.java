@@ -15,4 +15,17 @@ import io.viewq.dispatch.tasks.WallClock;
 record Terms(long askedMillis, long expiresMillis, long follows, long wallOffsetMillis) {
   /** Those of the messages that earlier releases logged. */
   static final Terms NONE = new Terms(0, Long.MAX_VALUE, 0, WallClock.NO_OFFSET);
+
+  /**
+   * Returns the same terms by a clock that has lost that much. No expiry gains or loses the meaning
+   * that {@link MoveNotices} gives to the lowest.
+   */
+  Terms backdated(long lostMillis) {
+    long lowestMillis = Math.min(expiresMillis, MoveNotices.EXPIRED_AND_SLOW + 1);
+    return new Terms(
+        Math.max(0, askedMillis - lostMillis),
+        Math.max(lowestMillis, expiresMillis - lostMillis),
+        follows,
+        wallOffsetMillis);
+  }
 }

@@ -14,8 +14,10 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class LogMessageTest {
@@ -64,6 +66,37 @@ class LogMessageTest {
       skipped += LogMessage.decode(ByteBuffer.wrap(bytes)) == null ? 1 : 0;
     }
     assertThat(skipped).isStrictlyBetween(attempts / 10, attempts);
+  }
+
+  @ParameterizedTest
+  @MethodSource("requests")
+  void backdatingChangesOnlyItsTimes(Request request) {
+    for (LogVersion version : List.of(LogVersion.V6, LogVersion.V7)) {
+      for (LogMessage.Kind kind : LogMessage.Kind.values()) {
+        Function<Terms, byte[]> encode =
+            terms ->
+                new LogMessage(kind, 300, terms, -2, request)
+                    .encode(version, Novelty.UNKNOWN, new RowWriter());
+        ByteBuffer sent = ByteBuffer.wrap(encode.apply(new Terms(16_000, 20_000, 6, -7)));
+
+        assertThat(LogMessage.backdate(sent, 7_000))
+            .isEqualTo(encode.apply(new Terms(9_000, 13_000, 6, -7)));
+      }
+    }
+  }
+
+  @Test
+  void backdatingLeavesAMessageWithoutTermsAsItIs() {
+    byte[] rise = LogMessage.encode(new Ordered.Level(LogVersion.V6, 1, 2));
+
+    assertThat(LogMessage.backdate(ByteBuffer.wrap(rise), 7_000)).isEqualTo(rise);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1, 1", "4000, 2"})
+  void backdatingNeitherMakesNorChangesTheNoticeOfAMove(long expiry, long backdated) {
+    assertThat(new Terms(100, expiry, 0, 0).backdated(7_000))
+        .isEqualTo(new Terms(0, backdated, 0, 0));
   }
 
   @Test

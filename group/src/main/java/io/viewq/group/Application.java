@@ -23,6 +23,18 @@ public interface Application {
     return true;
   }
 
+  /**
+   * Returns one of this member's own messages, with the elapsed times in it made that much earlier.
+   * A flush can lose time, and a message that is sent again would then outlive its deadline. Either
+   * form may be the one that is delivered. It is asked on the replica's thread, and must not look
+   * at the state or move the buffer.
+   */
+  default byte[] backdate(ByteBuffer message, long lostMillis) {
+    byte[] same = new byte[message.remaining()];
+    message.duplicate().get(same);
+    return same;
+  }
+
   /** It is asked on the replica's thread. */
   default KnownFault knownFault() {
     return KnownFault.NONE;

@@ -54,6 +54,7 @@ final class SeedsTest {
           3081520, retries kept a slow group's queue longer than their timeout for ever
           3690538, a late request made a donor mix two snapshots in one transfer
           5068301, a late copy of the first entry broke an invariant
+          2041140640, a copy outlived its deadline by the time that a flush lost
           """)
   void aSeedThatOnceFailedPasses(long seed) {
     everyPromiseHolds(seed);

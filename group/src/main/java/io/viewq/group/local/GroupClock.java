@@ -73,6 +73,11 @@ public final class GroupClock {
     return offsetMillis;
   }
 
+  /** Returns elapsed time minus the monotonic clock's. It drops when a flush loses time. */
+  public long elapsedOffsetMillis() {
+    return offsetMillis + downtimeMillis;
+  }
+
   public Times times() {
     return new Times(now(), downtimeMillis, servedAtMillis);
   }

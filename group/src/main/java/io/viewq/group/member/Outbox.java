@@ -1,5 +1,6 @@
 package io.viewq.group.member;
 
+import io.viewq.group.Application;
 import io.viewq.group.Epoch;
 import io.viewq.group.Group;
 import io.viewq.group.Invariant;
@@ -9,6 +10,7 @@ import io.viewq.group.local.Silence;
 import io.viewq.group.log.Bundle;
 import io.viewq.group.log.Entry;
 import io.viewq.group.message.Message;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -26,7 +28,11 @@ public final class Outbox {
   /** A large bundle is given more time, or its copies would only add to what delays it. */
   private static final long RESEND_BYTES_PER_MILLI = 2 << 10;
 
+  /** Every flush loses a message's time on the way, which is not worth copying a backlog for. */
+  private static final long NEGLIGIBLE_LOSS_MILLIS = 50;
+
   private final Local local;
+  private final Application application;
   private final Silence sinceProgress;
   private final Deque<byte[]> unbundled = new ArrayDeque<>();
   private final Deque<Bundle> unstable = new ArrayDeque<>();
@@ -40,8 +46,12 @@ public final class Outbox {
   private long inherited;
   private boolean mustResend;
 
-  public Outbox(Local local) {
+  /** Of the clock by which the application has dated the messages that are here. */
+  private long elapsedOffsetMillis = Long.MIN_VALUE;
+
+  public Outbox(Local local, Application application) {
     this.local = local;
+    this.application = application;
     sequencer = local.self();
     sinceProgress = new Silence(local.awake(), () -> local.flowTo(sequencer));
     sender = local.environment().random().nextLong();
@@ -57,6 +67,7 @@ public final class Outbox {
   }
 
   public void send(Route route) {
+    followClock();
     if (!route.view().epoch().equals(epoch)) {
       // This log now holds the whole cut, so it shows exactly which bundles survived the flush.
       epoch = route.view().epoch();
@@ -108,6 +119,29 @@ public final class Outbox {
     sender = local.environment().random().nextLong();
     lastBundled = 0;
     epoch = Epoch.NONE;
+  }
+
+  private void followClock() {
+    long offsetMillis = local.groupClock().elapsedOffsetMillis();
+    if (offsetMillis + NEGLIGIBLE_LOSS_MILLIS < elapsedOffsetMillis) {
+      backdate(elapsedOffsetMillis - offsetMillis);
+    }
+    elapsedOffsetMillis = offsetMillis;
+  }
+
+  /** Includes the bundles that are in the log, since a later flush may still cut them. */
+  private void backdate(long lostMillis) {
+    for (int left = unbundled.size(); left > 0; left--) {
+      unbundled.add(application.backdate(ByteBuffer.wrap(unbundled.remove()), lostMillis));
+    }
+    for (int left = unstable.size(); left > 0; left--) {
+      Bundle old = unstable.remove();
+      List<byte[]> messages =
+          old.messages().stream().map(each -> application.backdate(each, lostMillis)).toList();
+      Bundle dated = Bundle.of(old.node(), old.sender(), old.number(), messages, old.size());
+      unstable.add(dated);
+      unstableBytes += dated.size() - old.size();
+    }
   }
 
   /** While the link is full, what was sent is most likely still in it. */

@@ -101,7 +101,7 @@ public final class Replica implements Group {
     this.application = application;
     canTake = application::canTake;
     crossCheck = new CrossCheck(local, application::knownFault);
-    outbox = new Outbox(local);
+    outbox = new Outbox(local, application);
     barriers = new Barriers(local, application);
     ownBarrier = barriers::onReply;
     deliverer = new Deliverer(local, application, outbox, saved, config.firstPosition());

@@ -152,6 +152,12 @@ public final class Register implements Application {
     reached(delivery.after());
   }
 
+  @Override
+  public byte[] backdate(ByteBuffer message, long lostMillis) {
+    Offer offer = Offer.decode(message.duplicate());
+    return new Offer(offer.content(), offer.expiresMillis() - lostMillis).encode();
+  }
+
   /** A map that cannot be read would stop the node of every replica, at each start. */
   @Override
   public boolean canTake(ByteBuffer message) {

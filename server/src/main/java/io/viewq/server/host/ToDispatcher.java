@@ -156,6 +156,11 @@ final class ToDispatcher implements Application {
   }
 
   @Override
+  public byte[] backdate(ByteBuffer message, long lostMillis) {
+    return dispatcher.backdate(message, lostMillis);
+  }
+
+  @Override
   public boolean canTake(ByteBuffer message) {
     boolean known = dispatcher.canTake(message);
     if (!known) {

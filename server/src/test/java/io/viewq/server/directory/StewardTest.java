@@ -75,6 +75,22 @@ class StewardTest implements Group, Register.Seat, Register.Listener {
   }
 
   @Test
+  void norIfAFlushHasLostTheTimeForWhichItWaited() {
+    var _ = drain(first, 1);
+    step();
+    Topology before = map;
+
+    ByteBuffer offer = ByteBuffer.wrap(multicasts.remove());
+    multicasts.add(register.backdate(offer, Steward.PATIENCE_MILLIS + 1));
+    deliverAll();
+    assertThat(map).isEqualTo(before);
+
+    multicasts.add(register.backdate(offer, Steward.PATIENCE_MILLIS));
+    deliverAll();
+    assertThat(map.version()).isEqualTo(before.version() + 1);
+  }
+
+  @Test
   void aProposalThatHasWaitedOutAPauseIsNotOffered() {
     var _ = drain(first, 1);
     nowMillis += Steward.PATIENCE_MILLIS + 1;

@@ -62,6 +62,12 @@ final class ObservedApplication implements Application {
   }
 
   @Override
+  public byte[] backdate(ByteBuffer labelled, long lostMillis) {
+    return Labels.attach(
+        Labels.read(labelled), target.backdate(Labels.strip(labelled), lostMillis));
+  }
+
+  @Override
   public boolean canTake(ByteBuffer labelled) {
     return target.canTake(Labels.strip(labelled));
   }
