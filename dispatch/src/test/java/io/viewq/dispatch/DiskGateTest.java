@@ -468,6 +468,22 @@ class DiskGateTest extends GroupScenario {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "the notice that keeps the task for the next try moves the lease's end",
+      withExceptions = AssertionError.class)
+  void aRefusalDoesNotLengthenTheLeaseThatReadsShow() {
+    group.nodes.forEach(node -> node.dispatcher.setLevelSource(() -> 2));
+    group.watchHolders();
+    Request completion = complete(claimInAQueueThatRequeues("x"), 1_000);
+    room.refuseUpTo(Growth.LASTING);
+
+    assertThat(b.send(completion).error()).isEqualTo(ErrorCode.OVERLOADED);
+
+    ClaimedTask held = a.send(Device.getWorker("robot")).result().getWorker().getHeld(0);
+    assertThat(held.getLeaseMs()).isLessThanOrEqualTo(LEASE_MILLIS);
+  }
+
+  @Test
   void aReplicaThatHasYetToLearnOfAClaimDoesNotTakeItsHolderForNone() {
     group.watchHolders();
     c.hearing = false;
