@@ -30,6 +30,6 @@ The two histories can then meet in ways that they could not before:
 **Not closed.**
 
 - Numbers still collide at level 1, if more groups were forgotten than are skipped, or if two recoveries begin from one map and groups are made after each.
-- If two forgotten sites had passed a zone between them, and only the receiving one is opened again, that zone has no owner. Its tasks are set aside.
+- If two forgotten sites had passed a zone between them, and only the receiving one is opened again, that zone had no owner, which was [mended later](zone-between-forgotten-sites.md).
 
-**Tests.** `ForgetfulDirectoryTest.aSiteAndAZoneThatMovedThereComeBackThoughTheirGroupHasBeenSplitSince` and `RelearningTest`, which merges random histories and demands one owner for each zone. It has the two recoveries and the zone without an owner as expected failures.
+**Tests.** `ForgetfulDirectoryTest.aSiteAndAZoneThatMovedThereComeBackThoughTheirGroupHasBeenSplitSince` and `RelearningTest`, which merges random histories and demands one owner for each zone. It has the two recoveries as an expected failure.

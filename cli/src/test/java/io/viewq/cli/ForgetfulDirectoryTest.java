@@ -136,6 +136,60 @@ class ForgetfulDirectoryTest extends InProcessClusterScenario {
   }
 
   @Test
+  void statusNamesTheTasksThatAReplacedSiteHasSetAside() throws Exception {
+    loseANewSite();
+    succeed(withOldFiles("recover --yes"));
+    openSite("west", oldFiles, 7, 1_004);
+
+    cluster.start(SITE);
+
+    await(() -> withOldFiles("status").err().contains("ready.jsonl on n4, n5, n6"));
+    cluster.crash(SITE);
+    assertThat(withOldFiles("status").exitCode()).isZero();
+  }
+
+  @Test
+  void aZoneThatAForgottenSiteHadMovedToAReplacedOneIsRecoveredAtItsSuccessor() throws Exception {
+    serve(3, "--groups=1");
+    keepOldCopies();
+    addThreeNodes(" --site=west");
+    openSite("east", cluster.files(), 7, 7);
+    cluster.enqueue("east-dock");
+    succeed(cluster.viewq("zone move east-dock --site=west"));
+    succeed(cluster.viewq("cluster wait"));
+    cluster.crash(7, 8, 9);
+    goBackWithoutTheSite();
+    succeed(withOldFiles("recover --yes"));
+    openSite("west", oldFiles, 10, 1_004);
+
+    cluster.start(4, 5, 6, 7, 8, 9);
+
+    await(() -> cluster.mapAt(7).version() == cluster.mapAt(1).version());
+    await(() -> withOldFiles("status").err().contains("ready.jsonl on n4, n5, n6"));
+    await(() -> withOldFiles("recover --yes").err().contains("--start-empty"));
+    succeed(withOldFiles("recover --yes --start-empty"));
+    try (Stream<Path> files = Files.list(cluster.data(4).resolve("set-aside"))) {
+      succeed(withOldFiles("import " + files.findAny().orElseThrow()));
+    }
+    assertThat(cluster.readyIn("east-dock", 1)).isOne();
+    assertThat(cluster.readyIn("east-dock", 7)).isOne();
+  }
+
+  /** Adds three nodes, whose addresses and names count on from those. */
+  private void openSite(String site, Path files, int firstAddress, int firstNode) throws Exception {
+    String addresses =
+        IntStream.range(firstAddress, firstAddress + 3)
+            .mapToObj(cluster::address)
+            .collect(joining(","));
+    succeed(run("cluster", "add", addresses, "--site=" + site, "--cluster=" + files));
+    for (int node = firstNode; node < firstNode + 3; node++) {
+      cluster.install(node, files);
+      cluster.start(node);
+    }
+    succeed(run("cluster", "wait", "--cluster=" + files));
+  }
+
+  @Test
   void whatTheOperatorsFilesKnowIsNeverForgotten() throws Exception {
     loseANewSite();
 

@@ -20,6 +20,7 @@ import io.viewq.server.api.LogEnds;
 import io.viewq.server.api.NodeVersion;
 import io.viewq.server.config.Address;
 import io.viewq.server.topology.MapPage;
+import io.viewq.server.topology.ReplacedSite;
 import io.viewq.server.topology.Topology;
 import java.net.ConnectException;
 import java.net.http.HttpClient;
@@ -108,6 +109,9 @@ final class Nodes implements AutoCloseable {
   private final Semaphore turns = new Semaphore(AT_ONCE);
   private final OwnDelay ownDelay = new OwnDelay();
 
+  /** As of the last survey. To ask again could fail a command that has its answer already. */
+  private List<ReplacedSite.Node> replacedNodes = List.of();
+
   private Nodes(ClusterOptions.Reached reached) {
     this.reached = reached;
     this.credentials = reached.credentials();
@@ -182,7 +186,9 @@ final class Nodes implements AutoCloseable {
 
   /** The clients' map leaves out the directory, and where groups are going. */
   private Topology wholeMap() {
-    return MapPage.readKnownPart(mapPage()).map();
+    Topology whole = MapPage.readKnownPart(mapPage()).map();
+    replacedNodes = whole.sites().stream().flatMap(site -> site.replacedNodes().stream()).toList();
+    return whole;
   }
 
   private JsonNode mapPage() {
@@ -242,14 +248,32 @@ final class Nodes implements AutoCloseable {
         .collect(toSet());
   }
 
-  /** Returns the files of tasks that the named nodes have set aside, and who has each. */
+  /**
+   * Returns the files of tasks that the named nodes and those of replaced sites have set aside, and
+   * who has each.
+   */
   Map<String, List<String>> taskFilesAt(List<String> names) {
+    List<CompletableFuture<Optional<SetAsidePage>>> ofReplaced =
+        replacedNodes.stream().map(this::setAsideAt).toList();
+    List<SetAsidePage> pages =
+        new ArrayList<>(askEach(names::contains, "/v1/node/set-aside", SetAsidePage.class));
+    ofReplaced.forEach(page -> page.join().ifPresent(pages::add));
     Map<String, List<String>> holders = new TreeMap<>();
-    for (SetAsidePage page : askEach(names::contains, "/v1/node/set-aside", SetAsidePage.class)) {
+    for (SetAsidePage page : pages) {
       page.taskFiles()
           .forEach(file -> holders.computeIfAbsent(file, _ -> new ArrayList<>()).add(page.node()));
     }
     return holders;
+  }
+
+  /** The node may be long gone, and another may have its address. */
+  private CompletableFuture<Optional<SetAsidePage>> setAsideAt(ReplacedSite.Node node) {
+    return fetch(
+            credentials.request(node.address(), "/v1/node/set-aside").timeout(TIMEOUT),
+            SetAsidePage.class)
+        .handle(
+            (page, _) ->
+                Optional.ofNullable(page).filter(it -> it.node().equals(node.node().toString())));
   }
 
   /** Asks all nodes for a page, and returns those that are given. */

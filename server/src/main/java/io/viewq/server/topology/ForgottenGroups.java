@@ -22,7 +22,7 @@ record ForgottenGroups(Topology present, Topology older) {
       // A child may have gone on to a site that was added after it, and that does not fit.
       List<Integer> homeless =
           next.splits().stream()
-              .filter(it -> !map.hasGroup(it.child()))
+              .filter(it -> !map.hasGroup(it.child()) && heirOf(it).isEmpty())
               .filter(
                   it ->
                       older
@@ -32,9 +32,45 @@ record ForgottenGroups(Topology present, Topology older) {
               .map(GroupSplit::child)
               .toList();
       if (!leftOut.addAll(homeless)) {
-        return withSitesAsFounded(withChildrenInKnownSites(next));
+        return withSitesAsFounded(withChildrenAtHeirs(withChildrenInKnownSites(next)));
       }
     }
+  }
+
+  /**
+   * Returns the site that must take a child over from a {@link ReplacedSite}. Only a parent that
+   * has been recovered can have lost the split, and still own the child's zones.
+   */
+  private Optional<Site> heirOf(GroupSplit split) {
+    int root = rootOf(split.parent());
+    return present.hasGroup(root) && eraOf(present, root) > eraOf(older, root)
+        ? Optional.empty()
+        : ReplacedSite.heirOf(split.site(), older, present);
+  }
+
+  private Topology withChildrenAtHeirs(Topology map) {
+    Topology next = map;
+    for (GroupSplit split : map.splits()) {
+      if (!present.hasGroup(split.child()) && heirOf(split).isPresent()) {
+        next = GroupNumbers.placing(next, split.child(), List.of(atHeir(split, map)));
+      }
+    }
+    return next;
+  }
+
+  /**
+   * A child that has left the map's nodes is like one whose disks are lost: it waits for a
+   * recovery, which gives out none of its tokens again. Any other goes on from the replicas that it
+   * has.
+   */
+  private static Placement atHeir(GroupSplit split, Topology map) {
+    Placement known = map.group(split.child());
+    List<List<NodeId>> windows = new Pool(split.site()).ring(map, known.target().size()).windows();
+    List<NodeId> home = windows.get(split.child() % windows.size());
+    if (known.replicas().stream().allMatch(node -> map.find(node).isEmpty())) {
+      return split.isDecided() ? Placement.at(home).asFounded() : Placement.at(home);
+    }
+    return (known.arriving().isEmpty() ? known : known.calledOff()).towards(home);
   }
 
   /** Whether the map has all the nodes that take that site's replicas in the older one. */

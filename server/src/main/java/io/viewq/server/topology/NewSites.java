@@ -155,7 +155,8 @@ record NewSites(ClusterConfig cluster) {
                 site.keptZones(),
                 site.lastNumber(),
                 /* learnedBack= */ 0,
-                null));
+                null,
+                List.of()));
   }
 
   private static boolean isAwaited(Topology map, Change.Ceded report) {

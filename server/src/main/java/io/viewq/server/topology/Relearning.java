@@ -99,7 +99,8 @@ public final class Relearning {
                 it -> present.site(it.name()).filter(own -> own.added() != it.added()).isPresent())
             .flatMap(it -> older.membersOf(it.name()).stream())
             .toList();
-    return new Relearning(present, NodeNumbers.without(older, replaced)).merge();
+    return ReplacedSite.noting(
+        new Relearning(present, NodeNumbers.without(older, replaced)).merge(), older);
   }
 
   private Topology merge() {

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  *     given its zones to a newer site meanwhile. Otherwise 0
  * @param foundedBeside the {@link #innerSitesAtFounding}, if a recovery has changed which sites are
  *     older than this one
+ * @param replacedNodes those of each {@link ReplacedSite} of its name, which are not in the map
  */
 public record Site(
     String name,
@@ -40,8 +41,11 @@ public record Site(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
         long learnedBack,
     @JsonInclude(JsonInclude.Include.NON_NULL) @JsonSetter(nulls = Nulls.SET)
-        @Nullable Map<String, Long> foundedBeside) {
+        @Nullable Map<String, Long> foundedBeside,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<ReplacedSite.Node> replacedNodes) {
   public Site {
+    replacedNodes = List.copyOf(replacedNodes);
     ring = List.copyOf(ring);
     keptZones = Collections.unmodifiableMap(new TreeMap<>(keptZones));
   }
@@ -62,7 +66,8 @@ public record Site(
         keptZones,
         /* lastNumber= */ 0,
         /* learnedBack= */ 0,
-        null);
+        null,
+        List.of());
   }
 
   /** Returns the version of the last word that gave it its zones. */
@@ -72,7 +77,16 @@ public record Site(
 
   Site learnedBackIn(long version) {
     return new Site(
-        name, firstGroup, groups, ring, added, keptZones, lastNumber, version, foundedBeside);
+        name,
+        firstGroup,
+        groups,
+        ring,
+        added,
+        keptZones,
+        lastNumber,
+        version,
+        foundedBeside,
+        replacedNodes);
   }
 
   /** Returns the {@link #cessionVersion} of each site whose zones its groups never had. */
@@ -91,7 +105,16 @@ public record Site(
     return inner.equals(innerSitesAtFounding(merged))
         ? this
         : new Site(
-            name, firstGroup, groups, ring, added, keptZones, lastNumber, learnedBack, inner);
+            name,
+            firstGroup,
+            groups,
+            ring,
+            added,
+            keptZones,
+            lastNumber,
+            learnedBack,
+            inner,
+            replacedNodes);
   }
 
   Site withRing(List<NodeId> newRing) {
@@ -104,11 +127,35 @@ public record Site(
         keptZones,
         lastNumber,
         learnedBack,
-        foundedBeside);
+        foundedBeside,
+        replacedNodes);
   }
 
   Site keeping(Map<String, Integer> zones) {
     return new Site(
-        name, firstGroup, groups, ring, added, zones, lastNumber, learnedBack, foundedBeside);
+        name,
+        firstGroup,
+        groups,
+        ring,
+        added,
+        zones,
+        lastNumber,
+        learnedBack,
+        foundedBeside,
+        replacedNodes);
+  }
+
+  Site withReplacedNodes(List<ReplacedSite.Node> nodes) {
+    return new Site(
+        name,
+        firstGroup,
+        groups,
+        ring,
+        added,
+        keptZones,
+        lastNumber,
+        learnedBack,
+        foundedBeside,
+        nodes);
   }
 }

@@ -25,6 +25,9 @@ class RelearningTest {
   /** {@code -Dseeds=N} tries more. */
   private static final int SEEDS = Integer.getInteger("seeds", 100);
 
+  /** A generation of a later era than the first. */
+  private static final long RECOVERED = 1L << 40;
+
   private static final List<String> SITES = List.of("", "a", "a-b", "c");
   private static final List<String> ZONES = List.of("x", "y", "z", "a-1", "a-2", "a-b-1", "c-1");
 
@@ -235,9 +238,6 @@ class RelearningTest {
           Topology map = cluster.make(new Change.Remind(forgotten)).map;
 
           assertThat(forgotten.sites()).allMatch(site -> map.site(site.name()).isPresent());
-          if (forgotten.splits().stream().anyMatch(it -> diverged.site(it.site()).isPresent())) {
-            return; // See aZoneThatHadMovedBetweenForgottenSitesKeepsAnOwnerIfOneIsOpenedAgain.
-          }
           for (int group : map.dataGroups().toArray()) {
             Topology origin = diverged.hasGroup(group) ? diverged : forgotten;
             ZoneSet share = asLogged(ZoneSets.wanted(origin, group));
@@ -255,9 +255,6 @@ class RelearningTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "its parent is learned back, and it is not",
-      withExceptions = AssertionError.class)
   void aZoneThatHadMovedBetweenForgottenSitesKeepsAnOwnerIfOneIsOpenedAgain() {
     cluster.map = cluster.map.withLevel(2).withVersion(2);
     Topology old = cluster.map;
@@ -271,6 +268,27 @@ class RelearningTest {
 
     assertThat(asLogged(ZoneSets.wanted(forgotten, map.zones().groupOf("c-1"))).owns("c-1"))
         .isTrue();
+    Placement owner = map.group(map.zones().groupOf("c-1"));
+    assertThat(owner.replicas()).hasSameElementsAs(nodes(1005, 1006, 1007));
+    assertThat(owner.founded()).isTrue();
+  }
+
+  @Test
+  void aRecoveredParentKeepsAZoneThatHadMovedToAReplacedSite() {
+    cluster.map = cluster.map.withLevel(2).withVersion(2);
+    Topology old = cluster.map;
+    int parent = old.zones().groupOf("x");
+    random.setSeed(0);
+    finishChanges(cluster.make(addNodes("a", 3)).map);
+    Topology forgotten = finishChanges(cluster.make(new Change.MoveZones(List.of("x"), "a")).map);
+    recoverFrom(old);
+    Lineup lost = old.group(parent).assignment().lineup();
+    cluster.make(
+        new Change.Moved(parent, new Lineup(RECOVERED, lost.replicas(), null, lost.wish())));
+    openSite();
+
+    assertThat(cluster.make(new Change.Remind(forgotten)).map.zones().groupOf("x"))
+        .isEqualTo(parent);
   }
 
   @Test
@@ -338,8 +356,12 @@ class RelearningTest {
 
     assertThat(map.nodes()).isEqualTo(reopened.nodes());
     assertThat(NodeNumbers.isRemoved(map, new NodeId(5))).isFalse();
+    assertThat(map.sites().getFirst().replacedNodes())
+        .extracting(ReplacedSite.Node::node)
+        .isEqualTo(nodes(5, 6, 7));
     Topology kept = ReplacedSite.yielding(forgotten, map);
     assertThat(ZoneSets.wanted(kept, kept.zones().groupOf("a-1")).owns("a-1")).isFalse();
+    assertThat(Relearning.isDue(map, kept)).isFalse();
   }
 
   @Test
