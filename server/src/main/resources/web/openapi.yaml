@@ -980,6 +980,15 @@ paths:
                 properties:
                   node: { type: string }
                   trouble: { type: string }
+                  damaged_groups:
+                    description: Those that an older release has damaged, and that serve only while one release has a majority.
+                    type: array
+                    items:
+                      type: object
+                      required: [group, older_replicas]
+                      properties:
+                        group: { type: integer }
+                        older_replicas: { $ref: "#/components/schemas/Nodes" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/node/zones:
@@ -1793,6 +1802,10 @@ components:
                   added: { type: integer, description: "The version that added it, if any did." }
                   kept_zones: { type: object, description: The group of each zone that stayed outside. }
                   last_number: { type: integer, description: Its positions and claim tokens begin above this. }
+                  replaced_nodes:
+                    description: The `node` and `address` of each node of a forgotten site whose name it has taken.
+                    type: array
+                    items: { type: object }
             planned_sites:
               description: Those that have been added, and have no groups yet.
               type: array

@@ -225,6 +225,11 @@ final class NodeBackend implements Backend {
   }
 
   @Override
+  public CompletableFuture<Map<Integer, List<NodeId>>> olderReplicasOfDamagedGroups() {
+    return host.olderReplicasOfDamagedGroups();
+  }
+
+  @Override
   public boolean isDoubted(int node) {
     return host.suspicions().isDoubted(new NodeId(node));
   }

@@ -25,6 +25,21 @@ class CheckupsTest {
   }
 
   @Test
+  void onlyTheCommonerReleaseCountsInADamagedGroup() {
+    assertThat(withoutN1(0, "n1", "n2", "n3", "n4").ready()).containsExactly("n2", "n3", "n4");
+    assertThat(withoutN1(0, "n1", "n2", "n3").serves()).isFalse();
+    assertThat(withoutN1(0, "n1", "n2").ready()).containsExactly("n3", "n4", "n5");
+    assertThat(withoutN1(7, "n1", "n2", "n3").canLose()).isOne();
+  }
+
+  private static Health.Group withoutN1(int damaged, String... older) {
+    Checkups.Page upgraded =
+        new Checkups.Page("", List.of(new Checkups.DamagedGroup(damaged, List.of(older))));
+    return new Checkups(Map.of("n2", SOUND, "n3", SOUND, "n4", SOUND, "n5", upgraded))
+        .after(FIVE, List.of("n1"), new Links(Map.of()));
+  }
+
+  @Test
   void linksToNodesThatDoNotCountAnywayCostNothing() {
     Checkups.Page sick = new Checkups.Page("its disk is low on space");
     Checkups checkups = new Checkups(Map.of("n2", SOUND, "n3", SOUND, "n4", SOUND, "n5", sick));

@@ -96,6 +96,14 @@ public interface Backend {
     return CompletableFuture.completedFuture(Optional.empty());
   }
 
+  /**
+   * Returns, for each group in which an older release is known to have done damage, the replicas
+   * that still run it. Such a group serves only while either they or the others are a majority.
+   */
+  default CompletableFuture<Map<Integer, List<NodeId>>> olderReplicasOfDamagedGroups() {
+    return CompletableFuture.completedFuture(Map.of());
+  }
+
   /** Returns the nodes that share a group with this one, and that it does not trust just now. */
   default List<NodeId> suspected() {
     return List.of();

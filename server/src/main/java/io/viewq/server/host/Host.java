@@ -195,6 +195,19 @@ public final class Host {
     return checkup.findTrouble();
   }
 
+  /** See {@link io.viewq.server.api.Backend#olderReplicasOfDamagedGroups}. */
+  public CompletableFuture<Map<Integer, List<NodeId>>> olderReplicasOfDamagedGroups() {
+    return ask(
+        () -> {
+          Map<Integer, List<NodeId>> older = new TreeMap<>();
+          groups.stream()
+              .map(it -> it.replica())
+              .forEach(it -> older.put(it.group(), it.peersThatMayDiffer()));
+          older.values().removeIf(List::isEmpty);
+          return older;
+        });
+  }
+
   public CompletableFuture<List<ReplicaState>> replicas() {
     return ask(() -> groups.stream().map(Host::stateOf).map(this::asPartOfNode).toList());
   }

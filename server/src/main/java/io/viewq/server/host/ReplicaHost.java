@@ -96,6 +96,11 @@ final class ReplicaHost {
         : replica.olderReplicas().areHalfOf(roster());
   }
 
+  /** Returns the replicas whose older release may act on damage that it has done here. */
+  List<NodeId> peersThatMayDiffer() {
+    return roster().stream().filter(replica.olderReplicas()::mayDiffer).toList();
+  }
+
   int group() {
     return group;
   }

@@ -33,6 +33,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -195,8 +196,22 @@ final class NodePages {
 
   CompletableFuture<Response> checkup() {
     return inTime(
-        backend.findTrouble(),
-        trouble -> Response.ok(json -> ownName(json).put("trouble", trouble.orElse(""))));
+        backend
+            .findTrouble()
+            .thenCombineAsync(backend.olderReplicasOfDamagedGroups(), this::checkup),
+        page -> page);
+  }
+
+  private Response checkup(Optional<String> trouble, Map<Integer, List<NodeId>> olderReplicas) {
+    return Response.ok(
+        json ->
+            ownName(json)
+                .put("trouble", trouble.orElse(""))
+                .objects(
+                    "damaged_groups",
+                    List.copyOf(olderReplicas.entrySet()),
+                    (out, it) ->
+                        out.put("group", it.getKey()).strings("older_replicas", it.getValue())));
   }
 
   CompletableFuture<Response> group(String group) {
