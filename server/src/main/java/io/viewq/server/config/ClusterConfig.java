@@ -165,6 +165,11 @@ public record ClusterConfig(
     return origin instanceof Origin.Founding founding && founding.restored();
   }
 
+  /** Only a first node knows this. An added one is not told whether the cluster is restored. */
+  public boolean isKnownToBeginEmpty() {
+    return origin instanceof Origin.Founding founding && !founding.restored();
+  }
+
   /** See {@link Origin.Founding#createdSecond}. */
   public long createdSecond() {
     return origin instanceof Origin.Founding founding ? founding.createdSecond() : 0;

@@ -39,7 +39,7 @@ record UnfoundedGroups(ClusterConfig cluster) {
 
   private boolean beginsEmpty(Topology map, int group) {
     return map.splitOf(group).isEmpty()
-        && (!cluster.isRestored()
+        && (cluster.isKnownToBeginEmpty()
             || map.site(map.siteOf(group)).filter(site -> site.added() > 0).isPresent());
   }
 
