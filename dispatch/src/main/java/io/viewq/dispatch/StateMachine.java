@@ -45,6 +45,8 @@ final class StateMachine {
   /** Eras rise by one a second. Tokens stay below 2^53, where JSON's numbers are exact. */
   static final long NUMBERS_PER_ERA = 1 << 20;
 
+  private static final long LEAST_DATED_NUMBER = NUMBERS_PER_ERA << 30;
+
   private final DispatchConfig config;
   private final Store store;
   private final Listener listener;
@@ -219,9 +221,14 @@ final class StateMachine {
     return board.eventsEnd();
   }
 
-  /** Returns the highest position or token so far. */
+  /**
+   * Returns the highest position, token or session's number so far. A sum of two dates is left out,
+   * since a site's tokens begin here, and the date of its own recovery has to pass them.
+   */
   long lastNumber() {
-    return Math.max(checkpoint.position(), board.lastTicket());
+    long position = checkpoint.position();
+    long passedOver = position < LEAST_DATED_NUMBER ? numbersPassedOverAt(checkpoint) : 0;
+    return Math.max(passedOver + position, board.lastTicket());
   }
 
   long firstKeptEvent() {

@@ -22,6 +22,7 @@ final class FakeZoneSource implements ZoneSource {
   ZoneSet first = ZoneSet.ALL;
   ZoneSet wanted = ZoneSet.ALL;
   boolean isUp = true;
+  long lastNumber;
 
   @Override
   public ZoneSet first() {
@@ -46,6 +47,7 @@ final class FakeZoneSource implements ZoneSource {
   @Override
   public void report(String site, Cession cession, long lastNumber) {
     reports.put(site, cession);
+    this.lastNumber = lastNumber;
   }
 
   @Override

@@ -71,6 +71,18 @@ class OwnedZonesTest extends GroupScenario {
   }
 
   @Test
+  void aRecoveredGroupTellsTheSiteToBeginAboveItsSessionsGenerations() {
+    group.recover();
+    group.pass(1_000);
+    var _ = a.send(Device.open("sleeper")).result();
+    long generation = a.send(Device.getWorker("sleeper")).result().getWorker().getGeneration();
+
+    want(new Cession(5, State.ASKED));
+
+    assertThat(generation).isPositive().isLessThanOrEqualTo(directory.lastNumber);
+  }
+
+  @Test
   void anOpeningThatIsOrderedAfterTheEntryIsRefusedAtItsDelivery() {
     b.sending = false;
     Client late = b.send(in(SITE, Device.open("robot")));
