@@ -19,3 +19,5 @@ The recovery itself is unchanged, since any node's log could always be adopted. 
 **Cost.** Room for one more copy on the holder, during the recovery.
 
 **Test.** `ZoneMoveTest.aZoneThatIsLostAtAnotherSiteGoesOnFromWhatItsRecoveredParentSetsAside`. It used to carry the files over itself. It now only runs the command, after the holders have restarted, and makes the same last check.
+
+The script that first showed it demands that a plain `recover --yes` succeeds. The site's own group has no copy anywhere, so that rightly needs `--start-empty`. With only that option added, the script finds every task of the moved zone.

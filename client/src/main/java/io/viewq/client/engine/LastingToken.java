@@ -22,7 +22,7 @@ final class LastingToken implements Supplier<String> {
       String token = source.get().trim();
       last = token.isEmpty() ? last : token;
       isFailing = false;
-    } catch (RuntimeException e) {
+    } catch (Exception e) { // Kotlin throws checked ones too.
       if (last.isEmpty()) {
         throw e;
       }

@@ -3,6 +3,7 @@ package io.viewq.client.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.NoSuchElementException;
 import java.util.Queue;
@@ -23,5 +24,21 @@ class LastingTokenTest {
 
     file.add("new");
     assertThat(token.get()).isEqualTo("new");
+  }
+
+  @Test
+  void andACheckedExceptionAsKotlinThrowsIt() {
+    Queue<String> file = new ArrayDeque<>();
+    file.add("old");
+    LastingToken token =
+        new LastingToken(() -> file.isEmpty() ? unchecked(new IOException()) : file.remove());
+
+    assertThat(token.get()).isEqualTo("old");
+    assertThat(token.get()).isEqualTo("old");
+  }
+
+  @SuppressWarnings("unchecked") // The cast is what hides the exception from the compiler.
+  private static <T extends Exception> String unchecked(Exception failure) throws T {
+    throw (T) failure;
   }
 }
