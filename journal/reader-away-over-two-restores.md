@@ -13,6 +13,6 @@ Found by the model that wrote `FeedModelTest`.
 | Go back to the origin | It repeats events after every plain restore |
 | A hash of the first stretch in spare bits | It tells two groups apart, but not two branches of one |
 
-**Cost.** Each restore or recovery makes a cursor longer, by about two places for each group. Earlier stretches are left out as far as they would take a cursor past 6,000 characters, since it must fit into a URL. So a feed of some hundred groups can still be told a wrong place.
+**Cost.** Each restore or recovery makes a cursor longer, by about two places for each group. Earlier stretches are left out as far as they would take a cursor past 6,000 characters, since it must fit into a URL. So a feed of some hundred groups could [still be told a wrong place](many-groups-over-two-restores.md).
 
 **Tests.** `FeedModelTest`, which no longer excuses such a reader, and `StretchesTest`.

@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.viewq.dispatch.store.RowReader;
 import io.viewq.dispatch.store.RowWriter;
 import io.viewq.group.Invariant;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.SortedMap;
@@ -65,13 +67,27 @@ public final class EventCursor {
     return PREFIX + body + checksum(scope, body);
   }
 
-  /** Earlier stretches repeat their group. Release 0.3.0 reads only the last place of each. */
+  /**
+   * Earlier stretches repeat their group. Release 0.3.0 reads only the last place of each. Most
+   * groups' first stretches have one mark, so such a stretch is written only where that changes.
+   * {@link Place#ORIGIN} in its stead says that stretches are left out.
+   */
   private static String encode(SortedMap<Integer, Place> places, int mostEarlier) {
     RowWriter out = new RowWriter();
     int group = ANY_GROUP;
     long mark = 0;
+    long firstMark = 0;
     for (Map.Entry<Integer, Place> entry : places.entrySet()) {
-      for (Place place : entry.getValue().withEarlier(mostEarlier)) {
+      List<Place> written = new ArrayList<>(entry.getValue().withEarlier(mostEarlier));
+      if (entry.getValue().start() > EventLog.FIRST) {
+        Place first =
+            written.getFirst().start() == EventLog.FIRST ? written.removeFirst() : Place.ORIGIN;
+        if (first.mark() != firstMark) {
+          written.addFirst(first);
+          firstMark = first.mark();
+        }
+      }
+      for (Place place : written) {
         out.unsigned((long) entry.getKey() - group).signed(place.mark() - mark);
         out.signed(place.start() - EventLog.FIRST).unsigned(place.next() - place.start());
         group = entry.getKey();
@@ -126,11 +142,17 @@ public final class EventCursor {
   private static @Nullable SortedMap<Integer, Place> read(RowReader in) {
     SortedMap<Integer, Place> places = new TreeMap<>();
     int group = ANY_GROUP;
+    long firstMark = 0;
     for (long mark = 0; in.hasMore(); ) {
       group += in.upTo(Character.MAX_VALUE);
       mark += in.signed();
       long start = EventLog.FIRST + in.signed();
-      Place place = new Place(mark, start, start + in.unsigned(), places.get(group));
+      Place before = places.get(group);
+      if (start > EventLog.FIRST && (before == null || before.start() == EventLog.FIRST)) {
+        firstMark = before == null ? firstMark : before.mark();
+        before = firstMark == 0 ? null : new Place(firstMark, EventLog.FIRST, start);
+      }
+      Place place = new Place(mark, start, start + in.unsigned(), before);
       if (place.withEarlier(Place.MOST_BEFORE).getFirst().before() != null) {
         return null;
       }

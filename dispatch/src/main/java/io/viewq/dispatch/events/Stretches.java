@@ -50,10 +50,10 @@ final class Stretches {
    * That is the place's own only if all that it has passed is still part of it.
    */
   long firstUnread(Place place, long end) {
-    if (place.before() != null && !all.contains(new Stretch(place.mark(), place.start()))) {
-      return firstUnread(place.before(), end);
+    if (!all.contains(new Stretch(place.mark(), place.start()))) {
+      // If the place names no earlier stretch, none of those here need be the reader's past.
+      return place.before() == null ? EventLog.FIRST : firstUnread(place.before(), end);
     }
-    // Of a place that names no earlier stretch, the older ones here are taken to be the past.
     long shared = place.start();
     for (Stretch stretch : all) {
       if (stretch.mark() == place.mark() && stretch.start() == place.start()) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StretchesTest {
   private static final Scope ZONE = new Scope("z", /* isPrefix= */ false);
@@ -28,13 +27,38 @@ class StretchesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "its cursor has no room for earlier stretches",
-      withExceptions = AssertionError.class)
   void aReaderOfHundredsOfGroupsIsToldWhereTheHistoriesPartToo() {
     SortedMap<Integer, Place> places = EventCursor.parse(ZONE, cursorOfManyGroups());
 
-    assertThat(history(1, MONDAY).firstUnread(places.get(0), 600)).isEqualTo(MONDAY);
+    assertThat(places.values())
+        .hasSize(500)
+        .allMatch(place -> history(1, MONDAY).firstUnread(place, 600) == MONDAY);
+  }
+
+  @Test
+  void aReaderWhoseCursorHasNoRoomForItsPastIsNeverSentTooFar() {
+    Stretches past = history(2, TUESDAY);
+    past.note(Stretches.markOf(3, 3), 500);
+    SortedMap<Integer, Place> all = new TreeMap<>();
+    for (int group = 0; group < 500; group++) {
+      all.put(group, past.placeBefore(600));
+    }
+
+    assertThat(EventCursor.parse(ZONE, EventCursor.format(ZONE, all)).values())
+        .allMatch(place -> history(1, MONDAY).firstUnread(place, 600) <= MONDAY)
+        .allMatch(place -> past.firstUnread(place, 600) == 600);
+  }
+
+  @Test
+  void noGroupTakesOnTheFirstStretchOfAnother() {
+    SortedMap<Integer, Place> all = new TreeMap<>();
+    all.put(0, history(1, MONDAY).placeBefore(600));
+    all.put(1, new Place(Stretches.markOf(1, 1), MONDAY, 600));
+    all.put(2, history(1, MONDAY).placeBefore(600));
+    all.put(3, Place.OLDEST);
+    all.put(4, history(1, TUESDAY).placeBefore(600));
+
+    assertThat(EventCursor.parse(ZONE, EventCursor.format(ZONE, all))).isEqualTo(all);
   }
 
   private static String cursorOfManyGroups() {
