@@ -10,7 +10,6 @@ Found by a model testing the clients.
 
 **Cost.** One more read for each such batch.
 
-**Still open.** A second model sent the mistyped row in a file of its own, so that the two queues never met in one file. Asking every queue of the zone would show it.
-But one label for a file of picks and a file of packs is allowed, and each row that was later added to either would then be refused.
+A second model sent the mistyped row [in a file of its own](label-in-a-queue-left-out.md).
 
-**Tests.** `ImportOutcomeTest.norDoesOneThatCameInALaterRun`, and the expected failure after it.
+**Test.** `ImportOutcomeTest.norDoesOneThatCameInALaterRun`.

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An import succeeds only if each row is one task that will be done, or was. */
 @Timeout(120)
@@ -169,14 +168,32 @@ class ImportOutcomeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The first queue never hears of the mistyped one",
-      withExceptions = AssertionError.class)
   void norOneThatCameInAFileOfItsOwn() throws IOException {
     succeed(load("alone --label morning --header-line 1", "queue,sku\nq,S-1\n"));
 
     assertAddsNothing(
-        "alone", "--header-line 1", "queue,sku\npikc,S-2\n", "queue,sku\nq,S-1\nq,S-2\n");
+        "alone",
+        "--header-line 1 --map queue=queue",
+        "queue,sku\npikc,S-2\n",
+        "queue,sku\nq,S-1\nq,S-2\n");
+  }
+
+  @Test
+  void filesForOtherQueuesMayShareALabelAndGrow() throws IOException {
+    String options = "shared --label morning --header-line 1 --map queue=queue";
+    for (String rows : List.of("q,S-1\n", "r,S-2\n", "q,S-1\nq,S-3\n", "r,S-2\nr,S-4\n")) {
+      assertThat(succeed(load(options, "queue,sku\n" + rows)).out()).contains("1 task was added");
+    }
+  }
+
+  @Test
+  void theOnlyRowChangesItsQueueOnceItsTaskIsCancelled() throws IOException {
+    assertAddsNothing(
+        "only", "--header-line 1 --map queue=queue", "queue,sku\npikc,S-1\n", "queue,sku\nq,S-1\n");
+
+    succeed(cluster.viewq("cancel only --in-queue pikc"));
+
+    succeed(load("only --label morning --header-line 1", "queue,sku\nq,S-1\n"));
   }
 
   @Test

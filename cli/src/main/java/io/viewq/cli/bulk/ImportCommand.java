@@ -99,7 +99,11 @@ public final class ImportCommand implements Callable<Integer> {
 
   /** A file whose rows are all good, as far as the file itself can show. */
   private record Checked(
-      Summary.Counts counts, Set<Destination> queues, AfterCheck after, LabelCheck labels) {}
+      Summary.Counts counts,
+      Set<Destination> queues,
+      boolean namesQueues,
+      AfterCheck after,
+      LabelCheck labels) {}
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -150,7 +154,9 @@ public final class ImportCommand implements Callable<Integer> {
     source.notes().forEach(this::note);
     values.changes().forEach(this::note);
     contents.counts().print(output.progress());
-    return new Checked(contents.counts(), contents.queues(), after, new LabelCheck(spool, ids));
+    boolean namesQueues = contents.named().stream().anyMatch(to -> !to.queue().isEmpty());
+    return new Checked(
+        contents.counts(), contents.queues(), namesQueues, after, new LabelCheck(spool, ids));
   }
 
   private void checkAgainstCluster(ViewqClient client, MadeUpIds ids, Checked file)
@@ -177,12 +183,12 @@ public final class ImportCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     if (client.describeCluster().deadline(timeout).run().getRevision() < LABELS_REVISION) {
       note(
-          "Until 'viewq cluster upgrade', rows that have changed under this label are added again.");
-      return;
+          "Until 'viewq cluster upgrade', rows that have changed under this label may be added again.");
+    } else {
+      file.labels().readQueues(reader, file.queues());
     }
-    file.labels().readQueues(reader, file.queues());
     if (!addsChangedRows) {
-      file.labels().refuseChanges(reader);
+      file.labels().refuseChanges(reader, file.queues(), file.namesQueues());
     }
   }
 

@@ -47,23 +47,43 @@ final class LabelCheck {
     reader.finish();
   }
 
-  /** Refuses the file if its new rows may be tasks of the label in another form. */
-  void refuseChanges(TaskReader reader) throws IOException, InterruptedException {
+  /**
+   * Refuses the file if its new rows may be tasks of the label in another form.
+   *
+   * @param namesQueues whether any row gives its own queue
+   */
+  void refuseChanges(TaskReader reader, Set<Destination> queues, boolean namesQueues)
+      throws IOException, InterruptedException {
+    refuseChangedRows(reader, queues);
+    // A whole file that --queue sends to a further queue is a new import, not an edit.
+    boolean mayBeEdited =
+        namesQueues
+            || earlier.values().stream()
+                .anyMatch(label -> label.getTasks() > 0 && label.getFile() != ids.fileHash());
+    if (!earlier.isEmpty() && ids.queueCount() > 0 && mayBeEdited) {
+      new ChangedQueues(reader, ids).refuse(spool, queues);
+    }
+  }
+
+  private void refuseChangedRows(TaskReader reader, Set<Destination> queues)
+      throws IOException, InterruptedException {
+    long listed = new UncountedTasks(reader, ids).countUnmatched(queues);
     earlier.forEach(
         (to, label) -> {
           if (label.getTasks() > 0 && label.getFile() != ids.fileHash()) {
             unmatched.put(to, label.getTasks());
           }
         });
-    if (unmatched.isEmpty()) {
+    if (unmatched.isEmpty() && listed == 0) {
       return;
     }
     spool.forEachRow(
         (to, row) -> reader.read(to.zone(), ids.named(to, row).getId(), it -> match(to, row, it)));
     reader.finish();
     // Tasks from level 1 were not counted, so more can match than a queue knows of.
-    long lacking =
+    long counted =
         unmatched.values().stream().mapToLong(tasks -> Math.max(0, tasks)).sum() + queuesLeftOut();
+    long lacking = Math.max(counted, listed);
     if (lacking > 0 && newRows > 0) {
       throw usage(
           "nothing was imported, since rows might be added twice. At least %s imported with the label '%s' that no row matches now, and %d of the rows would be new, the first on line %d. Rows or columns have changed, or finished tasks were forgotten. If the new rows really are new work, give --add-changed-rows, or another --label if all rows are. Otherwise import the rows as they were, if need be with --columns or --ignore."

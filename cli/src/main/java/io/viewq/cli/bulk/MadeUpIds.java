@@ -6,6 +6,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.netty.util.collection.LongObjectHashMap;
 import io.viewq.dispatch.validation.JsonText;
 import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.TaskInfo;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -87,6 +88,32 @@ final class MadeUpIds {
         : task.toBuilder()
             .setId(HexFormat.of().formatHex(hash(to, task), 0, ID_BYTES) + '-' + row.copy())
             .build();
+  }
+
+  /** Whether this label made up the task's id, as far as its present contents can show. */
+  boolean isOfLabel(Destination to, TaskInfo task) {
+    if (task.getId().indexOf('-') != 2 * ID_BYTES || !task.hasPayload()) {
+      return false;
+    }
+    NewTask.Builder row =
+        NewTask.newBuilder()
+            .setPayload(task.getPayload())
+            .setPriority(task.getPriority())
+            .addAllAfter(task.getWaitingForList());
+    if (task.hasLock()) {
+      row.setLock(task.getLock());
+    }
+    if (task.hasTag()) {
+      row.setTag(task.getTag());
+    }
+    return task.getId().startsWith(HexFormat.of().formatHex(hash(to, row.build()), 0, ID_BYTES));
+  }
+
+  /** Takes an id that this label made up, once all rows are counted. */
+  boolean hasRowFor(String id) {
+    Integer rows = copies.get(HexFormat.fromHexDigitsToLong(id, 0, 2 * Long.BYTES));
+    String copy = id.substring(2 * ID_BYTES + 1);
+    return rows != null && copy.matches("\\d{1,10}") && Long.parseLong(copy) <= rows;
   }
 
   /** An import that is run again after an upgrade must make the same ids, so this cannot change. */
