@@ -8,6 +8,10 @@ Found by a model testing [limited claims in a slow group](limited-claims-in-a-sl
 
 **Cost.** Those requests get 503 while only nodes of 0.3.0 serve the group.
 
-**Still open.** A client can ask a node of 0.3.0 itself. And a node without a replica still passes to any, since refusing would stop those requests until one of the group's nodes was upgraded. Both end with the last node's upgrade.
+A node without a replica passed such requests to any node. It now tries those that it knows to be upgraded first.
 
-**Tests.** `RouterTest.aLimitedClaimByIdPassesOverANodeOfTheFirstLevel`, and the expected failure after it.
+**Still open.** If none of those serves, it tries the rest. It cannot tell a node of 0.3.0 from one that it has not heard from, so refusing could outlast the upgrade.
+And no fix is possible for a client that asks a node of 0.3.0 itself. That node logs the same entry as in a cluster of 0.3.0, applies it by the old rule and answers from its own state.
+An upgraded replica that refused the entry would only diverge, and two old nodes of three commit it without that replica. Both cases end with the last node's upgrade.
+
+**Tests.** In `RouterTest`, `aLimitedClaimByIdPassesOverANodeOfTheFirstLevel` and `alsoAtANodeWithoutAReplica`. `evenIfNoOtherServes` is expected to fail.

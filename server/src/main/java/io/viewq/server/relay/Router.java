@@ -250,7 +250,11 @@ public final class Router {
   }
 
   private void offerToReplicas(Errand errand) {
-    errand.offerTo(candidatesFor(errand.group()));
+    List<NodeId> candidates = candidatesFor(errand.group());
+    if (map.get().level() == Program.FIRST_LEVEL) {
+      candidates.sort(comparing(node -> wouldSkipACheck(node, errand)));
+    }
+    errand.offerTo(candidates);
     advance(errand);
   }
 
@@ -280,7 +284,8 @@ public final class Router {
   private void advance(Errand errand) {
     for (NodeId node = errand.nextCandidate(); node != null; node = errand.nextCandidate()) {
       boolean isPassedOver = errand.insists() ? replicas.suspects(node) : replicas.doubts(node);
-      if (!isPassedOver && !wouldSkipACheck(node, errand) && routeTo(node).take(errand)) {
+      boolean isBetterHere = wouldSkipACheck(node, errand) && replicas.holds(errand.group());
+      if (!isPassedOver && !isBetterHere && routeTo(node).take(errand)) {
         return;
       }
     }
@@ -297,12 +302,11 @@ public final class Router {
   }
 
   /**
-   * A node of 0.3.0 lets a limited token take a task that is being moved, so the replica here is
-   * better.
+   * A node of 0.3.0 lets a limited token take a task that is being moved, so any other replica is
+   * better. A node that has not been heard from looks the same, so it may still be a last resort.
    */
   private boolean wouldSkipACheck(NodeId node, Errand errand) {
     return map.get().level() == Program.FIRST_LEVEL
-        && replicas.holds(errand.group())
         && replicas.highestLevelOf(node) == Program.FIRST_LEVEL
         && Ownership.reliesOnItsSender(errand.request(clock.monotonicMillis()).request());
   }

@@ -235,6 +235,21 @@ class RouterTest {
   @ExpectedToFail(
       value = "it has no replica to fall back on",
       withExceptions = AssertionError.class)
+  void evenIfNoOtherServes() throws Exception {
+    olderNode = 1;
+    node(4).map.updateAndGet(map -> map.withLevel(1));
+    node(2).isServing = false;
+    node(3).isServing = false;
+
+    RecordingCaller caller = node(4).ask(limitedClaim());
+    Arrival arrival = next(arrivals);
+    arrival.caller.reply(RESULT);
+    caller.await();
+
+    assertThat(arrival.node).isNotEqualTo(1);
+  }
+
+  @Test
   void alsoAtANodeWithoutAReplica() throws Exception {
     olderNode = 1;
     node(4).map.updateAndGet(map -> map.withLevel(1));
