@@ -1,5 +1,6 @@
 """A worker after long losses of Wi-Fi, timeouts and a restore. acceptance/ has the usual cases."""
 
+import math
 import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -8,6 +9,8 @@ from unittest import mock
 
 import viewq
 from scripted import CLAIM, LOST, OPENED, ScriptedTest, Seen, Step, eventually, refusal
+from viewq.job import Tenure
+from viewq.outcome import outcome_of
 
 TASK = CLAIM | {"lease_ms": 600_000}
 CLAIMED = Step(body={"tasks": [TASK]})
@@ -53,6 +56,16 @@ class WorkerTest(ScriptedTest):
 
         self.assertEqual(self.tokens, [5])
         self.assertEqual(verbs[-4:], ["resolve", "sessions", "complete", "claim"])
+
+    def test_a_job_whose_handler_has_ended_stops_the_threads_that_it_left(self) -> None:
+        tenure = Tenure(mock.sentinel.task, is_begun=False)
+        job = viewq.Job(tenure)
+        self.assertIsNone(outcome_of(viewq.Job.check, job))  # It has lapsed, and is to run again.
+
+        tenure.sure_until = math.inf
+
+        self.assertEqual(job.stop_reason, "lost")
+        self.assertIsNone(viewq.Job(tenure).stop_reason)
 
     def test_an_opening_that_timed_out_is_repeated_and_so_counts_as_one_restart(self) -> None:
         self.zone = self.connect(timeout_s=0.2)

@@ -114,6 +114,7 @@ class Connection(http.client.HTTPConnection):
     def shake_hands(self) -> None:
         if self._tls is not None:
             self.sock = self._tls.wrap_socket(self.sock, server_hostname=self.host)
+            sockets.keep_from_children(self.sock)
 
     def response(self, source: Listening) -> http.client.HTTPResponse:
         """Like `getresponse`, but reads through `source`."""

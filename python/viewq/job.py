@@ -6,7 +6,7 @@ import math
 import threading
 from typing import Any, Literal
 
-from viewq import progress
+from viewq import process, progress
 from viewq.records import Claim
 
 StopReason = Literal["lost", "lapsed", "cancelled", "stopping"]
@@ -59,16 +59,28 @@ class Job:
         self.is_resumed = tenure.is_begun
         self._tenure = tenure
         self._given: set[StopReason | None] = set()
+        self._process = process.current()
+        self._has_ended = False
 
     @property
     def stop_reason(self) -> StopReason | None:
         """The gravest reason to stop, if there is one. Only `lapsed` can pass again."""
+        if process.current() != self._process:
+            raise RuntimeError(
+                "This job belongs to another process, and would never hear that it must stop. "
+                "Check it in the handler, and have that stop its child."
+            )
         self._given.add(reason := self._gravest_reason())
         return reason
 
+    def _end(self) -> None:
+        """A thread that the handler has left must not go on beside the task's next run."""
+        self._has_ended = True
+        self._tenure.wake_handler()
+
     def _gravest_reason(self) -> StopReason | None:
         told = self._tenure.told
-        if "lost" in told:
+        if "lost" in told or self._has_ended:
             return "lost"
         # By the clock, since the worker's own thread may not have woken from a pause yet.
         if progress.now() >= self._tenure.sure_until:
@@ -95,7 +107,7 @@ class Job:
         that, since a thousand handlers that each did so would leave no CPU for the renewals.
         """
         alarm = self._tenure.next_alarm  # First, so that what is told from here on rings it.
-        if not self._tenure.told:
+        if not (self._tenure.told or self._has_ended):
             concurrent.futures.wait(
                 [alarm, *others],
                 min(seconds, self._tenure.sure_until - progress.now()),

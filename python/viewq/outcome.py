@@ -62,6 +62,8 @@ def outcome_of(handler: Callable[[Job], object], job: Job) -> Completion | Retur
             return _outcome_of_raising(raised, job)
         except Exception:  # A subclass of ours may lack the fields.
             return _crash(raised, job)
+    finally:
+        job._end()
     if inspect.isawaitable(result) or inspect.isgenerator(result) or inspect.isasyncgen(result):
         mistake = TypeError(f"It returned {result!r}, which has not run. {PLAIN_HANDLER}")
         return Return("its handler did not run", is_counted=False, ends_worker_with=mistake)

@@ -1,9 +1,8 @@
 """What a call asks, and how each of its copies is worded."""
 
-import functools
 import math
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 from urllib.parse import urlencode
 
@@ -33,11 +32,15 @@ class Request:
     wants_payloads: bool = True
     # Whether an answer's body tells a device that it holds a task, which may cease to be true.
     gives_tasks: Callable[[Mapping[str, Any]], bool] = lambda _: False
+    # Before Python 3.12, all `cached_property`s share a lock, which a signal or a fork can strand.
+    _encodings: list[bytes] = field(default_factory=list, init=False, compare=False, repr=False)
 
-    @functools.cached_property
+    @property
     def _encoded(self) -> bytes:
         """Every copy must be the same, though the application may change its objects meanwhile."""
-        return exact.encode(self.body)
+        if not self._encodings:
+            self._encodings.append(exact.encode(self.body))
+        return self._encodings[0]
 
     def message(self, credentials: Credentials, wait_s: float, *, wants_receipt: bool) -> Message:
         """`wait_s` is what remains of its wait. A receipt is an interim response."""

@@ -1,9 +1,11 @@
 """The options of TCP that a request needs, as far as the platform has them."""
 
 import contextlib
+import os
 import socket
 import struct
 import sys
+import weakref
 
 from viewq.progress import BLOCK_BYTES
 
@@ -19,8 +21,29 @@ _TCP_OPTIONS = {
     "TCP_KEEPCNT": 3,
 }
 
+# Not a `WeakSet`, whose iteration in a child could meet a change that a thread had half made.
+_own: set[weakref.ref[socket.socket]] = set()
+
+
+def keep_from_children(own: socket.socket) -> None:
+    """A child of `fork` would keep a waiting claim alive after its parent's death."""
+    _own.add(weakref.ref(own, _own.discard))
+
+
+def _close_inherited() -> None:
+    while _own:
+        if (inherited := _own.pop()()) is not None:
+            # A plain `close` would wait for the socket's readers, which were other threads.
+            with contextlib.suppress(OSError):
+                os.close(inherited.detach())
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_close_inherited)
+
 
 def prepare(connected: socket.socket) -> None:
+    keep_from_children(connected)
     for name, value in _TCP_OPTIONS.items():
         with contextlib.suppress(AttributeError, OSError):
             connected.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)

@@ -18,6 +18,7 @@ public final class Job {
   private final ClaimedTask task;
   private final boolean isResumed;
   private final Set<StopReason> given = ConcurrentHashMap.newKeySet();
+  private volatile boolean hasEnded;
 
   Job(HeldTask held, LeaseClock clock) {
     this.held = held;
@@ -37,11 +38,19 @@ public final class Job {
 
   /** Returns the gravest reason to stop, if there is one. */
   public Optional<StopReason> stopReason() {
+    if (hasEnded) {
+      return Optional.of(StopReason.LOST);
+    }
     // By the clock, since the worker's own thread may not have woken from a pause yet.
     boolean hasLapsed = clock.now() >= held.sureUntil && !held.isLost();
     Optional<StopReason> reason = Optional.ofNullable(hasLapsed ? StopReason.LAPSED : held.told);
     reason.ifPresent(given::add);
     return reason;
+  }
+
+  /** A thread that the handler has left must not go on beside the task's next run. */
+  void end() {
+    hasEnded = true;
   }
 
   boolean hasGiven(StopReason reason) {

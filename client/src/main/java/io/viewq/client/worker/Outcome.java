@@ -51,6 +51,8 @@ final class Outcome {
       } catch (Throwable inDescribing) { // Its getMessage is the application's code too.
         return crashed(thrown.getClass().getName());
       }
+    } finally {
+      job.end();
     }
   }
 

@@ -9,6 +9,19 @@ import org.junit.jupiter.api.Test;
 
 class JobTest {
   @Test
+  void aJobWhoseHandlerHasEndedStopsTheThreadsThatItLeft() {
+    LeaseClock clock = new LeaseClock(System::currentTimeMillis);
+    HeldTask held = new HeldTask(ClaimedTask.getDefaultInstance(), LeaseClock.NEVER);
+    held.sureUntil = LeaseClock.NEVER;
+    Job job = new Job(held, clock);
+
+    assertThat(Outcome.of(running -> "1", job)).isNotNull();
+
+    assertThat(job.stopReason()).contains(StopReason.LOST);
+    assertThat(new Job(held, clock).stopReason()).isEmpty();
+  }
+
+  @Test
   void aWallClockThatIsSetForwardEndsNoSleep() throws InterruptedException {
     AtomicLong wallMillis = new AtomicLong();
     LeaseClock clock = new LeaseClock(() -> wallMillis.addAndGet(60_000));
