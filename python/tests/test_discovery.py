@@ -75,6 +75,10 @@ class DiscoveryTest(ScriptedTest):
         self.place_zone("c:2", self.ports[2])
 
         eventually(lambda: self.knows(2))
+        # The pause that it chooses, since a busy machine can lengthen the one that it takes.
+        discovery = self.client._transport._discovery
+        assert discovery is not None
+        self.assertLess(discovery._ask_if_idle(0), 3)
 
     def test_that_does_not_keep_a_dropped_client_alive(self) -> None:
         self.place_zone("c:1", self.ports[0])

@@ -273,6 +273,17 @@ class DiskGateTest extends GroupScenario {
   }
 
   @Test
+  void norThatOfOnesInFlight() {
+    b.send(manager.enqueue("x"));
+    room.bulkChangeBytes = 1L << 40;
+    b.sending = false;
+
+    b.send(updateAll(1));
+
+    assertThat(room.reservedBytes).isGreaterThanOrEqualTo(room.bulkChangeBytes);
+  }
+
+  @Test
   void norTheRoomOfSmallerDisksElsewhere() {
     b.send(manager.enqueue("x"));
 

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SeatsTest {
   private static final int FREE = 10;
@@ -141,6 +142,23 @@ class SeatsTest {
     flood(500);
 
     assertThat(refusals).hasPositiveValue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "where no address has a crowd, the slowest handshake sets every stranger's time",
+      withExceptions = AssertionError.class)
+  void oneSlowHandshakeDoesNotLetStrangersOfManyHostsStopRequeues() {
+    port.advanceTimeBy(2, SECONDS);
+    Seats.Seat slow = Seats.of(arrive());
+    Seats.Seat stranger = Seats.of(arrive());
+    port.advanceTimeBy(800, MILLISECONDS);
+    slow.setStranger(false);
+    port.advanceTimeBy(700, MILLISECONDS);
+
+    stranger.noteSentAway();
+
+    assertThat(refusals).hasValue(0);
   }
 
   /** With 200 seats, one that has no shelter is lost after about a second. */
