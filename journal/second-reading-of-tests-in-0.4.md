@@ -9,7 +9,7 @@ The newest tests of `DiskGateTest`, `WaitingHoldersTest`, `AwakeningTest`, `OwnD
 | taken out | passed | now |
 |---|---|---|
 | The room that a bulk update reserves in flight | `DiskGateTest` | `norThatOfOnesInFlight` fails |
-| That [only a mended lock counts as damage](sound-store-taken-for-damaged.md), and not any unwritten row | `LockRepairTest` | Unchanged. The upgrade checks found that bug |
+| That [only a mended lock counts as damage](sound-store-taken-for-damaged.md), and not any unwritten row | `LockRepairTest` | Its stores carried no rows. A new test has some, and fails |
 | That `Nodes` uses `OwnDelay` | `OwnDelayTest` | Unchanged. It shows only on a starved host |
 | That `Credentials` uses `LastingToken` | `LastingTokenTest` | Unchanged |
 

@@ -76,6 +76,20 @@ class LockRepairTest {
   }
 
   @Test
+  void norIsOneWithCarriedRowsWhichAreUnwrittenAsItOpens() {
+    TestBoard board = new TestBoard(MixedRun.KEEP_MILLIS, 1 << 24);
+    board.enqueue("q", TestBoard.task().setLock("pallet"));
+    board.claim(1, "q");
+    board.board.beginCarrying();
+    board.endWriteBack();
+    FormerLedger.cutBack(board.store, MixedRun.KEEP_MILLIS);
+
+    board.open();
+
+    assertThat(board.board.hadDamagedLocks()).isFalse();
+  }
+
+  @Test
   void noStoreThatRandomCommandsLeaveIsTakenForDamaged() {
     for (long seed = 0; seed < Long.getLong("viewq.stores", 40); seed++) {
       MixedRun run = new MixedRun(seed, new VerbTally());
@@ -119,7 +133,7 @@ class LockRepairTest {
     for (int i = 0; i < 1_000; i++) {
       board.enqueue("q" + i % 2, TestBoard.task().setLock("pallet-" + i / 4));
     }
-    board.claim(10, "q0"); // Held tasks are carried, and so unwritten as the store opens.
+    board.claim(10, "q0");
     board.writeBack();
     FormerLedger.cutBack(board.store, MixedRun.KEEP_MILLIS);
     return board;
