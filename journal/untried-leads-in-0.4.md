@@ -17,7 +17,6 @@ Models that tested or mended 0.4.0 suspected these from reading the code. None h
 
 ## Seen once
 
-- All nodes restarted and could not meet, their clocks were set two days ahead, and power was cut. Recent results were then forgotten. The assumption on clocks names only replicas that are down.
 - At a load of 130, three superseded Workers that woke after a restore had not failed 30 s later.
 - After a forgotten site was learned back, the feed kept some of the second owner's events, with no 410.
 - Two readers got a needless 410 after a restore.

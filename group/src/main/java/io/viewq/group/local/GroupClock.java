@@ -12,7 +12,6 @@ import io.viewq.group.message.Times;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * Group time as one replica knows it. It never runs backwards in the log, nor faster than real
@@ -37,10 +36,10 @@ public final class GroupClock {
    * How far the wall clock may stray from its anchor. Each restart of all replicas loses this much,
    * and a retry window has only a second to spare before its results are refused too late.
    */
-  private static final long WALL_DRIFT_MILLIS = 20;
+  static final long WALL_DRIFT_MILLIS = 20;
 
   /** One machine's clock adds no more than this to what a majority says, in case it is wrong. */
-  private static final long LONGEST_WAY_MILLIS = 500;
+  static final long LONGEST_WAY_MILLIS = 500;
 
   /**
    * A replica's report, when it arrived by the monotonic clock, and how long after it was asked
@@ -50,6 +49,7 @@ public final class GroupClock {
 
   private final Clock clock;
   private final DurableState state;
+  private final RestartClock restart;
 
   private Epoch epoch = Epoch.NONE;
   private long offsetMillis;
@@ -63,6 +63,12 @@ public final class GroupClock {
   GroupClock(Clock clock, DurableState state) {
     this.clock = clock;
     this.state = state;
+    restart = new RestartClock(clock, state);
+  }
+
+  /** Notes the clocks at the replica's start, once its state is loaded or inherited. */
+  void start(GroupLog log) {
+    restart.start(log);
   }
 
   public long now() {
@@ -170,7 +176,7 @@ public final class GroupClock {
       // The others' readings lack their time on the way. This machine's own does not, but a wall
       // clock may have jumped, so it can make up for no more than a round trip.
       long wayMillis =
-          elapsedByUptime().isPresent()
+          restart.readsUptime()
               ? LONGEST_WAY_MILLIS
               : Math.min(LONGEST_WAY_MILLIS, roundTripTo(majority, answers));
       long ownMillis = elapsedReading().timeMillis() - timeMillis;
@@ -217,6 +223,7 @@ public final class GroupClock {
   /** Keeps a note on disk of how the wall clock relates to elapsed time, to measure downtime by. */
   public void anchorWallClock() {
     if (epoch.equals(Epoch.NONE)) {
+      restart.keepAnchor();
       return;
     }
     // Read first, so that a pause between the two readings loses time and gains none.
@@ -240,30 +247,9 @@ public final class GroupClock {
     return epoch.equals(Epoch.NONE) ? Reading.NONE : new Reading(epoch, now());
   }
 
-  /**
-   * After a restart it asks the machine's uptime, or after a reboot its wall clock, and gives away
-   * the error that either may have.
-   */
   Reading elapsedReading() {
-    if (!epoch.equals(Epoch.NONE)) {
-      return new Reading(epoch, now() + downtimeMillis);
-    }
-    WallAnchor anchor = state.wallAnchor();
-    if (anchor.epoch().equals(Epoch.NONE)) {
-      return Reading.NONE;
-    }
-    return new Reading(
-        anchor.epoch(),
-        elapsedByUptime()
-            .orElseGet(() -> clock.wallMillis() - anchor.offsetMillis() - WALL_DRIFT_MILLIS));
-  }
-
-  private Optional<Long> elapsedByUptime() {
-    WallAnchor anchor = state.wallAnchor();
-    long errorMillis = Clock.Uptime.STEP_MILLIS + WALL_DRIFT_MILLIS;
-    return clock
-        .uptime()
-        .filter(up -> up.boot() == anchor.boot())
-        .map(up -> up.millis() - anchor.uptimeOffsetMillis() - errorMillis);
+    return epoch.equals(Epoch.NONE)
+        ? restart.reading()
+        : new Reading(epoch, now() + downtimeMillis);
   }
 }

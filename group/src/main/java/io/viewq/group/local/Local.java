@@ -35,6 +35,7 @@ public record Local(
     Clock clock = environment.clock();
     GroupClock groupClock = new GroupClock(clock, state);
     config.inheritance().ifPresent(it -> it.passTo(state, groupClock, saved));
+    groupClock.start(log);
     if (state.isNew()) {
       state.save();
     }

@@ -93,6 +93,44 @@ final class RetryWindowScenariosTest extends DeviceStory {
     assertTheEdge();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void afterWallClocksJumpedAheadWhileRebootedNodesWaited(boolean powerFailsAgain) {
+    story.dismissCheckers();
+    story.reboot(ALL);
+    story.runFor(Duration.ofMinutes(4));
+    startApartAndJumpWallClocks(Duration.ofDays(2));
+    if (powerFailsAgain) {
+      coldStartAfter(Duration.ofMinutes(4));
+    }
+    story.awaitView(ALL);
+
+    assertTheEdge();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {48, -48})
+  void afterWallClocksJumpedWhileRestartedNodesWaitedAndThenThePowerFailed(int hours) {
+    story.dismissCheckers();
+    story.crash(ALL);
+    startApartAndJumpWallClocks(Duration.ofHours(hours));
+    coldStartAfter(Duration.ofMinutes(4));
+
+    assertTheEdge();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {48, -1, -500_000})
+  void afterWrongWallClocksWereCorrectedWhileRebootedNodesWaited(int hours) {
+    story.dismissCheckers();
+    jumpWallClocksInAPowerCut(Duration.ofHours(hours));
+    story.runFor(Duration.ofMinutes(4));
+    startApartAndJumpWallClocks(Duration.ofHours(-hours));
+    story.awaitView(ALL);
+
+    assertTheEdge();
+  }
+
   @Test
   void afterMostMachinesRebootedWithClocksThatAreAhead() {
     story.dismissCheckers();
@@ -273,6 +311,15 @@ final class RetryWindowScenariosTest extends DeviceStory {
     assertThat(story.stateOf("x", A)).isEqualTo(TaskState.COMPLETED);
     assertThat(story.stateOf("y", A)).isEqualTo(TaskState.READY);
     story.finish();
+  }
+
+  private void startApartAndJumpWallClocks(Duration jump) {
+    Interception lost = story.intercept(packets());
+    story.start(ALL);
+    story.runFor(Duration.ofSeconds(8));
+    jumpWallClocks(jump);
+    story.runFor(Duration.ofSeconds(4));
+    lost.lift();
   }
 
   private void jumpWallClocksInAPowerCut(Duration jump) {
