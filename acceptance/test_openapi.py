@@ -83,7 +83,16 @@ class OpenApiTest(unittest.TestCase):
         self.tour_lost_history()
         self.tour_a_revocation()
         self.tour_outage()
-        self.assertEqual(self.contract.uncovered(), [])
+        # These need disks that 0.3.0 has damaged, or a forgotten site. `CheckupsTest` and
+        # `ForgetfulDirectoryTest` have them.
+        self.assertEqual(
+            [field.rpartition("/properties/")[2] for field in self.contract.uncovered()],
+            [
+                "damaged_groups/items/group",
+                "damaged_groups/items/older_replicas",
+                "sites/items/replaced_nodes",
+            ],
+        )
 
     def tour_writes(self) -> None:
         settings = {"paused": False, "lease_ms": 9_000, "max_attempts": 9, "on_overdue": "hold"}

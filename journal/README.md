@@ -134,6 +134,7 @@ When you add an entry, list it here.
 - [Five tests that each failed once on a loaded machine](failures-on-a-loaded-machine.md)
 - [The random tests of waves had most of their verbs refused](random-tests-had-their-verbs-refused.md)
 - [Leads that nobody has tried in 0.4.0](untried-leads-in-0.4.md)
+- [A second reading of the tests of 0.4.0](second-reading-of-tests-in-0.4.md)
 - [Three checks that had become easier than in 0.3.0](three-checks-restored.md)
 - [Three tests had become easier than they were](three-tests-made-strict-again.md)
 
@@ -205,6 +206,11 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [One expired report held up a Worker's others](checking-worker-sent-no-reports.md)
 - [A Worker in a crash loop made its task's lease grow without end](crash-loop-lengthened-a-lease.md)
 - [A token file that was missing for a moment ended a Worker](token-file-missing-for-a-moment.md)
+- [A wall clock that was set back hid a Java device's sleep](clock-set-back-hid-a-sleep.md)
+- [A handler's thread drove on beside the task's next run](ended-run-passed-its-checks.md)
+- [In a child of `fork`, `job.check()` passed for a task that another robot held](job-in-a-forked-child.md)
+- [A killed Worker whose handler had a process pool still took a task](dead-workers-child-took-a-task.md)
+- [In a restored cluster, generations fell at a new site](generations-fell-at-a-new-site.md)
 
 ### Feeds and searches
 
@@ -219,6 +225,7 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [Searches showed the tasks of a zone that had been given back to a site](given-back-zone-in-searches.md)
 - [A reader that was away over two restores was told a wrong place](reader-away-over-two-restores.md)
 - [Two more readers got 410 though they had missed nothing](two-more-false-expiries.md)
+- [A reader of hundreds of groups was sent past unread events](many-groups-over-two-restores.md)
 
 ### Old, damaged and misplaced disks
 
@@ -283,6 +290,9 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [A restored group ended leases in its first 30 seconds](restore-gave-leases-no-grace.md)
 - [Importing a second owner's tasks changed their locks](set-aside-names-were-cleaned.md)
 - [`import` refused a second owner's blocked tasks](set-aside-steps-out-of-order.md)
+- [After a restore, `replace` founded a waiting group empty](added-node-founded-a-restored-group-empty.md)
+- [A zone that had moved between two forgotten sites had no owner](zone-between-forgotten-sites.md)
+- [`status` did not name the tasks that a replaced site had set aside](status-missed-a-replaced-site.md)
 
 ### Leases, sessions and time
 
@@ -392,6 +402,7 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [A full disk hid that an operation was decided](full-disk-hid-decisions.md)
 - [A group that fitted only in a small node's reserve stayed a replica short](replica-that-fits-only-in-the-reserve.md)
 - [Bulk updates on full disks stopped the cluster](updates-used-up-the-reserve.md)
+- [The lease of a holder that a low disk refuses grows](refused-holders-lease-grows.md)
 
 ### Overload and memory
 
@@ -474,6 +485,7 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [A node that had been cut off gave a robot a task that another held](late-first-answer-from-a-node-that-was-cut-off.md)
 - [A late `held_by` said that a busy robot held nothing](late-list-of-held-tasks.md)
 - [The Java client called applied writes refused](late-refusal-of-a-token.md)
+- [A token supplier's checked exception ended a Java Worker](checked-exception-of-a-token-supplier.md)
 
 ### The Python client
 
@@ -497,6 +509,8 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [Calls under asyncio outlasted their timeout](asyncio-calls-outlasted-their-timeout.md)
 - [An asyncio feed ended for its second consumer](shared-asyncio-feed-ended.md)
 - [An asyncio feed from "now" began late, in silence](asyncio-feed-began-late.md)
+- [On Python 3.11, `close()` in a signal handler could hang](one-lock-for-all-bodies.md)
+- [With TLS, a child of `fork` can hang in its first call](fork-during-a-handshake.md)
 
 ### Commands
 
@@ -558,6 +572,7 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [Beside 0.3.0's damaged locks, an upgraded node gave a pallet to a second robot](mended-replica-beside-damaged-ones.md)
 - [The bench's reader of events hung within a page](reader-hung-within-a-page.md)
 - [`status` on a busy host called a healthy cluster down](status-blamed-the-cluster.md)
+- [`can-stop` said yes to a restart that made a group wait](can-stop-beside-damaged-locks.md)
 
 ### Import
 
@@ -584,6 +599,7 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [Some edits still doubled a labelled import](label-counts-its-tasks.md)
 - [A file that was first imported at level 1 doubles its edited rows](label-from-level-1.md)
 - [A row whose mistyped queue came in a later run was doubled](label-missed-a-later-queue.md)
+- [A row that came alone into a mistyped queue was doubled](label-in-a-queue-left-out.md)
 
 ### The dashboard and alerts
 

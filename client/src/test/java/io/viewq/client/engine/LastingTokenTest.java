@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.NoSuchElementException;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LastingTokenTest {
   @Test
@@ -35,6 +37,21 @@ class LastingTokenTest {
 
     assertThat(token.get()).isEqualTo("old");
     assertThat(token.get()).isEqualTo("old");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the supplier is asked only for a new connection",
+      withExceptions = AssertionError.class)
+  void itDoesNotFallBackOnATokenThatHadBeenReplaced() {
+    AtomicReference<String> file = new AtomicReference<>("expiring");
+    LastingToken token = new LastingToken(file::get);
+    assertThat(token.get()).isEqualTo("expiring");
+
+    file.set("successor");
+    file.set("");
+
+    assertThat(token.get()).isNotEqualTo("expiring");
   }
 
   @SuppressWarnings("unchecked") // The cast is what hides the exception from the compiler.
