@@ -336,6 +336,7 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [A refused holder stopped other zones' requeues](refused-holder-stopped-other-zones.md)
 - [A slow client among strangers stopped all requeues, or was kept out](slow-client-among-strangers.md)
 - [A sequencer that woke from a pause stopped its groups' leases for 30 s](waking-sequencer-held-leases.md)
+- [Wall clocks that jumped while nodes waited erased results](clocks-jumped-while-nodes-waited.md)
 
 ### Moves
 

@@ -18,3 +18,5 @@ Nothing tells a claim that will fail from one that drains the disk, and refusing
 **Cost.** On a full disk, updates get `overloaded` sooner. Many at once of the same tasks can get it on a roomier disk too, until the first have ended. At first all of a group's jobs counted, and a model testing that saw 21 of 30 different waves refused on a nearly empty disk. No level is needed.
 
 **Tests.** `DiskGateTest.updatesMayNotUseTheRoomForFinishingTasks`, and the three after it. The last is expected to fail.
+
+A model testing this saw that the node with the larger disk also refuses an update of one task, which the low nodes still take. That was left, since many single updates would use the others' room up as one in bulk does.

@@ -67,6 +67,11 @@ class EarlierLogsTest {
   }
 
   @Test
+  void andEachOfTheFifthAtLevel2() throws IOException {
+    assertThat(replay("0.4.0", LogPlayer.SMALL_LIMITS)).hasSize(1_500);
+  }
+
+  @Test
   void anEnqueueThatIsRetriedAfterTheUpgradeGetsItsOriginalResult() throws Exception {
     List<Line> log = replay("0.1.0", OF_FIRST_RELEASE);
     Request retry =
