@@ -29,6 +29,7 @@ import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FailoverTest extends ScriptedTest {
   private static final Duration HEDGE = Duration.ofMillis(50);
@@ -58,6 +59,19 @@ class FailoverTest extends ScriptedTest {
     IntStream.rangeClosed(1, 3).mapToObj(cluster::node).forEach(FakeNode::kill);
     var _ = cluster.client(cluster.node(5)).build().zone("dock").openSession().start();
     assertThat(cluster.next().node().number).isEqualTo(5);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a route dials only its replicas and the seeds",
+      withExceptions = AssertionError.class)
+  void theMapsOtherNodesAreAskedOnceAllThatItHasUsedAreGone() throws Exception {
+    Session session = open(cluster.client(cluster.node(1)));
+    IntStream.rangeClosed(1, 3).mapToObj(cluster::node).forEach(FakeNode::kill);
+    cluster.placeOn(4, 5);
+    cluster.script = copy -> copy.answer(cancelled());
+
+    assertThat(session.cancel("t").start()).succeedsWithin(Duration.ofSeconds(10));
   }
 
   @Test
