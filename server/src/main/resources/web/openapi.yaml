@@ -1072,6 +1072,7 @@ paths:
                 properties:
                   node: { type: string }
                   task_files: { type: array, description: The paths of files with a second owner's tasks. }
+                  under_way: { type: array, description: The groups whose copies are still being made. }
                   groups:
                     type: array
                     items:

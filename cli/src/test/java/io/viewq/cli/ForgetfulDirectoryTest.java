@@ -66,6 +66,19 @@ class ForgetfulDirectoryTest extends InProcessClusterScenario {
   }
 
   @Test
+  void theConsentIsNeededAlsoBeforeARecoveredDirectoryHasMadeItsFirstMap() throws Exception {
+    serve(6, "--replicas=3", "--groups=1", "--site-groups=1", "--sites=-,-,-,west,west,west");
+    keepOldCopies();
+    goBackWithoutTheSite();
+    while (!cluster.get(1, "/v1/node/directory").required("ready").asBoolean()) {
+      cluster.post(1, "/v1/node/directory/recover", "{}");
+      Thread.sleep(100);
+    }
+
+    assertThat(withOldFiles("recover --yes").err()).contains("group 2 cannot be asked");
+  }
+
+  @Test
   void aSiteThatNoRunningNodeKnewOfComesBackWithItsNodes() throws Exception {
     loseANewSite();
     succeed(withOldFiles("recover --yes"));

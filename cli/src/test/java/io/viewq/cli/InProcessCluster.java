@@ -10,6 +10,7 @@ import io.viewq.cli.text.Json;
 import io.viewq.fleet.cluster.Directories;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.server.Node;
+import io.viewq.server.api.Administration;
 import io.viewq.server.config.Address;
 import io.viewq.server.config.MemoryPlan;
 import io.viewq.server.config.NodeConfig;
@@ -113,8 +114,12 @@ final class InProcessCluster implements AutoCloseable {
     return nodes.get(number).backend().isReady();
   }
 
+  Administration administrationAt(int number) {
+    return nodes.get(number).backend().administration();
+  }
+
   Topology mapAt(int number) {
-    return nodes.get(number).backend().administration().map().map();
+    return administrationAt(number).map().map();
   }
 
   /** Runs a command with {@code --cluster}. */

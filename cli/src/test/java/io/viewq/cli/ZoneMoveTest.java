@@ -22,6 +22,9 @@ import tools.jackson.databind.JsonNode;
 @Tag("slow")
 @Timeout(180)
 class ZoneMoveTest extends InProcessClusterScenario {
+  private static final String RECOVER_ANYHOW =
+      "recover --yes --start-empty --without-absent-groups";
+
   @Test
   void aZoneMovesToAnotherSiteWithItsTasksAndCursorsAndThenWorksThereAlone() throws Exception {
     serve(2, "--replicas=1", "--groups=1", "--site-groups=1", "--sites=east,west");
@@ -95,6 +98,21 @@ class ZoneMoveTest extends InProcessClusterScenario {
       assertThat(cluster.readyIn(zone, 2)).isOne();
     }
     assertThat(zones).map(cluster.mapAt(2).zones()::groupOf).containsExactlyInAnyOrder(0, 2, 2, 3);
+  }
+
+  @Test
+  void noFurtherSplitBeginsWhileTheLastOnesGroupIsOnItsWay() throws Exception {
+    serve(4, "--groups=1", "--replicas=3");
+    cluster.crash(4);
+    succeed(cluster.viewq("cluster split 0 --again --no-wait --force"));
+    await(() -> cluster.mapAt(1).hasGroup(2) && cluster.mapAt(1).showsFounded(2));
+
+    assertThat(succeed(cluster.viewq("cluster split 0 --again --no-wait --force --json")).out())
+        .containsPattern("\"changed\" *: *false");
+
+    cluster.start(4);
+    succeed(cluster.viewq("cluster wait"));
+    assertThat(cluster.mapAt(1).splits()).hasSize(1);
   }
 
   @Test
@@ -187,6 +205,23 @@ class ZoneMoveTest extends InProcessClusterScenario {
   }
 
   @Test
+  void aNodeNamesTheCopyOfAMovedZoneThatItHasYetToSetAside() throws Exception {
+    int child = loseAMovedZoneButForAnOldDisk();
+    int parent = cluster.mapAt(3).splitOf(child).orElseThrow().parent();
+    Path obstacle = Files.createFile(cluster.data(3).resolve("set-aside"));
+    while (!cluster.get(3, "/v1/node/groups/" + parent).path("ready").asBoolean(false)) {
+      cluster.viewq(RECOVER_ANYHOW);
+      Thread.sleep(100);
+    }
+
+    assertThat(cluster.administrationAt(3).backupsUnderWay().join()).containsExactly(child);
+
+    Files.delete(obstacle);
+    await(() -> cluster.get(3, "/v1/node/set-aside").required("under_way").isEmpty());
+    assertThat(cluster.administrationAt(3).backupsSetAside().join()).containsKey(child);
+  }
+
+  @Test
   void aCopyThatWasSetAsideCanBeCarriedOverAsTheManualSays() throws Exception {
     int child = loseAMovedZoneButForACopyThatIsSetAside();
     for (int node : List.of(1, 2, 3)) {
@@ -219,6 +254,20 @@ class ZoneMoveTest extends InProcessClusterScenario {
 
   /** Returns the zone's group, whose nodes run on empty disks. The copy is at n3. */
   private int loseAMovedZoneButForACopyThatIsSetAside() throws Exception {
+    int child = loseAMovedZoneButForAnOldDisk();
+    Path setAside = cluster.data(3).resolve("set-aside");
+    while (Files.notExists(setAside)) {
+      cluster.viewq(RECOVER_ANYHOW);
+      Thread.sleep(100);
+    }
+    await(() -> !cluster.get(3, "/v1/node/groups/" + child).has("role"));
+    cluster.crash(1, 2, 3);
+    cluster.start(1, 2, 3, 4, 5, 6);
+    return child;
+  }
+
+  /** Returns the zone's group, whose nodes are stopped. The disk is n3's. */
+  private int loseAMovedZoneButForAnOldDisk() throws Exception {
     serve(6, "--replicas=3", "--groups=1", "--site-groups=1", "--sites=e,e,e,w,w,w");
     cluster.enqueue("e-dock");
     assertThat(cluster.readyIn("e-dock", 3)).isOne();
@@ -237,14 +286,6 @@ class ZoneMoveTest extends InProcessClusterScenario {
       cluster.install(lost, cluster.files());
     }
     cluster.start(1, 2, 3);
-    Path setAside = cluster.data(3).resolve("set-aside");
-    while (Files.notExists(setAside)) {
-      cluster.viewq("recover --yes --start-empty --without-absent-groups");
-      Thread.sleep(100);
-    }
-    await(() -> !cluster.get(3, "/v1/node/groups/" + child).has("role"));
-    cluster.crash(1, 2, 3);
-    cluster.start(1, 2, 3, 4, 5, 6);
     return child;
   }
 }

@@ -128,6 +128,11 @@ record NodeAdministration(ClusterConfig cluster, Directory directory, Host host,
   }
 
   @Override
+  public CompletableFuture<List<Integer>> backupsUnderWay() {
+    return host.backupsUnderWay();
+  }
+
+  @Override
   public CompletableFuture<List<String>> tasksSetAside() {
     return host.tasksSetAside();
   }

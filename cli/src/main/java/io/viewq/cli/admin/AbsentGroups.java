@@ -3,11 +3,16 @@ package io.viewq.cli.admin;
 import static io.viewq.cli.CommandException.usage;
 
 import io.viewq.cli.ClusterOptions;
+import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.group.NodeId;
+import io.viewq.server.topology.Change;
+import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Topology;
 import io.viewq.server.topology.UnheardNodes;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
@@ -39,21 +44,54 @@ public final class AbsentGroups {
   /** For a recovery of the directory alone. */
   public void requireConsent(ClusterOptions.Reached cluster, PrintWriter out) {
     try (Nodes nodes = Nodes.of(cluster)) {
-      requireConsent(nodes.planRecovery(), /* recoversGroups= */ false, out);
+      RecoveryPlan plan = nodes.planRecovery();
+      requireConsent(plan, unheardIn(plan.map()), /* recoversGroups= */ false, out);
     }
   }
 
-  void requireConsent(RecoveryPlan plan, PrintWriter out) {
-    requireConsent(plan, plan.steps().stream().anyMatch(it -> it.group() != plan.directory()), out);
+  void requireConsent(RecoveryPlan plan, DirectoryClient directory, PrintWriter out)
+      throws InterruptedException {
+    requireConsent(
+        plan,
+        unheard(plan, directory),
+        plan.steps().stream().anyMatch(it -> it.group() != plan.directory()),
+        out);
   }
 
-  private void requireConsent(RecoveryPlan plan, boolean recoversGroups, PrintWriter out) {
-    List<Integer> absent =
-        Stream.concat(
-                plan.withoutMajority().stream()
-                    .filter(group -> mayKnowMore(plan, plan.map().replicasOf(group))),
-                mayHaveMovedAway(plan))
-            .toList();
+  /**
+   * A recovered directory serves some seconds before it makes the map that marks the unheard nodes.
+   * It answers an empty change only with that map. Without an answer, any node may be unheard.
+   */
+  private static Predicate<NodeId> unheard(RecoveryPlan plan, DirectoryClient directory)
+      throws InterruptedException {
+    if (!plan.health().directory().serves() || absent(plan, _ -> true).isEmpty()) {
+      return unheardIn(plan.map());
+    }
+    try {
+      return unheardIn(directory.propose(Proposal.of(new Change.Drain(List.of()))).map());
+    } catch (IOException _) {
+      return _ -> true;
+    }
+  }
+
+  private static Predicate<NodeId> unheardIn(Topology map) {
+    return node -> UnheardNodes.mayInclude(map, node);
+  }
+
+  private static List<Integer> absent(RecoveryPlan plan, Predicate<NodeId> isUnheard) {
+    return Stream.concat(
+            plan.withoutMajority().stream()
+                .filter(
+                    group ->
+                        plan.recoversDirectory()
+                            || plan.map().replicasOf(group).stream().anyMatch(isUnheard)),
+            mayHaveMovedAway(plan, isUnheard))
+        .toList();
+  }
+
+  private void requireConsent(
+      RecoveryPlan plan, Predicate<NodeId> isUnheard, boolean recoversGroups, PrintWriter out) {
+    List<Integer> absent = absent(plan, isUnheard);
     // Any other group goes by its own log.
     boolean isWordAwaited =
         recoversGroups || plan.health().groups().stream().anyMatch(Health.Group::awaitsDirectory);
@@ -71,7 +109,7 @@ public final class AbsentGroups {
   }
 
   /** Returns the groups that would go on from old disks, though they may be whole elsewhere. */
-  private static Stream<Integer> mayHaveMovedAway(RecoveryPlan plan) {
+  private static Stream<Integer> mayHaveMovedAway(RecoveryPlan plan, Predicate<NodeId> isUnheard) {
     List<String> running = plan.health().running();
     return plan.steps().stream()
         .map(RecoveryPlan.Step::group)
@@ -82,12 +120,6 @@ public final class AbsentGroups {
                     .group(group)
                     .silentHeirs(node -> running.contains(node.toString()))
                     .stream()
-                    .anyMatch(node -> UnheardNodes.mayInclude(plan.map(), node)));
-  }
-
-  private static boolean mayKnowMore(RecoveryPlan plan, List<NodeId> nodes) {
-    Topology map = plan.map();
-    return plan.recoversDirectory()
-        || nodes.stream().anyMatch(node -> UnheardNodes.mayInclude(map, node));
+                    .anyMatch(isUnheard));
   }
 }

@@ -2,7 +2,6 @@ package io.viewq.cli.admin;
 
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -31,6 +30,7 @@ import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -72,7 +72,8 @@ final class Nodes implements AutoCloseable {
     }
   }
 
-  private record SetAsidePage(String node, List<Copy> groups, List<String> taskFiles) {
+  private record SetAsidePage(
+      String node, List<Copy> groups, List<String> taskFiles, @Nullable List<Integer> underWay) {
     record Copy(int group, long timeMs, String logEnd) {}
   }
 
@@ -158,24 +159,40 @@ final class Nodes implements AutoCloseable {
     List<NodeReport> reports = await(askAll());
     Topology whole = MapPage.read(mapPage()).map();
     RecoveryPlan plan = RecoveryPlan.of(map, whole, reports, await(askDirectory(whole, reports)));
-    return plan.lostChildren().isEmpty() ? plan : plan.withSetAside(findSetAside(reports));
+    return plan.lostChildren().isEmpty() ? plan : withSetAside(plan, reports);
   }
 
-  /** Returns the latest copy of each group that any node has set aside. */
-  private Map<Integer, RecoveryPlan.Source> findSetAside(List<NodeReport> reports) {
-    Map<String, NodeReport> byName = reports.stream().collect(toMap(NodeReport::name, it -> it));
+  /** Gives each lost child the latest copy that any node has set aside, or has it wait for one. */
+  private RecoveryPlan withSetAside(RecoveryPlan plan, List<NodeReport> reports) {
+    List<NodeReport> running = reports.stream().filter(NodeReport::answered).toList();
+    List<CompletableFuture<SetAsidePage>> asked =
+        running.stream().map(node -> backupsAt(node, plan.lostChildren())).toList();
     Map<Integer, Long> latestMillis = new HashMap<>();
     Map<Integer, RecoveryPlan.Source> found = new HashMap<>();
-    for (SetAsidePage page : askEach("/v1/node/set-aside", SetAsidePage.class)) {
-      NodeReport holder = byName.get(page.node());
+    Set<Integer> underWay = new HashSet<>();
+    for (int i = 0; i < running.size(); i++) {
+      SetAsidePage page = asked.get(i).join();
+      underWay.addAll(requireNonNullElse(page.underWay(), List.of()));
       for (SetAsidePage.Copy copy : page.groups()) {
-        if (holder != null
-            && latestMillis.merge(copy.group(), copy.timeMs(), Math::max) == copy.timeMs()) {
-          found.put(copy.group(), new RecoveryPlan.Source(holder, LogEnds.parse(copy.logEnd())));
+        if (latestMillis.merge(copy.group(), copy.timeMs(), Math::max) == copy.timeMs()) {
+          found.put(
+              copy.group(), new RecoveryPlan.Source(running.get(i), LogEnds.parse(copy.logEnd())));
         }
       }
     }
-    return found;
+    return plan.withSetAside(found).awaitingCopiesOf(underWay);
+  }
+
+  /** A running node that fails to list its copies may have any of those sought. */
+  private CompletableFuture<SetAsidePage> backupsAt(NodeReport node, List<Integer> sought) {
+    return fetch(request(node.address(), "/v1/node/set-aside"), SetAsidePage.class)
+        .exceptionally(
+            failure ->
+                new SetAsidePage(
+                    node.name(),
+                    List.of(),
+                    List.of(),
+                    failure.getCause() instanceof NoSuchPage ? List.of() : sought));
   }
 
   private List<CompletableFuture<NodeReport>> askAll() {

@@ -141,7 +141,9 @@ public final class RecoverCommand implements Callable<Integer> {
         goOnToGroups(filed.knowMoreThan(remindDirectory(reached, filed, plan.map())), out);
         return;
       }
-      absentGroups.requireConsent(plan, out);
+      try (DirectoryClient directory = directoryOf(reached)) {
+        absentGroups.requireConsent(plan, directory, out);
+      }
       requireConfirmation(out);
       recover(nodes, plan, out);
     }
@@ -258,6 +260,10 @@ public final class RecoverCommand implements Callable<Integer> {
   private static String whyLeftOut(RecoveryPlan present) {
     if (!present.withoutMajority().isEmpty()) {
       return noMajority(present);
+    }
+    if (!present.beingCopied().isEmpty()) {
+      return "a node is still making what may be the last copy of %s, or does not answer GET /v1/node/set-aside. Run this again in a while, without --start-empty."
+          .formatted(present.describe(present.beingCopied()));
     }
     if (!present.postponed().isEmpty()) {
       return "a split made %s, whose tasks may be left only in the group that was split. That group hands them over once it serves, so run this again then, without --start-empty."

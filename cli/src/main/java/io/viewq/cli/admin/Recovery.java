@@ -67,14 +67,25 @@ final class Recovery {
    * for these. It looks twice, since a child that has just been forked may serve by itself.
    */
   RecoveryPlan planPostponed() throws InterruptedException {
-    long beganAt = System.nanoTime();
+    long underWayAt = System.nanoTime();
+    long reportedAt = underWayAt;
     List<Integer> seen = List.of();
     while (true) {
       Thread.sleep(POLL_INTERVAL);
       RecoveryPlan next = nodes.planRecovery().after(plan);
+      if (!next.beingCopied().isEmpty()) {
+        underWayAt = System.nanoTime();
+        if (hasPassed(REPORT_INTERVAL, reportedAt)) {
+          reportedAt = underWayAt;
+          out.println(
+              "Still waiting for a node to make or list its copy of "
+                  + plan.describe(next.beingCopied())
+                  + ".");
+        }
+      }
       List<Integer> groups = next.steps().stream().map(Step::group).toList();
       boolean isSettled = groups.isEmpty() ? next.postponed().isEmpty() : groups.equals(seen);
-      if (isSettled || hasPassed(HAND_OVER_PATIENCE, beganAt)) {
+      if (isSettled || hasPassed(HAND_OVER_PATIENCE, underWayAt)) {
         return next;
       }
       seen = groups;

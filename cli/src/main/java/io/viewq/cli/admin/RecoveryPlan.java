@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -29,8 +30,14 @@ import java.util.stream.Stream;
  * @param steps one for each waiting group of which a majority has answered
  * @param postponed the groups that may yet get their data, or a majority of replicas, from those
  *     that they were split off
+ * @param beingCopied those of them whose data a node is copying, which can take any time
  */
-record RecoveryPlan(Health health, Topology map, List<Step> steps, List<Integer> postponed) {
+record RecoveryPlan(
+    Health health,
+    Topology map,
+    List<Step> steps,
+    List<Integer> postponed,
+    List<Integer> beingCopied) {
   /** A replica that has answered, and where its log ends: at the origin, if it has no data. */
   record Source(NodeReport node, Mark end) {
     boolean hasData() {
@@ -105,7 +112,7 @@ record RecoveryPlan(Health health, Topology map, List<Step> steps, List<Integer>
     }
     List<Integer> postponed = awaitingParents(health, steps, whole, reports);
     steps.removeIf(step -> postponed.contains(step.group()));
-    return new RecoveryPlan(health, whole, steps, postponed);
+    return new RecoveryPlan(health, whole, steps, postponed, List.of());
   }
 
   /**
@@ -202,7 +209,8 @@ record RecoveryPlan(Health health, Topology map, List<Step> steps, List<Integer>
             .filter(step -> step.newest().hasData() && !step.prefersBackupToHistory())
             .toList();
     List<Integer> later = postponed.stream().filter(earlier.postponed::contains).toList();
-    return new RecoveryPlan(health, map, due, later);
+    return new RecoveryPlan(
+        health, map, due, later, beingCopied.stream().filter(later::contains).toList());
   }
 
   boolean recoversDirectory() {
@@ -211,7 +219,7 @@ record RecoveryPlan(Health health, Topology map, List<Step> steps, List<Integer>
 
   RecoveryPlan forDirectoryAlone() {
     List<Step> own = steps.stream().filter(step -> step.group() == directory()).toList();
-    return new RecoveryPlan(health, map, own, List.of());
+    return new RecoveryPlan(health, map, own, List.of(), List.of());
   }
 
   /** Whether a split has made the group. */
@@ -243,7 +251,28 @@ record RecoveryPlan(Health health, Topology map, List<Step> steps, List<Integer>
       Source copy = copies.get(step.group());
       all.add(copy == null || step.newest().hasData() ? step : step.goingOnFrom(copy));
     }
-    return new RecoveryPlan(health, map, all, postponed);
+    return new RecoveryPlan(health, map, all, postponed, beingCopied);
+  }
+
+  /**
+   * Postpones the {@link #lostChildren} among those groups. So too any whose parent is yet to go on
+   * from a copy, since that holds their tasks as well.
+   */
+  RecoveryPlan awaitingCopiesOf(Set<Integer> groups) {
+    List<Integer> lost = lostChildren();
+    List<Integer> later = new ArrayList<>(postponed);
+    for (GroupSplit split : map.decidedSplits()) {
+      if (lost.contains(split.child())
+          && (groups.contains(split.child())
+              || later.contains(split.parent())
+              || steps.stream()
+                  .anyMatch(it -> it.group() == split.parent() && it.newest().hasData()))) {
+        later.add(split.child());
+      }
+    }
+    List<Step> due = steps.stream().filter(step -> !later.contains(step.group())).toList();
+    return new RecoveryPlan(
+        health, map, due, later, lost.stream().filter(groups::contains).toList());
   }
 
   /** Whether the copy is on a node outside the group, which has set it aside or is doing so. */

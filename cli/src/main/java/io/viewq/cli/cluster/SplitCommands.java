@@ -145,7 +145,7 @@ public final class SplitCommands {
           .toList();
     }
 
-    private boolean isOver(Topology map) {
+    final boolean isOver(Topology map) {
       return groupsIn(map).stream().map(map::group).allMatch(it -> it.founded() && it.hasArrived());
     }
 
@@ -253,8 +253,14 @@ public final class SplitCommands {
     Change change(Topology map) {
       zones = map.zones().hasGroup(group) ? zonesInUse(map.zones()) : List.of();
       List<GroupSplit> halvings = Descent.of(map, group).halvings();
-      boolean isLastOver = halvings.stream().allMatch(it -> map.showsFounded(it.child()));
-      earlier = again && isLastOver ? halvings.size() : Math.max(0, halvings.size() - 1);
+      earlier = Math.max(0, halvings.size() - 1);
+      if (again && isOver(map)) {
+        earlier = halvings.size();
+      } else if (again) {
+        output.warn(
+            "group %d, from the last split, is still on its way, so no further split is begun"
+                .formatted(halvings.getLast().child()));
+      }
       int first = 1 + map.splits().stream().mapToInt(GroupSplit::salt).max().orElse(0) % (1 << 30);
       int salt =
           IntStream.range(first, first + SALTS_TRIED)

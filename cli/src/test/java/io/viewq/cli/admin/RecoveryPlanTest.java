@@ -22,6 +22,7 @@ import io.viewq.server.topology.Proposal;
 import io.viewq.server.topology.Topology;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,17 @@ class RecoveryPlanTest {
     assertThat(handedOver.after(first).steps()).map(RecoveryPlan.Step::group).containsExactly(2);
     assertThat(lost.after(first).steps()).isEmpty();
     assertThat(lost.lostChildren()).containsExactly(2);
+  }
+
+  @Test
+  void aChildIsNotStartedEmptyWhileANodeIsMakingItsCopy() {
+    RecoveryPlan lost = planSplit(holding(1, null, 0, 2), holding(2, null, 0, 2), silent(3));
+
+    RecoveryPlan waiting = lost.awaitingCopiesOf(Set.of(2));
+
+    assertThat(waiting.withoutData()).containsExactly(0);
+    assertThat(waiting.after(waiting).beingCopied()).containsExactly(2);
+    assertThat(lost.awaitingCopiesOf(Set.of()).withoutData()).containsExactly(0, 2);
   }
 
   /** Plans for three nodes, whose map does not yet show that group 2, split off 0, has served. */

@@ -29,6 +29,11 @@ public interface Administration {
     return CompletableFuture.completedFuture(Map.of());
   }
 
+  /** Returns the groups whose backups this node has yet to make, or to put there. */
+  default CompletableFuture<List<Integer>> backupsUnderWay() {
+    return CompletableFuture.completedFuture(List.of());
+  }
+
   /** Returns the files of tasks there. */
   default CompletableFuture<List<String>> tasksSetAside() {
     return CompletableFuture.completedFuture(List.of());

@@ -233,6 +233,11 @@ public final class Host {
         });
   }
 
+  /** See {@link io.viewq.server.api.Administration#backupsUnderWay}. */
+  public CompletableFuture<List<Integer>> backupsUnderWay() {
+    return ask(tenants.splitter()::backupsUnderWay);
+  }
+
   /** See {@link NodeDisk#backupsSetAside}. */
   public CompletableFuture<Map<Integer, Checkpoint>> backupsSetAside() {
     return node.storage().backupsSetAside();

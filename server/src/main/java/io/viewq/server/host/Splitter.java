@@ -50,6 +50,9 @@ final class Splitter {
   /** The parent of each child whose fork is being written, but for backups. */
   private final Map<Integer, Integer> forking = new ConcurrentHashMap<>();
 
+  /** The children whose backups are being written. */
+  private final Set<Integer> forkingBackups = ConcurrentHashMap.newKeySet();
+
   /** Of each child's split. This node may miss the map that called an earlier one off. */
   private final Map<Integer, Long> versions = new HashMap<>();
 
@@ -123,6 +126,27 @@ final class Splitter {
         >= ABSENCE_MILLIS) {
       awaited.forEach(absent -> node.directory().report(new Change.Copied(split.child(), absent)));
     }
+  }
+
+  /** See {@link io.viewq.server.api.Administration#backupsUnderWay}. */
+  List<Integer> backupsUnderWay() {
+    Topology map = node.directory().map();
+    return map.splits().stream()
+        .filter(split -> !split.isRestored() && hasServed(map, split.child()))
+        .filter(split -> isBackupUnderWay(map, split))
+        .map(GroupSplit::child)
+        .toList();
+  }
+
+  /** Looks at a backup's stages in their order, so that it misses none that moves on meanwhile. */
+  private boolean isBackupUnderWay(Topology map, GroupSplit split) {
+    HostedGroup parent = tenants.group(split.parent());
+    HostedGroup child = tenants.group(split.child());
+    return (parent != null && parent.status().ready() && !parent.hasPassed(split))
+        || forkingBackups.contains(split.child())
+        || (child != null
+            && hasLeft(map, split.child())
+            && child.replica().peek().logEnd().isPresent());
   }
 
   /** Whether a child that is being made has yet to inherit that group's vote. */
@@ -235,6 +259,8 @@ final class Splitter {
     }
     if (first.view().filter(Split::isBackup).isEmpty()) {
       forking.put(child, parent);
+    } else {
+      forkingBackups.add(child);
     }
     long beganMillis = node.clock().monotonicMillis();
     then(
@@ -251,6 +277,7 @@ final class Splitter {
         node.clock().monotonicMillis() - beganMillis);
     tenants.release(child);
     forking.remove(child);
+    forkingBackups.remove(child);
     onForked.accept(child);
   }
 

@@ -176,15 +176,25 @@ final class NodePages {
 
   CompletableFuture<Response> setAside() {
     Administration node = backend.administration();
+    // In this order, a backup that is finished meanwhile is in one of the lists.
     return inTime(
-        node.backupsSetAside().thenCombine(node.tasksSetAside(), this::setAside), page -> page);
+        node.backupsUnderWay()
+            .thenCompose(
+                underWay ->
+                    node.backupsSetAside()
+                        .thenCombine(
+                            node.tasksSetAside(),
+                            (backups, files) -> setAside(underWay, backups, files))),
+        page -> page);
   }
 
-  private Response setAside(Map<Integer, Checkpoint> backups, List<String> taskFiles) {
+  private Response setAside(
+      List<Integer> underWay, Map<Integer, Checkpoint> backups, List<String> taskFiles) {
     return Response.ok(
         json ->
             ownName(json)
                 .strings("task_files", taskFiles)
+                .numbers("under_way", underWay)
                 .objects(
                     "groups",
                     List.copyOf(backups.entrySet()),
