@@ -293,6 +293,8 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [After a restore, `replace` founded a waiting group empty](added-node-founded-a-restored-group-empty.md)
 - [A zone that had moved between two forgotten sites had no owner](zone-between-forgotten-sites.md)
 - [`status` did not name the tasks that a replaced site had set aside](status-missed-a-replaced-site.md)
+- [`recover --yes` needed no consent just after an interrupted recovery of the directory](consent-skipped-before-the-first-map.md)
+- [A repeated `recover` gave up a moved zone whose last copy was being made](recover-missed-a-copy-under-way.md)
 
 ### Leases, sessions and time
 
@@ -360,6 +362,7 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [A split kept twice the room for finishing its tasks](split-counted-finishing-room-twice.md)
 - [A split waited for a replica that had stopped](split-waited-for-a-stopped-replica.md)
 - [A split that could no longer finish waited for ever](split-that-waited-for-ever.md)
+- [An interrupted `cluster split --again` split once more when it was repeated](repeated-split-again.md)
 
 ### Slow nodes and links
 
@@ -404,6 +407,7 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [A group that fitted only in a small node's reserve stayed a replica short](replica-that-fits-only-in-the-reserve.md)
 - [Bulk updates on full disks stopped the cluster](updates-used-up-the-reserve.md)
 - [The lease of a holder that a low disk refuses grows](refused-holders-lease-grows.md)
+- [A group without a majority pinned its node's log](waiting-group-pinned-the-log.md)
 
 ### Overload and memory
 
@@ -487,6 +491,7 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [A late `held_by` said that a busy robot held nothing](late-list-of-held-tasks.md)
 - [The Java client called applied writes refused](late-refusal-of-a-token.md)
 - [A token supplier's checked exception ended a Java Worker](checked-exception-of-a-token-supplier.md)
+- [An idle Java client loses a zone whose former nodes have all gone](idle-client-lost-a-moved-zone.md)
 
 ### The Python client
 
