@@ -203,55 +203,11 @@ class SharedLogTest {
         .containsExactly(new byte[] {1}, new byte[] {2});
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 4, 14})
-  void waitingGroupsKeepMoreThanTheirShareOfEntriesWithoutPinningTheLog(int waiting)
-      throws IOException {
-    List<byte[]> entries = appendMoreThanAShare(waiting);
-    for (int i = 0; i < 6; i++) {
-      churn(Long.MAX_VALUE);
-    }
-    machine.steps(5_000);
-
-    assertThat(machine.log().sizeBytes())
-        .isLessThan(Math.max(2 * LIMITS.hardBytes(), 3 * waiting * journal(QUIET).sizeBytes()));
-    long syncs = machine.log().syncs();
-    machine.steps(5_000);
-    assertThat(machine.log().syncs()).as("an idle log rests").isEqualTo(syncs);
-    machine.losePower();
-    machine.start();
-    for (int group = 1; group <= waiting; group++) {
-      assertThat(journal(group).replay(1)).toIterable().containsExactlyElementsOf(entries);
-    }
-  }
-
-  @Test
-  void entriesOfAWaitingGroupOutlastAPowerCutAtAnyStep() throws IOException {
-    List<byte[]> entries = appendMoreThanAShare(1);
-    for (int steps = 0; steps < 150; steps++) {
-      while (machine.log().sizeBytes() < 2 * LIMITS.hardBytes()) {
-        machine.append(BUSY, 10_000);
-      }
-      journal(BUSY).release(journal(BUSY).lastIndex(), Long.MAX_VALUE);
-      machine.steps(steps);
-      if (steps % 5 == 0) {
-        entries.set(entries.size() - 1, new byte[] {(byte) steps});
-        journal(QUIET).append(entries.size(), entries.getLast());
-        machine.settle();
-      }
-      machine.losePower();
-      machine.start();
-
-      assertThat(journal(QUIET).replay(1)).toIterable().containsExactlyElementsOf(entries);
-    }
-    assertThat(journal(BUSY).firstIndex()).as("the log was trimmed").isGreaterThan(1_000);
-  }
-
   @Test
   @ExpectedToFail(
       value = "only a stopped group's entries are carried forward in parts",
       withExceptions = AssertionError.class)
-  void aWaitingGroupWithMoreThanABatchOfEntriesDoesNotPinTheLog() {
+  void aWaitingGroupWithMoreThanItsShareOfEntriesDoesNotPinTheLog() {
     machine.log().allowCarryingInParts();
     for (int i = 0; i < 30; i++) {
       machine.append(QUIET, 3_000);
@@ -260,24 +216,6 @@ class SharedLogTest {
     churn(Long.MAX_VALUE);
 
     assertThat(machine.log().sizeBytes()).isLessThan(2 * LIMITS.hardBytes());
-  }
-
-  /** Gives the log 16 groups, and that many of them the same unsaved entries. */
-  private List<byte[]> appendMoreThanAShare(int waiting) {
-    for (int group = 1; group < 16; group++) {
-      journal(group).saveState(new byte[1]);
-    }
-    List<byte[]> entries = new ArrayList<>();
-    for (int index = 1; index <= 10; index++) {
-      entries.add(Arrays.copyOf(new byte[] {(byte) index}, 3_000));
-    }
-    for (int group = 1; group <= waiting; group++) {
-      for (int index = 1; index <= entries.size(); index++) {
-        journal(group).append(index, entries.get(index - 1));
-      }
-      machine.settle();
-    }
-    return entries;
   }
 
   @Test

@@ -105,33 +105,8 @@ final class Trimmer {
           .limit(MAX_CARRIED_BYTES / Math.max(1, maxBytes))
           .forEach(journal -> journal.carryForward(journal.keptIndex(sparingWanted)));
     } else if (!sparingWanted) {
-      if (pinning.stream().anyMatch(this::isStopped)) {
-        carryStoppedForward(pinning, budgetBytes);
-      } else {
-        carryOneOverItsShare(pinning, maxBytes);
-      }
+      carryStoppedForward(pinning, budgetBytes);
     }
-  }
-
-  /** On a node with many groups, one large request is more than a group's even share. */
-  private void carryOneOverItsShare(List<GroupJournal> pinning, long shareBytes) {
-    long maxBytes = Math.min(MAX_CARRIED_BYTES, limits.hardBytes() / CARRIED_SHARE);
-    if (pinning.stream().allMatch(journal -> unsavedFits(journal, maxBytes))
-        && isWorthCarrying(journals.stream().mapToLong(GroupJournal::unsavedBytes).sum())) {
-      pinning.stream()
-          .filter(journal -> !unsavedFits(journal, shareBytes))
-          .limit(1)
-          .forEach(journal -> journal.carryForward(journal.keptIndex(/* sparingWanted= */ false)));
-    }
-  }
-
-  private static boolean unsavedFits(GroupJournal journal, long bytes) {
-    return journal.synced().fits(journal.keptIndex(/* sparingWanted= */ false), bytes);
-  }
-
-  /** Copies that filled the log again by themselves would be carried without end. */
-  private boolean isWorthCarrying(long bytes) {
-    return 2 * (bytes + limits.segmentBytes()) < chain.sizeBytes();
   }
 
   private void carryStoppedForward(List<GroupJournal> pinning, long budgetBytes) {
@@ -144,7 +119,8 @@ final class Trimmer {
     }
     long stoppedBytes =
         journals.stream().filter(this::isStopped).mapToLong(GroupJournal::sizeBytes).sum();
-    if (isWorthCarrying(stoppedBytes)) {
+    // Or the copies would fill the log again by themselves, and be carried without end.
+    if (2 * (stoppedBytes + limits.segmentBytes()) < chain.sizeBytes()) {
       pinning.stream()
           .filter(this::isStopped)
           .limit(1)
