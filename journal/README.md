@@ -295,6 +295,7 @@ Those that are still open are among the [known issues](../docs/known-issues.md).
 - [`status` did not name the tasks that a replaced site had set aside](status-missed-a-replaced-site.md)
 - [`recover --yes` needed no consent just after an interrupted recovery of the directory](consent-skipped-before-the-first-map.md)
 - [A repeated `recover` gave up a moved zone whose last copy was being made](recover-missed-a-copy-under-way.md)
+- [Two recoveries from one map give out the same numbers](second-recovery-from-one-map.md)
 
 ### Leases, sessions and time
 

@@ -13,3 +13,5 @@ The script that showed it now sees no move at all.
 **Cost.** Such a handler must check the job itself, and stop its child.
 
 **Test.** `test_an_inherited_job_refuses_to_say_that_the_device_may_move`.
+
+A model testing this found that a handler which ignores its child's exit code now completes each task undone, 20 of 20. That was left, since two robots are worse. The child would have to tell its parent's job.

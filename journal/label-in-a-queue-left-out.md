@@ -14,3 +14,5 @@ Counting those queues' tasks instead would refuse every row that is added to a f
 **Not covered.** A row that changes its zone, or both its queue and its contents, looks like one of another file. A whole file that `--queue` sends to a further queue is still a new import, as documented. It needs level 2.
 
 **Tests.** `ImportOutcomeTest.norOneThatCameInAFileOfItsOwn` and the two after it. As an expected failure, the first had stopped at its first import, for want of `--map`.
+
+A model testing this found a needless refusal. One file goes to two `--queue`s under one label and gains a row, which the second import then refuses. That was left, since a doubled row is worse. It could pass over a queue with which the file already shares a row.

@@ -15,3 +15,5 @@ And no fix is possible for a client that asks a node of 0.3.0 itself. That node 
 An upgraded replica that refused the entry would only diverge, and two old nodes of three commit it without that replica. Both cases end with the last node's upgrade.
 
 **Tests.** In `RouterTest`, `aLimitedClaimByIdPassesOverANodeOfTheFirstLevel` and `alsoAtANodeWithoutAReplica`. `evenIfNoOtherServes` is expected to fail.
+
+In one run on real nodes, a model found that the preference had no effect at a node without any replica: the token got 9 of 9 tasks. Probably that node had no link from which to learn the replicas' levels.
