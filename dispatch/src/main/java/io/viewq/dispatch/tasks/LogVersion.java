@@ -32,10 +32,13 @@ public enum LogVersion {
   V6(6, 1),
 
   /** That of release 0.4.0. Each place that asks for it says what it changes. */
-  V7(7, 2);
+  V7(7, 2),
+
+  /** That of release 0.5.0. Each place that asks for it says what it changes. */
+  V8(8, 3);
 
   /** The newest. A group sends the one {@linkplain #at at its level}. */
-  public static final LogVersion CURRENT = V7;
+  public static final LogVersion CURRENT = V8;
 
   /** A message's first byte. */
   public final int number;

@@ -1,5 +1,6 @@
 package io.viewq.server.host;
 
+import io.viewq.dispatch.levels.Program;
 import io.viewq.group.Application;
 import io.viewq.group.Assignment;
 import io.viewq.group.Checkpoint;
@@ -62,7 +63,8 @@ final class ReplicaHost {
         .setReleaseCheck(
             peer ->
                 !peer.equals(node.self())
-                    && node.peers().highestLevelOf(peer) < node.config().program().highestLevel());
+                    && node.peers().highestLevelOf(peer) == Program.FIRST_LEVEL
+                    && node.config().program().highestLevel() > Program.FIRST_LEVEL);
     this.input = node.tap().inputOf(group, replica);
   }
 
