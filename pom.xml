@@ -18,6 +18,7 @@
   </licenses>
 
   <modules>
+    <module>frozen</module>
     <module>protocol</module>
     <module>group</module>
     <module>dispatch</module>
