@@ -3,7 +3,7 @@ package io.viewq.cli;
 /**
  * How much heap a node should use: its live data, and room for garbage. ZGC would let garbage fill
  * all that it may have. The target never falls, since the node gives no memory back. {@code
- * journal/heap-follows-live-data.md} has the measurements.
+ * journal/decisions/heap-follows-live-data.md} has the measurements.
  */
 final class HeapTarget {
   /** With less, the collector runs so often that it costs more than the memory is worth. */

@@ -5,7 +5,7 @@ import io.viewq.fleet.Libc;
 /**
  * Puts shared memory in huge pages, which halves the time of a cache miss in a virtual machine.
  * ZGC's heap is such memory, and the JVM's own request for them has no effect on it under Linux's
- * defaults. {@code journal/huge-pages.md} has the measurements.
+ * defaults. {@code journal/decisions/huge-pages.md} has the measurements.
  */
 final class HugePages {
   static final long BYTES = 2 << 20;

@@ -21,7 +21,7 @@ import java.util.zip.ZipEntry;
 
 /**
  * Loads a node's code before it is needed, on cores that would be idle. One thread alone would take
- * about two seconds of each start for that (journal/restarts.md).
+ * about two seconds of each start for that (journal/decisions/restarts.md).
  */
 final class Preload {
   private static final String SUFFIX = ".class";

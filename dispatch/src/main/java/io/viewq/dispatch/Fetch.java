@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gets the rows of some look-ups into memory, on other threads. One row names the next, so it runs
- * the look-ups again after each. No answer depends on it. See journal/reading-ahead.md.
+ * the look-ups again after each. No answer depends on it. See journal/decisions/reading-ahead.md.
  */
 final class Fetch {
   /**

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 /**
  * Spreads a write-back over many turns, so that the group serves meanwhile. Each turn encodes a
  * slice of the unwritten rows. A row that changes after that is encoded again, and the last turn
- * hands all to the store in one step. See journal/write-back-in-slices.md.
+ * hands all to the store in one step. See journal/decisions/write-back-in-slices.md.
  */
 final class SlicedWriteBack {
   /** Rows that take this much heap are encoded in about half a millisecond. */

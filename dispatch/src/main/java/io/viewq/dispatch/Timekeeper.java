@@ -31,7 +31,7 @@ final class Timekeeper {
 
   /**
    * A job has no deadline, and a replica that is slower than this one falls behind for as long as
-   * it goes at full speed. See journal/turns-during-jobs.md.
+   * it goes at full speed. See journal/decisions/turns-during-jobs.md.
    */
   private static final long JOB_BURST_MILLIS = 250;
 

@@ -91,7 +91,8 @@ public final class RowCache {
    * Lets the next write-back <em>carry</em> the rows that are likely to change again or to go soon,
    * such as sessions and held tasks. They reach the store together, in a few {@linkplain
    * CarriedRows blocks}, and still count as unwritten. That spares the store an insertion and its
-   * compactions for each. After a {@link #draft} it is too late. See journal/carried-rows.md.
+   * compactions for each. After a {@link #draft} it is too late. See
+   * journal/decisions/carried-rows.md.
    */
   public void beginCarrying() {
     isCarrying |= drafted.bytes == 0;

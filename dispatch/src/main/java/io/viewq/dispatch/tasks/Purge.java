@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 record Purge(Rank from, boolean hasFound, long dueMillis) {
   // A Job would take half of the thread, in both groups at once. But nobody waits for a purge,
   // while
-  // the groups' own zones wait for each of its turns. See journal/moving-zones.md.
+  // the groups' own zones wait for each of its turns. See journal/decisions/moving-zones.md.
   private static final int TASKS_PER_MILLI = 8;
   private static final int TURN_MILLIS = 5;
   private static final int MOST_MILLIS_MADE_UP = 50;

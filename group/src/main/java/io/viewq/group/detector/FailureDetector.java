@@ -25,7 +25,9 @@ public final class FailureDetector {
   /** How often the host calls {@link #tick}, which sends each peer a heartbeat. */
   public static final int TICK_MILLIS = 10;
 
-  /** The time between heartbeats that have long brought no news. See journal/idle-cost.md. */
+  /**
+   * The time between heartbeats that have long brought no news. See journal/decisions/idle-cost.md.
+   */
   static final int IDLE_BEAT_MILLIS = 50;
 
   /** After this long without news a receiver allows for that. */

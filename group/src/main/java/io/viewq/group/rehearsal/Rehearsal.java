@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
 /**
  * Takes a group in memory through the usual failures. The JVM links each lambda, record and joining
  * of strings when it first runs, and so a node's first real flush took five times as long as its
- * second (journal/quiet-return.md).
+ * second (journal/decisions/quiet-return.md).
  */
 public final class Rehearsal extends MemoryHost {
 

@@ -74,7 +74,7 @@ final class ToDispatcher implements Application {
 
   /**
    * A job's entries are tiny and take long. So they do not gather, and each has a turn to itself.
-   * See journal/turns-during-jobs.md.
+   * See journal/decisions/turns-during-jobs.md.
    */
   private volatile boolean hasJobs;
 

@@ -25,7 +25,10 @@ public final class ReadInterval {
 
   private static final long BUSY_NANOS = MICROSECONDS.toNanos(1_000);
 
-  /** Two milliseconds took a claim's median past 5 ms over HTTP. See journal/request-path.md. */
+  /**
+   * Two milliseconds took a claim's median past 5 ms over HTTP. See
+   * journal/decisions/request-path.md.
+   */
   private static final long VERY_BUSY_NANOS = MICROSECONDS.toNanos(1_800);
 
   private record Sample(long atMillis, long requests, long intervalNanos) {}

@@ -21,7 +21,7 @@ final class Segment {
 
   /**
    * Linux shapes its reading ahead by a file's first read. After a small one, scanning a segment
-   * that was not cached took a virtual machine six times the CPU (journal/restarts.md).
+   * that was not cached took a virtual machine six times the CPU (journal/decisions/restarts.md).
    */
   private static final int FIRST_READ_BYTES = 1 << 20;
 

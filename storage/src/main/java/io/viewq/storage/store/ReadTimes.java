@@ -3,7 +3,7 @@ package io.viewq.storage.store;
 /**
  * Tells whether reads have lately waited for the disk. Reading ahead on another thread doubles a
  * read's CPU time, and gains nothing while the kernel has the files cached. See
- * journal/reading-ahead.md.
+ * journal/decisions/reading-ahead.md.
  */
 final class ReadTimes {
   /** A read from the page cache takes about a third of this, and one from an SSD twice as long. */

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 final class Farewell {
   /**
    * In a rolling restart most clients must dial before they leave, while the node before this one
-   * is still compiling. See journal/restarts-in-turn.md.
+   * is still compiling. See journal/decisions/restarts-in-turn.md.
    */
   private static final Duration GAP = Duration.ofNanos(1_500_000);
 

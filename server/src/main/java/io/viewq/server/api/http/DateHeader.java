@@ -21,7 +21,7 @@ final class DateHeader {
   /**
    * A refusal that asks for a retry has none. A proxy must add one, and Python clients tell by that
    * whether the copy may have been tried at another node too. See
-   * journal/refusals-behind-proxies.md.
+   * journal/decisions/refusals-behind-proxies.md.
    */
   static String lineFor(HttpResponseStatus status) {
     return ReplyJson.asksToRetryAfter(status) ? "" : now();

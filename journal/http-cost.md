@@ -1,37 +1,0 @@
-# What a request costs over HTTP
-
-## The problem
-
-The target for 40,000 HTTP devices at 30,000 operations a second is a p99 of 5 ms and 1.5 cores a node. The first figures,
-with 16,000 connections and no TLS, were 34 ms and 2.4 cores.
-
-## Where it goes
-
-`./viewq bench --scenario http` on 24 cores gave a p99 of 16 ms and 2.5 cores. A node's apply threads took 0.76, its
-ordering thread 0.69, its two client threads 0.65, its log 0.16 and its collector 0.06. A node with no clients at all
-still took 1.3 cores as a replica and sequencer, so no HTTP server could meet the target by itself.
-
-The client threads so spend 108 µs on a request, which costs 25 µs [in a tight loop](client-connections.md). They
-wake 4,000 times a second for 6,000 requests, and each finds its connection cold. The profile is flat:
-
-| part of the client threads' time | % |
-|---|---|
-| `send`, which on loopback includes the delivery | 20 |
-| `epoll_wait` and `recv` | 13 |
-| TLS | 12 |
-| Validating and handing over | 10 |
-| Parsing HTTP | 9 |
-| Reading JSON and routing | 9 |
-| Writing the response | 8 |
-| Hashing the token | 3 |
-
-A request allocates 10 KB there: a quarter in Netty's decoder, a third in JSON, and 15% for the token. A node collects
-every 8 s, for half a second and without stopping.
-
-## What was done, and not
-
-| option | outcome |
-|---|---|
-| Sweep only connections that have a deadline, not all 4,000 of a loop every 2 s | Done |
-| One buffer for a response, and one digest for a thread | Done; under 5% by the profile |
-| A parser and a JSON writer of our own | Not built. With no cost at all they would save 0.17 cores of the 1.0 that is missing, and HTTP's framing is where parsers have their holes |
