@@ -23,7 +23,10 @@
     <module>group</module>
     <module>dispatch</module>
     <module>storage</module>
-    <module>server</module>
+    <module>loop</module>
+    <module>cluster</module>
+    <module>api</module>
+    <module>node</module>
     <module>client</module>
     <module>fleet</module>
     <module>cli</module>
@@ -91,7 +94,36 @@
       </dependency>
       <dependency>
         <groupId>io.viewq</groupId>
-        <artifactId>viewq-server</artifactId>
+        <artifactId>viewq-loop</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.viewq</groupId>
+        <artifactId>viewq-cluster</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.viewq</groupId>
+        <artifactId>viewq-cluster</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+        <scope>test</scope>
+      </dependency>
+      <dependency>
+        <groupId>io.viewq</groupId>
+        <artifactId>viewq-api</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.viewq</groupId>
+        <artifactId>viewq-api</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+        <scope>test</scope>
+      </dependency>
+      <dependency>
+        <groupId>io.viewq</groupId>
+        <artifactId>viewq-node</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -225,6 +257,20 @@
         <plugin>
           <artifactId>maven-jar-plugin</artifactId>
           <version>3.5.1</version>
+          <executions>
+            <!-- A module whose test classes help others' tests gives this a phase. Those need the
+                 jar even in a build without tests, where it is empty. -->
+            <execution>
+              <id>test-fixtures</id>
+              <phase>none</phase>
+              <goals>
+                <goal>test-jar</goal>
+              </goals>
+              <configuration>
+                <skip>false</skip>
+              </configuration>
+            </execution>
+          </executions>
         </plugin>
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>

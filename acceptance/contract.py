@@ -11,7 +11,7 @@ import yaml
 
 from cluster import ROOT
 
-FILE = ROOT / "server/src/main/resources/web/openapi.yaml"
+FILE = ROOT / "api/src/main/resources/web/openapi.yaml"
 
 Json = dict[str, Any]
 

@@ -37,7 +37,7 @@ class AlertsTest(unittest.TestCase):
                 self.assertLessEqual(set(used), offered)
 
     def test_rules_name_only_outcomes_and_verbs_that_exist(self) -> None:
-        source = ROOT / "server/src/main/java/io/viewq/server/api/connection/Verb.java"
+        source = ROOT / "api/src/main/java/io/viewq/api/connection/Verb.java"
         verbs = set(re.findall(r"^  (\w+)[,;]$", source.read_text().lower(), re.MULTILINE))
         expressions = "".join(rule["expr"] for rule in RULES)
         for label, values in (("verb", verbs), ("outcome", set(Contract().statuses))):

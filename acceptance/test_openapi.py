@@ -19,7 +19,7 @@ from openapi_spec_validator import validate
 from cluster import ROOT, Cluster, eventually, free_ports, viewq
 from contract import FILE, Contract, Json
 
-HTTP_SOURCES = ROOT / "server/src/main/java/io/viewq/server/api/http"
+HTTP_SOURCES = ROOT / "api/src/main/java/io/viewq/api/http"
 SEQS = itertools.count(1)
 
 

@@ -55,7 +55,7 @@
         <include>python/viewq/*.py</include>
         <include>python/viewq/py.typed</include>
         <include>scripts/machines</include>
-        <include>server/src/main/resources/web/openapi.yaml</include>
+        <include>api/src/main/resources/web/openapi.yaml</include>
       </includes>
     </fileSet>
   </fileSets>

@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>io.viewq</groupId>
-      <artifactId>viewq-server</artifactId>
+      <artifactId>viewq-node</artifactId>
     </dependency>
     <dependency>
       <groupId>io.viewq</groupId>

@@ -28,7 +28,7 @@
     <!-- Only for its placement of groups. -->
     <dependency>
       <groupId>io.viewq</groupId>
-      <artifactId>viewq-server</artifactId>
+      <artifactId>viewq-node</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

@@ -2,9 +2,9 @@ package io.viewq.cli;
 
 import io.viewq.cli.text.Json;
 import io.viewq.cli.text.Terminal;
+import io.viewq.cluster.config.ConfigException;
 import io.viewq.dispatch.levels.LevelException;
 import io.viewq.fleet.FleetException;
-import io.viewq.server.config.ConfigException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -1,23 +1,23 @@
 package io.viewq.cli;
 
 import static io.viewq.cli.CommandException.usage;
-import static io.viewq.server.config.ClusterConfig.DEFAULT_SITE_GROUPS;
+import static io.viewq.cluster.config.ClusterConfig.DEFAULT_SITE_GROUPS;
 
 import io.viewq.cli.backup.RestoreCommand;
+import io.viewq.cluster.config.Address;
+import io.viewq.cluster.config.ClusterConfig;
+import io.viewq.cluster.config.ClusterDirectory;
+import io.viewq.cluster.config.ConfigException;
+import io.viewq.cluster.config.Durations;
+import io.viewq.cluster.config.FirstSites;
+import io.viewq.cluster.config.NewAddresses;
+import io.viewq.cluster.config.Origin;
+import io.viewq.cluster.config.PastGroups;
+import io.viewq.cluster.config.Protection;
+import io.viewq.cluster.security.Certificates;
+import io.viewq.cluster.security.SecureDirectory;
+import io.viewq.cluster.topology.Topology;
 import io.viewq.dispatch.levels.Program;
-import io.viewq.server.config.Address;
-import io.viewq.server.config.ClusterConfig;
-import io.viewq.server.config.ClusterDirectory;
-import io.viewq.server.config.ConfigException;
-import io.viewq.server.config.Durations;
-import io.viewq.server.config.FirstSites;
-import io.viewq.server.config.NewAddresses;
-import io.viewq.server.config.Origin;
-import io.viewq.server.config.PastGroups;
-import io.viewq.server.config.Protection;
-import io.viewq.server.security.Certificates;
-import io.viewq.server.security.SecureDirectory;
-import io.viewq.server.topology.Topology;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

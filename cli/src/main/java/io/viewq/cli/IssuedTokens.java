@@ -6,9 +6,9 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.stream.Collectors.joining;
 
+import io.viewq.cluster.config.TomlFile;
+import io.viewq.cluster.security.TokenGrant;
 import io.viewq.dispatch.access.Revocation;
-import io.viewq.server.config.TomlFile;
-import io.viewq.server.security.Grant;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
@@ -51,7 +51,7 @@ public final class IssuedTokens {
   private IssuedTokens() {}
 
   /** Adds all of the lines or none. Several commands may do so at once. */
-  static void add(Path cluster, List<Grant> grants, int keyFingerprint) throws IOException {
+  static void add(Path cluster, List<TokenGrant> grants, int keyFingerprint) throws IOException {
     Instant now = Instant.now();
     String lines =
         grants.stream()

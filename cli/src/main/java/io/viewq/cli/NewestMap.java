@@ -5,9 +5,9 @@ import static java.util.stream.Collectors.toCollection;
 
 import io.viewq.client.IoThreads;
 import io.viewq.client.ViewqClient;
+import io.viewq.cluster.config.Address;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.protocol.wire.ClusterMap;
-import io.viewq.server.config.Address;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

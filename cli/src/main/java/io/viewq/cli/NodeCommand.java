@@ -2,13 +2,13 @@ package io.viewq.cli;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.viewq.cluster.config.ConfigException;
+import io.viewq.cluster.config.NodeConfig;
+import io.viewq.cluster.config.NodeFile;
+import io.viewq.cluster.config.Sizing;
 import io.viewq.dispatch.levels.LevelException;
-import io.viewq.server.Node;
-import io.viewq.server.config.ConfigException;
-import io.viewq.server.config.NodeConfig;
-import io.viewq.server.config.NodeFile;
-import io.viewq.server.config.Sizing;
-import io.viewq.server.directory.MapSeed;
+import io.viewq.node.Node;
+import io.viewq.node.directory.MapSeed;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;

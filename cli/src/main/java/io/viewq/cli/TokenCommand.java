@@ -3,10 +3,10 @@ package io.viewq.cli;
 import static io.viewq.cli.CommandException.usage;
 
 import io.viewq.cli.text.Terminal;
-import io.viewq.server.security.Grant;
-import io.viewq.server.security.Role;
-import io.viewq.server.security.SecretFiles;
-import io.viewq.server.security.TokenIssuer;
+import io.viewq.cluster.security.Role;
+import io.viewq.cluster.security.SecretFiles;
+import io.viewq.cluster.security.TokenGrant;
+import io.viewq.cluster.security.TokenIssuer;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Path;
@@ -82,7 +82,7 @@ final class TokenCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     TokenIssuer issuer = TokenIssuer.of(directory);
-    List<Grant> grants = names.stream().map(this::grantFor).toList();
+    List<TokenGrant> grants = names.stream().map(this::grantFor).toList();
     String tokens =
         grants.parallelStream().map(issuer::issue).collect(Collectors.joining("\n", "", "\n"));
     // First, so that no token exists without its line.
@@ -96,7 +96,7 @@ final class TokenCommand implements Callable<Integer> {
             ExitCode.FAILED, "the tokens could not be written to the output; issue new ones");
       }
     }
-    for (Grant grant : grants) {
+    for (TokenGrant grant : grants) {
       spec.commandLine()
           .getErr()
           .println(
@@ -106,14 +106,14 @@ final class TokenCommand implements Callable<Integer> {
     return ExitCode.OK.number();
   }
 
-  private Grant grantFor(String name) {
+  private TokenGrant grantFor(String name) {
     // Empty entries are kept, to be refused: a list of none but those must not pass for all queues.
     List<String> queues =
         queueLists.stream()
             .flatMap(list -> Stream.of(list.split(",", -1)))
             .map(String::strip)
             .toList();
-    Grant grant = Grant.of(roles, name).inZones(zonePrefix).claimingFrom(queues);
+    TokenGrant grant = TokenGrant.of(roles, name).inZones(zonePrefix).claimingFrom(queues);
     return lifetime.map(Instant.now()::plus).map(grant::until).orElse(grant);
   }
 

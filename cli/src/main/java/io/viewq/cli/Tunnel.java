@@ -1,9 +1,9 @@
 package io.viewq.cli;
 
+import io.viewq.cluster.config.Address;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.fleet.link.WholeAnswer;
 import io.viewq.protocol.wire.ClusterMap;
-import io.viewq.server.config.Address;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.viewq.cli;
 
+import io.viewq.cluster.config.Address;
+import io.viewq.cluster.config.ClusterDirectory;
 import io.viewq.fleet.cluster.LocalCluster;
 import io.viewq.fleet.cluster.LocalNode;
-import io.viewq.server.config.Address;
-import io.viewq.server.config.ClusterDirectory;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import io.prometheus.metrics.core.metrics.Gauge;
+import io.viewq.api.backend.Backend.SeenView;
 import io.viewq.group.Epoch;
 import io.viewq.group.NodeId;
 import io.viewq.group.Roster;
@@ -13,7 +14,6 @@ import io.viewq.group.Status.Role;
 import io.viewq.group.View;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
-import io.viewq.server.api.Backend.SeenView;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;

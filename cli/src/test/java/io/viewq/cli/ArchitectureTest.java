@@ -16,14 +16,14 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.library.Architectures.LayeredArchitecture;
 import io.netty.bootstrap.Bootstrap;
-import io.viewq.server.directory.FoundedGroups;
-import io.viewq.server.directory.MapSource;
-import io.viewq.server.loop.Alarms;
-import io.viewq.server.loop.Scheduler;
-import io.viewq.server.loop.Workers;
-import io.viewq.server.peer.BadFrameException;
-import io.viewq.server.peer.Peers;
-import io.viewq.server.peer.RelayLinks;
+import io.viewq.loop.Alarms;
+import io.viewq.loop.Scheduler;
+import io.viewq.loop.Workers;
+import io.viewq.node.directory.FoundedGroups;
+import io.viewq.node.directory.MapSource;
+import io.viewq.node.peer.BadFrameException;
+import io.viewq.node.peer.Peers;
+import io.viewq.node.peer.RelayLinks;
 import io.viewq.storage.DiskSpace;
 import io.viewq.storage.NodeDisk;
 import java.net.InetAddress;
@@ -33,8 +33,8 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 final class ArchitectureTest {
-  private static final String HOST = "io.viewq.server.host..";
-  private static final String RELAY = "io.viewq.server.relay..";
+  private static final String HOST = "io.viewq.node.host..";
+  private static final String RELAY = "io.viewq.node.relay..";
 
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
@@ -45,7 +45,18 @@ final class ArchitectureTest {
   void modulesDependOneWay() {
     LayeredArchitecture modules = layeredArchitecture().consideringOnlyDependenciesInLayers();
     for (String module :
-        List.of("protocol", "group", "dispatch", "storage", "server", "client", "fleet", "cli")) {
+        List.of(
+            "protocol",
+            "group",
+            "dispatch",
+            "storage",
+            "loop",
+            "cluster",
+            "api",
+            "node",
+            "client",
+            "fleet",
+            "cli")) {
       modules = modules.layer(module).definedBy("io.viewq." + module + "..");
     }
     modules
@@ -57,8 +68,14 @@ final class ArchitectureTest {
         .mayOnlyAccessLayers("group", "protocol")
         .whereLayer("storage")
         .mayOnlyAccessLayers("group", "dispatch")
-        .whereLayer("server")
+        .whereLayer("loop")
+        .mayOnlyAccessLayers("group", "protocol")
+        .whereLayer("cluster")
         .mayOnlyAccessLayers("group", "dispatch", "storage", "protocol")
+        .whereLayer("api")
+        .mayOnlyAccessLayers("group", "dispatch", "protocol", "loop", "cluster")
+        .whereLayer("node")
+        .mayOnlyAccessLayers("group", "dispatch", "storage", "protocol", "loop", "cluster", "api")
         .whereLayer("client")
         .mayOnlyAccessLayers("protocol")
         .whereLayer("cli")
@@ -71,13 +88,23 @@ final class ArchitectureTest {
     slices().matching("io.viewq.group.(*)..").should().beFreeOfCycles().check(CLASSES);
   }
 
+  @Test
+  void aNodesPackagesFormNoCycle() {
+    slices()
+        .matching("io.viewq.(**)")
+        .should()
+        .beFreeOfCycles()
+        .check(
+            CLASSES.that(
+                resideInAnyPackage("io.viewq.cluster..", "io.viewq.api..", "io.viewq.node..")));
+  }
+
   /** Otherwise a silent name server would hold up a loop, or hide an address that still works. */
   @Test
   void whateverDialsANodeLeavesNamesToTheAddressBook() {
     noClasses()
         .that()
-        .resideInAnyPackage(
-            "io.viewq.client..", "io.viewq.server.peer..", "io.viewq.server.api.survey..")
+        .resideInAnyPackage("io.viewq.client..", "io.viewq.node.peer..", "io.viewq.api.survey..")
         .should()
         .callConstructor(InetSocketAddress.class, String.class, int.class)
         .orShould()
@@ -107,8 +134,8 @@ final class ArchitectureTest {
         .resideInAnyPackage(
             "io.viewq.group..",
             "io.viewq.dispatch..",
-            "io.viewq.server.topology..",
-            "io.viewq.server.balance..",
+            "io.viewq.cluster.topology..",
+            "io.viewq.node.balance..",
             HOST,
             RELAY)
         .should()
@@ -135,7 +162,7 @@ final class ArchitectureTest {
     DescribedPredicate<JavaClass> real =
         resideInAnyPackage("io.netty..", "org.rocksdb..")
             .or(
-                resideInAPackage("io.viewq.server.peer..")
+                resideInAPackage("io.viewq.node.peer..")
                     .and(
                         not(
                             belongToAnyOf(

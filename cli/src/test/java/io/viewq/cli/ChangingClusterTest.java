@@ -7,12 +7,27 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.viewq.api.backend.Administration;
 import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.cli.text.Json;
 import io.viewq.client.AccessException;
 import io.viewq.client.Session;
 import io.viewq.client.ViewqClient;
 import io.viewq.client.Zone;
+import io.viewq.cluster.config.Address;
+import io.viewq.cluster.config.ClusterDirectory;
+import io.viewq.cluster.config.MemoryPlan;
+import io.viewq.cluster.config.NodeConfig;
+import io.viewq.cluster.config.NodeFile;
+import io.viewq.cluster.config.Origin;
+import io.viewq.cluster.config.Sizing;
+import io.viewq.cluster.security.Certificates;
+import io.viewq.cluster.topology.MapChange;
+import io.viewq.cluster.topology.Placement;
+import io.viewq.cluster.topology.Proposal;
+import io.viewq.cluster.topology.ProposalResult;
+import io.viewq.cluster.topology.Topology;
+import io.viewq.cluster.topology.TopologyJson;
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.fleet.cluster.Directories;
@@ -20,29 +35,14 @@ import io.viewq.fleet.cluster.LocalCluster;
 import io.viewq.fleet.cluster.LocalNode;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.group.NodeId;
+import io.viewq.node.Node;
+import io.viewq.node.directory.Founders;
+import io.viewq.node.directory.MapSeed;
 import io.viewq.protocol.Zones;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
-import io.viewq.server.Node;
-import io.viewq.server.api.Administration;
-import io.viewq.server.config.Address;
-import io.viewq.server.config.ClusterDirectory;
-import io.viewq.server.config.MemoryPlan;
-import io.viewq.server.config.NodeConfig;
-import io.viewq.server.config.NodeFile;
-import io.viewq.server.config.Origin;
-import io.viewq.server.config.Sizing;
-import io.viewq.server.directory.Founders;
-import io.viewq.server.directory.MapSeed;
-import io.viewq.server.security.Certificates;
-import io.viewq.server.topology.Change;
-import io.viewq.server.topology.Placement;
-import io.viewq.server.topology.Proposal;
-import io.viewq.server.topology.Topology;
-import io.viewq.server.topology.TopologyJson;
-import io.viewq.server.topology.Verdict;
 import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.Owner;
 import java.io.IOException;
@@ -287,7 +287,7 @@ class ChangingClusterTest {
   void revocationsGoOnUnderANewSigningKey() throws Exception {
     found(1, "--groups=1");
     List<String> ids = LongStream.range(0, 20_000).mapToObj(HexFormat.of()::toHexDigits).toList();
-    nodes.get(1).backend().administration().propose(Proposal.of(new Change.Revoke(ids))).join();
+    nodes.get(1).backend().administration().propose(Proposal.of(new MapChange.Revoke(ids))).join();
     nodes.remove(1).stop();
 
     Path other = scratch.resolve("other");
@@ -509,9 +509,9 @@ class ChangingClusterTest {
                 .get(other)
                 .backend()
                 .administration()
-                .propose(Proposal.of(new Change.Rebalance()))
+                .propose(Proposal.of(new MapChange.Rebalance()))
                 .join())
-        .isEqualTo(new Verdict.Unavailable());
+        .isEqualTo(new ProposalResult.Unavailable());
   }
 
   @Test
@@ -589,8 +589,8 @@ class ChangingClusterTest {
   private void revokeAt(String token, int node) throws Exception {
     // The command would fail while the node of the data group is down.
     Administration administration = nodes.get(node).backend().administration();
-    Proposal revocation = Proposal.of(new Change.Revoke(List.of(token)));
-    await(() -> !(administration.propose(revocation).join() instanceof Verdict.Unavailable));
+    Proposal revocation = Proposal.of(new MapChange.Revoke(List.of(token)));
+    await(() -> !(administration.propose(revocation).join() instanceof ProposalResult.Unavailable));
     awaitSaved(token, node);
   }
 
@@ -692,9 +692,10 @@ class ChangingClusterTest {
     Outcome issued = run("token", site().toString(), "--role=admin", "--name=former");
     Path token = Files.writeString(scratch.resolve("token"), issued.out());
     // Unlike the command, this leaves the node's directory to the node, as on a host of its own.
-    Proposal revocation = Proposal.of(new Change.Revoke(List.of(issued.err().split(" ", -1)[2])));
+    Proposal revocation =
+        Proposal.of(new MapChange.Revoke(List.of(issued.err().split(" ", -1)[2])));
     Administration administration = nodes.get(1).backend().administration();
-    await(() -> administration.propose(revocation).join() instanceof Verdict.Accepted);
+    await(() -> administration.propose(revocation).join() instanceof ProposalResult.Accepted);
     awaitSaved(mapAt(1).revoked().getFirst(), 1);
     nodes.remove(1).close();
     Directories.delete(home(1).resolve("data"));
@@ -710,10 +711,10 @@ class ChangingClusterTest {
     found(1, "--groups=1");
     String stolen = "e".repeat(16);
     succeed(run("revoke", stolen, "--cluster=" + site()));
-    Proposal revenge = Proposal.of(new Change.Revoke(List.of("f".repeat(16)))).by(stolen);
+    Proposal revenge = Proposal.of(new MapChange.Revoke(List.of("f".repeat(16)))).by(stolen);
 
     assertThat(nodes.get(1).backend().administration().propose(revenge).join())
-        .isEqualTo(new Verdict.Denied());
+        .isEqualTo(new ProposalResult.Denied());
     assertThat(mapAt(1).revoked()).containsExactly(stolen);
   }
 

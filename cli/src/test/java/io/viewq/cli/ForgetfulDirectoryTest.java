@@ -7,10 +7,10 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.cli.CommandTest.Outcome;
+import io.viewq.cluster.topology.Topology;
+import io.viewq.cluster.topology.TopologyJson;
+import io.viewq.cluster.topology.UnheardNodes;
 import io.viewq.group.NodeId;
-import io.viewq.server.topology.Topology;
-import io.viewq.server.topology.TopologyJson;
-import io.viewq.server.topology.UnheardNodes;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.viewq.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewq.server.config.NodeFile;
+import io.viewq.cluster.config.NodeFile;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

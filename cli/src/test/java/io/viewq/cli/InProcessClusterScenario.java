@@ -2,7 +2,7 @@ package io.viewq.cli;
 
 import static io.viewq.cli.InProcessCluster.await;
 
-import io.viewq.server.topology.Placement;
+import io.viewq.cluster.topology.Placement;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.stream.IntStream;

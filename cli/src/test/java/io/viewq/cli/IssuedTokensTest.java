@@ -3,8 +3,8 @@ package io.viewq.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.cli.IssuedTokens.Entry;
-import io.viewq.server.security.Grant;
-import io.viewq.server.security.Role;
+import io.viewq.cluster.security.Role;
+import io.viewq.cluster.security.TokenGrant;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,7 +28,7 @@ class IssuedTokensTest {
   void aNewTokenGetsItsOwnLineWhereverTheRecordWasCut() throws IOException {
     for (int length = 0; length <= RECORD.length(); length++) {
       save(RECORD.substring(0, length));
-      Grant grant = Grant.of(Role.DEVICE, "robot-13");
+      TokenGrant grant = TokenGrant.of(Role.DEVICE, "robot-13");
 
       IssuedTokens.add(site, List.of(grant), 7);
 

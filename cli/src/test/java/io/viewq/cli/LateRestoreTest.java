@@ -5,8 +5,8 @@ import static io.viewq.cli.InProcessCluster.await;
 import static io.viewq.cli.InProcessCluster.succeed;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewq.server.config.NodeFile;
-import io.viewq.server.topology.Topology;
+import io.viewq.cluster.config.NodeFile;
+import io.viewq.cluster.topology.Topology;
 import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Tag;

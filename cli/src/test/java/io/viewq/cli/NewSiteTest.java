@@ -8,9 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.cli.text.Json;
-import io.viewq.server.config.NodeFile;
-import io.viewq.server.directory.FoundingRecord;
-import io.viewq.server.topology.Member;
+import io.viewq.cluster.config.NodeFile;
+import io.viewq.cluster.topology.Member;
+import io.viewq.node.directory.FoundingRecord;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;

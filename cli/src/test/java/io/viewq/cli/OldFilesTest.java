@@ -6,9 +6,9 @@ import static io.viewq.cli.InProcessCluster.succeed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.cli.CommandTest.Outcome;
+import io.viewq.cluster.config.NodeFile;
 import io.viewq.fleet.cluster.Directories;
 import io.viewq.group.NodeId;
-import io.viewq.server.config.NodeFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

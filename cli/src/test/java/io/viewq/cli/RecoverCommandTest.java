@@ -2,17 +2,17 @@ package io.viewq.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.api.backend.RecoveryOrder;
+import io.viewq.cluster.config.Address;
+import io.viewq.cluster.topology.MapChange;
 import io.viewq.group.Epoch;
 import io.viewq.group.NodeId;
 import io.viewq.group.Status;
 import io.viewq.group.Status.Role;
 import io.viewq.group.flush.Consent;
 import io.viewq.group.log.Mark;
-import io.viewq.server.api.RecoveryOrder;
-import io.viewq.server.config.Address;
-import io.viewq.server.host.Host;
-import io.viewq.server.host.HostedGroup;
-import io.viewq.server.topology.Change;
+import io.viewq.node.host.Host;
+import io.viewq.node.host.HostedGroup;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -135,11 +135,12 @@ class RecoverCommandTest extends CommandTest {
   }
 
   private void beginToReplace(int... numbers) {
-    List<Change> changes =
+    List<MapChange> changes =
         IntStream.of(numbers)
-            .<Change>mapToObj(
+            .<MapChange>mapToObj(
                 number ->
-                    new Change.Replace(new NodeId(number), new Address("127.0.1." + number, 7400)))
+                    new MapChange.Replace(
+                        new NodeId(number), new Address("127.0.1." + number, 7400)))
             .toList();
     nodes.forEach(node -> node.changesUnderWay = changes);
   }

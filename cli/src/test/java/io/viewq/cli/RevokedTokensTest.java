@@ -7,12 +7,12 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.cli.CommandTest.Outcome;
+import io.viewq.cluster.config.Address;
+import io.viewq.cluster.security.Role;
+import io.viewq.cluster.security.TokenGrant;
+import io.viewq.cluster.security.TokenIssuer;
 import io.viewq.fleet.link.Credentials;
-import io.viewq.server.config.Address;
-import io.viewq.server.directory.MapSeed;
-import io.viewq.server.security.Grant;
-import io.viewq.server.security.Role;
-import io.viewq.server.security.TokenIssuer;
+import io.viewq.node.directory.MapSeed;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -217,7 +217,7 @@ class RevokedTokensTest {
     foundTwoHalves();
     List<String> zones = List.of(zoneOn(keeper), zoneOn(other));
     Path fresh = initOtherCluster();
-    Grant grant = Grant.of(Role.ADMIN, "stolen");
+    TokenGrant grant = TokenGrant.of(Role.ADMIN, "stolen");
     Path stolen = Files.writeString(scratch.resolve("stolen"), TokenIssuer.of(fresh).issue(grant));
     succeed(revoke(LongStream.of(HexFormat.fromHexDigitsToLong(grant.id()))));
     Path ofOldKey = token("old");
@@ -280,9 +280,12 @@ class RevokedTokensTest {
     revokeOneMoreInPlaceOfTheOthers();
   }
 
-  private void fillTheListWith(UnaryOperator<Grant> terms) throws Exception {
-    List<Grant> grants =
-        Stream.generate(() -> Grant.of(Role.DEVICE, "many")).map(terms).limit(100_000).toList();
+  private void fillTheListWith(UnaryOperator<TokenGrant> terms) throws Exception {
+    List<TokenGrant> grants =
+        Stream.generate(() -> TokenGrant.of(Role.DEVICE, "many"))
+            .map(terms)
+            .limit(100_000)
+            .toList();
     IssuedTokens.add(cluster.files(), grants, TokenIssuer.of(cluster.files()).keyFingerprint());
     cluster.viewq("revoke --name=many");
     await(

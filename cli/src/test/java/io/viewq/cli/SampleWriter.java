@@ -6,13 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.cli.Sample.Exchange;
 import io.viewq.cli.SampleClient.Question;
+import io.viewq.cluster.config.Address;
 import io.viewq.fleet.cluster.Directories;
 import io.viewq.fleet.cluster.Launcher;
 import io.viewq.fleet.cluster.LocalCluster;
 import io.viewq.fleet.cluster.LocalNode;
 import io.viewq.fleet.cluster.Ports;
-import io.viewq.server.config.Address;
-import io.viewq.server.directory.MapSeed;
+import io.viewq.node.directory.MapSeed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,6 +4,22 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.viewq.api.ClientPorts;
+import io.viewq.api.backend.Administration;
+import io.viewq.api.backend.Backend;
+import io.viewq.api.backend.Backend.ReplicaState;
+import io.viewq.api.backend.RecoveryOrder;
+import io.viewq.api.backend.RecoveryResult;
+import io.viewq.cluster.config.Address;
+import io.viewq.cluster.config.ClusterConfig;
+import io.viewq.cluster.config.Origin;
+import io.viewq.cluster.config.Protection;
+import io.viewq.cluster.topology.Editor;
+import io.viewq.cluster.topology.MapChange;
+import io.viewq.cluster.topology.MapPage;
+import io.viewq.cluster.topology.Proposal;
+import io.viewq.cluster.topology.ProposalResult;
+import io.viewq.cluster.topology.Topology;
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.store.MemoryStore;
 import io.viewq.dispatch.validation.ValidRequest;
@@ -18,22 +34,6 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolved;
 import io.viewq.protocol.wire.SessionOpened;
-import io.viewq.server.api.Administration;
-import io.viewq.server.api.Backend;
-import io.viewq.server.api.Backend.ReplicaState;
-import io.viewq.server.api.ClientPorts;
-import io.viewq.server.api.RecoveryOrder;
-import io.viewq.server.api.RecoveryResult;
-import io.viewq.server.config.Address;
-import io.viewq.server.config.ClusterConfig;
-import io.viewq.server.config.Origin;
-import io.viewq.server.config.Protection;
-import io.viewq.server.topology.Change;
-import io.viewq.server.topology.Editor;
-import io.viewq.server.topology.MapPage;
-import io.viewq.server.topology.Proposal;
-import io.viewq.server.topology.Topology;
-import io.viewq.server.topology.Verdict;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -73,7 +73,7 @@ final class ScriptedNode implements Backend, AutoCloseable {
   volatile Optional<Mark> logEnd = Optional.empty();
   volatile Function<RecoveryOrder, List<Integer>> onRecover = _ -> List.of();
   volatile Runnable onReadingMap = () -> {};
-  volatile List<Change> changesUnderWay = List.of();
+  volatile List<MapChange> changesUnderWay = List.of();
   volatile List<SeenView> recentViews = List.of();
   volatile Request lastRequest;
   final AtomicLong highestSeq = new AtomicLong();
@@ -191,7 +191,7 @@ final class ScriptedNode implements Backend, AutoCloseable {
       ClusterConfig cluster =
           new ClusterConfig(1, addresses, 1, addresses.size(), any, any, Protection.LOOPBACK);
       Topology whole = Topology.of(cluster);
-      for (Change change : changesUnderWay) {
+      for (MapChange change : changesUnderWay) {
         whole = new Editor(cluster).apply(whole, Proposal.of(change));
       }
       return MapPage.of(cluster, whole);
@@ -215,7 +215,7 @@ final class ScriptedNode implements Backend, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Verdict> propose(Proposal proposal) {
+    public CompletableFuture<ProposalResult> propose(Proposal proposal) {
       throw new UnsupportedOperationException();
     }
 

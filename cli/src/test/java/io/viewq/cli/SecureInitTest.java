@@ -4,10 +4,10 @@ import static io.viewq.cli.CommandTest.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.cli.CommandTest.Outcome;
-import io.viewq.server.config.NodeFile;
-import io.viewq.server.config.Protection;
-import io.viewq.server.security.Certificates;
-import io.viewq.server.security.SecureDirectory;
+import io.viewq.cluster.config.NodeFile;
+import io.viewq.cluster.config.Protection;
+import io.viewq.cluster.security.Certificates;
+import io.viewq.cluster.security.SecureDirectory;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;

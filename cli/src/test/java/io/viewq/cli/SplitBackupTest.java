@@ -7,8 +7,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.cli.text.Json;
+import io.viewq.cluster.topology.GroupSplit;
 import io.viewq.protocol.ZoneTable;
-import io.viewq.server.topology.GroupSplit;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Path;

@@ -9,7 +9,7 @@ import io.viewq.dispatch.levels.Program;
 import io.viewq.fleet.cluster.Launcher;
 import io.viewq.fleet.cluster.LocalCluster;
 import io.viewq.fleet.cluster.LocalNode;
-import io.viewq.server.directory.MapSeed;
+import io.viewq.node.directory.MapSeed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

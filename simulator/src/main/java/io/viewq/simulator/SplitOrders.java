@@ -1,7 +1,7 @@
 package io.viewq.simulator;
 
-import io.viewq.server.config.ConfigException;
-import io.viewq.server.topology.Change;
+import io.viewq.cluster.config.ConfigException;
+import io.viewq.cluster.topology.MapChange;
 import io.viewq.simulator.cluster.EditedRegistry;
 import io.viewq.simulator.cluster.Setup;
 import io.viewq.simulator.core.Dice;
@@ -32,11 +32,11 @@ final class SplitOrders {
   }
 
   private void order(int leftMillis) {
-    Change command =
+    MapChange command =
         dice.chance(0.25)
-            ? new Change.Halve(
+            ? new MapChange.Halve(
                 dice.pick(registry.groups()), /* earlier= */ 0, dice.between(0, 1_000))
-            : new Change.MoveZones(
+            : new MapChange.MoveZones(
                 dice.pick(dice.between(1, 2), setup.allZones()),
                 dice.chance(0.5) ? "" : dice.pick(setup.sites().all()));
     give(command, /* force= */ false);
@@ -49,7 +49,7 @@ final class SplitOrders {
     }
   }
 
-  private void give(Change command, boolean force) {
+  private void give(MapChange command, boolean force) {
     try {
       registry.split(command, force);
     } catch (ConfigException _) {

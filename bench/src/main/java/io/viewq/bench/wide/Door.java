@@ -1,12 +1,12 @@
 package io.viewq.bench.wide;
 
 import io.viewq.client.ViewqException;
+import io.viewq.cluster.config.Address;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.fleet.traffic.HttpReplies;
 import io.viewq.fleet.traffic.HttpRequests;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
-import io.viewq.server.config.Address;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;

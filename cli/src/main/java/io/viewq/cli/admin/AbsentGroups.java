@@ -3,12 +3,12 @@ package io.viewq.cli.admin;
 import static io.viewq.cli.CommandException.usage;
 
 import io.viewq.cli.ClusterOptions;
+import io.viewq.cluster.topology.MapChange;
+import io.viewq.cluster.topology.Proposal;
+import io.viewq.cluster.topology.Topology;
+import io.viewq.cluster.topology.UnheardNodes;
 import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.group.NodeId;
-import io.viewq.server.topology.Change;
-import io.viewq.server.topology.Proposal;
-import io.viewq.server.topology.Topology;
-import io.viewq.server.topology.UnheardNodes;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
@@ -68,7 +68,7 @@ public final class AbsentGroups {
       return unheardIn(plan.map());
     }
     try {
-      return unheardIn(directory.propose(Proposal.of(new Change.Drain(List.of()))).map());
+      return unheardIn(directory.propose(Proposal.of(new MapChange.Drain(List.of()))).map());
     } catch (IOException _) {
       return _ -> true;
     }

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
-import io.viewq.server.topology.Links;
+import io.viewq.cluster.topology.Links;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,18 +1,18 @@
 package io.viewq.cli.admin;
 
 import io.viewq.cli.ClusterOptions;
+import io.viewq.cluster.config.Address;
+import io.viewq.cluster.config.ClusterDirectory;
+import io.viewq.cluster.config.ConfigException;
+import io.viewq.cluster.topology.MapChange;
+import io.viewq.cluster.topology.Member;
+import io.viewq.cluster.topology.Proposal;
+import io.viewq.cluster.topology.Relearning;
+import io.viewq.cluster.topology.Revocations;
+import io.viewq.cluster.topology.Topology;
 import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.group.NodeId;
-import io.viewq.server.config.Address;
-import io.viewq.server.config.ClusterDirectory;
-import io.viewq.server.config.ConfigException;
-import io.viewq.server.directory.MapSeed;
-import io.viewq.server.topology.Change;
-import io.viewq.server.topology.Member;
-import io.viewq.server.topology.Proposal;
-import io.viewq.server.topology.Relearning;
-import io.viewq.server.topology.Revocations;
-import io.viewq.server.topology.Topology;
+import io.viewq.node.directory.MapSeed;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -59,7 +59,8 @@ public record FiledMaps(List<Topology> maps, Consumer<String> warn) {
             .toList();
     for (Topology filed : maps) {
       if (knowsMore(filed, present)) {
-        Change reminder = new Change.Remind(filed.withRevoked(lostRevocations(filed, present)));
+        MapChange reminder =
+            new MapChange.Remind(filed.withRevoked(lostRevocations(filed, present)));
         directory.leaveWith(keepers, Proposal.of(reminder));
       }
     }
@@ -80,7 +81,7 @@ public record FiledMaps(List<Topology> maps, Consumer<String> warn) {
   private Topology remindOf(DirectoryClient directory, Topology filed)
       throws IOException, InterruptedException {
     try {
-      return directory.propose(Proposal.of(new Change.Remind(filed))).map();
+      return directory.propose(Proposal.of(new MapChange.Remind(filed))).map();
     } catch (DirectoryClient.Refusal e) {
       if (!e.isNotUnderstood()) {
         throw e;
@@ -90,7 +91,7 @@ public record FiledMaps(List<Topology> maps, Consumer<String> warn) {
         "nodes of viewq 0.3.0 take back only revocations. Upgrade them, so that the directory also learns of added nodes, sites and moved zones");
     return filed.revoked().isEmpty()
         ? directory.map(0).map()
-        : directory.propose(Proposal.of(new Change.Revoke(filed.revoked()))).map();
+        : directory.propose(Proposal.of(new MapChange.Revoke(filed.revoked()))).map();
   }
 
   private static boolean knowsMore(Topology filed, Topology present) {

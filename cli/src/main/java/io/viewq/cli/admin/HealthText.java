@@ -6,12 +6,12 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 
+import io.viewq.api.backend.NodeVersion;
+import io.viewq.api.backend.SiteSummary;
 import io.viewq.cli.admin.Health.Group;
 import io.viewq.cli.admin.Health.Unready;
 import io.viewq.cli.text.Table;
 import io.viewq.cli.text.Terminal;
-import io.viewq.server.api.NodeVersion;
-import io.viewq.server.api.SiteSummary;
 import java.io.PrintWriter;
 import java.util.LinkedHashMap;
 import java.util.List;

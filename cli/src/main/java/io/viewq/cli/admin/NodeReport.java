@@ -1,7 +1,7 @@
 package io.viewq.cli.admin;
 
+import io.viewq.api.backend.NodeVersion;
 import io.viewq.protocol.wire.NodeAddress;
-import io.viewq.server.api.NodeVersion;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

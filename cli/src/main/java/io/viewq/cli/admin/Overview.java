@@ -2,9 +2,9 @@ package io.viewq.cli.admin;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.viewq.api.backend.NodeVersion;
+import io.viewq.api.backend.SiteSummary;
 import io.viewq.cli.CommandException;
-import io.viewq.server.api.NodeVersion;
-import io.viewq.server.api.SiteSummary;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;

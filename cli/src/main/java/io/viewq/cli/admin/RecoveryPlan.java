@@ -6,15 +6,15 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
+import io.viewq.api.backend.LogEnds;
 import io.viewq.cli.text.Table;
 import io.viewq.cli.text.Terminal;
+import io.viewq.cluster.topology.GroupSplit;
+import io.viewq.cluster.topology.Topology;
 import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
 import io.viewq.group.log.Mark;
 import io.viewq.protocol.wire.ClusterMap;
-import io.viewq.server.api.LogEnds;
-import io.viewq.server.topology.GroupSplit;
-import io.viewq.server.topology.Topology;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -2,12 +2,12 @@ package io.viewq.cli.backup;
 
 import io.viewq.cli.CommandException;
 import io.viewq.cli.text.Terminal;
+import io.viewq.cluster.backup.BackupPoint;
+import io.viewq.cluster.config.ClusterConfig;
+import io.viewq.cluster.config.Durations;
 import io.viewq.dispatch.levels.Program;
-import io.viewq.server.backup.BackupSource;
-import io.viewq.server.backup.Frozen;
-import io.viewq.server.backup.Parallel;
-import io.viewq.server.config.ClusterConfig;
-import io.viewq.server.config.Durations;
+import io.viewq.node.backup.BackupSource;
+import io.viewq.node.backup.Parallel;
 import io.viewq.storage.store.SnapshotCheck;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -66,7 +66,7 @@ record Backup(Path directory, Sums sums, Manifest manifest, Duration keepEvents)
     LongAccumulator keptMillis = new LongAccumulator(Math::max, 0);
     Set<String> missing = new ConcurrentSkipListSet<>();
     Parallel.map(
-        manifest.groups().stream().map(Frozen::group).toList(),
+        manifest.groups().stream().map(BackupPoint::group).toList(),
         group ->
             checkedInside(group, frozen(group).chunkCheck(missing::add, keptMillis::accumulate)));
     missing.removeIf(site -> manifest.accountsFor(site) || waivedSites.contains(site));
@@ -98,7 +98,7 @@ record Backup(Path directory, Sums sums, Manifest manifest, Duration keepEvents)
   }
 
   @Override
-  public Frozen frozen(int group) {
+  public BackupPoint frozen(int group) {
     return manifest.group(group);
   }
 

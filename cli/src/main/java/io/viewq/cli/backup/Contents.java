@@ -2,10 +2,10 @@ package io.viewq.cli.backup;
 
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
-import io.viewq.server.backup.Frozen;
-import io.viewq.server.backup.Parallel;
-import io.viewq.server.config.PastGroups;
-import io.viewq.server.config.PastSplit;
+import io.viewq.cluster.backup.BackupPoint;
+import io.viewq.cluster.config.PastGroups;
+import io.viewq.cluster.config.PastSplit;
+import io.viewq.node.backup.Parallel;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -24,10 +24,10 @@ import java.util.TreeMap;
  * a split that has not ended is listed too if there is a later group. The restore makes its child
  * from the parent.
  */
-record Contents(List<Frozen> groups, List<PastSplit> splits) {
+record Contents(List<BackupPoint> groups, List<PastSplit> splits) {
   /** The cluster. Several threads may use it. */
   interface Source {
-    Frozen copy(int group) throws IOException, InterruptedException;
+    BackupPoint copy(int group) throws IOException, InterruptedException;
   }
 
   /** Says which groups have been split off another. */
@@ -73,11 +73,11 @@ record Contents(List<Frozen> groups, List<PastSplit> splits) {
 
   static Contents copyMade(List<Integer> roots, Source source, Children children)
       throws IOException, InterruptedException {
-    SortedMap<Integer, Frozen> groups = new TreeMap<>();
+    SortedMap<Integer, BackupPoint> groups = new TreeMap<>();
     SortedMap<Integer, PastSplit> splits = new TreeMap<>();
     Map<Integer, Integer> inheritedSplits = new HashMap<>();
     for (List<Integer> due = roots; !due.isEmpty(); ) {
-      for (Frozen frozen : Parallel.map(due, source::copy)) {
+      for (BackupPoint frozen : Parallel.map(due, source::copy)) {
         groups.put(frozen.group(), frozen);
         int earlier = inheritedSplits.getOrDefault(frozen.group(), 0);
         for (PastSplit split : children.first(frozen.splits() - earlier, frozen.group())) {

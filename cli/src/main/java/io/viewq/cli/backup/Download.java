@@ -4,6 +4,14 @@ import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
 import io.viewq.cli.backup.SourceConnection.NodeFailure;
 import io.viewq.cli.text.Json;
+import io.viewq.cluster.backup.BackupPoint;
+import io.viewq.cluster.config.Address;
+import io.viewq.cluster.config.PastGroups;
+import io.viewq.cluster.config.PastSplit;
+import io.viewq.cluster.topology.MapChange;
+import io.viewq.cluster.topology.Member;
+import io.viewq.cluster.topology.Proposal;
+import io.viewq.cluster.topology.Topology;
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.fleet.link.Credentials;
@@ -11,14 +19,6 @@ import io.viewq.protocol.Placements;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;
-import io.viewq.server.backup.Frozen;
-import io.viewq.server.config.Address;
-import io.viewq.server.config.PastGroups;
-import io.viewq.server.config.PastSplit;
-import io.viewq.server.topology.Change;
-import io.viewq.server.topology.Member;
-import io.viewq.server.topology.Proposal;
-import io.viewq.server.topology.Topology;
 import io.viewq.storage.store.SnapshotCheck;
 import java.io.IOException;
 import java.net.http.HttpResponse;
@@ -71,7 +71,7 @@ final class Download {
     this.isBalanced = first.getNodesCount() > 1 && addressesIn(first).size() == 1;
   }
 
-  Frozen copy(int group, Path directory) throws IOException, InterruptedException {
+  BackupPoint copy(int group, Path directory) throws IOException, InterruptedException {
     List<NodeAddress> failed = List.of();
     Instant deadline = Instant.MAX;
     while (true) {
@@ -179,7 +179,7 @@ final class Download {
   /** The directory answers a change that changes nothing with its map, in every release. */
   private Topology askDirectoryAbout(List<String> sites) throws IOException, InterruptedException {
     try (DirectoryClient directory = directory()) {
-      return directory.propose(Proposal.of(new Change.Undrain(List.of())).asDryRun()).map();
+      return directory.propose(Proposal.of(new MapChange.Undrain(List.of())).asDryRun()).map();
     } catch (FleetException _) {
       throw lacking(
           sites, "which the map lacks, and the directory does not answer. See 'viewq status'");
@@ -253,7 +253,7 @@ final class Download {
         .toList();
   }
 
-  private Frozen copy(int group, Address node, Path directory)
+  private BackupPoint copy(int group, Address node, Path directory)
       throws IOException, InterruptedException, NodeFailure {
     try (GroupFile file = new GroupFile(directory, group);
         SourceConnection source = new SourceConnection(node, credentials, silence)) {
@@ -264,7 +264,7 @@ final class Download {
               source
                   .post("/v1/node/backup/" + group, ask, status -> isBalanced && status == 503)
                   .body());
-      Frozen frozen = Json.MAPPER.treeToValue(begun, Frozen.class);
+      BackupPoint frozen = Json.MAPPER.treeToValue(begun, BackupPoint.class);
       // A node of an earlier release sends no checksum.
       if (frozen.group() != group
           || begun.path("checksum").asLong(frozen.checksum()) != frozen.checksum()) {

@@ -2,9 +2,9 @@ package io.viewq.cli.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.viewq.cluster.backup.BackupPoint;
 import io.viewq.fleet.cluster.Directories;
-import io.viewq.server.backup.Frozen;
-import io.viewq.server.backup.Parallel;
+import io.viewq.node.backup.Parallel;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -37,7 +37,7 @@ final class Draft implements Closeable {
     manifest.write(directory);
     List<String> sums =
         Parallel.map(
-            manifest.groups().stream().map(Frozen::group).toList(),
+            manifest.groups().stream().map(BackupPoint::group).toList(),
             group -> Sums.lineFor(directory, GroupFile.nameOf(group)));
     sums.addFirst(Sums.lineFor(directory, Manifest.FILE));
     Files.write(directory.resolve(Sums.FILE), sums);

@@ -6,16 +6,16 @@ import static java.util.stream.Collectors.toSet;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import io.viewq.api.backend.SiteSummary;
 import io.viewq.cli.text.Json;
+import io.viewq.cluster.backup.BackupPoint;
+import io.viewq.cluster.config.ClusterConfig;
+import io.viewq.cluster.config.Durations;
+import io.viewq.cluster.config.FirstSites;
+import io.viewq.cluster.config.PastGroups;
+import io.viewq.cluster.config.PastSplit;
 import io.viewq.dispatch.levels.Program;
 import io.viewq.protocol.wire.ClusterMap;
-import io.viewq.server.api.SiteSummary;
-import io.viewq.server.backup.Frozen;
-import io.viewq.server.config.ClusterConfig;
-import io.viewq.server.config.Durations;
-import io.viewq.server.config.FirstSites;
-import io.viewq.server.config.PastGroups;
-import io.viewq.server.config.PastSplit;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,7 +50,7 @@ record Manifest(
     long keepFinishedMs,
     @JsonSetter(nulls = Nulls.AS_EMPTY) long keepEventsMs,
     @JsonSetter(nulls = Nulls.AS_EMPTY) long retryWindowMs,
-    List<Frozen> groups,
+    List<BackupPoint> groups,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<SiteSummary> sites,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
@@ -123,7 +123,7 @@ record Manifest(
   }
 
   /** For the child of an unfinished split, it returns the parent. */
-  Frozen group(int number) {
+  BackupPoint group(int number) {
     return groups.stream()
         .filter(it -> it.group() == number)
         .findFirst()
@@ -139,8 +139,8 @@ record Manifest(
     return levelOf(groups);
   }
 
-  private static int levelOf(List<Frozen> groups) {
-    return groups.stream().mapToInt(Frozen::level).reduce(Program.FIRST_LEVEL, Math::max);
+  private static int levelOf(List<BackupPoint> groups) {
+    return groups.stream().mapToInt(BackupPoint::level).reduce(Program.FIRST_LEVEL, Math::max);
   }
 
   /** Whether the backup is known to have all the tasks that the site had. */

@@ -1,5 +1,6 @@
 package io.viewq.cli.bench;
 
+import io.viewq.cluster.config.Durations;
 import io.viewq.fleet.cluster.Inspector;
 import io.viewq.fleet.cluster.Meter;
 import io.viewq.fleet.cluster.Usage;
@@ -14,7 +15,6 @@ import io.viewq.fleet.measure.Loading;
 import io.viewq.fleet.measure.Measurement;
 import io.viewq.fleet.stage.EventFollower;
 import io.viewq.fleet.stage.Venue;
-import io.viewq.server.config.Durations;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;

@@ -2,6 +2,7 @@ package io.viewq.cli.bench;
 
 import static io.viewq.cli.CommandException.usage;
 
+import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.fleet.cluster.Launcher;
 import io.viewq.fleet.cluster.LocalCluster;
 import io.viewq.fleet.cluster.Ports;
@@ -9,7 +10,6 @@ import io.viewq.fleet.cluster.PrivateNetwork;
 import io.viewq.fleet.load.Workload;
 import io.viewq.fleet.scenario.Scenario;
 import io.viewq.fleet.stage.Setup;
-import io.viewq.server.config.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,9 +5,9 @@ import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
 import static java.util.function.Predicate.not;
 
 import com.google.protobuf.ByteString;
+import io.viewq.api.http.TaskLine;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.protocol.wire.NewTask;
-import io.viewq.server.api.http.TaskLine;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumMap;

@@ -3,9 +3,9 @@ package io.viewq.cli.bulk;
 import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
 
 import com.google.protobuf.ByteString;
+import io.viewq.api.http.TaskLine;
 import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.protocol.wire.NewTask;
-import io.viewq.server.api.http.TaskLine;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.List;

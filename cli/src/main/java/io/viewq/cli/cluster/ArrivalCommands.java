@@ -2,18 +2,18 @@ package io.viewq.cli.cluster;
 
 import static io.viewq.cli.CommandException.usage;
 
+import io.viewq.cluster.config.Address;
+import io.viewq.cluster.config.ClusterDirectory;
+import io.viewq.cluster.config.NodeConfig;
+import io.viewq.cluster.config.NodeFile;
+import io.viewq.cluster.config.Origin;
+import io.viewq.cluster.security.SecureDirectory;
+import io.viewq.cluster.security.TokenIssuer;
+import io.viewq.cluster.topology.MapChange;
+import io.viewq.cluster.topology.MapPage;
+import io.viewq.cluster.topology.Topology;
+import io.viewq.cluster.topology.TopologyJson;
 import io.viewq.fleet.cluster.DirectoryClient;
-import io.viewq.server.config.Address;
-import io.viewq.server.config.ClusterDirectory;
-import io.viewq.server.config.NodeConfig;
-import io.viewq.server.config.NodeFile;
-import io.viewq.server.config.Origin;
-import io.viewq.server.security.SecureDirectory;
-import io.viewq.server.security.TokenIssuer;
-import io.viewq.server.topology.Change;
-import io.viewq.server.topology.MapPage;
-import io.viewq.server.topology.Topology;
-import io.viewq.server.topology.TopologyJson;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -133,16 +133,16 @@ final class ArrivalCommands {
     }
 
     @Override
-    Change change() {
+    MapChange change() {
       if (!racks.isEmpty() && racks.size() != nodes.size()) {
         throw usage("--racks needs one rack for each of the %d nodes".formatted(nodes.size()));
       }
       List<Address> addresses = addresses();
-      return new Change.Add(
+      return new MapChange.Add(
           IntStream.range(0, nodes.size())
               .mapToObj(
                   i ->
-                      new Change.Newcomer(
+                      new MapChange.Newcomer(
                           addresses.get(i), racks.isEmpty() ? "" : racks.get(i), site))
               .toList());
     }
@@ -196,8 +196,8 @@ final class ArrivalCommands {
     }
 
     @Override
-    Change change() {
-      return new Change.Replace(TopologyJson.node(node), Address.parse(address));
+    MapChange change() {
+      return new MapChange.Replace(TopologyJson.node(node), Address.parse(address));
     }
   }
 }

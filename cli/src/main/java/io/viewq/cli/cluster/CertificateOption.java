@@ -1,6 +1,6 @@
 package io.viewq.cli.cluster;
 
-import io.viewq.server.security.Certificates;
+import io.viewq.cluster.security.Certificates;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;

@@ -1,10 +1,10 @@
 package io.viewq.cli.cluster;
 
+import io.viewq.cluster.topology.MapChange;
+import io.viewq.cluster.topology.MapPage;
+import io.viewq.cluster.topology.Proposal;
+import io.viewq.cluster.topology.Topology;
 import io.viewq.fleet.cluster.DirectoryClient;
-import io.viewq.server.topology.Change;
-import io.viewq.server.topology.MapPage;
-import io.viewq.server.topology.Proposal;
-import io.viewq.server.topology.Topology;
 import java.io.IOException;
 import java.io.PrintWriter;
 import picocli.CommandLine.Option;
@@ -19,7 +19,7 @@ abstract class ChangeCommand extends DirectoryCommand {
       description = "Go ahead even if the failure of one rack could then stop a group.")
   private boolean force;
 
-  abstract Change change();
+  abstract MapChange change();
 
   /** Throws unless {@link #follow} could do its part for that plan. */
   void rehearse(DirectoryClient directory, MapPage plan) throws IOException, InterruptedException {}

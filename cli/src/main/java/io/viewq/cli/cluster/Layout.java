@@ -2,10 +2,10 @@ package io.viewq.cli.cluster;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.viewq.cli.text.Terminal;
+import io.viewq.cluster.topology.Member;
+import io.viewq.cluster.topology.Placement;
+import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
-import io.viewq.server.topology.Member;
-import io.viewq.server.topology.Placement;
-import io.viewq.server.topology.Topology;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

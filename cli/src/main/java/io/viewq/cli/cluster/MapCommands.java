@@ -6,13 +6,13 @@ import io.viewq.cli.admin.AbsentGroups;
 import io.viewq.cli.admin.FiledMaps;
 import io.viewq.cli.admin.ZoneLoad;
 import io.viewq.cli.text.Table;
+import io.viewq.cluster.topology.MapChange;
+import io.viewq.cluster.topology.MapPage;
+import io.viewq.cluster.topology.Member;
+import io.viewq.cluster.topology.Proposal;
+import io.viewq.cluster.topology.Topology;
+import io.viewq.cluster.topology.TopologyJson;
 import io.viewq.fleet.cluster.DirectoryClient;
-import io.viewq.server.topology.Change;
-import io.viewq.server.topology.MapPage;
-import io.viewq.server.topology.Member;
-import io.viewq.server.topology.Proposal;
-import io.viewq.server.topology.Topology;
-import io.viewq.server.topology.TopologyJson;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
@@ -137,7 +137,7 @@ final class MapCommands {
 
   /** A node's own copy might lack the last change, but the answer to an empty one cannot. */
   static Topology newest(DirectoryClient directory) throws IOException, InterruptedException {
-    return directory.propose(Proposal.of(new Change.Drain(List.of()))).map();
+    return directory.propose(Proposal.of(new MapChange.Drain(List.of()))).map();
   }
 
   static List<Member> keepers(Topology map) {

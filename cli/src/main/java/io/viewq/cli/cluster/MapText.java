@@ -3,14 +3,14 @@ package io.viewq.cli.cluster;
 import static java.util.stream.Collectors.joining;
 
 import io.viewq.cli.text.Table;
+import io.viewq.cluster.topology.GroupSplit;
+import io.viewq.cluster.topology.Member;
+import io.viewq.cluster.topology.Placement;
+import io.viewq.cluster.topology.PlannedSite;
+import io.viewq.cluster.topology.SplitLineage;
+import io.viewq.cluster.topology.Topology;
 import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
-import io.viewq.server.topology.Descent;
-import io.viewq.server.topology.GroupSplit;
-import io.viewq.server.topology.Member;
-import io.viewq.server.topology.Placement;
-import io.viewq.server.topology.PlannedSite;
-import io.viewq.server.topology.Topology;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Optional;
@@ -76,7 +76,7 @@ final class MapText {
   private static Optional<List<String>> zonesOf(GroupSplit split, Topology map) {
     return split.isCalledOff()
         ? Optional.of(split.zones()).filter(zones -> !zones.isEmpty())
-        : Descent.of(map, split.child()).namedZones();
+        : SplitLineage.of(map, split.child()).namedZones();
   }
 
   static void nodes(PrintWriter out, Topology map) {

@@ -2,13 +2,13 @@ package io.viewq.cli.cluster;
 
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
+import io.viewq.cluster.topology.MapChange;
+import io.viewq.cluster.topology.MapPage;
+import io.viewq.cluster.topology.Member;
+import io.viewq.cluster.topology.Topology;
+import io.viewq.cluster.topology.TopologyJson;
 import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.group.NodeId;
-import io.viewq.server.topology.Change;
-import io.viewq.server.topology.MapPage;
-import io.viewq.server.topology.Member;
-import io.viewq.server.topology.Topology;
-import io.viewq.server.topology.TopologyJson;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Predicate;
@@ -67,8 +67,8 @@ final class MoveCommands {
   @Command(name = "drain", description = "Moves all replicas off nodes, which stay in the cluster.")
   static final class DrainCommand extends NodesCommand {
     @Override
-    Change change() {
-      return new Change.Drain(nodes());
+    MapChange change() {
+      return new MapChange.Drain(nodes());
     }
 
     @Override
@@ -81,8 +81,8 @@ final class MoveCommands {
   @Command(name = "undrain", description = "Gives nodes their share of the replicas again.")
   static final class UndrainCommand extends NodesCommand {
     @Override
-    Change change() {
-      return new Change.Undrain(nodes());
+    MapChange change() {
+      return new MapChange.Undrain(nodes());
     }
   }
 
@@ -91,8 +91,8 @@ final class MoveCommands {
       description = "Moves all replicas off nodes, dead or alive, and forgets the nodes.")
   static final class RemoveCommand extends NodesCommand {
     @Override
-    Change change() {
-      return new Change.Remove(nodes());
+    MapChange change() {
+      return new MapChange.Remove(nodes());
     }
 
     @Override
@@ -108,8 +108,8 @@ final class MoveCommands {
       description = "Spreads the replicas as evenly as the racks allow, however many must move.")
   static final class RebalanceCommand extends MoveCommand {
     @Override
-    Change change() {
-      return new Change.Rebalance();
+    MapChange change() {
+      return new MapChange.Rebalance();
     }
   }
 }

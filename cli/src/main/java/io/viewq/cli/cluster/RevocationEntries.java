@@ -3,11 +3,11 @@ package io.viewq.cli.cluster;
 import static java.util.stream.Collectors.toMap;
 
 import io.viewq.cli.IssuedTokens.Entry;
+import io.viewq.cluster.security.RevocationText;
+import io.viewq.cluster.topology.Revocations;
+import io.viewq.cluster.topology.Topology;
 import io.viewq.dispatch.access.Revocation;
 import io.viewq.dispatch.levels.Program;
-import io.viewq.server.security.RevocationText;
-import io.viewq.server.topology.Revocations;
-import io.viewq.server.topology.Topology;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;

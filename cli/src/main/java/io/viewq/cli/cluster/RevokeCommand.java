@@ -9,10 +9,10 @@ import io.viewq.cli.IssuedTokens;
 import io.viewq.cli.IssuedTokens.Entry;
 import io.viewq.cli.admin.MapSpread;
 import io.viewq.cli.text.Terminal;
+import io.viewq.cluster.topology.MapChange;
+import io.viewq.cluster.topology.MapPage;
+import io.viewq.cluster.topology.Proposal;
 import io.viewq.fleet.cluster.DirectoryClient;
-import io.viewq.server.topology.Change;
-import io.viewq.server.topology.MapPage;
-import io.viewq.server.topology.Proposal;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -95,7 +95,7 @@ public final class RevokeCommand extends DirectoryCommand {
         new RevocationEntries(directory.map(0).map(), issued, Instant.now()).forIds(all);
     MapPage made;
     try {
-      made = commit(directory, Proposal.of(new Change.Revoke(entries)));
+      made = commit(directory, Proposal.of(new MapChange.Revoke(entries)));
     } catch (DirectoryClient.Unconfirmed e) {
       throw new CommandException(ExitCode.UNAVAILABLE, String.valueOf(e.getMessage()));
     }

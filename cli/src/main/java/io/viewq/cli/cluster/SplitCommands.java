@@ -8,6 +8,12 @@ import io.viewq.cli.text.Table;
 import io.viewq.cli.text.Terminal;
 import io.viewq.client.ViewqClient;
 import io.viewq.client.ViewqException;
+import io.viewq.cluster.topology.GroupSplit;
+import io.viewq.cluster.topology.MapChange;
+import io.viewq.cluster.topology.MapPage;
+import io.viewq.cluster.topology.Proposal;
+import io.viewq.cluster.topology.SplitLineage;
+import io.viewq.cluster.topology.Topology;
 import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.ZoneChoice;
@@ -16,12 +22,6 @@ import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.Sought;
-import io.viewq.server.topology.Change;
-import io.viewq.server.topology.Descent;
-import io.viewq.server.topology.GroupSplit;
-import io.viewq.server.topology.MapPage;
-import io.viewq.server.topology.Proposal;
-import io.viewq.server.topology.Topology;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -65,7 +65,7 @@ public final class SplitCommands {
         description = "Go on without replicas that are down. The zones may then wait longer.")
     private boolean force;
 
-    abstract Change change(Topology map);
+    abstract MapChange change(Topology map);
 
     /** Returns the zones to list. */
     abstract List<String> zones();
@@ -204,11 +204,11 @@ public final class SplitCommands {
     private Optional<String> site;
 
     @Override
-    Change change(Topology map) {
+    MapChange change(Topology map) {
       if (site.filter(String::isEmpty).isPresent()) {
         throw new CommandException(ExitCode.USAGE, "--site is empty; name a site, or leave it out");
       }
-      return new Change.MoveZones(zones, site.orElse(""));
+      return new MapChange.MoveZones(zones, site.orElse(""));
     }
 
     @Override
@@ -250,9 +250,9 @@ public final class SplitCommands {
 
     /** A group may have few zones, so this picks a hash that divides those in use evenly. */
     @Override
-    Change change(Topology map) {
+    MapChange change(Topology map) {
       zones = map.zones().hasGroup(group) ? zonesInUse(map.zones()) : List.of();
-      List<GroupSplit> halvings = Descent.of(map, group).halvings();
+      List<GroupSplit> halvings = SplitLineage.of(map, group).halvings();
       earlier = Math.max(0, halvings.size() - 1);
       if (again && isOver(map)) {
         earlier = halvings.size();
@@ -267,7 +267,7 @@ public final class SplitCommands {
               .boxed()
               .min(comparingLong(this::unevenness))
               .orElseThrow();
-      return new Change.Halve(group, earlier, salt);
+      return new MapChange.Halve(group, earlier, salt);
     }
 
     private long unevenness(int salt) {
@@ -309,7 +309,7 @@ public final class SplitCommands {
 
     @Override
     List<Integer> groupsIn(Topology map) {
-      return Descent.of(map, group).halvings().stream()
+      return SplitLineage.of(map, group).halvings().stream()
           .skip(earlier)
           .limit(1)
           .map(GroupSplit::child)

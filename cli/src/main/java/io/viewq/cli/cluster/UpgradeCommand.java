@@ -3,11 +3,11 @@ package io.viewq.cli.cluster;
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
 import io.viewq.cli.admin.LevelSpread;
+import io.viewq.cluster.topology.MapChange;
+import io.viewq.cluster.topology.MapPage;
+import io.viewq.cluster.topology.Proposal;
 import io.viewq.dispatch.levels.Program;
 import io.viewq.fleet.cluster.DirectoryClient;
-import io.viewq.server.topology.Change;
-import io.viewq.server.topology.MapPage;
-import io.viewq.server.topology.Proposal;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -31,7 +31,7 @@ final class UpgradeCommand extends DirectoryCommand {
 
   @Override
   void run(DirectoryClient directory) throws IOException, InterruptedException {
-    Proposal proposal = Proposal.of(new Change.Upgrade(List.of()));
+    Proposal proposal = Proposal.of(new MapChange.Upgrade(List.of()));
     int former = MapCommands.newest(directory).level();
     int planned = plannedLevel(directory, proposal);
     if (planned < Program.CURRENT.highestLevel()) {

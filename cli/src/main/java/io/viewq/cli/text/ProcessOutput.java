@@ -2,7 +2,7 @@ package io.viewq.cli.text;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
-import io.viewq.server.peer.CLibrary;
+import io.viewq.node.peer.CLibrary;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;

@@ -2,6 +2,7 @@ package io.viewq.cli.zone;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.viewq.api.http.ReplyJson;
 import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.CommandException;
 import io.viewq.cli.ExitCode;
@@ -13,7 +14,6 @@ import io.viewq.client.ViewqClient;
 import io.viewq.client.ViewqException;
 import io.viewq.protocol.wire.Claims;
 import io.viewq.protocol.wire.Reply;
-import io.viewq.server.api.http.ReplyJson;
 import java.io.PrintWriter;
 import java.time.Duration;
 import picocli.CommandLine.Mixin;

@@ -2,6 +2,7 @@ package io.viewq.cli.zone;
 
 import io.viewq.cli.text.Table;
 import io.viewq.cli.text.Terminal;
+import io.viewq.cluster.config.Durations;
 import io.viewq.protocol.Times;
 import io.viewq.protocol.wire.Changed;
 import io.viewq.protocol.wire.ClaimedTask;
@@ -19,7 +20,6 @@ import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskPage;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.WorkerInfo;
-import io.viewq.server.config.Durations;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.viewq.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewq.server.config.Address;
+import io.viewq.cluster.config.Address;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

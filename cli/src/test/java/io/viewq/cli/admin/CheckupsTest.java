@@ -2,7 +2,7 @@ package io.viewq.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewq.server.topology.Links;
+import io.viewq.cluster.topology.Links;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -2,6 +2,16 @@ package io.viewq.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.api.backend.LogEnds;
+import io.viewq.cluster.config.Address;
+import io.viewq.cluster.config.ClusterConfig;
+import io.viewq.cluster.config.Protection;
+import io.viewq.cluster.topology.Editor;
+import io.viewq.cluster.topology.GroupSplit;
+import io.viewq.cluster.topology.MapChange;
+import io.viewq.cluster.topology.Placement;
+import io.viewq.cluster.topology.Proposal;
+import io.viewq.cluster.topology.Topology;
 import io.viewq.group.Assignment;
 import io.viewq.group.Epoch;
 import io.viewq.group.NodeId;
@@ -10,16 +20,6 @@ import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.protocol.wire.SplitGroup;
-import io.viewq.server.api.LogEnds;
-import io.viewq.server.config.Address;
-import io.viewq.server.config.ClusterConfig;
-import io.viewq.server.config.Protection;
-import io.viewq.server.topology.Change;
-import io.viewq.server.topology.Editor;
-import io.viewq.server.topology.GroupSplit;
-import io.viewq.server.topology.Placement;
-import io.viewq.server.topology.Proposal;
-import io.viewq.server.topology.Topology;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -134,7 +134,7 @@ class RecoveryPlanTest {
     List<Address> addresses = first.stream().map(RecoveryPlanTest::address).toList();
     ClusterConfig cluster =
         new ClusterConfig(1, addresses, 1, replicas, any, any, Protection.LOOPBACK);
-    Proposal replacement = Proposal.of(new Change.Replace(new NodeId(1), successor));
+    Proposal replacement = Proposal.of(new MapChange.Replace(new NodeId(1), successor));
     Topology implied = Topology.of(cluster);
     Topology founded =
         implied.withGroups(

@@ -3,11 +3,11 @@ package io.viewq.cli.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.cli.ClusterOptions.Reached;
+import io.viewq.cluster.config.Address;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;
-import io.viewq.server.config.Address;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;

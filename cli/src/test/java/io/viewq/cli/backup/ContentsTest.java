@@ -3,9 +3,9 @@ package io.viewq.cli.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.viewq.server.backup.Frozen;
-import io.viewq.server.config.PastGroups;
-import io.viewq.server.config.PastSplit;
+import io.viewq.cluster.backup.BackupPoint;
+import io.viewq.cluster.config.PastGroups;
+import io.viewq.cluster.config.PastSplit;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,7 +24,7 @@ class ContentsTest {
     Contents contents =
         Contents.copyMade(
             List.of(0),
-            group -> new Frozen(group, 1, 1, 1, 1, 0, splitsWhenFrozen.get(group), 0),
+            group -> new BackupPoint(group, 1, 1, 1, 1, 0, splitsWhenFrozen.get(group), 0),
             ContentsTest::firstSplits);
 
     assertThat(contents.groups())
@@ -37,7 +37,7 @@ class ContentsTest {
   void aSplitThatIsStuckWhileALaterOneHasEndedPreventsNoBackup() throws Exception {
     Contents contents = copyWithoutGroup3(SPLITS);
 
-    assertThat(contents.groups()).map(Frozen::group).containsExactly(0, 2, 4);
+    assertThat(contents.groups()).map(BackupPoint::group).containsExactly(0, 2, 4);
     assertThat(contents.splits()).isEqualTo(SPLITS);
   }
 
@@ -50,7 +50,7 @@ class ContentsTest {
   private static Contents copyWithoutGroup3(List<PastSplit> begun) throws Exception {
     return Contents.copy(
         List.of(0),
-        group -> new Frozen(group, 1, 1, 1, 1, 0, group == 2 ? 1 : 2, 0),
+        group -> new BackupPoint(group, 1, 1, 1, 1, 0, group == 2 ? 1 : 2, 0),
         ContentsTest::firstSplits,
         () -> new PastGroups(List.of(), begun, List.of()));
   }

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.viewq.cli.text.Json;
+import io.viewq.cluster.backup.BackupPoint;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;
-import io.viewq.server.backup.Frozen;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -34,7 +34,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** The first map has the group on a node that fails, and the next on one that does not. */
 @Timeout(60)
 class DownloadTest {
-  private static final Frozen FROZEN = new Frozen(0, 7, 9, 11, 13, 0, 0, 0);
+  private static final BackupPoint FROZEN = new BackupPoint(0, 7, 9, 11, 13, 0, 0, 0);
   private static final Duration SILENCE = Duration.ofSeconds(2);
 
   enum Fault {

@@ -2,14 +2,14 @@ package io.viewq.fleet.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.viewq.cluster.config.Address;
+import io.viewq.cluster.config.Origin;
+import io.viewq.cluster.topology.MapPage;
+import io.viewq.cluster.topology.Proposal;
+import io.viewq.cluster.topology.TopologyJson;
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.fleet.link.WholeAnswer;
-import io.viewq.server.config.Address;
-import io.viewq.server.config.Origin;
-import io.viewq.server.topology.MapPage;
-import io.viewq.server.topology.Proposal;
-import io.viewq.server.topology.TopologyJson;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;

@@ -2,9 +2,9 @@ package io.viewq.fleet.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.viewq.cluster.config.Address;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.fleet.link.WholeAnswer;
-import io.viewq.server.config.Address;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpResponse;

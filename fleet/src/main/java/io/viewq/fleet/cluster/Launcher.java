@@ -3,10 +3,10 @@ package io.viewq.fleet.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import io.viewq.server.config.Address;
-import io.viewq.server.config.ClusterConfig;
-import io.viewq.server.config.ConfigException;
-import io.viewq.server.config.Durations;
+import io.viewq.cluster.config.Address;
+import io.viewq.cluster.config.ClusterConfig;
+import io.viewq.cluster.config.ConfigException;
+import io.viewq.cluster.config.Durations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,11 +2,11 @@ package io.viewq.fleet.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.viewq.cluster.config.Address;
+import io.viewq.cluster.config.NodeConfig;
+import io.viewq.cluster.config.NodeFile;
 import io.viewq.fleet.FleetException;
 import io.viewq.group.NodeId;
-import io.viewq.server.config.Address;
-import io.viewq.server.config.NodeConfig;
-import io.viewq.server.config.NodeFile;
 import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.Owner;
 import java.io.IOException;

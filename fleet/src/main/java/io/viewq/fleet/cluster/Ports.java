@@ -1,7 +1,7 @@
 package io.viewq.fleet.cluster;
 
+import io.viewq.cluster.config.Address;
 import io.viewq.fleet.FleetException;
-import io.viewq.server.config.Address;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

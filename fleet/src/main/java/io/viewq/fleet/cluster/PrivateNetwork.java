@@ -2,8 +2,8 @@ package io.viewq.fleet.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.viewq.cluster.config.Address;
 import io.viewq.fleet.FleetException;
-import io.viewq.server.config.Address;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

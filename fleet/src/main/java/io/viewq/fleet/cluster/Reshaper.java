@@ -1,15 +1,15 @@
 package io.viewq.fleet.cluster;
 
-import io.viewq.server.config.Address;
-import io.viewq.server.config.ClusterDirectory;
-import io.viewq.server.config.NodeConfig;
-import io.viewq.server.security.Certificates;
-import io.viewq.server.security.SecureDirectory;
-import io.viewq.server.topology.Change;
-import io.viewq.server.topology.MapPage;
-import io.viewq.server.topology.Member;
-import io.viewq.server.topology.Proposal;
-import io.viewq.server.topology.Topology;
+import io.viewq.cluster.config.Address;
+import io.viewq.cluster.config.ClusterDirectory;
+import io.viewq.cluster.config.NodeConfig;
+import io.viewq.cluster.security.Certificates;
+import io.viewq.cluster.security.SecureDirectory;
+import io.viewq.cluster.topology.MapChange;
+import io.viewq.cluster.topology.MapPage;
+import io.viewq.cluster.topology.Member;
+import io.viewq.cluster.topology.Proposal;
+import io.viewq.cluster.topology.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,7 +38,7 @@ public final class Reshaper {
   }
 
   /** Has the directory make a change, and writes the new nodes' files. It starts none. */
-  public void change(Change change) throws IOException, InterruptedException {
+  public void change(MapChange change) throws IOException, InterruptedException {
     try (DirectoryClient client = connect()) {
       MapPage page = client.propose(Proposal.of(change));
       map = page.map();

@@ -2,6 +2,7 @@ package io.viewq.fleet.driver;
 
 import static java.util.Objects.requireNonNull;
 
+import io.viewq.cluster.config.Address;
 import io.viewq.fleet.cluster.Usage;
 import io.viewq.fleet.link.Connector;
 import io.viewq.fleet.load.Exchange;
@@ -11,7 +12,6 @@ import io.viewq.fleet.load.ZoneShare;
 import io.viewq.fleet.measure.Loading;
 import io.viewq.fleet.measure.Sample;
 import io.viewq.protocol.Zones;
-import io.viewq.server.config.Address;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;

@@ -2,6 +2,9 @@ package io.viewq.fleet.faults;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.viewq.cluster.config.Address;
+import io.viewq.cluster.config.ClusterConfig;
+import io.viewq.cluster.config.Protection;
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.cluster.Directories;
 import io.viewq.fleet.cluster.Launcher;
@@ -19,12 +22,9 @@ import io.viewq.fleet.history.Recorder;
 import io.viewq.fleet.history.Text;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.fleet.traffic.Traffic;
+import io.viewq.node.host.HostedGroup;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.Site;
-import io.viewq.server.config.Address;
-import io.viewq.server.config.ClusterConfig;
-import io.viewq.server.config.Protection;
-import io.viewq.server.host.HostedGroup;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

@@ -1,11 +1,11 @@
 package io.viewq.fleet.faults;
 
+import io.viewq.cluster.config.Address;
+import io.viewq.cluster.topology.MapChange;
 import io.viewq.fleet.cluster.LocalCluster;
 import io.viewq.fleet.cluster.LocalNode;
 import io.viewq.fleet.stage.Stage;
 import io.viewq.group.NodeId;
-import io.viewq.server.config.Address;
-import io.viewq.server.topology.Change;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -85,13 +85,13 @@ final class Shuffler {
   boolean refill() throws IOException, InterruptedException {
     if (!drained.isEmpty()) {
       announce.accept("undrain: " + ids(drained));
-      cluster.reshaper().change(new Change.Undrain(ids(drained)));
+      cluster.reshaper().change(new MapChange.Undrain(ids(drained)));
       drained = List.of();
     } else if (!vacant.isEmpty()) {
       announce.accept("add: " + vacant);
       welcome(
-          new Change.Add(
-              vacant.stream().map(address -> new Change.Newcomer(address, "")).toList()));
+          new MapChange.Add(
+              vacant.stream().map(address -> new MapChange.Newcomer(address, "")).toList()));
       vacant = List.of();
     } else {
       return false;
@@ -101,14 +101,14 @@ final class Shuffler {
 
   private void drain(List<LocalNode> nodes) throws IOException, InterruptedException {
     announce.accept("drain: " + ids(nodes));
-    cluster.reshaper().change(new Change.Drain(ids(nodes)));
+    cluster.reshaper().change(new MapChange.Drain(ids(nodes)));
     drained = nodes;
   }
 
   private void remove(List<LocalNode> nodes) throws IOException, InterruptedException {
     announce.accept("remove: " + ids(nodes));
     nodes.forEach(saboteur::excuse);
-    cluster.reshaper().change(new Change.Remove(ids(nodes)));
+    cluster.reshaper().change(new MapChange.Remove(ids(nodes)));
     leaving = nodes;
     vacant = nodes.stream().map(LocalNode::address).toList();
   }
@@ -116,10 +116,10 @@ final class Shuffler {
   private void replaceDead(LocalNode node) throws IOException, InterruptedException {
     announce.accept("kill and replace: " + node.id());
     cluster.reshaper().discard(node);
-    welcome(new Change.Replace(node.id(), node.address()));
+    welcome(new MapChange.Replace(node.id(), node.address()));
   }
 
-  private void welcome(Change change) throws IOException, InterruptedException {
+  private void welcome(MapChange change) throws IOException, InterruptedException {
     List<LocalNode> before = List.copyOf(cluster.nodes());
     cluster.reshaper().change(change);
     for (LocalNode node : cluster.nodes()) {

@@ -3,6 +3,7 @@ package io.viewq.fleet.faults;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 
+import io.viewq.cluster.config.Address;
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.history.Entry.Regrouped;
 import io.viewq.fleet.history.Entry.Replica;
@@ -11,7 +12,6 @@ import io.viewq.fleet.history.Entry.View;
 import io.viewq.fleet.history.Recorder;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.fleet.link.WholeAnswer;
-import io.viewq.server.config.Address;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpResponse;

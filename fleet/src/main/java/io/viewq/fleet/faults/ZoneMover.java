@@ -1,10 +1,10 @@
 package io.viewq.fleet.faults;
 
+import io.viewq.cluster.topology.MapChange;
+import io.viewq.cluster.topology.SplitLineage;
+import io.viewq.cluster.topology.Topology;
 import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.fleet.cluster.Reshaper;
-import io.viewq.server.topology.Change;
-import io.viewq.server.topology.Descent;
-import io.viewq.server.topology.Topology;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -49,12 +49,12 @@ final class ZoneMover {
     try {
       if (dice.nextBoolean()) {
         List<String> chosen = movable.stream().limit(dice.nextInt(1, 4)).toList();
-        reshaper.change(new Change.MoveZones(chosen, ""));
+        reshaper.change(new MapChange.MoveZones(chosen, ""));
         announce.accept("move zones: " + String.join(" ", chosen));
       } else {
         int group = map.zones().groupOf(movable.getFirst());
-        int earlier = Descent.of(map, group).halvings().size();
-        reshaper.change(new Change.Halve(group, earlier, dice.nextInt(1_000)));
+        int earlier = SplitLineage.of(map, group).halvings().size();
+        reshaper.change(new MapChange.Halve(group, earlier, dice.nextInt(1_000)));
         announce.accept("split: group " + group);
       }
     } catch (DirectoryClient.Refusal _) {

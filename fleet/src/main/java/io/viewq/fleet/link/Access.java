@@ -1,7 +1,7 @@
 package io.viewq.fleet.link;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import io.viewq.server.config.Address;
+import io.viewq.cluster.config.Address;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 

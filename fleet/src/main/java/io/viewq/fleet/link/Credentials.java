@@ -8,12 +8,12 @@ import io.netty.handler.ssl.SslProvider;
 import io.netty.util.NetUtil;
 import io.viewq.client.Trust;
 import io.viewq.client.ViewqClient;
-import io.viewq.server.config.Address;
-import io.viewq.server.config.ClusterDirectory;
-import io.viewq.server.config.ConfigException;
-import io.viewq.server.security.Grant;
-import io.viewq.server.security.Role;
-import io.viewq.server.security.TokenIssuer;
+import io.viewq.cluster.config.Address;
+import io.viewq.cluster.config.ClusterDirectory;
+import io.viewq.cluster.config.ConfigException;
+import io.viewq.cluster.security.Role;
+import io.viewq.cluster.security.TokenGrant;
+import io.viewq.cluster.security.TokenIssuer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -171,7 +171,7 @@ public final class Credentials {
             () ->
                 new Credentials(
                     authority,
-                    issuer.tokens().issue(Grant.of(Role.SUPERVISOR, worker)),
+                    issuer.tokens().issue(TokenGrant.of(Role.SUPERVISOR, worker)),
                     null,
                     clusterId));
   }

@@ -2,7 +2,7 @@ package io.viewq.fleet.link;
 
 import io.viewq.client.IoThreads;
 import io.viewq.client.ViewqClient;
-import io.viewq.server.config.Address;
+import io.viewq.cluster.config.Address;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

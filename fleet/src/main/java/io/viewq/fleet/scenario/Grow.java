@@ -1,5 +1,6 @@
 package io.viewq.fleet.scenario;
 
+import io.viewq.cluster.topology.MapChange;
 import io.viewq.fleet.cluster.Inspector;
 import io.viewq.fleet.cluster.LocalCluster;
 import io.viewq.fleet.cluster.LocalNode;
@@ -7,7 +8,6 @@ import io.viewq.fleet.cluster.Ports;
 import io.viewq.fleet.measure.Figures.Waits;
 import io.viewq.fleet.stage.Script;
 import io.viewq.fleet.stage.Stage;
-import io.viewq.server.topology.Change;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -22,15 +22,16 @@ final class Grow implements Script {
     List<LocalNode> founders = List.copyOf(stage.cluster().nodes());
     for (int trial = 1; trial <= stage.setup().trials(); trial++) {
       stage.markTrial(System.currentTimeMillis());
-      List<Change.Newcomer> newcomers =
+      List<MapChange.Newcomer> newcomers =
           Ports.free(founders.size()).stream()
-              .map(address -> new Change.Newcomer(address, ""))
+              .map(address -> new MapChange.Newcomer(address, ""))
               .toList();
-      measure(stage, "growing", new Change.Add(newcomers));
+      measure(stage, "growing", new MapChange.Add(newcomers));
       if (trial < stage.setup().trials()) {
         List<LocalNode> added =
             stage.cluster().nodes().stream().filter(node -> !founders.contains(node)).toList();
-        measure(stage, "shrinking", new Change.Remove(added.stream().map(LocalNode::id).toList()));
+        measure(
+            stage, "shrinking", new MapChange.Remove(added.stream().map(LocalNode::id).toList()));
         for (LocalNode node : added) {
           stage.cluster().reshaper().discard(node);
         }
@@ -38,7 +39,7 @@ final class Grow implements Script {
     }
   }
 
-  private static void measure(Stage stage, String doing, Change change)
+  private static void measure(Stage stage, String doing, MapChange change)
       throws IOException, InterruptedException {
     LocalCluster cluster = stage.cluster();
     Map<Integer, Inspector.View> before = cluster.inspector().views();
@@ -50,7 +51,7 @@ final class Grow implements Script {
               stage
                   .gauge("replicas moved while " + doing)
                   .count(cluster.reshaper().map().movesLeft());
-              if (change instanceof Change.Add) {
+              if (change instanceof MapChange.Add) {
                 cluster.start();
               }
               Stage.await(

@@ -1,6 +1,7 @@
 package io.viewq.fleet.scenario;
 
 import io.viewq.client.ViewqClient;
+import io.viewq.cluster.config.Address;
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.load.Workload;
 import io.viewq.fleet.office.FeedCheck;
@@ -9,7 +10,6 @@ import io.viewq.fleet.stage.Bulk;
 import io.viewq.fleet.stage.EventReader;
 import io.viewq.fleet.stage.Script;
 import io.viewq.fleet.stage.Stage;
-import io.viewq.server.config.Address;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -1,12 +1,12 @@
 package io.viewq.fleet.scenario;
 
+import io.viewq.cluster.config.Address;
 import io.viewq.fleet.cluster.Inspector;
 import io.viewq.fleet.cluster.LocalNode;
 import io.viewq.fleet.stage.Outage;
 import io.viewq.fleet.stage.Script;
 import io.viewq.fleet.stage.Stage;
 import io.viewq.fleet.stage.Trial;
-import io.viewq.server.config.Address;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;

@@ -1,5 +1,7 @@
 package io.viewq.fleet.scenario;
 
+import io.viewq.cluster.topology.MapChange;
+import io.viewq.cluster.topology.Proposal;
 import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.fleet.cluster.Launcher;
 import io.viewq.fleet.cluster.LocalCluster;
@@ -8,8 +10,6 @@ import io.viewq.fleet.stage.Outage;
 import io.viewq.fleet.stage.Script;
 import io.viewq.fleet.stage.Stage;
 import io.viewq.fleet.stage.Trial;
-import io.viewq.server.topology.Change;
-import io.viewq.server.topology.Proposal;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -49,7 +49,7 @@ final class RollingUpgrade implements Script {
   private static void raiseLevel(LocalCluster cluster) throws IOException, InterruptedException {
     try (DirectoryClient directory =
         new DirectoryClient(cluster.addresses(), cluster.credentials(), PATIENCE)) {
-      var _ = directory.propose(Proposal.of(new Change.Upgrade(List.of())));
+      var _ = directory.propose(Proposal.of(new MapChange.Upgrade(List.of())));
     }
   }
 

@@ -1,12 +1,12 @@
 package io.viewq.fleet.scenario;
 
+import io.viewq.cluster.config.Durations;
 import io.viewq.fleet.cluster.LocalCluster;
 import io.viewq.fleet.link.Access;
 import io.viewq.fleet.load.Profile;
 import io.viewq.fleet.load.Workload;
 import io.viewq.fleet.stage.Script;
 import io.viewq.fleet.stage.Setup;
-import io.viewq.server.config.Durations;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;

@@ -1,6 +1,7 @@
 package io.viewq.fleet.scenario;
 
 import io.viewq.client.ViewqClient;
+import io.viewq.cluster.config.Address;
 import io.viewq.fleet.cluster.Inspector;
 import io.viewq.fleet.cluster.Inspector.ViewChange;
 import io.viewq.fleet.cluster.LocalNode;
@@ -14,7 +15,6 @@ import io.viewq.fleet.stage.Setup;
 import io.viewq.fleet.stage.Stage;
 import io.viewq.fleet.stage.Trial;
 import io.viewq.protocol.Limits;
-import io.viewq.server.config.Address;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;

@@ -1,5 +1,6 @@
 package io.viewq.fleet.scenario;
 
+import io.viewq.cluster.topology.MapChange;
 import io.viewq.fleet.cluster.Reshaper;
 import io.viewq.fleet.load.ZoneShare;
 import io.viewq.fleet.measure.Figures.Waits;
@@ -7,7 +8,6 @@ import io.viewq.fleet.measure.Recorder;
 import io.viewq.fleet.measure.Sample;
 import io.viewq.fleet.stage.Script;
 import io.viewq.fleet.stage.Stage;
-import io.viewq.server.topology.Change;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -64,7 +64,7 @@ final class ZoneMove implements Script {
   private static void move(Stage stage, String zone) throws IOException, InterruptedException {
     Reshaper reshaper = stage.cluster().reshaper();
     long startNanos = System.nanoTime();
-    reshaper.change(new Change.MoveZones(List.of(zone), ""));
+    reshaper.change(new MapChange.MoveZones(List.of(zone), ""));
     Stage.await("the zone to move", MOVE_LIMIT, reshaper::isSettled);
     stage.gauge("time spent moving, s").record((System.nanoTime() - startNanos) / 1e9);
   }

@@ -1,10 +1,10 @@
 package io.viewq.fleet.stage;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.viewq.cluster.config.Address;
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.fleet.link.WholeAnswer;
-import io.viewq.server.config.Address;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;

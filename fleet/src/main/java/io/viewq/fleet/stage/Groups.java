@@ -2,10 +2,10 @@ package io.viewq.fleet.stage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.viewq.cluster.topology.Topology;
 import io.viewq.fleet.cluster.LocalCluster;
 import io.viewq.fleet.cluster.LocalNode;
 import io.viewq.fleet.load.Workload;
-import io.viewq.server.topology.Topology;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;

@@ -2,13 +2,13 @@ package io.viewq.fleet.stage;
 
 import static java.util.stream.Collectors.joining;
 
+import io.viewq.cluster.config.Address;
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.driver.Driver;
 import io.viewq.fleet.link.Credentials;
 import io.viewq.fleet.link.Operation.Verb;
 import io.viewq.fleet.measure.Recorder;
 import io.viewq.fleet.measure.Sample;
-import io.viewq.server.config.Address;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;

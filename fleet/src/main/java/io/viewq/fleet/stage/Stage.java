@@ -3,6 +3,8 @@ package io.viewq.fleet.stage;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.viewq.cluster.config.Address;
+import io.viewq.cluster.config.Durations;
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.cluster.Inspector;
 import io.viewq.fleet.cluster.LocalCluster;
@@ -19,8 +21,6 @@ import io.viewq.fleet.measure.Loading;
 import io.viewq.fleet.measure.Recorder;
 import io.viewq.fleet.measure.Sample;
 import io.viewq.fleet.measure.Timeline;
-import io.viewq.server.config.Address;
-import io.viewq.server.config.Durations;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;

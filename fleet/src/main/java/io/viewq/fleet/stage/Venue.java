@@ -1,5 +1,6 @@
 package io.viewq.fleet.stage;
 
+import io.viewq.cluster.config.Address;
 import io.viewq.fleet.cluster.LocalCluster;
 import io.viewq.fleet.cluster.Meter;
 import io.viewq.fleet.cluster.PrivateNetwork;
@@ -12,7 +13,6 @@ import io.viewq.fleet.load.Workload;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.Site;
-import io.viewq.server.config.Address;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -3,6 +3,7 @@ package io.viewq.fleet.traffic;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import io.viewq.cluster.config.Address;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.Complete;
@@ -20,7 +21,6 @@ import io.viewq.protocol.wire.Resolve;
 import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.Write;
-import io.viewq.server.config.Address;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpRequest;

@@ -1,6 +1,7 @@
 package io.viewq.fleet.traffic;
 
 import io.viewq.client.ViewqClient;
+import io.viewq.cluster.config.Address;
 import io.viewq.fleet.history.Entry.Exchange;
 import io.viewq.fleet.history.Recorder;
 import io.viewq.fleet.link.Credentials;
@@ -12,7 +13,6 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskPage;
 import io.viewq.protocol.wire.TaskState;
-import io.viewq.server.config.Address;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

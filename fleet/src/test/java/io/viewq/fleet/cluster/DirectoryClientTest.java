@@ -5,16 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import io.viewq.cluster.config.Address;
+import io.viewq.cluster.config.ClusterConfig;
+import io.viewq.cluster.config.Protection;
+import io.viewq.cluster.topology.MapChange;
+import io.viewq.cluster.topology.MapPage;
+import io.viewq.cluster.topology.Proposal;
+import io.viewq.cluster.topology.Topology;
+import io.viewq.cluster.topology.TopologyJson;
 import io.viewq.fleet.FleetException;
 import io.viewq.fleet.link.Credentials;
-import io.viewq.server.config.Address;
-import io.viewq.server.config.ClusterConfig;
-import io.viewq.server.config.Protection;
-import io.viewq.server.topology.Change;
-import io.viewq.server.topology.MapPage;
-import io.viewq.server.topology.Proposal;
-import io.viewq.server.topology.Topology;
-import io.viewq.server.topology.TopologyJson;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -43,7 +43,7 @@ class DirectoryClientTest {
         });
     node.start();
     Address at = new Address("127.0.0.1", node.getAddress().getPort());
-    Proposal change = Proposal.of(new Change.Rebalance());
+    Proposal change = Proposal.of(new MapChange.Rebalance());
 
     try (DirectoryClient client =
         new DirectoryClient(List.of(at), Credentials.NONE, Duration.ofMinutes(1))) {
@@ -84,7 +84,7 @@ class DirectoryClientTest {
       if (wasTaken) {
         assertThat(client.arrivalObstacleAt(at)).isEmpty();
       }
-      assertThatThrownBy(() -> client.propose(Proposal.of(new Change.Rebalance())))
+      assertThatThrownBy(() -> client.propose(Proposal.of(new MapChange.Rebalance())))
           .isInstanceOf(isInDoubt ? FleetException.class : DirectoryClient.Refusal.class);
     } finally {
       node.stop(0);
@@ -116,7 +116,7 @@ class DirectoryClientTest {
                     new Address("127.0.0.1", silent.getLocalPort())),
                 Credentials.NONE,
                 Duration.ofSeconds(4))) {
-      assertThatThrownBy(() -> client.propose(Proposal.of(new Change.Revoke(List.of()))))
+      assertThatThrownBy(() -> client.propose(Proposal.of(new MapChange.Revoke(List.of()))))
           .isInstanceOf(DirectoryClient.Unconfirmed.class);
       assertThat(tries).hasValue(1);
     } finally {

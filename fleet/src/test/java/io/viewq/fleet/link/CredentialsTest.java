@@ -3,7 +3,7 @@ package io.viewq.fleet.link;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
-import io.viewq.server.config.Address;
+import io.viewq.cluster.config.Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ProxySelector;

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import io.viewq.cluster.config.Address;
 import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.fleet.stage.EventReader;
-import io.viewq.server.config.Address;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

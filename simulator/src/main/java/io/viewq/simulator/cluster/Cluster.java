@@ -1,9 +1,9 @@
 package io.viewq.simulator.cluster;
 
+import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.group.NodeId;
 import io.viewq.group.Status;
 import io.viewq.group.View;
-import io.viewq.server.config.ClusterConfig;
 import io.viewq.simulator.core.Dice;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.observe.Narrator;

@@ -1,15 +1,15 @@
 package io.viewq.simulator.cluster;
 
+import io.viewq.cluster.config.ClusterConfig;
+import io.viewq.cluster.config.ConfigException;
+import io.viewq.cluster.topology.Editor;
+import io.viewq.cluster.topology.MapChange;
+import io.viewq.cluster.topology.Placement;
+import io.viewq.cluster.topology.Proposal;
+import io.viewq.cluster.topology.Topology;
 import io.viewq.group.Assignment;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.ZoneTable;
-import io.viewq.server.config.ClusterConfig;
-import io.viewq.server.config.ConfigException;
-import io.viewq.server.topology.Change;
-import io.viewq.server.topology.Editor;
-import io.viewq.server.topology.Placement;
-import io.viewq.server.topology.Proposal;
-import io.viewq.server.topology.Topology;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.observe.Observation.LevelRose;
 import io.viewq.simulator.observe.Observation.Wished;
@@ -43,9 +43,9 @@ public final class EditedRegistry extends Registry {
   public void addSite() {
     String site = setup.sites().added();
     change(
-        new Change.Add(
+        new MapChange.Add(
             setup.nodesOf(site).stream()
-                .map(node -> new Change.Newcomer(Setup.addressOf(node), "", site))
+                .map(node -> new MapChange.Newcomer(Setup.addressOf(node), "", site))
                 .toList()));
   }
 
@@ -53,7 +53,7 @@ public final class EditedRegistry extends Registry {
   public void callSiteOff() {
     if (map.plannedSite(setup.sites().added()).isPresent()) {
       world.trace().reach("site called off");
-      change(new Change.Remove(setup.nodesOf(setup.sites().added())));
+      change(new MapChange.Remove(setup.nodesOf(setup.sites().added())));
     }
   }
 
@@ -63,20 +63,20 @@ public final class EditedRegistry extends Registry {
    * @return gives their answers to the directory, which may refuse to raise the level
    */
   public Runnable askForUpgrade(List<Node> nodes) {
-    List<Change.NodeProgram> answers = new ArrayList<>();
+    List<MapChange.NodeProgram> answers = new ArrayList<>();
     Map<NodeId, Integer> highest = new HashMap<>();
     for (Node node : nodes) {
       node.answeringProgram()
           .ifPresent(
               program -> {
-                answers.add(new Change.NodeProgram(node.id(), program));
+                answers.add(new MapChange.NodeProgram(node.id(), program));
                 highest.put(node.id(), program.highestLevel());
               });
     }
     return () -> {
       int before = map.level();
       try {
-        change(new Change.Upgrade(answers));
+        change(new MapChange.Upgrade(answers));
       } catch (ConfigException _) {
         world.trace().reach("upgrade refused");
       }
@@ -93,9 +93,9 @@ public final class EditedRegistry extends Registry {
   /**
    * Does what {@code viewq zone move} or {@code viewq cluster split} does.
    *
-   * @throws io.viewq.server.config.ConfigException if the directory refuses
+   * @throws io.viewq.cluster.config.ConfigException if the directory refuses
    */
-  public void split(Change command, boolean force) {
+  public void split(MapChange command, boolean force) {
     change(new Proposal(command, /* dryRun= */ false, force));
   }
 
@@ -141,7 +141,7 @@ public final class EditedRegistry extends Registry {
   }
 
   @Override
-  void take(Change.Report report) {
+  void take(MapChange.Report report) {
     change(report);
   }
 
@@ -161,7 +161,7 @@ public final class EditedRegistry extends Registry {
     };
   }
 
-  private void change(Change change) {
+  private void change(MapChange change) {
     change(new Proposal(change, /* dryRun= */ false, /* force= */ true));
   }
 

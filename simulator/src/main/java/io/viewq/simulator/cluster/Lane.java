@@ -3,8 +3,8 @@ package io.viewq.simulator.cluster;
 import static io.viewq.simulator.core.Scheduler.MICROS_PER_MILLI;
 
 import io.viewq.dispatch.levels.LevelException;
-import io.viewq.server.loop.Agenda;
-import io.viewq.server.loop.Scheduler;
+import io.viewq.loop.Agenda;
+import io.viewq.loop.Scheduler;
 import io.viewq.simulator.core.Dice;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.disk.SimulatedDisk;

@@ -1,5 +1,7 @@
 package io.viewq.simulator.cluster;
 
+import io.viewq.cluster.config.ClusterConfig;
+import io.viewq.cluster.topology.Topology;
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.levels.LevelException;
 import io.viewq.dispatch.levels.Program;
@@ -14,8 +16,6 @@ import io.viewq.group.View;
 import io.viewq.group.detector.Pace;
 import io.viewq.group.flush.Consent;
 import io.viewq.group.log.Mark;
-import io.viewq.server.config.ClusterConfig;
-import io.viewq.server.topology.Topology;
 import io.viewq.simulator.core.Dice;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.disk.SimulatedDisk;

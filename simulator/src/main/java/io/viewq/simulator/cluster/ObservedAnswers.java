@@ -5,17 +5,17 @@ import io.viewq.dispatch.ForwardingCaller;
 import io.viewq.dispatch.holders.HolderWaits;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.NodeId;
+import io.viewq.node.relay.LocalReplicas;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
-import io.viewq.server.relay.Replicas;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.observe.Observation.ReplicaAnswered;
 import io.viewq.simulator.observe.Observation.Wrote;
 import io.viewq.simulator.observe.ReplicaId;
 
 /** Reports each answer where a replica gives it, whichever node the client has asked. */
-record ObservedAnswers(Node node, Replicas replicas) implements Replicas {
+record ObservedAnswers(Node node, LocalReplicas replicas) implements LocalReplicas {
   /** Returns the caller that a replica was given, for a request that it gives away unanswered. */
   static Caller original(Caller observed) {
     return ((ObservedCaller) observed).caller;

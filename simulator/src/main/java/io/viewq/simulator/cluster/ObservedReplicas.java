@@ -10,7 +10,7 @@ import io.viewq.group.Group;
 import io.viewq.group.GroupConfig;
 import io.viewq.group.local.Environment;
 import io.viewq.group.replica.Replica;
-import io.viewq.server.host.ReplicaTap;
+import io.viewq.node.host.ReplicaTap;
 import io.viewq.simulator.observe.Observation.Began;
 import io.viewq.simulator.observe.Observation.HasLevel;
 import io.viewq.simulator.observe.Observation.Owns;

@@ -1,9 +1,9 @@
 package io.viewq.simulator.cluster;
 
+import io.viewq.cluster.config.ClusterConfig;
+import io.viewq.cluster.topology.MapChange;
+import io.viewq.cluster.topology.Topology;
 import io.viewq.group.Assignment;
-import io.viewq.server.config.ClusterConfig;
-import io.viewq.server.topology.Change;
-import io.viewq.server.topology.Topology;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -30,7 +30,7 @@ public abstract sealed class Registry permits WishedRegistry, EditedRegistry {
   /** Returns the version that a node's map needs in order to have all the sites. */
   abstract long version();
 
-  abstract void take(Change.Report report);
+  abstract void take(MapChange.Report report);
 
   /** Returns the map that a node with an empty disk and those settings has. */
   abstract Topology firstMap(ClusterConfig config);

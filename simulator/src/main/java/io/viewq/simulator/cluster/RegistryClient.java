@@ -2,13 +2,13 @@ package io.viewq.simulator.cluster;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.viewq.server.directory.MapQuestions;
-import io.viewq.server.directory.MapSource;
-import io.viewq.server.directory.Register;
-import io.viewq.server.topology.Change;
-import io.viewq.server.topology.Member;
-import io.viewq.server.topology.Topology;
-import io.viewq.server.topology.Verdict;
+import io.viewq.cluster.topology.MapChange;
+import io.viewq.cluster.topology.Member;
+import io.viewq.cluster.topology.ProposalResult;
+import io.viewq.cluster.topology.Topology;
+import io.viewq.node.directory.MapQuestions;
+import io.viewq.node.directory.MapSource;
+import io.viewq.node.directory.Register;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -39,9 +39,9 @@ final class RegistryClient implements MapSource {
   private void poll() {
     if (node.reachesRegistry()) {
       if (map().find(node.id()).filter(self -> self.state() == Member.State.JOINING).isPresent()) {
-        report(new Change.Started(node.id()));
+        report(new MapChange.Started(node.id()));
       }
-      questions.tick(map(), _ -> completedFuture(new Verdict.Noted(registry.version())));
+      questions.tick(map(), _ -> completedFuture(new ProposalResult.Noted(registry.version())));
       Consumer<Node> news = registry.news();
       Runnable hear = () -> process.ifAlive(() -> news.accept(node));
       node.world.scheduler().afterMillis(node.dice.spread(1, 5 * POLL_MILLIS), hear);
@@ -74,7 +74,7 @@ final class RegistryClient implements MapSource {
   }
 
   @Override
-  public void report(Change.Report report) {
+  public void report(MapChange.Report report) {
     if (node.reachesRegistry()) {
       registry.take(report);
     }

@@ -2,7 +2,7 @@ package io.viewq.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import io.viewq.server.peer.RelayLinks;
+import io.viewq.node.peer.RelayLinks;
 import io.viewq.simulator.core.Scheduler;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;

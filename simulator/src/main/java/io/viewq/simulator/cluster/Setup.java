@@ -1,17 +1,17 @@
 package io.viewq.simulator.cluster;
 
+import io.viewq.cluster.config.Address;
+import io.viewq.cluster.config.ClusterConfig;
+import io.viewq.cluster.config.FirstSites;
+import io.viewq.cluster.config.Origin;
+import io.viewq.cluster.config.PastGroups;
+import io.viewq.cluster.config.Protection;
 import io.viewq.dispatch.levels.Program;
 import io.viewq.dispatch.tasks.EntryLimits;
 import io.viewq.group.Assignment;
 import io.viewq.group.NodeId;
 import io.viewq.group.Tuning;
 import io.viewq.protocol.Zones;
-import io.viewq.server.config.Address;
-import io.viewq.server.config.ClusterConfig;
-import io.viewq.server.config.FirstSites;
-import io.viewq.server.config.Origin;
-import io.viewq.server.config.PastGroups;
-import io.viewq.server.config.Protection;
 import io.viewq.simulator.core.Dice;
 import io.viewq.storage.log.LogLimits;
 import java.time.Duration;

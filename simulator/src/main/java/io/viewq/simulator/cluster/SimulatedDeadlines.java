@@ -1,6 +1,6 @@
 package io.viewq.simulator.cluster;
 
-import io.viewq.server.loop.Alarms;
+import io.viewq.loop.Alarms;
 import io.viewq.simulator.check.CheckFailure;
 import java.util.concurrent.atomic.AtomicBoolean;
 

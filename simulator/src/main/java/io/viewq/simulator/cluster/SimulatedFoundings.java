@@ -1,6 +1,6 @@
 package io.viewq.simulator.cluster;
 
-import io.viewq.server.directory.FoundedGroups;
+import io.viewq.node.directory.FoundedGroups;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 

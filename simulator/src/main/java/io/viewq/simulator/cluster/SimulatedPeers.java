@@ -8,7 +8,7 @@ import io.viewq.group.detector.Heartbeat;
 import io.viewq.group.detector.LinkMeter;
 import io.viewq.group.message.Message;
 import io.viewq.group.message.Transport;
-import io.viewq.server.peer.Peers;
+import io.viewq.node.peer.Peers;
 import io.viewq.simulator.observe.ReplicaId;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;

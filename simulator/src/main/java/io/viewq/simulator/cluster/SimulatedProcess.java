@@ -1,23 +1,23 @@
 package io.viewq.simulator.cluster;
 
+import io.viewq.cluster.config.ClusterConfig;
+import io.viewq.cluster.config.MemoryPlan;
+import io.viewq.cluster.config.NodeConfig;
 import io.viewq.dispatch.Caller;
 import io.viewq.dispatch.DispatchConfig;
 import io.viewq.dispatch.holders.Intake;
 import io.viewq.dispatch.levels.Program;
 import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.EntryMemory;
-import io.viewq.server.balance.Balancer;
-import io.viewq.server.config.ClusterConfig;
-import io.viewq.server.config.MemoryPlan;
-import io.viewq.server.config.NodeConfig;
-import io.viewq.server.host.Host;
-import io.viewq.server.host.HostThreads;
-import io.viewq.server.host.HostTuning;
-import io.viewq.server.host.HostedReplicas;
-import io.viewq.server.host.Surroundings;
-import io.viewq.server.relay.Replicas;
-import io.viewq.server.relay.Rerouter;
-import io.viewq.server.relay.Router;
+import io.viewq.node.balance.Balancer;
+import io.viewq.node.host.Host;
+import io.viewq.node.host.HostContext;
+import io.viewq.node.host.HostThreads;
+import io.viewq.node.host.HostTuning;
+import io.viewq.node.host.HostedReplicas;
+import io.viewq.node.relay.LocalReplicas;
+import io.viewq.node.relay.Rerouter;
+import io.viewq.node.relay.Router;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,7 +45,7 @@ final class SimulatedProcess {
   final ObservedReplicas replicas;
   final Host host;
   final SimulatedRelayLinks relayLinks;
-  private final Replicas own;
+  private final LocalReplicas own;
   private final @Nullable Router router;
   private final @Nullable Rerouter rerouter;
   private final List<Lane> lanes = new ArrayList<>();
@@ -69,8 +69,8 @@ final class SimulatedProcess {
     replicas = new ObservedReplicas(this);
     RegistryClient maps = new RegistryClient(this);
     NodeConfig config = new NodeConfig(node.id(), node.config, program);
-    Surroundings surroundings =
-        new Surroundings(
+    HostContext surroundings =
+        new HostContext(
             config,
             drawTuning(),
             new HostThreads(

@@ -3,7 +3,7 @@ package io.viewq.simulator.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.viewq.group.NodeId;
-import io.viewq.server.peer.RelayLinks;
+import io.viewq.node.peer.RelayLinks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;

@@ -1,8 +1,8 @@
 package io.viewq.simulator.cluster;
 
-import io.viewq.server.loop.Progress;
-import io.viewq.server.loop.Strand;
-import io.viewq.server.loop.Workers;
+import io.viewq.loop.Strand;
+import io.viewq.loop.ThreadProgress;
+import io.viewq.loop.Workers;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -10,7 +10,7 @@ import java.util.Set;
 /** One apply thread, which gives turns in the order in which they were asked for. */
 final class SimulatedWorkers implements Workers, Workers.Activity {
   private final Lane lane;
-  private final Progress progress = new Progress();
+  private final ThreadProgress progress = new ThreadProgress();
   private final Set<Strand> waiting = new HashSet<>();
 
   SimulatedWorkers(Lane lane) {

@@ -1,14 +1,14 @@
 package io.viewq.simulator.cluster;
 
+import io.viewq.cluster.config.ClusterConfig;
+import io.viewq.cluster.topology.MapChange;
+import io.viewq.cluster.topology.Member;
+import io.viewq.cluster.topology.Placement;
+import io.viewq.cluster.topology.Topology;
 import io.viewq.group.Assignment;
 import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.ZoneTable;
-import io.viewq.server.config.ClusterConfig;
-import io.viewq.server.topology.Change;
-import io.viewq.server.topology.Member;
-import io.viewq.server.topology.Placement;
-import io.viewq.server.topology.Topology;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.observe.Observation.Wished;
 import java.util.ArrayList;
@@ -68,8 +68,8 @@ public final class WishedRegistry extends Registry {
   }
 
   @Override
-  void take(Change.Report report) {
-    if (report instanceof Change.Moved(int group, Lineup lineup)) {
+  void take(MapChange.Report report) {
+    if (report instanceof MapChange.Moved(int group, Lineup lineup)) {
       assignments.set(group, of(group).recording(lineup));
     }
   }

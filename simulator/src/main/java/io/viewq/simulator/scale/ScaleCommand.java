@@ -1,6 +1,6 @@
 package io.viewq.simulator.scale;
 
-import io.viewq.server.config.ConfigException;
+import io.viewq.cluster.config.ConfigException;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

@@ -1,11 +1,11 @@
 package io.viewq.simulator.scale;
 
+import io.viewq.cluster.config.Address;
+import io.viewq.cluster.config.ClusterConfig;
+import io.viewq.cluster.config.Origin;
+import io.viewq.cluster.config.Protection;
+import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
-import io.viewq.server.config.Address;
-import io.viewq.server.config.ClusterConfig;
-import io.viewq.server.config.Origin;
-import io.viewq.server.config.Protection;
-import io.viewq.server.topology.Topology;
 import io.viewq.simulator.cluster.Setup;
 import java.time.Duration;
 import java.util.List;

@@ -9,13 +9,13 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.cluster.topology.MapChange;
 import io.viewq.group.NodeId;
 import io.viewq.group.message.Message;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
-import io.viewq.server.topology.Change;
 import io.viewq.simulator.clients.Call;
 import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.cluster.Interception;
@@ -294,7 +294,7 @@ final class SplitScenariosTest extends SplitStory {
     ClaimedTask held = hold("x", ofHours(1));
     story.crash(C);
     for (List<String> zones : List.of(List.of(zone, "bay-0"), List.of(zone))) {
-      Change move = new Change.MoveZones(zones, "");
+      MapChange move = new MapChange.MoveZones(zones, "");
       story.sites().split(move, /* force= */ false);
       story.runUntil(
           "A and B have copied", () -> story.sites().map().splits().getLast().copied().size() == 2);

@@ -6,14 +6,14 @@ import static io.viewq.simulator.script.Scenario.C;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.cluster.topology.GroupSplit;
+import io.viewq.cluster.topology.MapChange;
 import io.viewq.group.NodeId;
 import io.viewq.group.View;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
-import io.viewq.server.topology.Change;
-import io.viewq.server.topology.GroupSplit;
 import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.cluster.Setup;
 import io.viewq.simulator.cluster.Sites;
@@ -54,18 +54,18 @@ abstract class SplitStory extends DeviceStory {
   }
 
   final void move(String site, String... zones) {
-    story.sites().split(new Change.MoveZones(List.of(zones), site), /* force= */ false);
+    story.sites().split(new MapChange.MoveZones(List.of(zones), site), /* force= */ false);
   }
 
   /** Moves the zone while C is down. */
   final void decideWithoutC() {
     move("", zone);
     story.runUntil("A and B have copied", () -> split().copied().size() == 2);
-    story.sites().split(new Change.MoveZones(List.of(zone), ""), /* force= */ true);
+    story.sites().split(new MapChange.MoveZones(List.of(zone), ""), /* force= */ true);
   }
 
   final void forceMove(int child, String... zones) {
-    Change move = new Change.MoveZones(List.of(zones), "");
+    MapChange move = new MapChange.MoveZones(List.of(zones), "");
     story.sites().split(move, /* force= */ false);
     story.runUntil(
         "A and B have copied",

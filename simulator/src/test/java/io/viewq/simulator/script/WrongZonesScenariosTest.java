@@ -6,11 +6,11 @@ import static io.viewq.simulator.script.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.viewq.cluster.topology.MapChange;
 import io.viewq.group.NodeId;
 import io.viewq.group.message.Message.Attestation;
 import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.Request;
-import io.viewq.server.topology.Change;
 import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.cluster.Programs;
@@ -158,7 +158,7 @@ final class WrongZonesScenariosTest {
     story.start(C);
     story.awaitView(A, B, C);
     String zone = story.cluster().setup().zones().getFirst();
-    story.sites().split(new Change.MoveZones(List.of(zone), ""), /* force= */ false);
+    story.sites().split(new MapChange.MoveZones(List.of(zone), ""), /* force= */ false);
     var digests = story.intercept(it -> it.message() instanceof Attestation && it.group() == 0);
     story.await(manager.claim(B));
     story.runUntil("all have forked", () -> story.seen(Forked.class).size() == 3);

@@ -81,7 +81,7 @@ public final class MappedWitness implements Witness, Closeable {
   }
 
   /** Returns the id that the kernel drew when the machine booted. */
-  public static UUID presentBoot() throws IOException {
+  private static UUID presentBoot() throws IOException {
     return UUID.fromString(Files.readAllLines(BOOT_ID).getFirst());
   }
 

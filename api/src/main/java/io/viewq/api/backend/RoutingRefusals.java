@@ -1,0 +1,39 @@
+package io.viewq.api.backend;
+
+import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Reply;
+
+/** The answers that routing gives by itself. They are built once, so that refusing is cheap. */
+public final class RoutingRefusals {
+  public static final Reply OVERLOADED =
+      retry(
+          ErrorCode.OVERLOADED,
+          "This node has too many requests waiting. Retry with the same operation ID.");
+
+  public static final Reply NO_QUORUM =
+      retry(
+          ErrorCode.NO_QUORUM,
+          "This node cannot reach a replica of the zone's group. Retry with the same operation ID,"
+              + " on another node if possible.");
+
+  public static final Reply OUTCOME_UNKNOWN =
+      retry(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "The request was passed to a node that did not answer, so it may yet be applied. Retry"
+              + " with the same operation ID on any node.");
+
+  public static final Reply REPLY_TOO_LARGE =
+      retry(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "The answer is too large to pass between nodes. Send the same request to one of the"
+              + " zone's replicas.");
+
+  private static final int RETRY_AFTER_MILLIS = 100;
+
+  private RoutingRefusals() {}
+
+  private static Reply retry(ErrorCode code, String message) {
+    return Replies.retryAfter(RETRY_AFTER_MILLIS, code, message);
+  }
+}

@@ -1,0 +1,78 @@
+package io.viewq.api.binary;
+
+import io.viewq.protocol.Placements;
+import io.viewq.protocol.ZoneTable;
+import io.viewq.protocol.Zones;
+import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.protocol.wire.DescribeCluster;
+import io.viewq.protocol.wire.Excerpt;
+import io.viewq.protocol.wire.GroupPlacement;
+import io.viewq.protocol.wire.Reply;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/** Cuts the map down to what a client asks for. A large cluster's has tens of kilobytes. */
+public final class Descriptions {
+  private final LongSupplier version;
+  private final Supplier<ClusterMap> map;
+
+  /** The last answer that the map is unchanged. Clients ping so, thousands of times a second. */
+  private volatile Reply unchanged = Reply.getDefaultInstance();
+
+  public Descriptions(LongSupplier version, Supplier<ClusterMap> map) {
+    this.version = version;
+    this.map = map;
+  }
+
+  /** For any thread. */
+  Reply answer(DescribeCluster question) {
+    long known = question.getKnownVersion();
+    if (known == 0 || known != version.getAsLong()) {
+      return answer(question, map.get());
+    }
+    Reply reply = unchanged;
+    if (reply.getCluster().getVersion() != known) {
+      reply = answer(question, map.get());
+      if (reply.getCluster().getVersion() == known) {
+        unchanged = reply;
+      }
+    }
+    return reply;
+  }
+
+  static Reply answer(DescribeCluster question, ClusterMap map) {
+    return Reply.newBuilder().setCluster(partOf(map, question)).build();
+  }
+
+  private static ClusterMap partOf(ClusterMap map, DescribeCluster question) {
+    if (question.getKnownVersion() != 0 && question.getKnownVersion() == map.getVersion()) {
+      return heading(map).build();
+    }
+    if (question.getOnlyZone().isEmpty()) {
+      return map;
+    }
+    String zone = question.getOnlyZone();
+    int group = ZoneTable.of(map).groupOf(zone);
+    GroupPlacement placement = Placements.of(map, group);
+    // A client that knows no sites takes it for the shared group's, and so goes to the right nodes.
+    Excerpt.Builder excerpt =
+        Excerpt.newBuilder()
+            .setGroup(Zones.groupOf(zone, map.getGroupsCount()))
+            .setGroupCount(map.getGroupsCount());
+    if (map.getSitesCount() > 0 || map.getSplitGroupsCount() > 0) {
+      excerpt.setZone(zone).setZoneGroup(group);
+    }
+    return heading(map)
+        .setExcerpt(excerpt)
+        .addGroups(placement)
+        .addAllNodes(
+            map.getNodesList().stream()
+                .filter(node -> placement.getReplicasList().contains(node.getNumber()))
+                .toList())
+        .build();
+  }
+
+  private static ClusterMap.Builder heading(ClusterMap map) {
+    return map.toBuilder().clearNodes().clearGroups().clearSites().clearSplitGroups();
+  }
+}

@@ -1,0 +1,388 @@
+package io.viewq.api.binary;
+
+import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
+import static io.viewq.dispatch.validation.InvalidRequestException.tooLarge;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.socket.SocketChannel;
+import io.viewq.api.backend.Backend;
+import io.viewq.api.backend.WrongCluster;
+import io.viewq.api.connection.BulkyRequests;
+import io.viewq.api.connection.ClientConnection;
+import io.viewq.api.connection.Drop;
+import io.viewq.api.connection.Exchange;
+import io.viewq.api.connection.Loop;
+import io.viewq.api.connection.Port;
+import io.viewq.cluster.security.Gate;
+import io.viewq.cluster.security.TokenGrant;
+import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.protocol.Framing;
+import io.viewq.protocol.Limits;
+import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.Authenticate;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import java.util.List;
+
+/** One connection of the native protocol, with many requests in flight. */
+public final class NativeConnection extends ClientConnection {
+  private static final int BYTES_IN_FLIGHT = 4 * Limits.REQUEST_BYTES;
+  private static final int RETRY_AFTER_MILLIS = 1_000;
+
+  /** The {@code id} of a failure that concerns the connection, or a frame without a legible id. */
+  private static final long NO_REQUEST = 0;
+
+  /** A token and the map, and then the request for which the client has come. */
+  private static final int OPENING_STEPS = 3;
+
+  private static final int THROTTLED_RETRY_AFTER_MILLIS = 100;
+  private static final Reply THROTTLED =
+      Replies.retryAfter(
+          THROTTLED_RETRY_AFTER_MILLIS,
+          ErrorCode.OVERLOADED,
+          "The session sends more than its group gets through. Pause, and retry the same ID.");
+
+  private static final Reply NO_MEMORY =
+      overloaded("The node has no memory left for large requests. Try again.");
+
+  private static final Reply NO_TIME = overloaded(BulkyRequests.REFUSAL);
+
+  private static final Reply TOO_SLOW =
+      Replies.failure(
+          ErrorCode.TOO_LARGE,
+          "The link is too slow for a request of this size. Send fewer tasks at once.");
+
+  private final Backend backend;
+
+  /**
+   * These take no room from other requests, or they could keep out the very enqueue or {@code
+   * abandon} that would end their wait.
+   */
+  private final WaitingClaims waiting = new WaitingClaims();
+
+  private final Throttles throttles;
+  private final Watchers watchers;
+  private final Descriptions descriptions;
+  private final long number;
+
+  private int requestsInFlight;
+  private long bytesInFlight;
+  private boolean greeted;
+  private int openingStepsLeft = OPENING_STEPS;
+  private long bytesToSkip;
+
+  /** All connections of the loop have the same throttles and watchers. */
+  public NativeConnection(
+      SocketChannel channel,
+      Loop loop,
+      Gate gate,
+      Throttles throttles,
+      Watchers watchers,
+      Descriptions descriptions,
+      Backend backend) {
+    super(channel, loop, Port.NATIVE, gate);
+    this.throttles = throttles;
+    this.watchers = watchers;
+    this.descriptions = descriptions;
+    this.number = throttles.enrol();
+    this.backend = backend;
+  }
+
+  /** Returns all that a client without TLS gets from a port that has it. */
+  public static byte[] plainTextRefusal() {
+    Reply refusal =
+        Replies.failure(
+            ErrorCode.UNAUTHENTICATED,
+            "This cluster needs TLS and a token. Give the client its ca.pem and a token.");
+    ReplyFrame frame = new ReplyFrame(NO_REQUEST, 0, refusal);
+    ByteBuf bytes = Unpooled.buffer(Integer.BYTES + frame.size()).writeInt(Framing.PREAMBLE);
+    frame.writeTo(bytes);
+    return ByteBufUtil.getBytes(bytes);
+  }
+
+  @Override
+  protected boolean hasRoom() {
+    return requestsInFlight < loop().limits().requestsInFlight() && bytesInFlight < BYTES_IN_FLIGHT;
+  }
+
+  @Override
+  protected boolean takeRequest(ByteBuf input) {
+    if (bytesToSkip > 0) {
+      return skip(input);
+    }
+    if (input.readableBytes() < Integer.BYTES) {
+      return false;
+    }
+    if (!greeted) {
+      greet(input.readInt());
+      return true;
+    }
+    long length = input.getUnsignedInt(input.readerIndex());
+    int needed = length > Frames.MAX_BYTES ? Frames.ID_BYTES : (int) length;
+    if (input.readableBytes() < Integer.BYTES + needed) {
+      return false;
+    }
+    if (!backend.mayAdmit(needed) && refuseUnfinished(input, Drop.BUFFERS_FULL)) {
+      return true;
+    }
+    byte[] frame = ByteBufUtil.getBytes(input, input.readerIndex() + Integer.BYTES, needed);
+    input.skipBytes(Integer.BYTES + needed);
+    bytesToSkip = length - needed;
+    try {
+      if (bytesToSkip > 0) {
+        throw tooLarge(
+            "The frame has %s bytes, and a request may have %s. Split it."
+                .formatted(length, Limits.REQUEST_BYTES));
+      }
+      if (mayDecode(frame)) {
+        Request request = Frames.decode(frame);
+        if (!(hasLittleOldInput() && request.hasWrite() && Frames.abandon(input, request))) {
+          serve(request);
+        }
+      } else {
+        noteRefusal(frame);
+        refuse(Frames.idOf(frame), NO_TIME);
+      }
+    } catch (InvalidRequestException e) {
+      refuse(Frames.idOf(frame), e.reply());
+    }
+    return true;
+  }
+
+  @Override
+  protected int partialRequestBytes() {
+    return Long.signum(bytesToSkip);
+  }
+
+  @Override
+  protected boolean refuseUnfinished(ByteBuf input, Drop reason) {
+    if (!greeted || bytesToSkip > 0 || input.readableBytes() < Integer.BYTES + Frames.ID_BYTES) {
+      return false;
+    }
+    long id =
+        Frames.idOf(
+            ByteBufUtil.getBytes(input, input.readerIndex() + Integer.BYTES, Frames.ID_BYTES));
+    if (id == NO_REQUEST) {
+      return false;
+    }
+    bytesToSkip = input.readUnsignedInt();
+    if (reason == Drop.BUFFERS_FULL) {
+      int known =
+          (int) Math.min(Math.min(bytesToSkip, input.readableBytes()), Frames.ENVELOPE_BYTES);
+      noteRefusal(ByteBufUtil.getBytes(input, input.readerIndex(), known));
+    }
+    skip(input);
+    refuse(id, reason == Drop.SLOW_REQUEST ? TOO_SLOW : NO_MEMORY);
+    return true;
+  }
+
+  @Override
+  protected void answer(Exchange exchange, Reply reply) {
+    Request request = exchange.request();
+    if (!exchange.waits()) {
+      requestsInFlight--;
+      bytesInFlight -= request.getSerializedSize();
+      report(exchange, reply);
+    } else if (exchange.equals(waiting.get(request.getId()))) {
+      waiting.remove(request.getId());
+    }
+    int sequencer = request.getZone().isEmpty() ? 0 : backend.sequencerOf(request.getZone());
+    write(request.getId(), sequencer, reply);
+    if (reply.getFailure().getCode() == ErrorCode.UNAUTHENTICATED) {
+      gate().noteRefusalOf(exchange.tokenId());
+      finish(Drop.UNAUTHENTICATED);
+    }
+  }
+
+  @Override
+  protected List<Exchange> waitingClaims() {
+    return waiting.all();
+  }
+
+  @Override
+  protected boolean owesReplies() {
+    return requestsInFlight > 0;
+  }
+
+  @Override
+  protected boolean isOpening() {
+    return openingStepsLeft > 0;
+  }
+
+  @Override
+  protected void explain(Drop reason) {
+    if (reason == Drop.BUFFERS_FULL && !gate().isStranger()) {
+      loop().intake().refused(null);
+    }
+    if (greeted) {
+      refuse(
+          NO_REQUEST,
+          reason == Drop.SLOW_REQUEST
+              ? invalid("The rest of a frame did not arrive in time. Connect again.").reply()
+              : NO_MEMORY);
+    }
+  }
+
+  @Override
+  protected void askToMove() {
+    if (greeted && isServing()) {
+      write(NO_REQUEST, 0, Reply.newBuilder().setLeaving(true).build());
+    }
+  }
+
+  @Override
+  protected void forgetUnfinished() {
+    watchers.forget(this);
+  }
+
+  void tellOfDoubt(int node) {
+    later(
+        () -> {
+          if (isServing()) {
+            write(NO_REQUEST, 0, Reply.newBuilder().setDoubted(node).build());
+          }
+        });
+  }
+
+  /** Answers with this node's preamble in any case, so that a client can tell what is wrong. */
+  private void greet(int preamble) {
+    output(Integer.BYTES).writeInt(Framing.PREAMBLE);
+    greeted = true;
+    if (preamble != Framing.PREAMBLE) {
+      finish(Drop.BROKEN_FRAMING);
+    }
+  }
+
+  private boolean skip(ByteBuf input) {
+    int skipped = (int) Math.min(bytesToSkip, input.readableBytes());
+    input.skipBytes(skipped);
+    bytesToSkip -= skipped;
+    return bytesToSkip == 0;
+  }
+
+  /** A refusal needs the request's id. */
+  private boolean mayDecode(byte[] frame) {
+    return frame.length <= BulkyRequests.SMALL_BYTES
+        || loop().bulky().admit(Frames.envelopeOf(frame))
+        || Frames.idOf(frame) == NO_REQUEST;
+  }
+
+  /** Takes the start of a frame that is refused for load, undecoded. */
+  private void noteRefusal(byte[] frame) {
+    BulkyRequests.Envelope envelope = Frames.envelopeOf(frame);
+    if (envelope.isHolders() && !gate().isStranger()) {
+      loop().intake().refused(envelope.zone().isEmpty() ? null : envelope.zone());
+    }
+  }
+
+  private void serve(Request request) {
+    Exchange exchange = new Exchange(this, request, arrivedMillis());
+    openingStepsLeft = request.getZone().isEmpty() ? Math.max(0, openingStepsLeft - 1) : 0;
+    if (isThrottled(exchange)) {
+      loop().intake().answered(request, THROTTLED);
+      refuse(request.getId(), THROTTLED);
+      return;
+    }
+    try {
+      var _ = request.hasAuthenticate() ? authenticate(request.getAuthenticate()) : gate().grant();
+      ValidRequest valid = ValidRequest.of(request);
+      if (request.hasAuthenticate()) {
+        write(request.getId(), 0, Reply.getDefaultInstance());
+      } else if (request.hasAbandon()) {
+        abandon(request.getAbandon().getId());
+      } else if (exchange.waits()) {
+        startWaiting(gate().permit(valid), exchange);
+      } else if (request.hasDescribeCluster()) {
+        if (request.getDescribeCluster().getWatchedNode() > 0) {
+          watchers.add(this, request.getDescribeCluster().getWatchedNode());
+        }
+        answerAtOnce(track(exchange), descriptions.answer(request.getDescribeCluster()));
+      } else {
+        backend.submit(gate().permit(valid), loop().intake().watch(request, track(exchange)));
+      }
+    } catch (InvalidRequestException e) {
+      loop().intake().answered(request, e.reply());
+      report(exchange, e.reply());
+      refuse(request.getId(), e.reply());
+    }
+  }
+
+  private TokenGrant authenticate(Authenticate request) throws InvalidRequestException {
+    String objection =
+        WrongCluster.objectionTo(request.getClusterId(), backend.clusterMap().getClusterId());
+    if (objection != null) {
+      throw new InvalidRequestException(ErrorCode.UNAUTHENTICATED, objection);
+    }
+    return gate().present(request.getToken());
+  }
+
+  private boolean isThrottled(Exchange exchange) {
+    return isThrottleable(exchange) && !throttles.admit(senderOf(exchange), exchange.startNanos());
+  }
+
+  private void report(Exchange exchange, Reply reply) {
+    if (isThrottleable(exchange)) {
+      throttles.answered(senderOf(exchange), reply, exchange.startNanos(), System.nanoTime());
+    }
+  }
+
+  private Throttles.Sender senderOf(Exchange exchange) {
+    return new Throttles.Sender(number, exchange.request().getWrite());
+  }
+
+  /**
+   * Refusing a write that names its predecessor would waste all those behind it. Its sender has to
+   * hold them back after any refusal, and so cannot flood.
+   */
+  private static boolean isThrottleable(Exchange exchange) {
+    Request request = exchange.request();
+    return request.hasWrite() && request.getWrite().getAfter() == 0 && !exchange.waits();
+  }
+
+  private Exchange track(Exchange exchange) {
+    requestsInFlight++;
+    bytesInFlight += exchange.request().getSerializedSize();
+    return exchange;
+  }
+
+  private void startWaiting(ValidRequest claim, Exchange exchange) throws InvalidRequestException {
+    long id = claim.request().getId();
+    if (waiting.get(id) != null) {
+      throw invalid("Another claim is waiting under this `id`. Give each request its own.");
+    }
+    if (waiting.size() >= loop().limits().waitingClaims()) {
+      refuse(id, overloaded("Too many claims wait on this connection. Open another."));
+      return;
+    }
+    waiting.put(id, exchange);
+    backend.submit(claim, exchange);
+  }
+
+  private void abandon(long id) {
+    Exchange claim = waiting.remove(id);
+    if (claim != null) {
+      claim.abandon();
+    }
+  }
+
+  private void refuse(long id, Reply failure) {
+    loop().metrics().refused(Port.NATIVE, failure.getFailure().getCode());
+    write(id, 0, failure);
+    if (failure.getFailure().getCode() == ErrorCode.UNAUTHENTICATED) {
+      finish(Drop.UNAUTHENTICATED);
+    }
+  }
+
+  private void write(long id, int sequencer, Reply reply) {
+    ReplyFrame frame = new ReplyFrame(id, sequencer, reply);
+    frame.writeTo(output(frame.size()));
+  }
+
+  private static Reply overloaded(String message) {
+    return Replies.retryAfter(RETRY_AFTER_MILLIS, ErrorCode.OVERLOADED, message);
+  }
+}

@@ -1,0 +1,5 @@
+/** The native protocol's frames. */
+@NullMarked
+package io.viewq.api.binary;
+
+import org.jspecify.annotations.NullMarked;

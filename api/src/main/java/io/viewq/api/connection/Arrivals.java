@@ -1,0 +1,84 @@
+package io.viewq.api.connection;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.util.concurrent.EventExecutor;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.concurrent.RejectedExecutionException;
+
+/**
+ * The first steps of new connections on one thread. Each costs as much as many requests, and
+ * thousands come together. So they get only a slice of each of the thread's passes, and the
+ * connections that are further on get the rest.
+ *
+ * <p>It runs on that thread. {@link Seats} bounds it.
+ */
+final class Arrivals {
+  private static final long SLICE_NANOS = MICROSECONDS.toNanos(500);
+
+  /** A pass reads at most 4,096 sockets at first, and twice as many after each that was full. */
+  private static final int PASSES_OVER_ALL_SOCKETS = 8;
+
+  private final EventExecutor thread;
+  private final SequencedSet<Runnable> waiting = new LinkedHashSet<>();
+  private boolean isDue;
+
+  Arrivals(EventExecutor thread) {
+    this.thread = thread;
+  }
+
+  void addFirst(Runnable step) {
+    waiting.addFirst(step);
+    continueInNextPass();
+  }
+
+  void addLast(Runnable step) {
+    waiting.addLast(step);
+    continueInNextPass();
+  }
+
+  void remove(Runnable step) {
+    waiting.remove(step);
+  }
+
+  void takeAll() {
+    while (!waiting.isEmpty()) {
+      waiting.removeFirst().run();
+    }
+  }
+
+  /**
+   * Runs a step once the connections that were accepted so far have been read. It takes their way,
+   * first as a task and then in turn, so that it stays behind them. For any thread.
+   */
+  void onceAllIsRead(Runnable step) {
+    try {
+      thread.execute(() -> addLast(() -> afterPasses(PASSES_OVER_ALL_SOCKETS, step)));
+    } catch (RejectedExecutionException _) {
+      // The thread has ended, and reads nothing any more.
+    }
+  }
+
+  private void afterPasses(int count, Runnable step) {
+    var _ = thread.schedule(count == 1 ? step : () -> afterPasses(count - 1, step), 0, NANOSECONDS);
+  }
+
+  private void takeSlice() {
+    isDue = false;
+    long startNanos = System.nanoTime();
+    while (!waiting.isEmpty() && System.nanoTime() - startNanos < SLICE_NANOS) {
+      waiting.removeFirst().run();
+    }
+    continueInNextPass();
+  }
+
+  /** A task would run in this pass, whereas a timer lets the sockets be read first. */
+  private void continueInNextPass() {
+    if (!isDue && !waiting.isEmpty()) {
+      isDue = true;
+      var _ = thread.schedule(this::takeSlice, 0, NANOSECONDS);
+    }
+  }
+}

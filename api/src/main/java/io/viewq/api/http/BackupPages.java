@@ -1,0 +1,201 @@
+package io.viewq.api.http;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.viewq.api.backend.Backend;
+import io.viewq.cluster.backup.BackupPoint;
+import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.group.Clock;
+import io.viewq.group.Snapshot;
+import io.viewq.protocol.wire.Bearer;
+import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.protocol.wire.ErrorCode;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+
+/** Hands out frozen groups, a chunk for each request, so that the reader sets the pace. */
+final class BackupPages {
+  /** Each keeps the store from dropping the rows that have changed since. */
+  private static final int MAX_OPEN = 16;
+
+  /**
+   * How long a cursor lasts. On a slow link most of that passes while the chunk that came with it
+   * is on its way.
+   */
+  private static final Duration LIFE = Duration.ofMinutes(5);
+
+  /** After so long its reader may have gone, so it gives way to a backup that finds no room. */
+  private static final Duration GRACE = Duration.ofSeconds(30);
+
+  private static final String BYTES = "Content-Type: application/octet-stream\r\n";
+
+  private static final Shape<AtomicBoolean> READER =
+      Shape.<AtomicBoolean>empty().optional("sites", (knows, json) -> knows.set(json.bool()));
+
+  private record Parked(int group, Snapshot snapshot, long sinceMillis) {}
+
+  private final Backend backend;
+  private final Clock clock;
+  private final Duration patience;
+  private final Semaphore room = new Semaphore(MAX_OPEN);
+  private final SecureRandom random = new SecureRandom();
+
+  /** A snapshot is here between reads, so two requests never read one at once. */
+  private final Map<String, Parked> waiting = new ConcurrentHashMap<>();
+
+  /** {@code patience} is for a replica's thread or the store, either of which may be stuck. */
+  BackupPages(Backend backend, Duration patience, Clock clock) {
+    this.clock = clock;
+    this.patience = patience;
+    this.backend = backend;
+  }
+
+  /** A release that knows no sites would copy the shared groups, and call that a whole backup. */
+  void requireFitReader(byte[] body) throws InvalidRequestException {
+    boolean knowsSites = JsonBody.read(body, READER, new AtomicBoolean()).get();
+    ClusterMap map = backend.clusterMap();
+    if (!knowsSites && map.getSitesCount() + map.getSplitGroupsCount() > 0) {
+      throw InvalidRequestException.invalid(
+          "This cluster has sites or moved zones, whose groups a viewq before 0.3.0 would leave out. Back it up with a later one.");
+    }
+  }
+
+  CompletableFuture<Response> begin(String group, Optional<Bearer> bearer) {
+    if (!group.matches("[0-9]{1,9}")) {
+      return completedFuture(Errors.notFound("A group is a number. GET /v1/cluster lists them."));
+    }
+    if (room.availablePermits() == 0) {
+      expireOldest();
+    }
+    if (!room.tryAcquire()) {
+      return completedFuture(
+          Errors.of(ErrorCode.OVERLOADED, "This node has too many backups under way."));
+    }
+    int number = Integer.parseInt(group);
+    int splits = backend.splitsOf(number);
+    return inTime(backend.backUp(number, bearer), Snapshot::close)
+        .handle(
+            (snapshot, failure) ->
+                failure == null ? begun(number, snapshot, splits) : failed(failure));
+  }
+
+  /**
+   * Each cursor works once, so a chunk that is lost or asked for twice cannot go unnoticed. The
+   * group judges the token for each chunk, as it would for any other read of its tasks.
+   */
+  CompletableFuture<Response> read(String cursor, Optional<Bearer> bearer) {
+    Parked parked = waiting.remove(cursor);
+    if (parked == null) {
+      return completedFuture(
+          Errors.notFound("That cursor was used, or is too old. Begin the group's backup again."));
+    }
+    Snapshot snapshot = parked.snapshot();
+    CompletableFuture<Optional<byte[]>> next = snapshot.next();
+    if (bearer.isPresent()) {
+      next =
+          next.thenCombine(
+              TokenCheck.at(parked.group(), bearer.get(), backend, patience), (chunk, _) -> chunk);
+    }
+    return inTime(next, _ -> {})
+        .handle(
+            (chunk, failure) -> {
+              if (failure != null) {
+                snapshot.close();
+                return failed(failure);
+              }
+              if (chunk.isEmpty()) {
+                close(snapshot);
+                return new Response(HttpResponseStatus.OK, BYTES, new byte[0]);
+              }
+              return new Response(HttpResponseStatus.OK, BYTES, chunk.get())
+                  .with("Viewq-Next", park(parked.group(), snapshot));
+            });
+  }
+
+  /** Fails if the work takes too long, and then gives its result to {@code late}. */
+  private <T> CompletableFuture<T> inTime(CompletableFuture<T> work, Consumer<T> late) {
+    CompletableFuture<T> timely = work.copy().orTimeout(patience.toMillis(), MILLISECONDS);
+    return timely.whenComplete(
+        (_, failure) -> {
+          if (failure != null) {
+            var _ = work.thenAccept(late);
+          }
+        });
+  }
+
+  /** The splits were counted before the freezing, so the snapshot has as many if none was added. */
+  private Response begun(int group, Snapshot snapshot, int splits) {
+    if (backend.splitsOf(group) != splits) {
+      close(snapshot);
+      return Errors.notReady("The group was split just then. Ask again.");
+    }
+    BackupPoint frozen =
+        BackupPoint.at(group, snapshot.checkpoint(), splits, backend.levelOf(group));
+    String next = park(group, snapshot);
+    return Response.ok(
+        json ->
+            json.put("group", group)
+                .put("index", frozen.index())
+                .put("position", frozen.position())
+                .put("time_millis", frozen.timeMillis())
+                .put("digest", frozen.digest())
+                .put("era", frozen.era())
+                .put("splits", splits)
+                .put("level", frozen.level())
+                .put("checksum", frozen.checksum())
+                .put("next", next));
+  }
+
+  private String park(int group, Snapshot snapshot) {
+    String cursor = HexFormat.of().toHexDigits(random.nextLong());
+    waiting.put(cursor, new Parked(group, snapshot, clock.monotonicMillis()));
+    CompletableFuture.delayedExecutor(LIFE.toSeconds(), SECONDS).execute(() -> expire(cursor));
+    return cursor;
+  }
+
+  private void expireOldest() {
+    waiting.entrySet().stream()
+        .min(comparingLong(entry -> entry.getValue().sinceMillis()))
+        .filter(
+            entry -> clock.monotonicMillis() - entry.getValue().sinceMillis() > GRACE.toMillis())
+        .ifPresent(entry -> expire(entry.getKey()));
+  }
+
+  private void expire(String cursor) {
+    Parked parked = waiting.remove(cursor);
+    if (parked != null) {
+      close(parked.snapshot());
+    }
+  }
+
+  private void close(Snapshot snapshot) {
+    snapshot.close();
+    room.release();
+  }
+
+  private Response failed(Throwable failure) {
+    room.release();
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    if (cause instanceof InvalidRequestException denial) {
+      return Errors.of(ErrorCode.UNAUTHENTICATED, String.valueOf(denial.getMessage()));
+    }
+    return cause instanceof TimeoutException
+        ? Errors.notReady("Its replica of the group, or its disk, did not answer in time.")
+        : Errors.notReady(String.valueOf(requireNonNullElse(cause, failure).getMessage()));
+  }
+}

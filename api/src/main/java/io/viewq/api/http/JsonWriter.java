@@ -1,0 +1,131 @@
+package io.viewq.api.http;
+
+import com.google.protobuf.ByteString;
+import io.viewq.protocol.Times;
+import java.io.ByteArrayOutputStream;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.BiConsumer;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.io.SerializedString;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
+
+/** Writes the members of a response's JSON object. */
+final class JsonWriter {
+  /** The members of one object. */
+  interface Members {
+    void writeTo(JsonWriter json);
+  }
+
+  private static final JsonFactory GENERATORS =
+      JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build();
+
+  private static final SerializedString NO_TIME = new SerializedString("");
+  private static final int USUAL_BYTES = 512;
+
+  private final ByteArrayOutputStream bytes = new ByteArrayOutputStream(USUAL_BYTES);
+  private final JsonGenerator out = GENERATORS.createGenerator(ObjectWriteContext.empty(), bytes);
+
+  /** A page's events come in the order of time, and many share a millisecond. */
+  private long lastMillis = Long.MIN_VALUE;
+
+  private SerializedString lastTime = NO_TIME;
+
+  private JsonWriter() {}
+
+  /** Returns the object and a line end, which keeps a shell's prompt off the last line. */
+  static byte[] encode(Members members) {
+    JsonWriter json = new JsonWriter();
+    json.writeObject(members);
+    json.out.close();
+    json.bytes.write('\n');
+    return json.bytes.toByteArray();
+  }
+
+  JsonWriter put(String name, String value) {
+    out.writeStringProperty(name, value);
+    return this;
+  }
+
+  JsonWriter put(String name, long value) {
+    out.writeNumberProperty(name, value);
+    return this;
+  }
+
+  JsonWriter put(String name, boolean value) {
+    out.writeBooleanProperty(name, value);
+    return this;
+  }
+
+  JsonWriter put(String name, Enum<?> value) {
+    return put(name, value.name().toLowerCase(Locale.ROOT));
+  }
+
+  JsonWriter putIf(boolean present, String name, String value) {
+    return present ? put(name, value) : this;
+  }
+
+  /** Takes milliseconds since 1970, and writes RFC 3339 in UTC. */
+  JsonWriter timeIf(boolean present, String name, long millis) {
+    if (present && millis != lastMillis) {
+      lastMillis = millis;
+      lastTime = new SerializedString(Times.format(millis));
+    }
+    if (present) {
+      out.writeName(name).writeString(lastTime);
+    }
+    return this;
+  }
+
+  JsonWriter putIfSet(String name, boolean flag) {
+    return flag ? put(name, true) : this;
+  }
+
+  JsonWriter putNull(String name) {
+    out.writeNullProperty(name);
+    return this;
+  }
+
+  /** Copies JSON text that was validated when it was stored. */
+  JsonWriter verbatim(String name, ByteString json) {
+    out.writeName(name).writeRawValue("").flush();
+    bytes.writeBytes(json.toByteArray());
+    return this;
+  }
+
+  JsonWriter object(String name, Members members) {
+    out.writeName(name);
+    writeObject(members);
+    return this;
+  }
+
+  <T> JsonWriter objects(String name, List<T> items, BiConsumer<JsonWriter, T> members) {
+    out.writeArrayPropertyStart(name);
+    items.forEach(item -> writeObject(json -> members.accept(json, item)));
+    out.writeEndArray();
+    return this;
+  }
+
+  /** Writes each item as its {@code toString}. */
+  JsonWriter strings(String name, List<?> items) {
+    out.writeArrayPropertyStart(name);
+    items.forEach(item -> out.writeString(item.toString()));
+    out.writeEndArray();
+    return this;
+  }
+
+  JsonWriter numbers(String name, List<Integer> items) {
+    out.writeArrayPropertyStart(name);
+    items.forEach(item -> out.writeNumber(item));
+    out.writeEndArray();
+    return this;
+  }
+
+  private void writeObject(Members members) {
+    out.writeStartObject();
+    members.writeTo(this);
+    out.writeEndObject();
+  }
+}

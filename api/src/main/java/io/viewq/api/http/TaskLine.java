@@ -1,0 +1,67 @@
+package io.viewq.api.http;
+
+import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.protocol.wire.NewTask;
+import java.nio.CharBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A task as {@code enqueue} takes it, which may also name its zone and queue: a line to import. */
+public final class TaskLine {
+  private static final Shape<TaskLine> SHAPE =
+      Commands.NEW_TASK
+          .within(TaskLine::task)
+          .reading("priority", (to, json) -> to.priority = json.numeral())
+          .reading("delay_ms", (to, json) -> to.delayMs = json.numeral())
+          .optional("zone", (to, json) -> to.zone = json.string())
+          .optional("queue", (to, json) -> to.queue = json.string())
+          .optional("literal", (to, json) -> to.isLiteral = json.bool());
+
+  private static final Shape<NewTask.Builder> ONLY_AFTER =
+      Shape.<NewTask.Builder>empty().required("after", Commands::readAfter);
+
+  private final NewTask.Builder task = NewTask.newBuilder();
+  private @Nullable String zone;
+  private @Nullable String queue;
+  private @Nullable String priority;
+  private @Nullable String delayMs;
+  private boolean isLiteral;
+
+  private TaskLine() {}
+
+  public static TaskLine read(String line) throws InvalidRequestException {
+    return JsonBody.read("The line", CharBuffer.wrap(line.toCharArray()), SHAPE, new TaskLine());
+  }
+
+  /** Reads a JSON array of ids. */
+  public static List<String> readAfter(String array) throws InvalidRequestException {
+    CharBuffer json = CharBuffer.wrap(("{\"after\":" + array + "}").toCharArray());
+    return JsonBody.read("`after`", json, ONLY_AFTER, NewTask.newBuilder()).getAfterList();
+  }
+
+  public NewTask.Builder task() {
+    return task;
+  }
+
+  public @Nullable String zone() {
+    return zone;
+  }
+
+  public @Nullable String queue() {
+    return queue;
+  }
+
+  /** Whether its names come from a cluster, and so must be taken just as they are written. */
+  public boolean isLiteral() {
+    return isLiteral;
+  }
+
+  /** Returns it as written, since files have more forms of numbers than requests may. */
+  public @Nullable String priority() {
+    return priority;
+  }
+
+  public @Nullable String delayMs() {
+    return delayMs;
+  }
+}

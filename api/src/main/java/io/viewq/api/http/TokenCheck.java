@@ -1,0 +1,68 @@
+package io.viewq.api.http;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.viewq.api.backend.Backend;
+import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.protocol.Requests;
+import io.viewq.protocol.wire.Bearer;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.Reply;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Asks a group whether it still takes a token. This node may have missed its revocation. */
+final class TokenCheck implements Caller {
+  private static final Executor SOON = CompletableFuture.delayedExecutor(100, MILLISECONDS);
+
+  private final Backend backend;
+  private final ValidRequest read;
+  private final CompletableFuture<@Nullable Void> taken = new CompletableFuture<>();
+
+  private TokenCheck(Backend backend, ValidRequest read) {
+    this.backend = backend;
+    this.read = read;
+  }
+
+  /**
+   * Asks again through a failover or an overload. Fails with an {@link InvalidRequestException} if
+   * the group refuses the token.
+   */
+  static CompletableFuture<@Nullable Void> at(
+      int group, Bearer bearer, Backend backend, Duration patience) {
+    TokenCheck check =
+        new TokenCheck(
+            backend, new ValidRequest(Requests.smallestReadOf(group).setBearer(bearer).build(), 0));
+    check.send();
+    return check.taken.orTimeout(patience.toMillis(), MILLISECONDS);
+  }
+
+  private void send() {
+    if (!isGone()) {
+      backend.submitToGroup(read, this);
+    }
+  }
+
+  @Override
+  public void reply(Reply reply) {
+    Failure failure = reply.getFailure();
+    if (!reply.hasFailure()) {
+      taken.complete(null);
+    } else if (failure.getCode() == ErrorCode.UNAUTHENTICATED) {
+      taken.completeExceptionally(
+          new InvalidRequestException(failure.getCode(), failure.getMessage()));
+    } else {
+      SOON.execute(this::send);
+    }
+  }
+
+  @Override
+  public boolean isGone() {
+    return taken.isDone();
+  }
+}

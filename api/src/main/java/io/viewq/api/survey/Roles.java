@@ -1,0 +1,33 @@
+package io.viewq.api.survey;
+
+import io.viewq.cluster.topology.Member;
+import io.viewq.cluster.topology.Topology;
+import io.viewq.group.NodeId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * What the cluster's map says of its nodes, beyond what clients are told.
+ *
+ * @param directory the nodes that have its replicas
+ * @param unusual the states of the nodes that are not simply active
+ */
+record Roles(List<NodeId> directory, Map<NodeId, String> unusual) {
+  static Roles of(Topology topology) {
+    Map<NodeId, String> unusual = new HashMap<>();
+    for (Member member : topology.nodes()) {
+      if (member.state() == Member.State.DRAINING && topology.groupsOf(member.node()).isEmpty()) {
+        unusual.put(member.node(), "drained");
+      } else if (member.state() != Member.State.ACTIVE) {
+        unusual.put(member.node(), member.state().name().toLowerCase(Locale.ROOT));
+      }
+    }
+    return new Roles(topology.directoryReplicas(), unusual);
+  }
+
+  String stateOf(int node) {
+    return unusual.getOrDefault(new NodeId(node), "active");
+  }
+}

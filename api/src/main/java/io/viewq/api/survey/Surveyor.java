@@ -1,0 +1,98 @@
+package io.viewq.api.survey;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.stream.Collectors.toMap;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.viewq.api.backend.Backend;
+import io.viewq.api.backend.DiskUse;
+import io.viewq.cluster.config.Locator;
+import io.viewq.cluster.security.Tls;
+import io.viewq.group.NodeId;
+import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.protocol.wire.NodeAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** A node's part in surveys: it answers them, and makes them on a thread that starts if needed. */
+public final class Surveyor implements AutoCloseable {
+  private record DiskPage(long spareBytes, List<Group> groups) {
+    record Group(int group, long bytes) {}
+
+    DiskUse use() {
+      return new DiskUse(spareBytes, groups.stream().collect(toMap(Group::group, Group::bytes)));
+    }
+  }
+
+  private final EventLoopGroup loop =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("survey", /* daemon= */ true), EpollIoHandler.newFactory());
+  private final Backend backend;
+  private final Reporter reporter;
+  private final Survey survey;
+  private final @Nullable Tls tls;
+
+  /** Takes null for the TLS of a cluster that has none. */
+  public Surveyor(Backend backend, PrometheusRegistry registry, @Nullable Tls tls) {
+    this.backend = backend;
+    this.tls = tls;
+    this.reporter = new Reporter(backend, registry);
+    this.survey =
+        new Survey(
+            (node, token) -> ask(node, "/v1/node/report", SurveyReport.class, token),
+            () -> NANOSECONDS.toMillis(System.nanoTime()));
+  }
+
+  /** Returns this node's report, as JSON. */
+  public CompletableFuture<byte[]> report() {
+    return reporter.report().thenApplyAsync(Json.MAPPER::writeValueAsBytes);
+  }
+
+  /** Returns the cluster's overview as JSON, asking the other nodes with a token that may. */
+  public CompletableFuture<byte[]> overview(String token) {
+    return CompletableFuture.completedFuture(token).thenComposeAsync(this::join);
+  }
+
+  /** Returns the disks of those of the nodes that answer, asking with a token that may. */
+  public CompletableFuture<Map<NodeId, DiskUse>> disksOf(Set<NodeId> nodes, String token) {
+    ClusterMap map = backend.clusterMap();
+    Map<NodeId, DiskUse> disks = new ConcurrentHashMap<>();
+    List<CompletableFuture<?>> asked = new ArrayList<>();
+    for (NodeAddress node : map.getNodesList()) {
+      NodeId name = new NodeId(node.getNumber());
+      if (nodes.contains(name)) {
+        CompletableFuture<DiskUse> disk =
+            node.getNumber() == map.getNode()
+                ? CompletableFuture.supplyAsync(backend::diskUse)
+                : ask(node, "/v1/node/disk", DiskPage.class, token).thenApply(DiskPage::use);
+        asked.add(disk.thenAccept(use -> disks.put(name, use)));
+      }
+    }
+    return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
+        .handle((_, _) -> disks);
+  }
+
+  private <T> CompletableFuture<T> ask(NodeAddress node, String path, Class<T> type, String token) {
+    return new PageRequest<>(node, path, type, token, tls).start(loop, Locator.SHARED);
+  }
+
+  private CompletableFuture<byte[]> join(String token) {
+    return survey.overview(
+        backend.clusterMap(), Roles.of(backend.administration().map().map()), token);
+  }
+
+  @Override
+  public void close() {
+    loop.shutdownGracefully(0, 0, MILLISECONDS).awaitUninterruptibly();
+  }
+}

@@ -1,0 +1,202 @@
+package io.viewq.api.feed;
+
+import com.google.protobuf.ByteString;
+import io.viewq.dispatch.events.Change;
+import io.viewq.dispatch.events.EventLog;
+import io.viewq.dispatch.events.EventReads;
+import io.viewq.dispatch.events.Place;
+import io.viewq.dispatch.events.Scope;
+import io.viewq.dispatch.store.Key;
+import io.viewq.dispatch.store.MemoryStore;
+import io.viewq.dispatch.store.RowCache;
+import io.viewq.dispatch.zones.Cession;
+import io.viewq.dispatch.zones.Lineage;
+import io.viewq.dispatch.zones.Split;
+import io.viewq.dispatch.zones.SplitHistory;
+import io.viewq.dispatch.zones.ZoneSet;
+import io.viewq.protocol.ZoneChoice;
+import io.viewq.protocol.ZoneTable;
+import io.viewq.protocol.Zones;
+import io.viewq.protocol.wire.Event;
+import io.viewq.protocol.wire.ReadEvents;
+import io.viewq.protocol.wire.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** A cluster's groups, reduced to their real event logs and their shares of the zones. */
+final class ModelGroups {
+  static final long KEEP_MILLIS = 100_000;
+
+  private static final int SHARED = 2;
+
+  /** An event, and the cluster and era that made it. */
+  record Made(String zone, String id, long atMillis, long cluster, long era) {}
+
+  private static final class Group {
+    final List<Made> history = new ArrayList<>();
+    final EventLog log = new EventLog(new RowCache(new MemoryStore(), 1 << 20), 1, KEEP_MILLIS, 0);
+    ZoneSet share;
+    Lineage lineage;
+    long era;
+
+    /** When its own clock, which begins again if it is started empty, showed 0. */
+    long originMillis;
+
+    Group(List<Made> events, ZoneSet share, Lineage lineage, long era) {
+      this(events, share, lineage, era, 0);
+    }
+
+    Group(List<Made> events, ZoneSet share, Lineage lineage, long era, long originMillis) {
+      this.originMillis = originMillis;
+      this.share = share;
+      this.lineage = lineage;
+      this.era = era;
+      log.noteSite(share.site());
+      events.forEach(this::add);
+    }
+
+    void add(Made event) {
+      history.add(event);
+      log.noteEra(event.cluster(), event.era());
+      Key task = Key.of(2, event.zone(), event.id());
+      log.add(
+          new Change(
+              Event.Kind.ENQUEUED,
+              event.atMillis(),
+              history.size(),
+              0,
+              event.zone(),
+              "q",
+              task,
+              0,
+              null,
+              null,
+              null,
+              null,
+              null,
+              null,
+              0),
+          event.atMillis() - originMillis);
+    }
+  }
+
+  private final long cluster;
+  private final TreeMap<Integer, Group> groups = new TreeMap<>();
+  private final Map<String, ZoneTable.Range> sites = new TreeMap<>();
+  private final Map<String, Integer> keptZones = new TreeMap<>();
+  private final List<ZoneTable.Child> children = new ArrayList<>();
+
+  ModelGroups() {
+    this.cluster = 0;
+    for (int group = 0; group < SHARED; group++) {
+      groups.put(
+          group,
+          new Group(
+              List.of(), new ZoneSet("", group, SHARED, Set.of(), Map.of()), Lineage.NONE, 0));
+    }
+  }
+
+  /** Makes the cluster that a backup of that one would be restored to. */
+  ModelGroups(ModelGroups source, long era) {
+    this.cluster = era;
+    source.groups.forEach(
+        (number, it) ->
+            groups.put(number, new Group(it.history, it.share, it.lineage, era, it.originMillis)));
+    sites.putAll(source.sites);
+    keptZones.putAll(source.keptZones);
+    children.addAll(source.children);
+  }
+
+  ZoneTable table() {
+    return new ZoneTable(SHARED, sites, keptZones, children);
+  }
+
+  void add(String zone, String id, long nowMillis) {
+    Group owner = groups.get(table().groupOf(zone));
+    owner.add(new Made(zone, id, nowMillis, cluster, owner.era));
+  }
+
+  void split(String zone, boolean isInHalf) {
+    int number = nextNumber();
+    int parentNumber = table().groupOf(zone);
+    Group parent = groups.get(parentNumber);
+    ZoneChoice choice = new ZoneChoice(isInHalf ? List.of() : List.of(zone), number);
+    Lineage.Point point = new Lineage.Point(parentNumber, 0, parent.log.end());
+    Split split = new Split(number, choice, /* isChild= */ true, 0);
+    groups.put(
+        number,
+        new Group(
+            parent.history,
+            parent.share.with(split),
+            parent.lineage.ofChild(point),
+            parent.era,
+            parent.originMillis));
+    parent.share = parent.share.with(split.made(/* isForChild= */ false));
+    parent.lineage = parent.lineage.withChild(point);
+    children.add(new ZoneTable.Child(number, parentNumber, choice, "", /* isFounded= */ true));
+  }
+
+  void addSite(String site, List<String> allZones) {
+    if (sites.containsKey(site)) {
+      return;
+    }
+    ZoneTable before = table();
+    Set<String> kept = new TreeSet<>(allZones);
+    kept.removeIf(
+        zone ->
+            !Zones.isWithin(zone, site)
+                || (eventsOf(zone, true).isEmpty() && eventsOf(zone, false).isEmpty()));
+    keptZones.keySet().removeIf(zone -> Zones.isWithin(zone, site));
+    kept.forEach(zone -> keptZones.put(zone, before.groupOf(zone)));
+    for (Group group : groups.values()) {
+      ZoneSet old = group.share;
+      if (old.site().isEmpty()) {
+        Map<String, Cession> cessions = new TreeMap<>(old.cessions());
+        cessions.put(site, new Cession(1, Cession.State.MADE, kept));
+        group.share = new ZoneSet("", old.index(), old.count(), Set.of(), cessions, old.splits());
+      }
+    }
+    sites.put(site, new ZoneTable.Range(nextNumber(), 1));
+    groups.put(
+        nextNumber(),
+        new Group(List.of(), new ZoneSet(site, 0, 1, kept, Map.of()), Lineage.NONE, 0));
+  }
+
+  /** Recovers a group that no split has made from empty disks. */
+  void startEmpty(int group, long era, long nowMillis) {
+    groups.put(group, new Group(List.of(), groups.get(group).share, Lineage.NONE, era, nowMillis));
+  }
+
+  /** Returns what a feed should have of the zone, had nothing expired. */
+  List<Made> eventsOf(String zone, boolean isByPrefix) {
+    Stream<Made> events =
+        isByPrefix
+            ? groups.values().stream().flatMap(ModelGroups::ownEventsOf)
+            : groups.get(table().groupOf(zone)).history.stream();
+    return events.filter(event -> event.zone().equals(zone)).toList();
+  }
+
+  private static Stream<Made> ownEventsOf(Group group) {
+    return group.history.stream()
+        .skip(Math.max(0, group.lineage.firstOwnEvent() - Place.ORIGIN.next()));
+  }
+
+  Reply read(int number, Scope scope, ReadEvents read, long nowMillis) {
+    Group group = groups.get(number);
+    group.log.dropExpired(nowMillis - group.originMillis);
+    SplitHistory splits = new SplitHistory(group.share, group.lineage);
+    return new EventReads(group.log, (_, _, _) -> ByteString.EMPTY)
+        .page(scope, read, splits, nowMillis - group.originMillis)
+        .setGivenAway(splits.givenAway(scope.name()))
+        .build();
+  }
+
+  private int nextNumber() {
+    return Math.max(groups.lastKey(), SHARED) + 1;
+  }
+}

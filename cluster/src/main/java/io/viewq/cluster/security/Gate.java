@@ -1,0 +1,167 @@
+package io.viewq.cluster.security;
+
+import io.viewq.dispatch.access.RevokedTokens;
+import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.protocol.Requests;
+import io.viewq.protocol.wire.Bearer;
+import io.viewq.protocol.wire.ErrorCode;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Who is at the other end of one client connection. */
+public final class Gate {
+
+  private final @Nullable TokenVerifier verifier;
+  private TokenVerifier.@Nullable Verified presented;
+  // The revocations that do not include that token. While they stand, a request looks nothing up.
+  private @Nullable RevokedTokens clearedBy;
+  private boolean wasGranted;
+
+  /** Makes a gate that takes the verifier's tokens, or that lets everyone in if there is none. */
+  public Gate(@Nullable TokenVerifier verifier) {
+    this.verifier = verifier;
+  }
+
+  /** Checks a token's signature ahead of {@link #present}, and admits nobody. For any thread. */
+  public void expect(String token) {
+    if (verifier != null && token.length() <= TokenFormat.MAX_CHARS) {
+      var _ = verifier.verify(token, null);
+    }
+  }
+
+  /** Takes a token in place of the last. The empty one stands for none. */
+  @SuppressWarnings("ReferenceEquality")
+  public TokenGrant present(String token) throws InvalidRequestException {
+    if (verifier != null) {
+      wasGranted = false;
+      TokenVerifier.Verified last = presented;
+      presented = token.length() > TokenFormat.MAX_CHARS ? null : verifier.verify(token, presented);
+      clearedBy = presented == last ? clearedBy : null;
+      if (presented == null && !token.isEmpty()) {
+        throw unauthenticated(
+            "The token is damaged, or is not this cluster's. Issue one with 'viewq token'.");
+      }
+    }
+    return grant();
+  }
+
+  /**
+   * Returns what the last token allows now. A node that may lack revocations takes only the tokens
+   * with which operators find out why, and see {@link #requireRevocations} for what those may do.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  public TokenGrant grant() throws InvalidRequestException {
+    if (verifier == null) {
+      return TokenGrant.UNLIMITED;
+    }
+    wasGranted = false;
+    if (presented == null) {
+      throw unauthenticated("This cluster needs a bearer token. Issue one with 'viewq token'.");
+    }
+    TokenGrant grant = presented.grant();
+    RevokedTokens revoked = verifier.revoked();
+    boolean isRefused = presented.isRefusedByGroup().get();
+    if (revoked != clearedBy || isRefused) {
+      if (isRefused || revoked.includes(presented.bearer())) {
+        throw unauthenticated(RevokedTokens.MESSAGE);
+      }
+      clearedBy = revoked;
+    }
+    if (verifier.millisLeft(grant) <= 0) {
+      throw unauthenticated(
+          "The token expired at %s. Issue another with 'viewq token'."
+              .formatted(grant.expiry().orElseThrow()));
+    }
+    if (!verifier.isCurrent() && !grant.allows(Permission.MONITOR)) {
+      requireRevocations();
+    }
+    wasGranted = true;
+    return grant;
+  }
+
+  /**
+   * Notes that a group has refused a token, of whose revocation this node has not heard. A client
+   * that could still authenticate with it would connect again without end.
+   */
+  public void noteRefusalOf(String tokenId) {
+    if (presented != null && tokenId.equals(tokenId())) {
+      presented.isRefusedByGroup().set(true);
+    }
+  }
+
+  /** Whether a token is needed, and there was no good one when that was last judged. */
+  public boolean isStranger() {
+    return verifier != null && !wasGranted;
+  }
+
+  /** Judges the last token again, though no request has come. */
+  public void review() {
+    try {
+      var _ = grant();
+    } catch (InvalidRequestException _) {
+      // The next request is told why.
+    }
+  }
+
+  /** Returns the request as the last token may submit it. Nothing waits past the token's end. */
+  public ValidRequest permit(ValidRequest request) throws InvalidRequestException {
+    TokenGrant grant = grant();
+    if (request.request().hasBearer()
+        || request.request().getSearch().getRevokedTokensCount() > 0) {
+      throw InvalidRequestException.invalid(
+          "Only nodes set `bearer` and `revoked_tokens`. Leave them out.");
+    }
+    ValidRequest permitted = grant.permit(request, presented == null ? null : presented.bearer());
+    requireRevocations();
+    return verifier == null || Requests.waitMillis(request.request()) == 0
+        ? permitted
+        : permitted.waitingAtMost(verifier.millisLeft(grant));
+  }
+
+  /** Must pass before any token reaches the cluster's data or changes its map. */
+  public void requireRevocations() throws InvalidRequestException {
+    if (verifier != null && !verifier.isCurrent()) {
+      throw new InvalidRequestException(
+          ErrorCode.NO_QUORUM,
+          "This node has yet to learn from the others which tokens are revoked. Retry, on another"
+              + " node if possible.");
+    }
+  }
+
+  /** Returns the id of the last token, or the empty string if that was none or a bad one. */
+  public String tokenId() {
+    return presented == null ? "" : presented.grant().id();
+  }
+
+  /** Returns the last token as groups know it, if it was a good one. */
+  public Optional<Bearer> bearer() {
+    return Optional.ofNullable(presented).map(TokenVerifier.Verified::bearer);
+  }
+
+  /** Refuses a blanket revocation that would void good tokens. */
+  public void requireNonePremature(List<String> revocations) throws InvalidRequestException {
+    if (verifier != null
+        && revocations.stream()
+            .filter(RevocationText::isWellFormed)
+            .map(RevocationText::read)
+            .anyMatch(verifier::isPremature)) {
+      throw InvalidRequestException.invalid(
+          "To make room, that would void this node's signing key, or tokens that have not expired by its clock. Give it the new token.pub, or set the clocks.");
+    }
+  }
+
+  public boolean isRevoked(String tokenId) {
+    return verifier != null
+        && (verifier.isOwnKeyRevoked()
+            || verifier.revoked().hasToken(TokenVerifier.digestOf(tokenId))
+            || (presented != null
+                && tokenId.equals(tokenId())
+                && verifier.revoked().includes(presented.bearer())));
+  }
+
+  private static InvalidRequestException unauthenticated(String message) {
+    return new InvalidRequestException(ErrorCode.UNAUTHENTICATED, message);
+  }
+}

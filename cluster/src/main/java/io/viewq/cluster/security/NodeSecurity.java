@@ -1,0 +1,46 @@
+package io.viewq.cluster.security;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.viewq.cluster.config.ConfigException;
+import io.viewq.cluster.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** What a node of a secure cluster proves itself with, and checks others against. */
+public record NodeSecurity(Renewal renewal, TokenVerifier tokens) {
+  static final String CHAIN_FILE = "node.pem";
+  static final String KEY_FILE = "node.key";
+  public static final String TOKEN_KEY_FILE = "token.pub";
+
+  /**
+   * Reads the files in the node's directory, or returns null if its cluster is not secure.
+   *
+   * @throws ConfigException if one is missing or unfit
+   */
+  public static @Nullable NodeSecurity read(Path home, NodeConfig config) {
+    if (!config.cluster().isSecure()) {
+      return null;
+    }
+    Path tokenKey = home.resolve(TOKEN_KEY_FILE);
+    try {
+      TokenVerifier tokens =
+          new TokenVerifier(
+              Pem.readPublicKey(tokenKey, TokenFormat.KEY_ALGORITHM), InstantSource.system());
+      return new NodeSecurity(new Renewal(home, config, NodeSecurity::pause), tokens);
+    } catch (IOException e) {
+      throw new ConfigException("cannot read the keys in %s: %s".formatted(home, e), e);
+    }
+  }
+
+  public Tls tls() {
+    return renewal.tls();
+  }
+
+  private static void pause() {
+    LockSupport.parkNanos(MILLISECONDS.toNanos(Renewal.PERIOD_MILLIS));
+  }
+}

@@ -1,0 +1,228 @@
+package io.viewq.cluster.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.viewq.cluster.config.ConfigException;
+import io.viewq.dispatch.Ownership;
+import io.viewq.dispatch.access.Revocation;
+import io.viewq.dispatch.validation.Fields;
+import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.protocol.Limits;
+import io.viewq.protocol.wire.Bearer;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.OpenSession;
+import io.viewq.protocol.wire.ReadEvents;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Search;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a token says, and so what its bearer may do. It holds no secret.
+ *
+ * @param id tells the token from all others
+ * @param roles the bearer may do what any of them may
+ * @param name the bearer may act as the worker of this name, and as those named {@code NAME/...}
+ * @param zonePrefix the bearer may use the zones whose names begin with it
+ */
+public record TokenGrant(
+    String id,
+    Set<Role> roles,
+    String name,
+    String zonePrefix,
+    QueueRights queues,
+    Optional<Instant> expiry) {
+  /** For every client of a cluster that has no tokens. */
+  static final TokenGrant UNLIMITED =
+      new TokenGrant("none", Set.of(Role.ADMIN), "anyone", "", QueueRights.ALL, Optional.empty());
+
+  /** Leaves room in a worker's name for a separator and a made-up part. */
+  private static final int MAX_NAME_BYTES = Limits.NAME_BYTES - 20;
+
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  public TokenGrant {
+    roles = Set.copyOf(roles);
+    if (queues.isLimited() && roles.contains(Role.ADMIN)) {
+      throw new ConfigException(
+          "an admin may act as any worker, so its queues cannot be limited; choose another role");
+    }
+    try {
+      Fields.name("name", name);
+      if (!zonePrefix.isEmpty()) {
+        Fields.name("zones", zonePrefix);
+      }
+    } catch (InvalidRequestException e) {
+      throw new ConfigException(String.valueOf(e.getMessage()), e);
+    }
+    if (name.indexOf(Ownership.SEPARATOR) >= 0 || name.getBytes(UTF_8).length > MAX_NAME_BYTES) {
+      throw new ConfigException(
+          "a token's name has at most %d bytes, and no '%c'"
+              .formatted(MAX_NAME_BYTES, Ownership.SEPARATOR));
+    }
+  }
+
+  /** Returns a grant with a new id, for all zones and all time. */
+  public static TokenGrant of(Role role, String name) {
+    return of(Set.of(role), name);
+  }
+
+  public static TokenGrant of(Set<Role> roles, String name) {
+    return new TokenGrant(randomWord(), roles, name, "", QueueRights.ALL, Optional.empty());
+  }
+
+  /** Returns the roles in a fixed order, with commas between them. */
+  public String role() {
+    return roles.stream().sorted().map(Role::toString).collect(Collectors.joining(","));
+  }
+
+  /** Returns the {@link Revocation#scope} of its token, if that key signs it. */
+  public long scopeUnder(int keyFingerprint) {
+    return Revocation.scopeOf(keyFingerprint, expiry.map(Instant::getEpochSecond).orElse(0L));
+  }
+
+  /** See {@link QueueRights}. */
+  public TokenGrant claimingFrom(List<String> patterns) {
+    return new TokenGrant(id, roles, name, zonePrefix, new QueueRights(patterns), expiry);
+  }
+
+  public TokenGrant inZones(String prefix) {
+    return new TokenGrant(id, roles, name, prefix, queues, expiry);
+  }
+
+  public TokenGrant until(Instant end) {
+    return new TokenGrant(id, roles, name, zonePrefix, queues, Optional.of(end));
+  }
+
+  /**
+   * Returns the request as it may be submitted. Whose a session or a claim is, only the zone's
+   * group knows, so the request takes the bearer's name there.
+   */
+  public ValidRequest permit(ValidRequest valid, @Nullable Bearer bearer)
+      throws InvalidRequestException {
+    Request request = valid.request();
+    require(Permission.neededBy(request));
+    Request.Builder confined = confine(request);
+    if (confined == null && bearer == null) {
+      return valid;
+    }
+    Request.Builder permitted = confined == null ? request.toBuilder() : confined;
+    if (bearer != null) {
+      permitted.setBearer(bearer);
+    }
+    return new ValidRequest(permitted.build(), valid.fingerprint());
+  }
+
+  /**
+   * Returns null if the request may stay as it is. Each builder is a copy, which is slow to make.
+   */
+  private Request.@Nullable Builder confine(Request request) throws InvalidRequestException {
+    if (request.hasSearch()) {
+      Search.Builder search = request.getSearch().toBuilder();
+      search.setZonePrefix(confinePrefix(search.getZonePrefix()));
+      return request.toBuilder().setSearch(search);
+    }
+    if (request.hasReadEvents() && request.getZone().isEmpty()) {
+      ReadEvents.Builder read = request.getReadEvents().toBuilder();
+      read.setZonePrefix(confinePrefix(read.getZonePrefix()));
+      return request.toBuilder().setReadEvents(read);
+    }
+    requireZone(request.getZone());
+    if (request.hasGetWorker() && !Ownership.owns(name, request.getGetWorker().getWorker())) {
+      require(Permission.READ_ANY_WORKER);
+    }
+    if (hasRoleWith(
+        request.hasGetOperation() ? Permission.READ_ANY_WORKER : Permission.ACT_AS_ANY_WORKER)) {
+      return null;
+    }
+    Request.Builder confined = request.toBuilder().setActingAs(name);
+    if (!hasRoleWith(Permission.READ_ANY_WORKER)) {
+      confined.clearWithEpisodes(); // A claim's episode is its token.
+    }
+    if (request.hasOpenSession()) {
+      confined.setOpenSession(confine(request.getOpenSession()));
+    }
+    if (request.hasWrite() && queues.isLimited()) {
+      confined.setWrite(queues.confine(request.getWrite(), name));
+    }
+    return confined;
+  }
+
+  /** Whether {@link #require} would pass. */
+  public boolean allows(Permission permission) {
+    try {
+      require(permission);
+      return true;
+    } catch (InvalidRequestException _) {
+      return false;
+    }
+  }
+
+  public void require(Permission permission) throws InvalidRequestException {
+    if (!hasRoleWith(permission)) {
+      throw forbidden(
+          "A token with the role %s may not %s. Use one with another role."
+              .formatted(role(), permission.phrase));
+    }
+    if ((permission == Permission.ADMINISTER || permission == Permission.BACK_UP)
+        && !zonePrefix.isEmpty()) {
+      throw forbidden("This concerns all zones. Use an admin's token without a zone prefix.");
+    }
+  }
+
+  public void requireZone(String zone) throws InvalidRequestException {
+    if (!zone.startsWith(zonePrefix)) {
+      throw forbidden(
+          "This token is only for zones whose names begin with '%s'.".formatted(zonePrefix));
+    }
+  }
+
+  private boolean hasRoleWith(Permission permission) {
+    for (Role role : roles) {
+      if (role.has(permission)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private String confinePrefix(String asked) throws InvalidRequestException {
+    if (zonePrefix.startsWith(asked)) {
+      return zonePrefix;
+    }
+    requireZone(asked);
+    return asked;
+  }
+
+  /** A made-up name follows from the key, if there is one, so that opening stays safe to repeat. */
+  private OpenSession confine(OpenSession opening) throws InvalidRequestException {
+    if (opening.getWorker().isEmpty()) {
+      String word =
+          opening.hasKey()
+              ? HexFormat.of().formatHex(Sha256.of(opening.getKey()), 0, Long.BYTES)
+              : randomWord();
+      return opening.toBuilder().setWorker(name + Ownership.SEPARATOR + word).build();
+    }
+    if (!Ownership.owns(name, opening.getWorker())) {
+      throw forbidden(
+          "This token may act only as the worker '%1$s', or as one named '%1$s/...'."
+              .formatted(name));
+    }
+    return opening;
+  }
+
+  private static String randomWord() {
+    return HexFormat.of().toHexDigits(RANDOM.nextLong());
+  }
+
+  static InvalidRequestException forbidden(String message) {
+    return new InvalidRequestException(ErrorCode.FORBIDDEN, message);
+  }
+}

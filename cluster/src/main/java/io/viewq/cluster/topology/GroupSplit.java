@@ -1,0 +1,85 @@
+package io.viewq.cluster.topology;
+
+import io.viewq.cluster.config.PastSplit;
+import io.viewq.group.NodeId;
+import io.viewq.protocol.ZoneChoice;
+import java.util.List;
+
+/**
+ * A split of a group, which the map keeps for ever once it is decided. See {@link Splits}.
+ *
+ * @param version that of the map which began it; 0 if the cluster was restored with it
+ * @param zones those that the child takes, in ascending order. If there are none, it takes the half
+ *     that {@code salt} picks
+ * @param site on whose nodes the child is to live, or empty for those of the shared groups
+ * @param copied while it is {@code COPYING}, the parent's replicas whose copies are ready
+ */
+public record GroupSplit(
+    long version,
+    int parent,
+    int child,
+    List<String> zones,
+    int salt,
+    String site,
+    Stage stage,
+    List<NodeId> copied) {
+  /** The split is over once the child's {@link Placement} shows that it has been founded. */
+  public enum Stage {
+    /** The parent's replicas prepare the child's store. The child's number is only reserved. */
+    COPYING,
+    /** The parent is to log the split, or has done so. */
+    DECIDED,
+    /** A copy found no room. The child's number is reserved for the parent's next split. */
+    CALLED_OFF
+  }
+
+  public GroupSplit {
+    zones = zones.stream().distinct().sorted().toList();
+    copied = copied.stream().distinct().sorted().toList();
+  }
+
+  public ZoneChoice choice() {
+    return new ZoneChoice(zones, salt);
+  }
+
+  public boolean isDecided() {
+    return stage == Stage.DECIDED;
+  }
+
+  public boolean isCalledOff() {
+    return stage == Stage.CALLED_OFF;
+  }
+
+  /** Whether both sides begin from a backup, so that neither is made from the other. */
+  public boolean isRestored() {
+    return version == 0;
+  }
+
+  static GroupSplit restored(PastSplit past) {
+    return new GroupSplit(
+        0,
+        past.parent(),
+        past.child(),
+        past.zones(),
+        past.salt(),
+        past.site(),
+        Stage.DECIDED,
+        List.of());
+  }
+
+  GroupSplit withCopied(List<NodeId> nodes) {
+    return new GroupSplit(version, parent, child, zones, salt, site, stage, nodes);
+  }
+
+  GroupSplit decided() {
+    return new GroupSplit(version, parent, child, zones, salt, site, Stage.DECIDED, List.of());
+  }
+
+  GroupSplit calledOff() {
+    return new GroupSplit(version, parent, child, zones, salt, site, Stage.CALLED_OFF, List.of());
+  }
+
+  GroupSplit in(String newSite) {
+    return new GroupSplit(version, parent, child, zones, salt, newSite, stage, copied);
+  }
+}

@@ -1,0 +1,156 @@
+package io.viewq.cluster.topology;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.fasterxml.jackson.annotation.Nulls;
+import io.viewq.cluster.config.Address;
+import io.viewq.dispatch.levels.Program;
+import io.viewq.dispatch.zones.Cession;
+import io.viewq.group.Lineup;
+import io.viewq.group.NodeId;
+import java.util.List;
+
+/** What may be asked of the directory. Repeating one does no more than asking once. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "action")
+public sealed interface MapChange {
+  /** A node that is to be added, whose rack and site are empty if the cluster has none. */
+  record Newcomer(
+      Address address,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) String rack,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) String site) {
+    /** Describes one for a cluster without sites. */
+    public Newcomer(Address address, String rack) {
+      this(address, rack, "");
+    }
+  }
+
+  /** Gives new nodes their share of the replicas. If their site is new, it is made. */
+  @JsonTypeName("add")
+  record Add(List<Newcomer> nodes) implements MapChange {}
+
+  /** Moves all replicas off the nodes, which stay in the cluster. */
+  @JsonTypeName("drain")
+  record Drain(List<NodeId> nodes) implements MapChange {}
+
+  /** Undoes a drain, or a removal that has not finished. */
+  @JsonTypeName("undrain")
+  record Undrain(List<NodeId> nodes) implements MapChange {}
+
+  /** Moves all replicas off the nodes, and then forgets them. */
+  @JsonTypeName("remove")
+  record Remove(List<NodeId> nodes) implements MapChange {}
+
+  /**
+   * Removes a node, and gives its place and its replicas to a new one in the same rack and site.
+   */
+  @JsonTypeName("replace")
+  record Replace(NodeId node, Address address) implements MapChange {}
+
+  /** Spreads the replicas as evenly as the racks allow, however many must move. */
+  @JsonTypeName("rebalance")
+  record Rebalance() implements MapChange {}
+
+  /**
+   * Gives the zones a group of their own, or one for each that they are in. The site may be empty.
+   */
+  @JsonTypeName("move_zones")
+  record MoveZones(List<String> zones, @JsonSetter(nulls = Nulls.AS_EMPTY) String site)
+      implements MapChange {}
+
+  /**
+   * Gives about half of a group's zones a new group.
+   *
+   * @param earlier how often that has been done to the group. If more often, this does nothing
+   * @param salt picks the half
+   */
+  @JsonTypeName("split")
+  record Halve(
+      int group,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) int earlier,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) int salt)
+      implements MapChange {}
+
+  /** Has every node refuse the tokens with these ids. */
+  @JsonTypeName("revoke")
+  record Revoke(List<String> tokens) implements MapChange {}
+
+  /**
+   * Shows a recovered directory an older map, and revokes what that lists. See {@link Relearning}.
+   */
+  @JsonTypeName("remind")
+  record Remind(Topology map) implements MapChange {
+    /** Programs without this level take it for a malformed frame. */
+    public static final int LEVEL = 2;
+  }
+
+  /** What a node runs. */
+  record NodeProgram(NodeId node, Program program) {}
+
+  /**
+   * Raises the cluster's level to that of its nodes' release.
+   *
+   * @param programs only a node sets them, once it has asked all others
+   */
+  @JsonTypeName("upgrade")
+  record Upgrade(
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<NodeProgram> programs)
+      implements MapChange {}
+
+  /** What only nodes may say. */
+  sealed interface Report extends MapChange {}
+
+  /** Changes nothing. Its verdict tells which version of the map is the newest. */
+  @JsonTypeName("ask")
+  record Ask() implements Report {}
+
+  /** A node is running, and the directory has all that it knows. */
+  @JsonTypeName("started")
+  record Started(NodeId node) implements Report {}
+
+  /** A group has been founded, or its roster has changed. */
+  @JsonTypeName("moved")
+  record Moved(int group, Lineup lineup) implements Report {}
+
+  /** The newcomer of the wish with that version has long heard from no sequencer of the group. */
+  @JsonTypeName("stalled")
+  record Stalled(int group, long wish) implements Report {}
+
+  /** A replica of a group that is being split has its copy for the child ready. */
+  @JsonTypeName("copied")
+  record Copied(int child, NodeId node) implements Report {}
+
+  /** A replica keeps finding no room for its copy, in the split that began with that version. */
+  @JsonTypeName("no_room")
+  record NoRoom(int child, long version, NodeId node) implements Report {
+    /** Programs without this level know neither it nor a split that is called off. */
+    public static final int LEVEL = 2;
+  }
+
+  /**
+   * A group's replicas should prefer to be its sequencer in another order. It is dropped unless the
+   * map is still as its sender saw it, so that two nodes never both unload onto a third.
+   *
+   * @param wish the version of the group's present wish
+   * @param firstSequences the groups that already prefer the first node of the new order
+   */
+  @JsonTypeName("reorder")
+  record Reorder(int group, long wish, List<NodeId> order, List<Integer> firstSequences)
+      implements Report {}
+
+  /** A group has logged which of a site's zones it keeps. See {@link Site#lastNumber}. */
+  @JsonTypeName("ceded")
+  record Ceded(
+      int group,
+      String site,
+      Cession cession,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          long lastNumber)
+      implements Report {
+    public Ceded(int group, String site, Cession cession) {
+      this(group, site, cession, /* lastNumber= */ 0);
+    }
+  }
+}

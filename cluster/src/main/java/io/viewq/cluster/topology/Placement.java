@@ -1,0 +1,138 @@
+package io.viewq.cluster.topology;
+
+import io.viewq.group.Assignment;
+import io.viewq.group.Lineup;
+import io.viewq.group.NodeId;
+import io.viewq.group.Wish;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Where one group is, and where it is going.
+ *
+ * @param assignment its roster as last reported, and the one step that it has been asked to take
+ * @param target its replicas once all steps are taken, in the order in which they prefer to be the
+ *     sequencer
+ * @param founded whether it has reported that it exists. Until then it takes no step, so a map that
+ *     moves a group always forbids founding it again
+ */
+public record Placement(Assignment assignment, List<NodeId> target, boolean founded) {
+  /**
+   * That of a number which was {@linkplain GroupNumbers skipped}. Nothing is ever due for it. It
+   * names a node that no cluster can have, since the commands of 0.3.0 cannot read an empty one.
+   */
+  static final Placement VACANT = at(List.of(new NodeId(999_999_999))).asFounded();
+
+  public Placement {
+    target = List.copyOf(target);
+  }
+
+  static Placement at(List<NodeId> replicas) {
+    return new Placement(Assignment.founding(replicas), replicas, /* founded= */ false);
+  }
+
+  /** Returns the nodes that have a seat, in the order in which they prefer to be the sequencer. */
+  public List<NodeId> replicas() {
+    return assignment.lineup().replicas();
+  }
+
+  /** Returns the replicas as they will be once the step under way is over. */
+  public List<NodeId> wish() {
+    return assignment.wish().replicas();
+  }
+
+  /** Returns the nodes to which the step under way is copying the group. */
+  public List<NodeId> arriving() {
+    return without(wish(), replicas());
+  }
+
+  /** Returns the nodes from which the step under way takes the group. */
+  public List<NodeId> departing() {
+    return without(replicas(), wish());
+  }
+
+  /** Counts the replicas that have yet to move, including one that is on its way. */
+  public int movesLeft() {
+    return departing().size() + without(target, wish()).size();
+  }
+
+  public boolean hasArrived() {
+    return assignment.isSettled() && wish().equals(target);
+  }
+
+  /** Whether a replica has yet to move, and no step is under way. */
+  public boolean awaitsItsTurn() {
+    return assignment.isSettled() && movesLeft() > 0;
+  }
+
+  /** Returns the nodes of the rosters that the group is moving to. It may be there by now. */
+  public List<NodeId> heirs() {
+    return futureRosters().flatMap(List::stream).distinct().toList();
+  }
+
+  /**
+   * Returns the silent nodes of a roster that the group is moving to, unless the others are a
+   * majority there. The map may show a move as it began, long after its end. Were the old nodes to
+   * begin the group again, they would outrank the intact copies on these.
+   */
+  public List<NodeId> silentHeirs(Predicate<NodeId> hasAnswered) {
+    return futureRosters()
+        .filter(
+            roster ->
+                Majority.spare((int) roster.stream().filter(hasAnswered).count(), roster.size())
+                    < 0)
+        .flatMap(roster -> roster.stream().filter(hasAnswered.negate()))
+        .distinct()
+        .toList();
+  }
+
+  private Stream<List<NodeId>> futureRosters() {
+    return Stream.of(wish(), target).filter(roster -> !replicas().containsAll(roster));
+  }
+
+  /** Whether it has ever been asked to take a step. */
+  public boolean hasSetOut() {
+    return !assignment.equals(Assignment.founding(replicas()));
+  }
+
+  /** Whether it has yet to be founded, and by other nodes than at first. */
+  public boolean hasOtherFounders() {
+    Lineup lineup = assignment.lineup();
+    return !founded && lineup.generation() == 0 && lineup.wish().version() > 0;
+  }
+
+  boolean isVacant() {
+    return target.equals(VACANT.target);
+  }
+
+  Placement asFounded() {
+    return new Placement(assignment, target, /* founded= */ true);
+  }
+
+  Placement towards(List<NodeId> newTarget) {
+    return new Placement(assignment, newTarget, founded);
+  }
+
+  Placement wishing(List<NodeId> replicas) {
+    return new Placement(assignment.wishing(replicas), target, founded);
+  }
+
+  /** Returns it without the step under way, and with the same target. */
+  Placement calledOff() {
+    return wishing(replicas().subList(0, target.size()));
+  }
+
+  Placement recording(Lineup lineup) {
+    Wish heeded = lineup.wish();
+    Assignment merged = assignment.merge(new Assignment(heeded, lineup));
+    // A recovered directory may have used a version again, and the group would never heed that.
+    boolean isTie = merged.wish().version() == heeded.version() && !merged.wish().equals(heeded);
+    return new Placement(
+        isTie ? merged.wishing(heeded.replicas()) : merged, target, /* founded= */ true);
+  }
+
+  static List<NodeId> without(List<NodeId> nodes, List<NodeId> others) {
+    return nodes.stream().filter(node -> !others.contains(node)).toList();
+  }
+}

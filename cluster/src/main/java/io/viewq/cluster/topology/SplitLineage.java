@@ -1,0 +1,63 @@
+package io.viewq.cluster.topology;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The splits that have a bearing on one group's zones.
+ *
+ * @param line the group's ancestors, oldest first, and then the group
+ */
+public record SplitLineage(Topology map, List<Integer> line) {
+  public static SplitLineage of(Topology map, int group) {
+    List<Integer> line = new ArrayList<>(List.of(group));
+    for (GroupSplit split : map.splits().reversed()) {
+      if (split.child() == line.getFirst()) {
+        line.addFirst(split.parent());
+      }
+    }
+    return new SplitLineage(map, line);
+  }
+
+  /** Returns the group's own splits by hash, oldest first. */
+  public List<GroupSplit> halvings() {
+    return own().filter(split -> split.zones().isEmpty()).toList();
+  }
+
+  /** Returns its ancestors' splits up to the one that made it, oldest first. */
+  List<GroupSplit> inherited() {
+    return map.splits().stream().filter(this::isInherited).toList();
+  }
+
+  /** Returns those, and then its own that have been decided. */
+  List<GroupSplit> decided() {
+    return Stream.concat(inherited().stream(), own().filter(GroupSplit::isDecided)).toList();
+  }
+
+  /** Whether the group is on the side that took the split's zones. */
+  boolean isChildIn(GroupSplit split) {
+    return line.contains(split.child());
+  }
+
+  /** Returns all the group's zones, if it has only some that were moved by name. */
+  public Optional<List<String>> namedZones() {
+    return inherited().reversed().stream()
+        .filter(split -> isChildIn(split) && !split.zones().isEmpty())
+        .findFirst()
+        .map(
+            split ->
+                split.zones().stream().filter(ZoneSets.wanted(map, line.getLast())::owns).toList());
+  }
+
+  private Stream<GroupSplit> own() {
+    return map.splits().stream()
+        .filter(split -> split.parent() == line.getLast() && !split.isCalledOff());
+  }
+
+  private boolean isInherited(GroupSplit split) {
+    int parent = line.indexOf(split.parent());
+    return parent >= 0 && parent < line.size() - 1 && split.child() <= line.get(parent + 1);
+  }
+}

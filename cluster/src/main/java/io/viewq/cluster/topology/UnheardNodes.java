@@ -1,0 +1,69 @@
+package io.viewq.cluster.topology;
+
+import io.viewq.cluster.config.ConfigException;
+import io.viewq.group.NodeId;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * The nodes that have not been heard since the directory was recovered. They may know of groups
+ * that it has forgotten, so it makes no new ones meanwhile: a number that was used twice could
+ * never be {@linkplain Relearning learned back}.
+ */
+public final class UnheardNodes {
+  /** Maps of a lower level cannot hold the mark. */
+  private static final int LEVEL = 2;
+
+  private static final int MOST_NAMED = 10;
+
+  private UnheardNodes() {}
+
+  /** Returns the map with those nodes marked, if its level allows that. */
+  public static Topology marking(Topology map, Collection<NodeId> nodes) {
+    return map.level() < LEVEL || nodes.isEmpty()
+        ? map
+        : map.withNodes(
+            map.nodes().stream()
+                .map(member -> nodes.contains(member.node()) ? member.withUnheard(true) : member)
+                .toList());
+  }
+
+  /** Returns them, but for those that an operator has given up by removing or replacing them. */
+  public static List<NodeId> in(Topology map) {
+    return map.nodes().stream()
+        .filter(member -> member.unheard() && member.state() != Member.State.LEAVING)
+        .map(Member::node)
+        .toList();
+  }
+
+  /** Whether the node may be one of them. A map without marks shows only that it was recovered. */
+  public static boolean mayInclude(Topology map, NodeId node) {
+    return map.level() < LEVEL
+        ? map.group(map.directory()).assignment().lineup().era() > 0
+        : in(map).contains(node);
+  }
+
+  /** Whether they are enough to be serving a group that the map lacks. */
+  public static boolean mayServeAGroup(Topology map) {
+    return Majority.spare(in(map).size(), map.group(0).target().size()) >= 0;
+  }
+
+  /** Says what they may know, and what to do about that. */
+  public static String describe(Topology map) {
+    List<NodeId> nodes = in(map);
+    return "the directory has not heard from %s%s since it was recovered, and may have forgotten groups that those nodes know of. Start them, on empty disks only if theirs are lost, or remove or replace them"
+        .formatted(
+            nodes.stream().limit(MOST_NAMED).toList(),
+            nodes.size() > MOST_NAMED ? " and others" : "");
+  }
+
+  /** Throws {@link ConfigException} if a change begins a split or a site too soon. */
+  static void requireNoNewGroups(Topology before, Topology after) {
+    boolean addsGroups =
+        after.splitsUnderWay().size() > before.splitsUnderWay().size()
+            || after.sitesUnderWay().size() > before.sitesUnderWay().size();
+    if (addsGroups && !in(before).isEmpty()) {
+      throw new ConfigException(describe(before) + ", and run this again");
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package io.viewq.cluster.topology;
+
+import io.viewq.dispatch.zones.Cession;
+import io.viewq.dispatch.zones.Cession.State;
+import io.viewq.dispatch.zones.Split;
+import io.viewq.dispatch.zones.ZoneSet;
+import io.viewq.protocol.Zones;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Reads from a map which zones one of its data groups is to own. */
+public final class ZoneSets {
+  private ZoneSets() {}
+
+  /**
+   * Returns those with which the group was founded. Every map that has the group gives the same,
+   * since a replica that replays the log from its start must begin as the first ones did. Even a
+   * split's child has such replicas, if a recovery has started it empty.
+   */
+  public static ZoneSet first(Topology map, int group) {
+    SplitLineage descent = SplitLineage.of(map, group);
+    List<GroupSplit> inherited = descent.inherited();
+    return withSplits(
+        founded(map, descent.line().getFirst()),
+        descent,
+        descent.decided().stream()
+            .filter(it -> it.isRestored() || inherited.contains(it))
+            .toList());
+  }
+
+  /** Returns where the group's positions begin, so that those of a zone that passes to it rise. */
+  public static long firstPosition(Topology map, int group) {
+    return group == map.directory()
+        ? 1
+        : homeOf(map, SplitLineage.of(map, group).line().getFirst()).lastNumber() + 1;
+  }
+
+  private static ZoneSet founded(Topology map, int group) {
+    Site home = homeOf(map, group);
+    Map<String, Cession> cessions = new HashMap<>();
+    home.innerSitesAtFounding(map)
+        .forEach((site, version) -> cessions.put(site, new Cession(version, State.MADE)));
+    return of(home, group, home.added() == 0 ? Set.of() : home.keptZones().keySet(), cessions);
+  }
+
+  /** Returns those that the map asks for now. */
+  public static ZoneSet wanted(Topology map, int group) {
+    SplitLineage descent = SplitLineage.of(map, group);
+    return withSplits(beforeSplits(map, descent.line()), descent, descent.decided());
+  }
+
+  private static ZoneSet withSplits(ZoneSet whole, SplitLineage descent, List<GroupSplit> splits) {
+    ZoneSet zones = whole;
+    for (GroupSplit split : splits) {
+      boolean isOwn = split.parent() == descent.line().getLast() && !split.isRestored();
+      zones =
+          zones.with(
+              new Split(
+                  split.version(),
+                  split.choice(),
+                  descent.isChildIn(split),
+                  isOwn ? split.child() : 0,
+                  isOwn && descent.map().isOver(split)));
+    }
+    return zones;
+  }
+
+  /** Takes a group's {@link SplitLineage#line}. One of a {@link ReplacedSite} is to own nothing. */
+  private static ZoneSet beforeSplits(Topology map, List<Integer> line) {
+    int group = line.getFirst();
+    Site home = homeOf(map, group);
+    Map<String, Cession> cessions = new HashMap<>();
+    for (Site site : map.sites()) {
+      cessions.put(
+          site.name(),
+          new Cession(site.cessionVersion(), State.MADE, keptBy(line, site.keptZones())));
+    }
+    for (PlannedSite site : map.plannedSites()) {
+      State state =
+          site.calledOff()
+              ? State.CALLED_OFF
+              : site.awaited().contains(line.getLast()) ? State.ASKED : State.MADE;
+      cessions.put(site.name(), new Cession(site.version(), state, keptBy(line, site.keptZones())));
+    }
+    cessions.keySet().removeIf(site -> !takesFrom(site, home));
+    map.plannedSite(map.siteOf(line.getLast()))
+        .ifPresent(heir -> cessions.put(home.name(), new Cession(heir.version(), State.MADE)));
+    return of(home, group, home.keptZones().keySet(), cessions);
+  }
+
+  private static ZoneSet of(
+      Site home, int group, Set<String> keptByOthers, Map<String, Cession> cessions) {
+    return new ZoneSet(
+        home.name(), group - home.firstGroup(), home.groups(), keptByOthers, cessions);
+  }
+
+  /** The shared groups are like those of a site without a name. */
+  private static Site homeOf(Topology map, int group) {
+    return map.site(map.siteOf(group))
+        .orElseGet(() -> new Site("", 0, map.directory(), List.of(), 0, Map.of()));
+  }
+
+  private static boolean takesFrom(String site, Site home) {
+    return !site.equals(home.name()) && Zones.isWithin(site, home.name());
+  }
+
+  private static Set<String> keptBy(List<Integer> groups, Map<String, Integer> keptZones) {
+    return keptZones.entrySet().stream()
+        .filter(zone -> groups.contains(zone.getValue()))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+}

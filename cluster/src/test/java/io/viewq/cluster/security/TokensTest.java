@@ -1,0 +1,157 @@
+package io.viewq.cluster.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.viewq.cluster.config.ConfigException;
+import io.viewq.dispatch.access.Revocation;
+import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.protocol.wire.GetTask;
+import io.viewq.protocol.wire.OpenSession;
+import io.viewq.protocol.wire.ReadEvents;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Resolve;
+import java.security.KeyPair;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class TokensTest {
+  private static final KeyPair KEYS = SecureDirectory.newTokenKeys();
+  private static final TokenIssuer ISSUER = new TokenIssuer(KEYS.getPrivate());
+  private static final TokenGrant ROBOT = TokenGrant.of(Role.DEVICE, "robot-1").inZones("wh07-");
+
+  private Instant now = Instant.ofEpochSecond(1_000);
+  private final TokenVerifier verifier = new TokenVerifier(KEYS.getPublic(), () -> now);
+  private final Gate gate = new Gate(verifier);
+
+  @BeforeEach
+  void knowTheRevocations() {
+    verifier.markCurrent();
+  }
+
+  @Test
+  void noReadOfEventsWaitsPastTheEndOfItsToken() throws Exception {
+    gate.present(ISSUER.issue(TokenGrant.of(Role.ADMIN, "ada").until(now.plusSeconds(5))));
+
+    for (String zone : List.of("wh", "")) {
+      ReadEvents.Builder read = ReadEvents.newBuilder().setWaitMs(30_000);
+      Request request = Request.newBuilder().setZone(zone).setReadEvents(read).build();
+
+      assertThat(gate.permit(new ValidRequest(request, 0)).request().getReadEvents().getWaitMs())
+          .isEqualTo(5_000);
+    }
+  }
+
+  @Test
+  void aTokenSaysWhatItWasIssuedWithUntilItExpires() throws Exception {
+    TokenGrant grant = ROBOT.until(now.plusSeconds(60));
+    String token = ISSUER.issue(grant);
+    assertThat(gate.present(token)).isEqualTo(grant);
+    now = now.plusSeconds(59);
+    assertThat(gate.grant()).isEqualTo(grant);
+
+    now = now.plusSeconds(1);
+
+    assertThatThrownBy(gate::grant).hasMessageContaining("expired");
+    assertThatThrownBy(() -> gate.present(token)).hasMessageContaining("expired");
+  }
+
+  @Test
+  void aBadTokenIsRefusedAndDoesNotInheritTheLastGoodOne() throws Exception {
+    String good = ISSUER.issue(ROBOT);
+    String[] robot = good.split("\\.", -1);
+    String[] admin = ISSUER.issue(TokenGrant.of(Role.ADMIN, "admin")).split("\\.", -1);
+    List<String> bad =
+        List.of(
+            "",
+            ".",
+            "..",
+            "a.b",
+            "a.b.c",
+            "é.é.é",
+            "x".repeat(10_000),
+            good.substring(1),
+            good.substring(0, good.length() - 4),
+            robot[0] + "." + admin[1] + "." + robot[2],
+            admin[0] + "." + admin[1] + ".",
+            new TokenIssuer(SecureDirectory.newTokenKeys().getPrivate()).issue(ROBOT));
+
+    for (String token : bad) {
+      gate.present(good);
+      assertThatThrownBy(() -> gate.present(token)).isInstanceOf(InvalidRequestException.class);
+      assertThatThrownBy(gate::grant).isInstanceOf(InvalidRequestException.class);
+    }
+  }
+
+  @Test
+  void aMadeUpWorkerIsTheBearersOwnAndFollowsFromTheKey() throws Exception {
+    OpenSession.Builder keyed = OpenSession.newBuilder().setKey("k");
+
+    assertThat(workerFor(keyed)).startsWith("robot-1/").isEqualTo(workerFor(keyed));
+    assertThat(workerFor(OpenSession.newBuilder()))
+        .isNotEqualTo(workerFor(OpenSession.newBuilder()));
+    assertThat(workerFor(keyed.setWorker("robot-1/arm"))).isEqualTo("robot-1/arm");
+    assertThatThrownBy(() -> workerFor(keyed.setWorker("robot-12")))
+        .hasMessageContaining("only as");
+  }
+
+  @Test
+  void aBearerCannotChooseWhomItActsAs() throws Exception {
+    Request.Builder request =
+        Request.newBuilder()
+            .setZone("wh07-a")
+            .setActingAs("robot-2")
+            .setResolve(Resolve.newBuilder().setSession("s").setSeq(1));
+
+    assertThat(ROBOT.permit(ValidRequest.of(request.build()), null).request().getActingAs())
+        .isEqualTo("robot-1");
+  }
+
+  @Test
+  void aDeviceLearnsNoTokenOfAnotherFromAnEpisode() throws Exception {
+    Request.Builder read =
+        Request.newBuilder()
+            .setZone("wh07-a")
+            .setWithEpisodes(true)
+            .setGetTask(GetTask.newBuilder().setTask("t"));
+    ValidRequest valid = ValidRequest.of(read.build());
+
+    assertThat(ROBOT.permit(valid, null).request().getWithEpisodes()).isFalse();
+    assertThat(
+            TokenGrant.of(Role.SUPERVISOR, "ann").permit(valid, null).request().getWithEpisodes())
+        .isTrue();
+  }
+
+  @Test
+  void aNameCannotLieWithinAnother() {
+    assertThatThrownBy(() -> TokenGrant.of(Role.DEVICE, "dock/2"))
+        .isInstanceOf(ConfigException.class);
+    assertThatThrownBy(() -> TokenGrant.of(Role.DEVICE, "")).isInstanceOf(ConfigException.class);
+  }
+
+  @Test
+  void aBlanketRevocationRefusesATokenAndEndsItsWaitsWhateverTheNodesKeyAndClock()
+      throws Exception {
+    TokenGrant grant = ROBOT.until(now.plusSeconds(60));
+    for (Revocation blanket :
+        List.of(Revocation.ofExpiredBy(1_060), Revocation.ofKey(ISSUER.keyFingerprint()))) {
+      TokenVerifier node = new TokenVerifier(KEYS.getPublic(), () -> now);
+      node.markCurrent();
+      Gate connection = new Gate(node);
+      connection.present(ISSUER.issue(grant));
+
+      node.revoke(List.of(RevocationText.of(blanket)));
+
+      assertThatThrownBy(connection::grant).hasMessageContaining("revoked");
+      assertThat(connection.isRevoked(grant.id())).isTrue();
+    }
+  }
+
+  private static String workerFor(OpenSession.Builder opening) throws InvalidRequestException {
+    Request request = Request.newBuilder().setZone("wh07-a").setOpenSession(opening).build();
+    return ROBOT.permit(ValidRequest.of(request), null).request().getOpenSession().getWorker();
+  }
+}

@@ -1,0 +1,273 @@
+package io.viewq.node;
+
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.viewq.cluster.security.Renewal;
+import io.viewq.dispatch.levels.Program;
+import io.viewq.group.NodeId;
+import io.viewq.group.Status;
+import io.viewq.group.View;
+import io.viewq.node.directory.Directory;
+import io.viewq.node.host.Host;
+import io.viewq.node.host.HostedGroup;
+import io.viewq.node.host.NodeSuspicions;
+import io.viewq.node.relay.Router;
+import io.viewq.storage.NodeStorage;
+import io.viewq.storage.log.SharedLog;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.function.DoubleSupplier;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
+
+/** A node's metrics. Each is read when it is scraped, so none costs a request anything. */
+final class NodeMetrics {
+  private final PrometheusRegistry registry = new PrometheusRegistry();
+  private final Host host;
+
+  private NodeMetrics(Host host) {
+    this.host = host;
+  }
+
+  static PrometheusRegistry of(Host host, Router router, NodeStorage storage, Directory directory) {
+    NodeMetrics metrics = new NodeMetrics(host);
+    metrics.addNode(router);
+    metrics.addGroups();
+    metrics.addFailures();
+    metrics.addMap(directory);
+    metrics.addLevels(Program.CURRENT, directory);
+    metrics.addPeers(host.suspicions());
+    metrics.addStorage(storage, storage.directory().log());
+    metrics.addJvm(Runtime.getRuntime());
+    return metrics.registry;
+  }
+
+  private void addNode(Router router) {
+    gauge("viewq_ready", "1 while /ready answers 200.", () -> flag(host.isReady()));
+    gauge("viewq_stuck", "1 while a disk or thread makes no progress.", () -> flag(host.isStuck()));
+    counter("viewq_passed_on_total", "Requests that sought another node.", router::passedOn);
+  }
+
+  static void addCertificate(PrometheusRegistry registry, Renewal renewal) {
+    GaugeWithCallback.builder()
+        .name("viewq_certificate_expiry_seconds")
+        .help("When the node's certificate, or one that it rests on, ends, since 1970.")
+        .callback(sample -> sample.call((double) renewal.expiry().getEpochSecond()))
+        .register(registry);
+  }
+
+  static void addSetAside(PrometheusRegistry registry, SetAsideWatch setAside) {
+    GaugeWithCallback.builder()
+        .name("viewq_data_set_aside")
+        .help(
+            "1 while set-aside/ holds data that the node did not trust, or that a recovery outranked.")
+        .callback(sample -> sample.call(flag(setAside.isPresent())))
+        .register(registry);
+  }
+
+  private void addMap(Directory directory) {
+    gauge(
+        "viewq_map_version",
+        "The version of the cluster's map here.",
+        () -> directory.map().version());
+    gauge(
+        "viewq_groups",
+        "The cluster's groups, without the directory. It is 0 until a new node has the map.",
+        () -> directory.map().dataGroups().count());
+    gauge(
+        "viewq_moves_left",
+        "Replicas that have yet to move, in the whole cluster.",
+        () -> directory.map().movesLeft());
+    gauge(
+        "viewq_directory_ready",
+        "1 while this node has a replica of the directory that is a caught-up voter.",
+        () -> flag(directory.isReady()));
+    gauge(
+        "viewq_directory_replicas",
+        "Replicas of the directory, in the whole cluster.",
+        () -> directory.map().directoryReplicas().size());
+  }
+
+  private void addLevels(Program program, Directory directory) {
+    gauge(
+        "viewq_level",
+        "The cluster's level, as far as this node knows.",
+        () -> directory.map().level());
+    GaugeWithCallback.builder()
+        .name("viewq_highest_level")
+        .help("The highest level at which the version that this node runs can work.")
+        .labelNames("version")
+        .callback(sample -> sample.call(program.highestLevel(), program.version()))
+        .register(registry);
+  }
+
+  private void addGroups() {
+    perGroup(
+        "viewq_group_ready",
+        "1 while the replica here is a caught-up voter.",
+        group -> flag(group.status().ready()));
+    perGroup(
+        "viewq_group_sequencer",
+        "1 while this node sequences the group.",
+        group -> flag(group.status().role() == Status.Role.SEQUENCER));
+    perGroup(
+        "viewq_group_overdue_tasks",
+        "Tasks whose lease has run out, and that are still held.",
+        group -> group.stranded().overdue());
+    perGroup(
+        "viewq_group_dead_tasks",
+        "Tasks that have used up their attempts.",
+        group -> group.stranded().dead());
+    perGroup(
+        "viewq_group_requeue_delay_seconds",
+        "For how long the oldest requeue has been kept back, since its holder may be waiting.",
+        group -> group.requeueDelayMillis() / 1e3);
+    perGroup(
+        "viewq_group_position",
+        "Messages and views delivered.",
+        group -> group.delivered().position());
+    perGroup(
+        "viewq_group_view",
+        "The id of the last view delivered, which rises by one at each view change.",
+        group -> group.delivered().view().map(View::id).orElse(0L));
+    perGroup(
+        "viewq_group_last_flush_seconds",
+        "From the last loss of the sequencer to the delivery of the next view.",
+        group -> group.lastFlushMillis() / 1e3);
+    perGroup(
+        "viewq_group_members",
+        "Members of the last view delivered.",
+        group -> group.delivered().view().map(view -> view.members().size()).orElse(0));
+    perGroup(
+        "viewq_group_suspected_members",
+        "Members of the last view delivered that this node suspects, as across a broken link.",
+        group -> group.delivered().view().map(this::suspectedMembersOf).orElse(0L));
+    perGroup(
+        "viewq_group_replicas",
+        "Replicas in the roster of the last view delivered.",
+        group ->
+            group.delivered().view().map(v -> v.roster().lineup().replicas().size()).orElse(0));
+  }
+
+  private void addFailures() {
+    GaugeWithCallback.builder()
+        .name("viewq_group_stopped")
+        .help("1 while the replica here is stopped, since it failed to apply that position.")
+        .labelNames("group", "position", "cause")
+        .callback(
+            sample -> {
+              for (HostedGroup group : host.groups()) {
+                String number = Integer.toString(group.number());
+                group
+                    .failure()
+                    .ifPresentOrElse(
+                        it -> sample.call(1, number, Long.toString(it.position()), it.cause()),
+                        () -> sample.call(0, number, "", ""));
+              }
+            })
+        .register(registry);
+  }
+
+  private long suspectedMembersOf(View view) {
+    NodeSuspicions suspicions = host.suspicions();
+    return view.members().stream().filter(suspicions::isSuspected).count();
+  }
+
+  private void addPeers(NodeSuspicions suspicions) {
+    perPeer(
+        "viewq_peer_suspected",
+        "1 while this node suspects that node, which may be itself.",
+        suspicions::isSuspected);
+    perPeer(
+        "viewq_peer_slow",
+        "1 while that node, which may be this one, answers much more slowly than the others.",
+        suspicions::isSlow);
+    counter("viewq_suspicions_total", "Times that a node came under suspicion.", suspicions::count);
+  }
+
+  private void addStorage(NodeStorage storage, SharedLog log) {
+    gauge("viewq_log_bytes", "Size of the log's files.", log::sizeBytes);
+    gauge("viewq_log_unsynced_bytes", "Written to the log, not yet synced.", log::pendingBytes);
+    gauge(
+        "viewq_log_sync_wait_seconds",
+        "Age of the oldest write that is not synced.",
+        () -> log.oldestWaitMillis() / 1e3);
+    counter("viewq_log_syncs_total", "Batches synced to the log.", log::syncs);
+    gauge("viewq_disk_free_bytes", "Free space on the data disk.", storage::freeBytes);
+    gauge(
+        "viewq_log_crowded",
+        "1 while enqueues are slowed so that a replica can catch up.",
+        () -> flag(storage.directory().log().isCrowded()));
+    gauge("viewq_disk_low", "1 while space is short.", () -> flag(storage.isDiskLow()));
+  }
+
+  private void addJvm(Runtime jvm) {
+    gauge("jvm_heap_used_bytes", "Heap in use.", () -> jvm.totalMemory() - jvm.freeMemory());
+    gauge("jvm_heap_max_bytes", "The heap's limit.", jvm::maxMemory);
+    counter("jvm_gc_seconds_total", "Time spent collecting garbage.", NodeMetrics::gcSeconds);
+    counter("process_cpu_seconds_total", "CPU time used.", NodeMetrics::cpuSeconds);
+    double startSeconds = System.currentTimeMillis() / 1e3;
+    gauge("process_start_time_seconds", "When the node started, since 1970.", () -> startSeconds);
+  }
+
+  private static double gcSeconds() {
+    return ManagementFactory.getGarbageCollectorMXBeans().stream()
+            .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+            .sum()
+        / 1e3;
+  }
+
+  private static double cpuSeconds() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1e3;
+  }
+
+  private void perPeer(String name, String help, Predicate<NodeId> isSet) {
+    GaugeWithCallback.builder()
+        .name(name)
+        .help(help)
+        .labelNames("peer")
+        .callback(
+            sample -> {
+              for (NodeId node : host.suspicions().watched()) {
+                sample.call(flag(isSet.test(node)), node.toString());
+              }
+            })
+        .register(registry);
+  }
+
+  private void perGroup(String name, String help, ToDoubleFunction<HostedGroup> value) {
+    GaugeWithCallback.builder()
+        .name(name)
+        .help(help)
+        .labelNames("group")
+        .callback(
+            sample -> {
+              for (HostedGroup group : host.groups()) {
+                sample.call(value.applyAsDouble(group), Integer.toString(group.number()));
+              }
+            })
+        .register(registry);
+  }
+
+  private void gauge(String name, String help, DoubleSupplier value) {
+    GaugeWithCallback.builder()
+        .name(name)
+        .help(help)
+        .callback(sample -> sample.call(value.getAsDouble()))
+        .register(registry);
+  }
+
+  private void counter(String name, String help, DoubleSupplier value) {
+    CounterWithCallback.builder()
+        .name(name)
+        .help(help)
+        .callback(sample -> sample.call(value.getAsDouble()))
+        .register(registry);
+  }
+
+  private static double flag(boolean isSet) {
+    return isSet ? 1 : 0;
+  }
+}

@@ -1,0 +1,17 @@
+package io.viewq.node.backup;
+
+import io.viewq.cluster.backup.BackupPoint;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.function.Consumer;
+
+/** A backup, as a restore reads it. Several threads may read a group each. */
+public interface BackupSource {
+  Instant takenAt();
+
+  /** For the child of a split that had not ended, it returns the parent. */
+  BackupPoint frozen(int group);
+
+  /** Checks a group's checksum, and hands over its chunks in order. */
+  void read(int group, Consumer<byte[]> chunks) throws IOException;
+}

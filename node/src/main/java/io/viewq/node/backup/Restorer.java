@@ -1,0 +1,80 @@
+package io.viewq.node.backup;
+
+import io.viewq.cluster.backup.BackupPoint;
+import io.viewq.cluster.config.ClusterConfig;
+import io.viewq.cluster.config.ConfigException;
+import io.viewq.cluster.config.NodeConfig;
+import io.viewq.cluster.topology.Topology;
+import io.viewq.cluster.topology.ZoneSets;
+import io.viewq.dispatch.Revival;
+import io.viewq.dispatch.store.Store;
+import io.viewq.dispatch.zones.ZoneSet;
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Restore;
+import io.viewq.loop.SystemClock;
+import io.viewq.node.directory.FoundingRecord;
+import io.viewq.storage.Staging;
+import io.viewq.storage.StorageConfig;
+import io.viewq.storage.identity.Owner;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+
+/** Writes the data directory of a new cluster's node from a backup. */
+public final class Restorer {
+  private final BackupSource backup;
+  private final NodeConfig node;
+  private final ClusterConfig cluster;
+  private final List<Integer> groups;
+
+  /**
+   * Leaves out the groups that the node has seen founded. A recovery would rank a backup that is
+   * newer than the founding above all that such a group has done since.
+   *
+   * @param home the node's directory
+   * @throws ConfigException if that leaves out all of the node's groups
+   */
+  public Restorer(BackupSource backup, NodeConfig node, Path home) {
+    this.backup = backup;
+    this.node = node;
+    this.cluster = node.cluster();
+    Set<Integer> founded = FoundingRecord.groupsIn(home, cluster.name());
+    List<Integer> seated = Topology.of(cluster).dataGroupsSeating(node.self());
+    this.groups = seated.stream().filter(group -> !founded.contains(group)).toList();
+    if (groups.isEmpty() && !seated.isEmpty()) {
+      throw new ConfigException(
+          "all groups of %s have served already, as %s shows. %s. To go back to a backup, make a new cluster with 'viewq init --for-restore'"
+              .formatted(
+                  node.self(),
+                  home.resolve(FoundingRecord.NAME),
+                  cluster.replicas() == 1
+                      ? "They have no other copy, so start it on the disk that has them"
+                      : "On an empty disk it copies them from the other nodes"));
+    }
+  }
+
+  /** Returns the groups that the node starts with. */
+  public List<Integer> groups() {
+    return groups;
+  }
+
+  public void write(Path data) throws IOException, InterruptedException {
+    Staging.create(
+        new StorageConfig(data, new Owner(cluster.name(), node.self())),
+        new SystemClock(),
+        stores -> Parallel.map(groups(), group -> restore(group, stores.apply(group))));
+  }
+
+  private Checkpoint restore(int group, Store store) throws IOException {
+    Topology map = Topology.of(cluster);
+    ZoneSet zones = ZoneSets.first(map, group);
+    BackupPoint frozen = backup.frozen(group);
+    Restore rows = store.restore(frozen.checkpoint());
+    backup.read(frozen.group(), chunk -> rows.write(chunk).join());
+    rows.commit().join();
+    Checkpoint seed = frozen.seed(backup.takenAt()).checkpointFor(map.replicasOf(group));
+    Revival.revive(store, seed, zones, frozen.splits(), cluster.keepFinished().toMillis());
+    return seed;
+  }
+}

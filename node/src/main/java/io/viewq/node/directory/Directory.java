@@ -1,0 +1,540 @@
+package io.viewq.node.directory;
+
+import io.viewq.cluster.config.ClusterConfig;
+import io.viewq.cluster.config.Origin;
+import io.viewq.cluster.topology.Editor;
+import io.viewq.cluster.topology.MapChange;
+import io.viewq.cluster.topology.Member;
+import io.viewq.cluster.topology.Proposal;
+import io.viewq.cluster.topology.ProposalResult;
+import io.viewq.cluster.topology.Relearning;
+import io.viewq.cluster.topology.Topology;
+import io.viewq.dispatch.access.RevocationSource;
+import io.viewq.group.Clock;
+import io.viewq.group.NodeId;
+import io.viewq.group.Status;
+import io.viewq.loop.IoLoop;
+import io.viewq.loop.Pauses;
+import io.viewq.loop.Scheduler;
+import io.viewq.node.peer.PeerConnection;
+import io.viewq.node.peer.PeerIdentity;
+import io.viewq.node.peer.PeerPort;
+import io.viewq.storage.NodeStorage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's dealings with the directory group, on a thread of their own: it keeps the map
+ * current, passes it on, and gets proposals to a replica. No request for a zone waits for any of
+ * that. Any thread may use the public methods.
+ */
+public final class Directory implements MapSource, AutoCloseable {
+  static final int TICK_MILLIS = 50;
+  private static final int REPORT_MILLIS = 500;
+  private static final int PATIENCE_MILLIS = ProposalHandler.PATIENCE_MILLIS;
+
+  /** Proposals under way at this node. More are answered as unavailable. */
+  private static final int MAX_PROPOSALS = 512;
+
+  /** Of the maps that an operator gives a directory that is down, it keeps the last so many. */
+  private static final int MAX_KEPT_REMINDERS = 4;
+
+  /** Twice the height of the largest tree. It ends a proposal that is going round in a circle. */
+  private static final int MAX_HOPS = 10;
+
+  /** An era lasts at least a second, in which far fewer versions can be made. */
+  private static final long VERSIONS_PER_ERA = 1_000;
+
+  private final NodeId self;
+  private final ClusterConfig cluster;
+  private final MapCache cache;
+  private final NodeStorage storage;
+  private final Clock clock;
+  private final Pauses pauses;
+  private final IoLoop loop;
+  private final Uplink uplink;
+  private final MapComparer comparer;
+  private final FoundingPermit permit;
+  private final FoundingGuard founding;
+  private final RecoveryInquiries inquiries;
+  private final ProgramPoll programs;
+  private final RelearningSender relearningSender;
+  private final MapQuestions questions = new MapQuestions();
+  private final MapTreeLink.End end = new ThisEnd();
+  private final Set<MapTreeLink> branches = new LinkedHashSet<>();
+  private final Set<MapChange> reporting = new HashSet<>();
+  private final List<Consumer<Topology>> watchers = new ArrayList<>();
+  private @Nullable Office office;
+  private Supplier<CompletableFuture<List<Integer>>> groupsWithData = CompletableFuture::new;
+  private Optional<RevocationSource> revocations = Optional.empty();
+  private MapTree tree;
+  private int proposals;
+  private volatile boolean isInTouch;
+  private volatile boolean isReady;
+
+  public Directory(
+      PeerIdentity identity,
+      MapCache cache,
+      FoundingPermit permit,
+      NodeStorage storage,
+      Clock clock,
+      Consumer<Throwable> failed) {
+    this.self = identity.self();
+    this.cluster = identity.config().cluster();
+    this.cache = cache;
+    this.storage = storage;
+    this.clock = clock;
+    this.pauses = new Pauses(clock);
+    this.loop = new IoLoop("directory", failed);
+    this.uplink = new Uplink(identity, loop, clock, this::open);
+    this.tree = treeOf(cache, cluster);
+    this.comparer = new MapComparer(identity, loop, this::open);
+    this.programs = new ProgramPoll(identity, loop);
+    this.relearningSender = new RelearningSender(cache, this::pass);
+    this.permit = permit;
+    this.founding = new FoundingGuard(identity.config(), cache, permit);
+    this.inquiries = new RecoveryInquiries(self, clock, cache.get());
+    loop.every(
+        MapComparer.PERIOD_MILLIS, () -> comparer.visitAbsent(tree.childrenOf(self), branches));
+    if (cluster.origin() instanceof Origin.Added added && added.founder().isPresent()) {
+      FounderCaller founderCaller =
+          new FounderCaller(identity, loop, added.founder().get(), this::open);
+      loop.every(FounderCaller.PERIOD_MILLIS, () -> founderCaller.tick(map(), branches));
+    }
+  }
+
+  /** Tells the watcher of the map now, and of each newer one at once. Call it before the start. */
+  public void watch(Consumer<Topology> watcher) {
+    watchers.add(watcher);
+    watcher.accept(mapWithAllRevocations());
+  }
+
+  /** Call it before any group is hosted. */
+  public void setRevocations(RevocationSource source) {
+    revocations = Optional.of(source);
+  }
+
+  @Override
+  public Optional<RevocationSource> revocations() {
+    return revocations;
+  }
+
+  /** Runs a chore that may block for a moment, once the directory has started. */
+  public void execute(Runnable chore) {
+    loop.execute(chore);
+  }
+
+  /** Returns its thread, for chores that need timers of their own. */
+  public Scheduler scheduler() {
+    return loop;
+  }
+
+  /** Repeats a chore that may block for a moment. */
+  public void every(long periodMillis, Runnable chore) {
+    loop.every(periodMillis, chore);
+  }
+
+  /**
+   * Begins its work.
+   *
+   * @param saved is told of a newer map once the node cannot start again with an older one
+   * @param groupsWithData tells of which groups this node has anything, for others' recoveries
+   */
+  public void start(
+      Consumer<Topology> saved, Supplier<CompletableFuture<List<Integer>>> groupsWithData) {
+    this.groupsWithData = groupsWithData;
+    loop.every(TICK_MILLIS, () -> tick(saved));
+    loop.every(REPORT_MILLIS, this::reportStart);
+    loop.every(TICK_MILLIS / 2, this::askIfDue);
+    loop.every(REPORT_MILLIS, relearningSender::tick);
+    loop.every(MapCache.RETRY_MILLIS, cache::renewSeed);
+    loop.start();
+  }
+
+  public PeerPort.Acceptor acceptor() {
+    return new PeerPort.Acceptor(loop, this::open);
+  }
+
+  @Override
+  public Topology map() {
+    return cache.get();
+  }
+
+  @Override
+  public Topology firstMap() {
+    return Topology.of(cluster);
+  }
+
+  @Override
+  public boolean isInTouch() {
+    return isInTouch;
+  }
+
+  @Override
+  public long ask() {
+    return questions.ask();
+  }
+
+  @Override
+  public boolean isAnswered(long ticket) {
+    return questions.isAnswered(ticket);
+  }
+
+  /** Whether this node has a replica of the directory group that is a caught-up voter. */
+  public boolean isReady() {
+    return isReady;
+  }
+
+  @Override
+  public boolean forbidsFounding(int group) {
+    return founding.forbids(group);
+  }
+
+  @Override
+  public Optional<String> foundingAwaits(int group, Topology followed, boolean hasData) {
+    return founding.awaits(group, followed, hasData);
+  }
+
+  /** Takes an operator's word that the cluster has never served. */
+  public void permitFounding() {
+    permit.renew();
+  }
+
+  /** See {@link MapCache#isFromData}. */
+  public boolean isMapFromData() {
+    return cache.isFromData();
+  }
+
+  /**
+   * Holds an {@link Inquiry}, and returns within a few seconds why any of those groups may not
+   * begin again here.
+   */
+  public CompletableFuture<Map<Integer, String>> obstaclesToBeginning(List<Integer> groups) {
+    CompletableFuture<Map<Integer, String>> obstacles = new CompletableFuture<>();
+    loop.execute(() -> inquiries.begin(groups, this::pass, obstacles));
+    return obstacles;
+  }
+
+  /** See {@link ProgramPoll}. It takes a few seconds at most. */
+  public CompletableFuture<List<MapChange.NodeProgram>> askPrograms() {
+    return CompletableFuture.completedFuture(map()).thenComposeAsync(programs::ask, loop);
+  }
+
+  /** Returns the verdict, within a few seconds. */
+  public CompletableFuture<ProposalResult> propose(Proposal proposal) {
+    CompletableFuture<ProposalResult> verdict = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          if (office != null) {
+            office.keepForRecovery(proposal);
+          }
+          var _ = pass(proposal).thenAccept(verdict::complete);
+        });
+    return verdict;
+  }
+
+  @Override
+  public void report(MapChange.Report report) {
+    loop.execute(
+        () -> {
+          if (reporting.add(report)) {
+            var _ = pass(Proposal.of(report)).thenRun(() -> reporting.remove(report));
+          }
+        });
+  }
+
+  @Override
+  public Register seat(Register.Seat seat) {
+    StoredRegister stored = new StoredRegister(storage, cluster.directory(), loop);
+    Register.Content content = stored.content();
+    Office opened = new Office(seat);
+    loop.execute(() -> office = opened);
+    opened.changed(content);
+    return new Register(seat, stored, opened, stored.checkpoint(), content);
+  }
+
+  @Override
+  public void unseat(Runnable then) {
+    loop.execute(
+        () -> {
+          office = null;
+          isReady = false;
+          then.run();
+        });
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+  }
+
+  private CompletableFuture<ProposalResult> pass(Proposal proposal) {
+    return end.pass(proposal, 0);
+  }
+
+  private MapTreeLink open(PeerConnection connection) {
+    founding.linkedTo(connection.peer());
+    MapTreeLink branch = new MapTreeLink(connection, end);
+    branches.add(branch);
+    return branch;
+  }
+
+  private void tick(Consumer<Topology> saved) {
+    pauses.tick();
+    uplink.tick(tree);
+    if (!map().isPublished()) {
+      comparer.visitAbsent(founding.absent(), branches);
+      branches.forEach(MapTreeLink::sharePermit);
+    }
+    founding.tick(this::pass);
+    if (office != null) {
+      office.step();
+    }
+    if (cache.save()) {
+      saved.accept(map());
+      inquiries.follow(map());
+      // Not sooner, so that a node that is removed has been told.
+      List.copyOf(branches).stream()
+          .filter(branch -> map().find(branch.peer()).isEmpty())
+          .forEach(MapTreeLink::close);
+    }
+    inquiries.tick(branches, heirs -> comparer.visitAbsent(heirs, branches));
+  }
+
+  private void askIfDue() {
+    if (map().isPublished()) {
+      questions.tick(map(), this::pass);
+    }
+  }
+
+  private void reportStart() {
+    boolean isAwaited =
+        map()
+            .find(self)
+            .filter(it -> it.state() == Member.State.JOINING || it.unheard())
+            .isPresent();
+    if (isAwaited && cache.isAllKnown()) {
+      report(new MapChange.Started(self));
+    }
+  }
+
+  /** A node that keeps to its own map must still find the directory where that is now. */
+  private static MapTree treeOf(MapCache cache, ClusterConfig cluster) {
+    return MapTree.of(cache.get().withGroups(cache.newest().groups()), cluster.directory());
+  }
+
+  private Topology mapWithAllRevocations() {
+    return map()
+        .withRevoked(
+            Stream.concat(cache.newest().revoked().stream(), cache.lostRevocations().stream())
+                .toList());
+  }
+
+  private final class ThisEnd implements MapTreeLink.End {
+    @Override
+    public Register.Content newest() {
+      return cache.packed();
+    }
+
+    @Override
+    public void heard(NodeId peer) {
+      isInTouch = true;
+      founding.heard(peer);
+      if (office != null && office.newestMapSearch != null) {
+        office.newestMapSearch.heard(peer);
+      }
+    }
+
+    @Override
+    public void learn(Register.Content content) throws IOException {
+      Topology before = map();
+      if (cache.offer(content)) {
+        MapLog.changed(self, before, map());
+        tree = treeOf(cache, cluster);
+        branches.forEach(MapTreeLink::update);
+        watchers.forEach(watcher -> watcher.accept(mapWithAllRevocations()));
+        loop.execute(relearningSender::tick);
+      }
+    }
+
+    @Override
+    public CompletableFuture<ProposalResult> pass(Proposal proposal, int hops) {
+      if (proposals >= MAX_PROPOSALS
+          || hops > MAX_HOPS
+          || pauses.waitedMillis() >= PATIENCE_MILLIS) {
+        return CompletableFuture.completedFuture(new ProposalResult.Unavailable());
+      }
+      CompletableFuture<ProposalResult> verdict = new CompletableFuture<>();
+      proposals++;
+      loop.after(PATIENCE_MILLIS, () -> verdict.complete(new ProposalResult.Unavailable()));
+      if (office != null && office.isServing && !office.isOutranked()) {
+        office.handler.take(proposal, verdict);
+      } else {
+        uplink.ask(proposal, hops, verdict);
+      }
+      return verdict.whenComplete((_, _) -> proposals--);
+    }
+
+    @Override
+    public boolean isMapFromData() {
+      return cache.isFromData();
+    }
+
+    @Override
+    public void foundInData(long version) {
+      if (!cache.isFromData()) {
+        cache.foundInData(version);
+        branches.forEach(MapTreeLink::update);
+      }
+    }
+
+    @Override
+    public FoundingPermit permit() {
+      return permit;
+    }
+
+    @Override
+    public CompletableFuture<List<Integer>> held() {
+      return groupsWithData.get().thenApplyAsync(groups -> groups, loop);
+    }
+
+    @Override
+    public void heardHeld(long id, NodeId peer, BitSet groups) {
+      inquiries.heardHeld(id, peer, groups);
+    }
+
+    @Override
+    public void closed(MapTreeLink branch) {
+      branches.remove(branch);
+      uplink.closed(branch);
+    }
+  }
+
+  /**
+   * What goes with a replica of the directory here. It hears the register on the replica's thread.
+   */
+  private final class Office implements Register.Listener {
+    private final ProposalHandler handler;
+    private final List<Proposal> reminders = new ArrayList<>();
+    private volatile boolean isServing;
+    private volatile long clockOffsetMillis;
+    private volatile long downtimeMillis;
+    private long firstVersionOfEra;
+    private @Nullable NewestMapSearch newestMapSearch;
+
+    Office(Register.Seat seat) {
+      handler =
+          new ProposalHandler(
+              new Editor(cluster),
+              clock,
+              () -> clock.monotonicMillis() + clockOffsetMillis + downtimeMillis,
+              call -> seat.execute(() -> call.accept(seat.group())));
+    }
+
+    void step() {
+      Topology newest = cache.newest();
+      if (newest.version() < firstVersionOfEra) {
+        beginEra(newest);
+        return;
+      }
+      if (isServing && founding.isClusterNew()) {
+        handler.publishFirst(map());
+      }
+      handler.step(newest);
+    }
+
+    /** Recovered groups serve as soon as the directory does, so its first map must have these. */
+    void keepForRecovery(Proposal proposal) {
+      if (!isServing && proposal.change() instanceof MapChange.Remind && !proposal.dryRun()) {
+        reminders.remove(proposal);
+        reminders.addFirst(proposal);
+        if (reminders.size() > MAX_KEPT_REMINDERS) {
+          reminders.removeLast();
+        }
+      }
+    }
+
+    /** Whether the directory has been recovered without this replica. */
+    boolean isOutranked() {
+      return cache.newest().isPublished()
+          && cache.newest().group(cluster.directory()).assignment().lineup().era()
+                  * VERSIONS_PER_ERA
+              > firstVersionOfEra;
+    }
+
+    /**
+     * After a recovery, the next version outranks all others, so it must be made from the newest.
+     */
+    private void beginEra(Topology newest) {
+      if (newestMapSearch == null) {
+        Stream<NodeId> compared =
+            branches.stream().filter(MapTreeLink::isCompared).map(MapTreeLink::peer);
+        newestMapSearch =
+            new NewestMapSearch(Stream.concat(Stream.of(self), compared).toList(), clock);
+      }
+      if (!newestMapSearch.isOver(newest)) {
+        comparer.visitAbsent(newestMapSearch.nextToCall(newest), branches);
+      } else if (isServing) {
+        Topology known = handler.withAll(reminders, newest);
+        handler.publishFirst(Relearning.afterRecovery(known, newestMapSearch.absentFrom(known)));
+      }
+    }
+
+    /** Absent nodes may hold versions that a recovery has lost, so none of those is used again. */
+    @Override
+    public void inEra(long era) {
+      loop.execute(
+          () -> {
+            if (era * VERSIONS_PER_ERA > firstVersionOfEra) {
+              firstVersionOfEra = era * VERSIONS_PER_ERA;
+              handler.leapTo(firstVersionOfEra);
+              newestMapSearch = null;
+            }
+          });
+    }
+
+    @Override
+    public void afterDowntime(long millis) {
+      downtimeMillis = millis;
+    }
+
+    @Override
+    public void changed(Register.Content content) {
+      loop.execute(
+          () -> {
+            try {
+              end.learn(content);
+              end.foundInData(content.version());
+            } catch (IOException e) {
+              throw new UncheckedIOException("cannot read the map that the directory holds", e);
+            }
+            step();
+          });
+    }
+
+    @Override
+    public void barrierPassed(long barrier) {
+      loop.execute(() -> handler.barrierPassed(barrier));
+    }
+
+    @Override
+    public void statusChanged(Status status) {
+      clockOffsetMillis = status.clockOffsetMillis();
+      isServing = status.serving();
+      isReady = status.ready();
+    }
+  }
+}

@@ -1,0 +1,388 @@
+package io.viewq.node.directory;
+
+import io.viewq.cluster.config.ClusterConfig;
+import io.viewq.cluster.config.ConfigException;
+import io.viewq.cluster.config.NodeConfig;
+import io.viewq.cluster.topology.GroupSplit;
+import io.viewq.cluster.topology.Member;
+import io.viewq.cluster.topology.NodeNumbers;
+import io.viewq.cluster.topology.Relearning;
+import io.viewq.cluster.topology.ReplacedSite;
+import io.viewq.cluster.topology.Revocations;
+import io.viewq.cluster.topology.Site;
+import io.viewq.cluster.topology.Topology;
+import io.viewq.cluster.topology.TopologyJson;
+import io.viewq.dispatch.levels.LevelException;
+import io.viewq.dispatch.levels.Program;
+import io.viewq.group.NodeId;
+import io.viewq.storage.WholeFile;
+import io.viewq.storage.disk.RealDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The newest map that this node has heard of, and its copy in the data directory, from which the
+ * node starts whether or not the directory group is up. Any thread may {@link #get} it.
+ *
+ * <p>A recovered directory may have forgotten what can never be undone. The node then goes by its
+ * own map until the directory has {@linkplain Relearning learned that back}.
+ */
+public final class MapCache implements Supplier<Topology> {
+  /** How often to call {@link #renewSeed}, which tries a write that has failed again. */
+  static final int RETRY_MILLIS = 1_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(MapCache.class);
+
+  private final NodeId self;
+  private final Program program;
+  private final MapSeed seed;
+  private final WholeFile file;
+
+  /** What an older map had revoked and the newest has not, since a recovery lost it. */
+  private List<String> lostRevocations = List.of();
+
+  private Topology seeded;
+  private volatile Topology map;
+  private Topology newest;
+
+  /** The newest map, packed. */
+  private Register.Content packed;
+
+  private Optional<Topology> forgotten = Optional.empty();
+  private long savedVersion;
+  private boolean hasComplained;
+  private boolean hasSeedFailed;
+  private volatile boolean isFromData;
+
+  /** Begins with the newest of the copy, the seed, and what the configuration implies. */
+  public MapCache(NodeConfig node, MapSeed seed, WholeFile file) throws IOException {
+    this.self = node.self();
+    this.program = node.program();
+    this.seed = seed;
+    this.file = file;
+    Topology implied = Topology.of(node.cluster());
+    this.seeded = seed.read().filter(this::isRecentEnough).orElse(implied);
+    Optional<Topology> saved = read(file);
+    Topology copy = saved.orElse(seeded);
+    this.map = copy;
+    this.newest = copy.version() > seeded.version() ? copy : seeded;
+    this.packed = new Register.Content(newest.version(), TopologyJson.pack(newest));
+    followNewest();
+
+    requireSettingsOf(node.cluster());
+    keepRevocationsOf(copy);
+    keepRevocationsOf(seeded);
+    this.savedVersion = saved.map(Topology::version).orElse(map.isPublished() ? 0 : map.version());
+    this.isFromData = saved.isPresent();
+  }
+
+  /**
+   * Throws {@link LevelException} unless the release can work at the level of the node's saved
+   * maps. Call it before the data directory is opened, so that a refusal changes nothing there.
+   */
+  public static void checkLevel(Program program, MapSeed seed, Path data) throws IOException {
+    seed.level().ifPresent(program::requireKnown);
+    if (Files.isDirectory(data)) {
+      try (RealDisk disk = new RealDisk(data)) {
+        WholeFile.map(disk).read().flatMap(MapCache::levelOf).ifPresent(program::requireSupported);
+      }
+    }
+  }
+
+  @Override
+  public Topology get() {
+    return map;
+  }
+
+  /**
+   * Whether the map is as new as one in a data directory, here or at a node that this one has met.
+   * Any other comes from files that may have been copied at any time. Such a map is never saved
+   * here, and the directory never begins again from it. For any thread.
+   */
+  boolean isFromData() {
+    return isFromData;
+  }
+
+  /**
+   * Notes that the data directory holds a group's own history, and so vouches for the map though it
+   * may have none. An earlier release let restored groups serve without one. Call it at the start.
+   */
+  public void noteHistory() {
+    foundInData(map.version());
+  }
+
+  /** Notes that some data directory has the map of that version. */
+  void foundInData(long version) {
+    if (version > 0 && version <= newest.version()) {
+      isFromData = true;
+    }
+  }
+
+  /** Returns the directory's latest map, which the node passes on even if it keeps to its own. */
+  Topology newest() {
+    return newest;
+  }
+
+  Register.Content packed() {
+    return packed;
+  }
+
+  /** Takes a map if it is newer, and returns whether it did. */
+  boolean offer(Register.Content content) throws IOException {
+    if (content.version() <= newest.version()) {
+      return false;
+    }
+    Topology offered = unpack(content.map());
+    program.requireKnown(offered.level());
+    if (!map.isPublished() && !isRecentEnough(offered)) {
+      return false;
+    }
+    Topology before = newest;
+    newest = offered;
+    packed = content;
+    keepRevocationsOf(before);
+    followNewest();
+    return true;
+  }
+
+  /** Returns a map of this node that has something which the directory must learn back. */
+  Optional<Topology> forgottenMap() {
+    return forgotten;
+  }
+
+  /** Whether the newest map has all that this node knows. */
+  boolean isAllKnown() {
+    return forgotten.isEmpty() && !mustKeepOlderMaps();
+  }
+
+  /** Returns the revocations that this node knows of, and that the directory must be told again. */
+  List<String> lostRevocations() {
+    return lostRevocations;
+  }
+
+  /** Gives them up, since the directory has no room for them. */
+  void forgetLostRevocations() {
+    lostRevocations = List.of();
+  }
+
+  /**
+   * Makes the map durable, blocking, and returns whether that is news. An error only delays it,
+   * since the node serves as well with the map that it saved before.
+   */
+  boolean save() {
+    if (savedVersion == map.version() || !isFromData || mustKeepOlderMaps()) {
+      return false;
+    }
+    renewSeed();
+    try {
+      file.write(packed.map());
+    } catch (IOException e) {
+      if (!hasComplained) {
+        LOG.warn(
+            "no replica can move here or away: cannot save the cluster's map ({})", e.toString());
+      }
+      hasComplained = true;
+      return false;
+    }
+
+    savedVersion = map.version();
+    hasComplained = false;
+    return true;
+  }
+
+  /** Brings the seed up to date if it can, blocking. */
+  void renewSeed() {
+    if (isAllKnown() && isSeedBehind()) {
+      writeSeed(map);
+    }
+  }
+
+  private Topology unpack(byte[] bytes) throws IOException {
+    try {
+      return TopologyJson.unpack(bytes, Topology.class);
+    } catch (IOException e) {
+      levelOf(bytes).ifPresent(program::requireKnown);
+      throw e;
+    }
+  }
+
+  private static Optional<Integer> levelOf(byte[] packedMap) {
+    return TopologyJson.unpackAnyFormat(packedMap).map(TopologyJson::levelOf);
+  }
+
+  private void writeSeed(Topology newer) {
+    try {
+      seed.write(newer);
+      seeded = newer;
+      hasSeedFailed = false;
+    } catch (IOException e) {
+      if (!hasSeedFailed) {
+        LOG.warn(
+            "cannot write {} ({}); allow that, since the node needs it if it loses its data",
+            seed,
+            e.toString());
+      }
+      hasSeedFailed = true;
+    }
+  }
+
+  private void followNewest() {
+    boolean mustWait = Relearning.isDue(newest, map);
+    forgotten =
+        mustWait
+            ? Optional.of(map)
+            : Optional.of(seeded).filter(it -> Relearning.isDue(newest, it));
+    if (!mustWait && !losesOwnSite(newest) && !losesOwnSplit(newest)) {
+      map = newest;
+    } else {
+      map = ReplacedSite.yielding(map, newest);
+    }
+  }
+
+  /** They may be the only record of what the directory has forgotten. */
+  private boolean mustKeepOlderMaps() {
+    return map.version() < newest.version()
+        || (!lostRevocations.isEmpty() && map.find(self).isPresent());
+  }
+
+  private void keepRevocationsOf(Topology older) {
+    lostRevocations =
+        Revocations.missingFrom(
+            newest.revoked(),
+            Stream.concat(lostRevocations.stream(), older.revoked().stream()).toList());
+  }
+
+  private void requireSettingsOf(ClusterConfig cluster) {
+    if (map.isPublished()) {
+      requireUnchanged("groups", cluster.groups(), map.directory());
+      requireUnchanged(
+          "site_groups",
+          cluster.siteGroups(),
+          map.sites().stream()
+              .filter(it -> it.added() == 0)
+              .mapToInt(Site::groups)
+              .findFirst()
+              .orElse(0));
+      requireUnchanged("replicas", cluster.replicas(), map.groups().getFirst().target().size());
+      checkAddressesOf(cluster);
+    }
+  }
+
+  /**
+   * A node's address never changes in the map. One that differs may be forwarded to, but if all do,
+   * the cluster has been renumbered and its nodes would never meet.
+   */
+  private void checkAddressesOf(ClusterConfig cluster) {
+    List<Member> listed =
+        cluster.names().stream().flatMap(node -> map.find(node).stream()).toList();
+    List<Member> edited =
+        listed.stream().filter(it -> !it.address().equals(cluster.addressOf(it.node()))).toList();
+    if (edited.isEmpty()) {
+      return;
+    }
+    Member first = edited.getFirst();
+    String problem =
+        "node.toml has %s at %s, but nodes and clients go by the cluster's map, which has it at %s; set 'nodes' back, and change an address with 'viewq cluster replace'"
+            .formatted(first.node(), cluster.addressOf(first.node()), first.address());
+    if (edited.size() == listed.size() && listed.size() > 1) {
+      throw new ConfigException(problem);
+    }
+    LOG.warn(problem);
+  }
+
+  private static void requireUnchanged(String setting, int given, int created) {
+    if (given != created) {
+      throw new ConfigException(
+          "%s is %s in node.toml, but the cluster was created with %s; set it back"
+              .formatted(setting, given, created));
+    }
+  }
+
+  /**
+   * A recovered directory may have given the child's number to another group. The parent's nodes
+   * count too, since they run the child until it has left them.
+   */
+  private boolean losesOwnSplit(Topology offered) {
+    List<Integer> lost =
+        map.decidedSplits().stream()
+            .filter(
+                own ->
+                    mayRun(own.child()) || (mayRun(own.parent()) && !offered.hasGroup(own.child())))
+            .filter(
+                own ->
+                    offered
+                        .splitOf(own.child())
+                        .filter(it -> it.isDecided() && it.version() == own.version())
+                        .isEmpty())
+            .map(GroupSplit::child)
+            .toList();
+    if (!lost.isEmpty()) {
+      LOG.error(
+          "version {} of the cluster's map has no place for this node's groups {}, so the node keeps its own. See \"Recovering the directory\" in docs/recovery.md",
+          offered.version(),
+          lost);
+    }
+    return !lost.isEmpty();
+  }
+
+  private boolean mayRun(int group) {
+    return map.group(group).assignment().names(self);
+  }
+
+  /**
+   * Like {@link #losesOwnSplit}, for the numbers of a site's groups or nodes. The site goes on
+   * serving, unless it is a {@link ReplacedSite}.
+   */
+  private boolean losesOwnSite(Topology offered) {
+    Site own = map.find(self).flatMap(member -> map.site(member.site())).orElse(null);
+    boolean isLost =
+        own != null
+            && offered
+                .site(own.name())
+                .filter(it -> it.added() == own.added() && it.firstGroup() == own.firstGroup())
+                .isEmpty();
+    if (isLost) {
+      LOG.error(
+          "version {} of the cluster's map lacks this node's site, so the node keeps its own. See \"Recovering from old disks\" in docs/sites.md",
+          offered.version());
+    }
+    return isLost;
+  }
+
+  /** From a map from before it was added, the node would take itself for removed. */
+  private boolean isRecentEnough(Topology candidate) {
+    return NodeNumbers.isUsed(candidate, self);
+  }
+
+  /**
+   * Whether the seed would mislead the node if that lost its data: it might look for the cluster
+   * among nodes that have left, or take a revoked token. A cluster that has never been changed
+   * needs no seed.
+   */
+  private boolean isSeedBehind() {
+    return !seeded.revoked().equals(map.revoked())
+        || ((seeded.isPublished() || map.differsFromFirst())
+            && !(seeded.groups().equals(map.groups()) && seeded.nodes().equals(map.nodes())));
+  }
+
+  private static Optional<Topology> read(WholeFile file) throws IOException {
+    Optional<byte[]> packed = file.read();
+    try {
+      return packed.isEmpty()
+          ? Optional.empty()
+          : Optional.of(TopologyJson.unpack(packed.get(), Topology.class));
+    } catch (IOException e) {
+      LOG.warn(
+          "will ask other nodes for the cluster's map, since the copy here is unreadable: {}",
+          e.getMessage());
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,16 @@
+package io.viewq.node.host;
+
+import io.viewq.loop.Alarms;
+import io.viewq.loop.Scheduler;
+import io.viewq.loop.Workers;
+
+/**
+ * The threads on which a host runs. Whoever makes them starts them once the host is made.
+ *
+ * @param ordering runs the replicas and the data links; the log must have been given the same one
+ * @param detector runs the failure detector and the heartbeat links
+ * @param appliers run the dispatchers
+ * @param deadlines answers the requests that a blocked dispatcher does not
+ */
+public record HostThreads(
+    Scheduler ordering, Scheduler detector, Workers appliers, Alarms deadlines) {}

@@ -1,0 +1,266 @@
+package io.viewq.node.host;
+
+import io.viewq.cluster.topology.GroupSplit;
+import io.viewq.dispatch.ApplyFailure;
+import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.DispatchConfig;
+import io.viewq.dispatch.Dispatcher;
+import io.viewq.dispatch.Unconfirmed;
+import io.viewq.dispatch.tasks.Stranded;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Clock;
+import io.viewq.group.GroupConfig;
+import io.viewq.group.Status;
+import io.viewq.loop.Alarms;
+import io.viewq.loop.SharedBudget;
+import io.viewq.loop.Strand;
+import io.viewq.loop.Workers.Haste;
+import io.viewq.protocol.Requests;
+import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's part in one group: a replica on the ordering thread, a dispatcher on the apply
+ * threads, and the ways between them.
+ */
+public final class HostedGroup {
+  /** How a replica that has stopped begins to say what it waits for. */
+  public static final String AWAITS_MENDED_PROGRAM = "a restart or a mended program";
+
+  /** How the node's log tells of such a replica. */
+  public static final String HAS_STOPPED = " has stopped at position ";
+
+  private static final Logger LOG = LoggerFactory.getLogger(HostedGroup.class);
+
+  /** What a queued request takes of the heap beyond its contents, roughly. */
+  private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
+
+  private final SharedBudget waiting;
+  private final LongAdder requests;
+  private final Alarms deadlines;
+  private final Clock clock;
+  private final Strand strand;
+  private final ToReplica toReplica;
+  private final ToDispatcher toDispatcher;
+  private final ViewLog views;
+  private final MapLevel level;
+  private final FlushTimer flushes;
+  private final HeardStatus standing;
+  private final Dispatcher dispatcher;
+  private final MapZones zones;
+  private final ReplicaHost replica;
+
+  private volatile Checkpoint delivered = Checkpoint.ORIGIN;
+  private volatile Stranded stranded = Stranded.NONE;
+  private volatile long requeueDelayMillis;
+  private volatile @Nullable ApplyFailure failure;
+
+  HostedGroup(
+      DispatchConfig config,
+      GroupConfig replicaConfig,
+      MapZones zones,
+      HostContext node,
+      OrderingThread thread,
+      ApplyResources applying) {
+    int group = config.group();
+    this.clock = node.clock();
+    this.deadlines = applying.deadlines();
+    this.waiting = applying.waiting();
+    this.requests = applying.requests();
+    this.strand = new Strand(applying.workers(), this::endTurn);
+    this.toReplica = new ToReplica(thread.loop());
+    this.standing = new HeardStatus(clock);
+    this.flushes = new FlushTimer(clock);
+    this.views = new ViewLog(group, node);
+    this.dispatcher =
+        new Dispatcher(
+            config,
+            node.storage().store(group),
+            toReplica,
+            clock,
+            task -> execute(_ -> task.run()),
+            applying.admitted());
+    dispatcher.reportTo(node.tap()::began);
+    this.level = new MapLevel(group, node);
+    dispatcher.setLevelSource(level);
+    this.zones = zones;
+    dispatcher.setZoneSource(zones);
+    dispatcher.setRequeueLag(
+        new RequeueLag(group, applying.holders(), node.directory()::map, node.clock()));
+    node.directory().revocations().ifPresent(dispatcher::setRevocationSource);
+    this.toDispatcher = new ToDispatcher(dispatcher, strand, thread, views, flushes, standing);
+    this.replica = new ReplicaHost(group, replicaConfig, node, thread, toDispatcher);
+    dispatcher.onFailure(cause -> stop(node, cause));
+  }
+
+  private void stop(HostContext node, ApplyFailure cause) {
+    node.tap().failed(number(), cause);
+    LOG.error(
+        "the replica of group {}" + HAS_STOPPED + "{}, and keeps its data; see docs/recovery.md",
+        number(),
+        cause.position(),
+        cause.thrown());
+    failure = cause;
+    replica.execute(
+        it -> {
+          it.stop(
+              AWAITS_MENDED_PROGRAM
+                  + ", since it stopped at position "
+                  + cause.position()
+                  + " ("
+                  + cause.cause()
+                  + ")");
+          node.log().noteStopped(number(), node.tuning().unsyncedBytes());
+        });
+  }
+
+  /** Returns what has stopped the replica until the node's next start, if anything has. */
+  public Optional<ApplyFailure> failure() {
+    return Optional.ofNullable(failure);
+  }
+
+  public int number() {
+    return replica.group();
+  }
+
+  /** See {@link Dispatcher#unconfirmed}. */
+  public Optional<Unconfirmed> unconfirmed() {
+    return dispatcher.unconfirmed();
+  }
+
+  /** Returns the group's level, as far as this replica has applied. */
+  public int level() {
+    return level.current();
+  }
+
+  /** See {@link io.viewq.api.backend.Backend#splitsOf}. */
+  public int splits() {
+    return zones.owned().splits().size();
+  }
+
+  /** Whether the replica's state is from after that split of its group. */
+  boolean hasPassed(GroupSplit split) {
+    return zones.owned().has(split.version());
+  }
+
+  ViewLog views() {
+    return views;
+  }
+
+  public Status status() {
+    return standing.status();
+  }
+
+  /** Returns how far the replica had delivered a moment ago. */
+  public Checkpoint delivered() {
+    return delivered;
+  }
+
+  /** Returns the overdue and dead tasks as of a second ago. */
+  public Stranded stranded() {
+    return stranded;
+  }
+
+  /** Returns {@link Dispatcher#requeueDelayMillis} as of a second ago. */
+  public long requeueDelayMillis() {
+    return requeueDelayMillis;
+  }
+
+  /** Returns how long the last flush took here, from the loss of the sequencer to the new view. */
+  public long lastFlushMillis() {
+    return flushes.lastMillis();
+  }
+
+  /** Whether the group is moving away, so that a request left here might be stranded. */
+  public boolean isLeaving() {
+    return replica.isLeaving();
+  }
+
+  /**
+   * Whether the replica is serving, or was until less than that long ago. One that is still
+   * applying what it missed does not count.
+   */
+  public boolean servedWithin(long millis) {
+    return standing.servedWithin(millis) && clock.monotonicMillis() <= replica.currentUntilMillis();
+  }
+
+  /** Queues a request, or returns false if the apply threads are too far behind. For any thread. */
+  public boolean offer(ValidRequest request, Caller caller) {
+    requests.increment();
+    int bytes = Requests.decodedBytes(request.request()) + REQUEST_OVERHEAD_BYTES;
+    if (!waiting.tryTake(bytes)) {
+      return false;
+    }
+    WatchedRequest watched =
+        WatchedRequest.begin(request.request(), caller, deadlines, clock.monotonicMillis());
+    strand.addRequest(
+        () -> {
+          waiting.giveBack(bytes);
+          if (watched.submit(clock.monotonicMillis())) {
+            dispatcher.submit(request, watched);
+          }
+        });
+    strand.askForTurn(Haste.URGENT);
+    return true;
+  }
+
+  /** Has the dispatcher give its waiting claims to the router, with their own callers. */
+  void passWaitsTo(BiConsumer<ValidRequest, Caller> router) {
+    execute(
+        dispatcher ->
+            dispatcher.passWaitsTo(
+                (request, watched) -> {
+                  Caller caller = ((WatchedRequest) watched).release();
+                  if (caller != null) {
+                    router.accept(request, caller);
+                  }
+                }));
+  }
+
+  ReplicaHost replica() {
+    return replica;
+  }
+
+  /** Copies the replica's progress to where {@link #delivered} finds it. */
+  void sample() {
+    delivered = replica.peek().delivered();
+  }
+
+  /** Has the next turn copy its counts to where {@link #stranded} finds them. */
+  void countStranded() {
+    strand.addEvent(
+        () -> {
+          stranded = dispatcher.stranded();
+          requeueDelayMillis = dispatcher.requeueDelayMillis();
+        });
+  }
+
+  /** Gives the dispatcher an event, later. For any thread. */
+  void execute(Consumer<Dispatcher> event) {
+    strand.addEvent(() -> event.accept(dispatcher));
+    strand.askForTurn(Haste.URGENT);
+  }
+
+  /** Narrows how much may be delivered and not yet applied. For the ordering thread. */
+  void limitDeliveries(long bytes) {
+    replica.peek().limitDeliveries(bytes);
+    toDispatcher.gatherLessThan(bytes);
+  }
+
+  /** For the ordering thread. */
+  void tick() {
+    toDispatcher.tick();
+  }
+
+  private void endTurn() {
+    dispatcher.drain();
+    toReplica.handOverTo(replica);
+    toDispatcher.turnEnded();
+  }
+}

@@ -1,0 +1,67 @@
+package io.viewq.node.host;
+
+import io.viewq.api.backend.RoutingRefusals;
+import io.viewq.dispatch.Caller;
+import io.viewq.dispatch.holders.HolderWaits;
+import io.viewq.dispatch.validation.ValidRequest;
+import io.viewq.group.NodeId;
+import io.viewq.node.relay.LocalReplicas;
+
+/** Shows a host's groups to the router. */
+public record HostedReplicas(Host host) implements LocalReplicas {
+  /** A replica counts as serving through a lapse this short: most likely all are in a flush. */
+  private static final int LAPSE_MILLIS = 300;
+
+  @Override
+  public boolean holds(int group) {
+    HostedGroup hosted = host.group(group);
+    return hosted != null && !hosted.replica().mayBeOutvoted();
+  }
+
+  @Override
+  public boolean serves(int group) {
+    HostedGroup hosted = host.group(group);
+    return hosted != null
+        && hosted.servedWithin(LAPSE_MILLIS)
+        && !hosted.isLeaving()
+        && !hosted.replica().mayBeOutvoted()
+        && !host.isStuck();
+  }
+
+  @Override
+  public int sequencerOf(int group) {
+    HostedGroup hosted = host.group(group);
+    NodeId sequencer = hosted == null ? null : hosted.status().sequencer();
+    return sequencer == null ? 0 : sequencer.number();
+  }
+
+  @Override
+  public boolean suspects(NodeId node) {
+    return host.suspicions().hasFailed(node);
+  }
+
+  @Override
+  public int highestLevelOf(NodeId node) {
+    return host.highestLevelOf(node);
+  }
+
+  @Override
+  public boolean doubts(NodeId node) {
+    return host.suspicions().isDoubted(node);
+  }
+
+  @Override
+  public HolderWaits holderWaits() {
+    return host.holderWaits();
+  }
+
+  @Override
+  public void submit(int group, ValidRequest request, Caller caller) {
+    HostedGroup hosted = host.group(group);
+    if (hosted == null) {
+      caller.reply(RoutingRefusals.NO_QUORUM); // It has moved away since the caller looked.
+    } else if (!hosted.offer(request, caller)) {
+      caller.reply(RoutingRefusals.OVERLOADED);
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package io.viewq.node.host;
+
+import io.viewq.cluster.topology.MapChange;
+import io.viewq.cluster.topology.Topology;
+import io.viewq.cluster.topology.ZoneSets;
+import io.viewq.dispatch.levels.Program;
+import io.viewq.dispatch.store.Changes;
+import io.viewq.dispatch.zones.Cession;
+import io.viewq.dispatch.zones.SurrenderedTask;
+import io.viewq.dispatch.zones.ZoneSet;
+import io.viewq.dispatch.zones.ZoneSource;
+import io.viewq.group.Checkpoint;
+import io.viewq.node.directory.MapSource;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.storage.NodeDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Locale;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What the node's newest map says of one group's zones. */
+final class MapZones implements ZoneSource {
+  private static final Logger LOG = LoggerFactory.getLogger(MapZones.class);
+
+  private final int group;
+  private final NodeDisk disk;
+  private final MapSource maps;
+  private final ReplicaTap tap;
+  private final Splitter splitter;
+  private volatile ZoneSet owned = ZoneSet.ALL;
+  private @Nullable Topology read;
+  private ZoneSet wanted = ZoneSet.ALL;
+
+  MapZones(int group, HostContext node, Splitter splitter) {
+    this.splitter = splitter;
+    this.group = group;
+    this.maps = node.directory();
+    this.disk = node.storage();
+    this.tap = node.tap();
+  }
+
+  @Override
+  public ZoneSet first() {
+    return ZoneSets.first(maps.map(), group);
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // A map that the node keeps can change within a version.
+  public ZoneSet wanted() {
+    Topology map = maps.map();
+    if (map != read) {
+      read = map;
+      wanted = ZoneSets.wanted(map, group);
+    }
+    return wanted;
+  }
+
+  @Override
+  public long ask() {
+    return maps.ask();
+  }
+
+  @Override
+  public boolean isAnswered(long ticket) {
+    return maps.isAnswered(ticket);
+  }
+
+  @Override
+  public void report(String site, Cession cession, long lastNumber) {
+    boolean isKnownToAll = maps.map().level() > Program.FIRST_LEVEL;
+    maps.report(new MapChange.Ceded(group, site, cession, isKnownToAll ? lastNumber : 0));
+  }
+
+  @Override
+  public void fork(int child, Checkpoint at, Consumer<Changes> childRows) {
+    splitter.fork(group, child, at, childRows);
+  }
+
+  @Override
+  public void forkBackup(int child, Checkpoint at, Consumer<Changes> childRows) {
+    splitter.forkBackup(group, child, at, childRows);
+  }
+
+  @Override
+  public void saveTasks(long position, TaskState state, Consumer<Consumer<SurrenderedTask>> tasks) {
+    String kind = state.name().toLowerCase(Locale.ROOT);
+    try {
+      if (disk.setTasksAside(
+          "of-group-" + group + "-at-" + position + "-" + kind,
+          lines -> tasks.accept(task -> lines.accept(ImportLines.of(task))))) {
+        LOG.error(
+            "since a recovery, group {} has had {} tasks in zones that belong to another group. They"
+                + " are now only in set-aside/: see \"Tasks of a second owner\" in docs/recovery.md",
+            group,
+            kind);
+      }
+    } catch (IOException | UncheckedIOException e) {
+      // Without the cause, which would halt the node's other groups too.
+      throw new IllegalStateException(
+          "cannot save the tasks of another group's zones in set-aside/ (%s); mend that, and restart the node"
+              .formatted(e.getMessage()));
+    }
+  }
+
+  @Override
+  public void owned(long position, ZoneSet zones) {
+    owned = zones;
+    tap.owns(group, position, zones);
+  }
+
+  /** Returns the replica's share, as far as it has applied. For any thread. */
+  ZoneSet owned() {
+    return owned;
+  }
+}

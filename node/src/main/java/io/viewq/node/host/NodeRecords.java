@@ -1,0 +1,115 @@
+package io.viewq.node.host;
+
+import io.viewq.dispatch.store.Store;
+import io.viewq.group.NodeId;
+import io.viewq.group.Snapshot;
+import io.viewq.group.Split;
+import io.viewq.group.local.HostRecords;
+import io.viewq.node.directory.Register;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a node keeps of one group outside the replica's own log and store. */
+record NodeRecords(HostContext node, int group) implements HostRecords {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeRecords.class);
+
+  @Override
+  public void admitted() {
+    node.storage().directory().admissions().add(group);
+  }
+
+  @Override
+  public CompletableFuture<Void> founded() {
+    return node.founded().add(group);
+  }
+
+  @Override
+  public CompletableFuture<Void> setAside(Snapshot state, List<byte[]> undelivered, Reason why) {
+    if (state.checkpoint().view().filter(Split::isBackup).isEmpty()) {
+      return copyAside(
+          state, undelivered, why == Reason.OUTVOTED ? this::reportOutvoted : this::report);
+    }
+    // One that was loaded for a recovery is there already.
+    return node.storage()
+        .backupsSetAside()
+        .thenCompose(
+            there ->
+                state.checkpoint().equals(there.get(group))
+                    ? CompletableFuture.completedFuture(null)
+                    : copyAside(state, undelivered, this::reportBackup));
+  }
+
+  private CompletableFuture<Void> copyAside(
+      Snapshot state, List<byte[]> undelivered, BiConsumer<String, Throwable> report) {
+    return node.storage()
+        .setAside(group, store -> copy(state, store), undelivered)
+        .whenComplete(report)
+        .thenAccept(_ -> {});
+  }
+
+  @Override
+  public void tied(List<NodeId> opponents) {
+    LOG.error(
+        "the replicas of group {} here and on {} differ, and neither is outvoted, so either may answer wrongly. Start all of the group's nodes, and upgrade any that run 0.3.0",
+        group,
+        opponents);
+  }
+
+  private void copy(Snapshot state, Store store) {
+    if (group == node.cluster().directory()) {
+      Register.copy(state, store);
+    } else {
+      state.copyTo(store.restore(state.checkpoint()));
+    }
+  }
+
+  private void reportOutvoted(@Nullable String place, @Nullable Throwable failure) {
+    LOG.error(
+        "this node's results in group {} differ from the other replicas', as they can if a site was"
+            + " added or a lock damaged under release 0.3.0. It copies their state once its own is"
+            + " set aside, which {}",
+        group,
+        failure == null
+            ? "it now is, in " + place
+            : "has failed and is tried again: "
+                + Objects.requireNonNullElse(failure.getCause(), failure).getMessage());
+  }
+
+  private void reportBackup(@Nullable String place, @Nullable Throwable failure) {
+    if (failure == null) {
+      LOG.error(
+          "a recovery found tasks of group {} from before it was split off, and they are set aside"
+              + " in {}. If that group has lost all its disks, this is their last copy: see"
+              + " docs/moving-zones.md",
+          group,
+          place);
+    } else {
+      LOG.error(
+          "a recovery found tasks of group {} from before it was split off, and cannot set them"
+              + " aside: {}. This node keeps them and tries again",
+          group,
+          Objects.requireNonNullElse(failure.getCause(), failure).getMessage());
+    }
+  }
+
+  private void report(@Nullable String place, @Nullable Throwable failure) {
+    if (failure == null) {
+      LOG.error(
+          "group {} was recovered without operations that this node holds. They may have been"
+              + " acknowledged, and be nowhere else, so its history is set aside in {}",
+          group,
+          place);
+    } else {
+      LOG.error(
+          "group {} was recovered without operations that this node holds, and cannot set them"
+              + " aside: {}. The replica keeps them, stays out of the group and tries again",
+          group,
+          Objects.requireNonNullElse(failure.getCause(), failure).getMessage());
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package io.viewq.node.peer;
+
+import io.netty.channel.Channel;
+import io.viewq.dispatch.levels.Program;
+import io.viewq.group.NodeId;
+import io.viewq.loop.IoLoop;
+
+/** A connection whose hellos have been exchanged, on the loop that will serve it. */
+public final class PeerConnection {
+  final IoLoop loop;
+  final Channel channel;
+  final Hello theirs;
+  final PeerIdentity identity;
+
+  PeerConnection(IoLoop loop, Channel channel, Hello theirs, PeerIdentity identity) {
+    this.identity = identity;
+    this.loop = loop;
+    this.channel = channel;
+    this.theirs = theirs;
+  }
+
+  public NodeId peer() {
+    return theirs.from();
+  }
+
+  /** Returns the peer's. The link may carry the formats of any level that both ends have. */
+  public Program program() {
+    return theirs.program();
+  }
+
+  /** Begins to exchange frames. Call this or {@link #close} at once, or frames are lost. */
+  public PeerLink open(PeerLink.Listener listener) {
+    return new PeerLink(this, listener);
+  }
+
+  public void close() {
+    var _ = channel.close();
+  }
+}

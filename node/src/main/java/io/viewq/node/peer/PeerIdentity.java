@@ -1,0 +1,207 @@
+package io.viewq.node.peer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import io.netty.channel.Channel;
+import io.viewq.cluster.config.Address;
+import io.viewq.cluster.config.Locator;
+import io.viewq.cluster.config.NodeConfig;
+import io.viewq.cluster.config.Origin;
+import io.viewq.cluster.config.PastSplit;
+import io.viewq.cluster.security.Tls;
+import io.viewq.cluster.topology.Member;
+import io.viewq.cluster.topology.NodeNumbers;
+import io.viewq.cluster.topology.Topology;
+import io.viewq.dispatch.levels.Program;
+import io.viewq.group.NodeId;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who this node is to its peers, and whom it accepts as one.
+ *
+ * @param process drawn at random at each start
+ * @param tls null if the cluster is not secure
+ * @param map the newest that this node knows
+ * @param locator finds the peers whose hosts are names
+ */
+public record PeerIdentity(
+    NodeConfig config,
+    long process,
+    @Nullable Tls tls,
+    Supplier<Topology> map,
+    Locator locator,
+    PeerProcesses processes,
+    ConcurrentMap<NodeId, PeerInflow> inflows) {
+  public PeerIdentity(
+      NodeConfig config, long process, @Nullable Tls tls, Supplier<Topology> map, Locator locator) {
+    this(config, process, tls, map, locator, new PeerProcesses(), new ConcurrentHashMap<>());
+  }
+
+  public PeerIdentity(NodeConfig config, long process, @Nullable Tls tls, Supplier<Topology> map) {
+    this(config, process, tls, map, Locator.SHARED);
+  }
+
+  PeerInflow inflowFrom(NodeId peer) {
+    return inflows.computeIfAbsent(peer, _ -> new PeerInflow());
+  }
+
+  public NodeId self() {
+    return config.self();
+  }
+
+  /** Returns a node's address, if the map lists the node. */
+  Optional<Address> addressOf(NodeId node) {
+    return map.get().find(node).map(Member::address);
+  }
+
+  Hello hello(NodeId to, Purpose purpose) {
+    return new Hello(
+        config.cluster().id(),
+        settings(),
+        founders(),
+        self(),
+        to,
+        process,
+        config.program(),
+        map.get().level(),
+        purpose);
+  }
+
+  /** A node that was dead when it was removed gets no map again, so only this can tell it. */
+  Hello answerTo(Hello hello) {
+    return hello(isRemoved(hello.from()) ? Hello.OUTCAST : hello.from(), hello.purpose());
+  }
+
+  void secureDialled(Channel channel) {
+    if (tls != null) {
+      channel.pipeline().addFirst(tls.dialPeer(channel.alloc()));
+    }
+  }
+
+  void secureAccepted(Channel channel) {
+    if (tls != null) {
+      channel.pipeline().addFirst(tls.acceptPeer(channel.alloc()));
+    }
+  }
+
+  /** Throws unless the hello is acceptable, and the channel's certificate is its sender's. */
+  void check(Channel channel, Hello hello) {
+    check(hello);
+    Optional<Address> address = addressOf(hello.from());
+    if (address.isEmpty()) {
+      requireNewcomer(hello);
+    }
+    String objection =
+        tls == null ? null : tls.objectionTo(channel, hello.from(), address.orElse(null));
+    if (objection != null) {
+      throw new BadFrameException(objection);
+    }
+    checkLevels(hello);
+    if (processes.isRival(hello)
+        && !processes.yieldsTo(
+            hello,
+            channel.remoteAddress(),
+            place -> address.filter(node -> locator.leadsTo(node, place)).isPresent())) {
+      throw new BadFrameException(
+          "another process is running as %s; if this one is a copy of it, stop the copy"
+              .formatted(hello.from()));
+    }
+  }
+
+  /** Throws unless the hello is from another node of this cluster, and meant for this one. */
+  void check(Hello hello) {
+    if (hello.cluster() != config.cluster().id()) {
+      throw new BadFrameException(
+          "it belongs to cluster %016x, and this node to %s"
+              .formatted(hello.cluster(), config.cluster().name()));
+    }
+    if (hello.settings() != settings()) {
+      throw new BadFrameException(
+          "the settings of %s differ from this node's, which are: %s"
+              .formatted(hello.from(), config.cluster().replicatedSettings()));
+    }
+    if (hello.founders() != founders() && hello.founders() != 0 && founders() != 0) {
+      throw new BadFrameException(
+          "the nodes, racks or sites that %s lists differ from this node's, or its first_level does"
+              .formatted(hello.from()));
+    }
+    if (hello.to().equals(Hello.OUTCAST)) {
+      throw new BadFrameException(
+          "it says that this node has been removed from the cluster. " + Member.ADVICE_IF_REMOVED);
+    }
+    if (!hello.to().equals(self())) {
+      throw new BadFrameException("it takes %s for %s".formatted(self(), hello.to()));
+    }
+    if (hello.from().equals(self())) {
+      throw new BadFrameException("it calls itself " + hello.from());
+    }
+  }
+
+  /** A node that finds itself too old goes on running, since no hello may stop a node. */
+  private void checkLevels(Hello hello) {
+    Program own = config.program();
+    Program theirs = hello.program();
+    if (own.highestLevel() < hello.level()) {
+      throw new BadFrameException(own.whyTooOldFor(hello.level()));
+    }
+    int level = map.get().level();
+    if (theirs.highestLevel() < level) {
+      throw new BadFrameException(
+          "%s runs viewq %s, which is too old for the cluster's level, %s; upgrade it"
+              .formatted(hello.from(), theirs.version(), level));
+    }
+    if (!own.sharesALevelWith(theirs)) {
+      throw new BadFrameException(
+          "%s runs viewq %s, which shares no level with this node's %s; upgrade one release at a time"
+              .formatted(hello.from(), theirs.version(), own.version()));
+    }
+  }
+
+  /** A node that this map is too old to list may bring a newer one, and nothing else. */
+  private void requireNewcomer(Hello hello) {
+    if (isRemoved(hello.from())) {
+      throw new BadFrameException(hello.from() + " has been removed from the cluster");
+    }
+    if (hello.from().number() < 1 || hello.purpose() != Purpose.DIRECTORY) {
+      throw new BadFrameException("it calls itself " + hello.from());
+    }
+  }
+
+  /** Only the directory can say so. A new node's own list is only of some nodes to ask. */
+  private boolean isRemoved(NodeId node) {
+    Topology known = map.get();
+    return known.isPublished() && node.number() >= 1 && NodeNumbers.isRemoved(known, node);
+  }
+
+  private long settings() {
+    return hash(config.cluster().replicatedSettings());
+  }
+
+  private long founders() {
+    return config.cluster().origin() instanceof Origin.Founding founding
+        ? hash(
+            config.cluster().nodes().size()
+                + " "
+                + founding.racks()
+                + founding.sites().ofNodes()
+                + String.join(" ", founding.past().siteOrder())
+                + founding.past().splits().stream().map(PeerIdentity::describe).collect(joining())
+                + (founding.level() == Program.FIRST_LEVEL ? "" : " level " + founding.level()))
+        : 0;
+  }
+
+  private static String describe(PastSplit split) {
+    return " %s %s %s %s %s"
+        .formatted(split.parent(), split.child(), split.zones(), split.salt(), split.site());
+  }
+
+  private static long hash(String text) {
+    return UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).getMostSignificantBits();
+  }
+}

@@ -1,0 +1,13 @@
+package io.viewq.node.peer;
+
+import io.viewq.dispatch.levels.Program;
+import io.viewq.group.detector.LinkMeter;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** What has come from one peer, on any link. It is for any thread. */
+public final class PeerInflow {
+
+  final AtomicLong bytes = new AtomicLong();
+  volatile long stampMillis = LinkMeter.NO_STAMP;
+  volatile int highestLevel = Program.FIRST_LEVEL;
+}

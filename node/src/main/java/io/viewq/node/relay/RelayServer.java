@@ -1,0 +1,196 @@
+package io.viewq.node.relay;
+
+import io.viewq.dispatch.Caller;
+import io.viewq.group.Clock;
+import io.viewq.group.detector.Waits;
+import io.viewq.loop.Pauses;
+import io.viewq.loop.ReplyBacklog;
+import io.viewq.loop.Scheduler;
+import io.viewq.node.peer.BadFrameException;
+import io.viewq.node.peer.RelayLinks;
+import io.viewq.node.peer.RelayLinks.End;
+import io.viewq.protocol.Requests;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the requests that one other node passes to this one. It never passes them further. */
+final class RelayServer implements RelayLinks.Listener {
+  private final Scheduler loop;
+  private final LocalReplicas replicas;
+  private final ReplyBacklog backlog;
+  private final Pauses pauses;
+  private final Clock clock;
+  private final WaitTrees waitTrees;
+  // Bounded by the dispatchers, which refuse claims when too many wait.
+  private final Map<Long, RemoteCaller> waitingClaims = new HashMap<>();
+
+  /** Large answers that wait for room on the link. They still count in the backlog. */
+  private final Queue<RelayFrame.Answer> unsent = new ArrayDeque<>();
+
+  /** Set if the other node opened the link to be this one's child in a {@link WaitTree}. */
+  private WaitTree.@Nullable Edge child;
+
+  private int otherRequests;
+  private volatile boolean hasLeft;
+
+  RelayServer(
+      Scheduler loop,
+      LocalReplicas replicas,
+      ReplyBacklog backlog,
+      Pauses pauses,
+      Clock clock,
+      WaitTrees waitTrees) {
+    this.waitTrees = waitTrees;
+    this.clock = clock;
+    this.pauses = pauses;
+    this.backlog = backlog;
+    this.loop = loop;
+    this.replicas = replicas;
+  }
+
+  @Override
+  public void received(End link, ByteBuffer frame) {
+    switch (RelayFrame.decode(frame)) {
+      case RelayFrame.Ask ask -> serve(link, ask);
+      case RelayFrame.Cancel(long id) -> {
+        RemoteCaller caller = waitingClaims.remove(id);
+        if (caller != null) {
+          caller.isCancelled = true;
+        }
+      }
+      case RelayFrame.Waiting(Waits waits, boolean isLast) ->
+          replicas.holderWaits().heardOverRelay(this, waits, isLast);
+      case RelayFrame.TreeReport report -> {
+        if (child == null) {
+          child = waitTrees.of(report.scope()).adopt(link);
+        }
+        child.heard(report);
+      }
+      case RelayFrame.Answer _, RelayFrame.Decline _, RelayFrame.Stamp _ ->
+          throw new BadFrameException("it answered a request that was never made");
+    }
+  }
+
+  @Override
+  public boolean mayRest() {
+    return child == null && otherRequests == 0 && waitingClaims.isEmpty() && unsent.isEmpty();
+  }
+
+  @Override
+  public void closed(End link) {
+    hasLeft = true;
+    if (child != null) {
+      child.closed();
+    }
+    hasRoomAgain(link);
+  }
+
+  @Override
+  public void hasRoomAgain(End link) {
+    while (!unsent.isEmpty() && (hasLeft || link.hasRoom())) {
+      RelayFrame.Answer answer = unsent.remove();
+      backlog.remove(answer.reply());
+      if (!hasLeft) {
+        answer.sendOn(link);
+      }
+    }
+  }
+
+  private void send(End link, RelayFrame.Answer answer) {
+    if (ReplyBacklog.isLarge(answer.reply())) {
+      unsent.add(answer);
+      hasRoomAgain(link);
+    } else {
+      answer.sendOn(link);
+    }
+  }
+
+  private void serve(End link, RelayFrame.Ask ask) {
+    Request request = ask.request().request();
+    int group = ask.group();
+    if (!(ask.insists() ? replicas.holds(group) : replicas.serves(group))) {
+      new RelayFrame.Decline(ask.id()).sendOn(link);
+    } else if (ask.stampMillis() == RelayFrame.UNSTAMPED && Requests.isBareOpening(request)) {
+      // Held up on the link for a mere moment, it could end a session that was opened after it.
+      new RelayFrame.Stamp(ask.id(), clock.monotonicMillis()).sendOn(link);
+    } else {
+      boolean waits = Requests.waitMillis(request) > 0;
+      RemoteCaller caller = new RemoteCaller(link, ask, waits);
+      if (waits) {
+        waitingClaims.put(ask.id(), caller);
+      } else {
+        otherRequests++;
+      }
+      long waitedMillis = ask.waitedMillis() + millisOnTheWay(ask);
+      replicas.submit(group, ask.request(), DelayedCaller.of(caller, waitedMillis));
+    }
+  }
+
+  private long millisOnTheWay(RelayFrame.Ask ask) {
+    return ask.stampMillis() == RelayFrame.UNSTAMPED
+        ? pauses.waitedMillis()
+        : Math.clamp(clock.monotonicMillis() - ask.stampMillis(), 0, Integer.MAX_VALUE);
+  }
+
+  private final class RemoteCaller implements Caller {
+    private final End link;
+    private final long id;
+
+    /** The request itself is not kept: once it is answered, no share counts it. */
+    private final Reply substitute;
+
+    private final int group;
+    private final boolean waits;
+    private final OptionalLong arrivedMillis;
+    volatile boolean isCancelled;
+
+    RemoteCaller(End link, RelayFrame.Ask ask, boolean waits) {
+      Request request = ask.request().request();
+      this.arrivedMillis =
+          Requests.isBareOpening(request)
+              ? OptionalLong.of(ask.stampMillis() - ask.waitedMillis())
+              : OptionalLong.empty();
+      this.substitute = ReplyBacklog.substituteFor(request);
+      this.link = link;
+      this.id = ask.id();
+      this.group = ask.group();
+      this.waits = waits;
+    }
+
+    @Override
+    public void reply(Reply reply) {
+      Reply queued = backlog.add(reply, substitute);
+      loop.execute(
+          () -> {
+            if (waits) {
+              waitingClaims.remove(id);
+            } else {
+              otherRequests--;
+            }
+            send(link, new RelayFrame.Answer(id, replicas.sequencerOf(group), queued));
+          });
+    }
+
+    @Override
+    public OptionalLong arrivedMillis() {
+      return arrivedMillis;
+    }
+
+    @Override
+    public boolean isGone() {
+      return isCancelled || hasLeft;
+    }
+
+    @Override
+    public boolean hasRoomFor(int replyBytes) {
+      return backlog.hasRoomFor(replyBytes);
+    }
+  }
+}

@@ -1,7 +1,0 @@
-package io.viewq.server.api.connection;
-
-/** The interfaces by which a request can arrive. */
-public enum Port {
-  HTTP,
-  NATIVE
-}

@@ -1,5 +1,0 @@
-/** The two ports on which a node serves clients: HTTP and the native protocol. */
-@NullMarked
-package io.viewq.server.api;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Spreads sequencers and their successors by measured load. It owns no thread and no clock. */
-@NullMarked
-package io.viewq.server.balance;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,8 +1,0 @@
-/**
- * Keeps the cluster's map: in the directory group, on each node's disk, and on its way between
- * them.
- */
-@NullMarked
-package io.viewq.server.directory;
-
-import org.jspecify.annotations.NullMarked;

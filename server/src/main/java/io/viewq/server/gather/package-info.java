@@ -1,7 +1,0 @@
-/**
- * What searches and the feed of many zones share: both ask many groups, by a map that may be old.
- */
-@NullMarked
-package io.viewq.server.gather;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Runs the deterministic replicas, dispatchers and failure detector on real threads. */
-@NullMarked
-package io.viewq.server.host;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The parts from which a node's threads are made: loops, batches and bounds. */
-@NullMarked
-package io.viewq.server.loop;
-
-import org.jspecify.annotations.NullMarked;

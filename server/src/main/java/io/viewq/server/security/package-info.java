@@ -1,5 +1,0 @@
-/** Certificates and tokens: how they are made, and what they prove and allow. */
-@NullMarked
-package io.viewq.server.security;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,7 +1,0 @@
-/**
- * The cluster's map, and the rules by which it changes. All of it is pure: values in, values out.
- */
-@NullMarked
-package io.viewq.server.topology;
-
-import org.jspecify.annotations.NullMarked;
