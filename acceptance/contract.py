@@ -15,6 +15,9 @@ FILE = ROOT / "api/src/main/resources/web/openapi.yaml"
 
 Json = dict[str, Any]
 
+# The limit of `int64` is that of JavaScript's exact integers.
+_LARGEST = {"int32": 2**31 - 1, "int64": 2**53 - 1}
+
 
 @dataclass(frozen=True)
 class Operation:
@@ -64,11 +67,19 @@ class Contract:
         """Returns the operations that never succeeded, and the fields that never occurred."""
         fields = [
             f"{where}/{name}"
-            for where, properties in _properties_in(self.document, "#")
-            for name, field in properties.items()
+            for where, node in _mappings_in(self.document, "#")
+            for name, field in node.get("properties", {}).items()
             if id(field) not in self._fields_seen
         ]
         return sorted(self.operations.keys() - self._succeeded) + fields
+
+    def integers(self) -> list[tuple[str, Json]]:
+        """Returns each schema that allows an integer, and where it is."""
+        return [
+            (where, node)
+            for where, node in _mappings_in(self.document, "#")
+            if "integer" in (kind if isinstance(kind := node.get("type"), list) else [kind])
+        ]
 
     def resolve(self, node: Json) -> Json:
         target = self.document if "$ref" in node else node
@@ -100,6 +111,9 @@ class Contract:
                 field = next((fields[name] for fields in best if name in fields), None)
                 assert field is not None, f"The file does not list `{name}` of {value}"
                 self._fields_seen.add(id(field))
+                if type(member) is int and name != "digest":
+                    largest = _LARGEST.get(self.resolve(field).get("format", ""), abs(member))
+                    assert abs(member) <= largest, f"`{name}` is too wide for its format: {member}"
                 self._note_fields(field, member)
 
     def _operation(self, method: str, path: str, entry: Json) -> Operation:
@@ -108,9 +122,9 @@ class Contract:
         return Operation(method.upper(), path, parameters, body, entry["responses"])
 
 
-def _properties_in(node: object, where: str) -> Iterator[tuple[str, Json]]:
-    if isinstance(node, dict) and "properties" in node:
-        yield where, node["properties"]
+def _mappings_in(node: object, where: str) -> Iterator[tuple[str, Json]]:
+    if isinstance(node, dict):
+        yield where, node
     if isinstance(node, dict | list):
         for key, child in node.items() if isinstance(node, dict) else enumerate(node):
-            yield from _properties_in(child, f"{where}/{key}")
+            yield from _mappings_in(child, f"{where}/{key}")

@@ -20,6 +20,7 @@ from cluster import ROOT, Cluster, eventually, free_ports, viewq
 from contract import FILE, Contract, Json
 
 HTTP_SOURCES = ROOT / "api/src/main/java/io/viewq/api/http"
+PROTO = ROOT / "protocol/src/main/protobuf/viewq.proto"
 SEQS = itertools.count(1)
 
 
@@ -68,15 +69,31 @@ class OpenApiTest(unittest.TestCase):
         validate(yaml.safe_load(FILE.read_text()))
         self.assertEqual(self.call("openapi"), FILE.read_text())
 
+    def test_every_integer_says_its_width(self) -> None:
+        """Without a format, generators choose 32 bits, and silently cut what does not fit."""
+        wide = set(re.findall(r"int64 (\w+) =", PROTO.read_text()))
+        for where, schema in self.contract.integers():
+            is_wide = where.rpartition("/")[2].lower() in wide or schema.get("maximum", 0) >= 2**31
+            with self.subTest(where):
+                self.assertIn(schema.get("format"), ["int64"] if is_wide else ["int32", "int64"])
+
+    def test_the_numbers_of_a_restored_cluster_fit_their_formats(self) -> None:
+        """A restore lifts positions, tokens and all that follows from them to about 2^51."""
+        backup = self.cluster.directory / "backup"
+        viewq("backup", backup, "--cluster", self.cluster.directory)
+        restored = Cluster(1, "--for-restore")
+        viewq("restore", backup, restored.directory / "n1")
+        with restored, patch.object(self, "cluster", restored):
+            viewq("resume", "--cluster", restored.directory)
+            self.session = self.call("openSession", {"worker": "robot"}, key="boot")["session"]
+            self.assertGreater(self.call("getWorker", worker="robot")["generation"], 2**50)
+            self.tour_zone()
+            self.call("beginBackup", {}, group=0)
+            for name in ("getNode", "getOverview", "getMap"):
+                self.call(name)
+
     def test_every_answer_is_described_and_everything_described_occurs(self) -> None:
-        self.tour_writes()
-        self.tour_retries()
-        self.tour_a_lost_task()
-        self.tour_a_crash_loop()
-        self.tour_waves()
-        self.tour_steps()
-        self.tour_reads()
-        self.tour_events()
+        self.tour_zone()
         self.tour_inspection()
         self.tour_a_node_without_data()
         self.tour_sites()
@@ -93,6 +110,16 @@ class OpenApiTest(unittest.TestCase):
                 "sites/items/replaced_nodes",
             ],
         )
+
+    def tour_zone(self) -> None:
+        self.tour_writes()
+        self.tour_retries()
+        self.tour_a_lost_task()
+        self.tour_a_crash_loop()
+        self.tour_waves()
+        self.tour_steps()
+        self.tour_reads()
+        self.tour_events()
 
     def tour_writes(self) -> None:
         settings = {"paused": False, "lease_ms": 9_000, "max_attempts": 9, "on_overdue": "hold"}
@@ -420,6 +447,12 @@ class OpenApiTest(unittest.TestCase):
             with self.subTest(wrong), self.assertRaisesRegex(Exception, "extra|True|required"):
                 self.contract.judge("live", None, 200, "application/json", wrong)
         self.assertIn("live", self.contract.uncovered())
+        for field, too_wide in ("group", 2**31), ("bytes", 2**53):
+            space = json.dumps(
+                {"spare_bytes": 0, "groups": [{"group": 0, "bytes": 0, field: too_wide}]}
+            )
+            with self.subTest(field), self.assertRaisesRegex(AssertionError, "too wide"):
+                self.contract.judge("getDisk", None, 200, "application/json", space.encode())
 
 
 def _edited(example: Json, path: list[Any], field: str, value: object) -> Json:

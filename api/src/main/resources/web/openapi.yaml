@@ -13,7 +13,8 @@ info:
     Every response has `Viewq-Map: CLUSTER_ID:VERSION`. The version rises when nodes or replicas change.
 
     Requests refuse unknown fields, and take `null` for an absent one unless it is a payload or a
-    result. Answers may gain fields. Payloads keep their digits, so parse them with care.
+    result. Answers may gain fields. Payloads keep their digits, so parse them with care. Outside them,
+    JavaScript's numbers hold every integer exactly, except for the `digest` of `beginBackup`.
   license: { name: Apache 2.0, identifier: Apache-2.0 }
 servers:
   - url: /
@@ -47,7 +48,7 @@ paths:
             The worker's `generation`, or 0 if it has no session. If it has another, the answer is
             `generation_mismatch`: send the opening again under the same key, with the `generation`
             in the error. An opening that was given up can then end no later session.
-          schema: { type: integer, minimum: 0 }
+          schema: { type: integer, format: int64, minimum: 0 }
       requestBody:
         content:
           application/json:
@@ -94,7 +95,7 @@ paths:
                 properties:
                   outcome: { enum: [done, aborted] }
                   revoked: { $ref: "#/components/schemas/Revoked" }
-                  status: { type: integer }
+                  status: { type: integer, format: int32 }
                   result: { type: object }
         default: { $ref: "#/components/responses/Error" }
 
@@ -324,7 +325,7 @@ paths:
                 properties:
                   state: { $ref: "#/components/schemas/State" }
                   cancelled: { $ref: "#/components/schemas/Count" }
-                  cancel_requested: { type: [boolean, integer] }
+                  cancel_requested: { type: [boolean, integer], format: int64 }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/zones/{zone}/release:
@@ -355,9 +356,9 @@ paths:
                   properties:
                     state: { enum: [claimed, overdue, dead] }
                     holder: { $ref: "#/components/schemas/Name" }
-                    attempt: { type: integer, minimum: 1, maximum: 2147483647 }
+                    attempt: { type: integer, format: int32, minimum: 1, maximum: 2147483647 }
                     cancel_requested: { type: boolean }
-                    episode: { type: integer, minimum: 1, maximum: 9007199254740991, description: As a read gave it. }
+                    episode: { type: integer, format: int64, minimum: 1, maximum: 9007199254740991, description: As a read gave it. }
               examples: [{ where: { tag: wave-7, queue: pick }, state: dead }]
             example: { task: order-1, reason: robot towed away, expect: { holder: robot-12 } }
       responses:
@@ -434,6 +435,7 @@ paths:
                 max_attempts:
                   description: A task that is requeued after so many claims is dead.
                   type: integer
+                  format: int32
                   minimum: 1
                   maximum: 2147483647
                 on_overdue:
@@ -674,7 +676,7 @@ paths:
                 properties:
                   outcome: { enum: [done, aborted, undecided] }
                   revoked: { $ref: "#/components/schemas/Revoked" }
-                  status: { type: integer }
+                  status: { type: integer, format: int32 }
                   result: { type: object }
         default: { $ref: "#/components/responses/Error" }
 
@@ -738,7 +740,7 @@ paths:
                       allOf: [$ref: "#/components/schemas/InZone", $ref: "#/components/schemas/Queue"]
                       required: [group, site, zone_writes_per_second]
                       properties:
-                        group: { type: integer }
+                        group: { type: integer, format: int32 }
                         site: { type: string, description: On whose nodes that group lives. Empty for a shared group. }
                         zone_writes_per_second: { $ref: "#/components/schemas/Count", description: "In the whole zone, over the last 10 to 20 seconds." }
         default: { $ref: "#/components/responses/Error" }
@@ -852,7 +854,7 @@ paths:
           schema: { type: string }
         - name: wait_ms
           in: query
-          schema: { type: integer, minimum: 0, maximum: 55000, default: 0 }
+          schema: { type: integer, format: int32, minimum: 0, maximum: 55000, default: 0 }
       responses:
         "200":
           description: A node doubts only those with which it shares a group.
@@ -987,7 +989,7 @@ paths:
                       type: object
                       required: [group, older_replicas]
                       properties:
-                        group: { type: integer }
+                        group: { type: integer, format: int32 }
                         older_replicas: { $ref: "#/components/schemas/Nodes" }
         default: { $ref: "#/components/responses/Error" }
 
@@ -1013,7 +1015,7 @@ paths:
                       required: [zone, group, writes_per_second]
                       properties:
                         zone: { type: string }
-                        group: { type: integer }
+                        group: { type: integer, format: int32 }
                         writes_per_second: { $ref: "#/components/schemas/Count" }
         default: { $ref: "#/components/responses/Error" }
 
@@ -1022,7 +1024,7 @@ paths:
       tags: [Inspection]
       operationId: getReplica
       summary: Read one replica's state and its last 100 views
-      parameters: [{ name: group, in: path, required: true, schema: { type: integer } }]
+      parameters: [{ name: group, in: path, required: true, schema: { type: integer, format: int32 } }]
       responses:
         "200":
           description: The views come oldest first.
@@ -1045,15 +1047,15 @@ paths:
                 type: object
                 required: [spare_bytes, groups]
                 properties:
-                  spare_bytes: { type: integer, description: How much may be added before enqueues are refused. }
+                  spare_bytes: { type: integer, format: int64, description: How much may be added before enqueues are refused. }
                   groups:
                     type: array
                     items:
                       type: object
                       required: [group, bytes]
                       properties:
-                        group: { type: integer }
-                        bytes: { type: integer, description: An estimate. }
+                        group: { type: integer, format: int32 }
+                        bytes: { type: integer, format: int64, description: An estimate. }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/node/set-aside:
@@ -1079,8 +1081,8 @@ paths:
                       type: object
                       required: [group, time_ms, log_end]
                       properties:
-                        group: { type: integer }
-                        time_ms: { type: integer, description: When it was made. }
+                        group: { type: integer, format: int32 }
+                        time_ms: { type: integer, format: int64, description: When it was made. }
                         log_end: { type: string }
         default: { $ref: "#/components/responses/Error" }
 
@@ -1115,7 +1117,7 @@ paths:
                     additionalProperties: false
                     required: [group]
                     properties:
-                      group: { type: integer }
+                      group: { type: integer, format: int32 }
                       log_end:
                         description: A replica's. The group goes on from no log that ends before it.
                         type: [string, "null"]
@@ -1144,7 +1146,7 @@ paths:
                       type: object
                       required: [group, reason]
                       properties:
-                        group: { type: integer }
+                        group: { type: integer, format: int32 }
                         reason: { type: string }
         default: { $ref: "#/components/responses/Error" }
 
@@ -1153,7 +1155,7 @@ paths:
       tags: [Inspection]
       operationId: beginBackup
       summary: Freeze this node's replica of a group, as `viewq backup` does
-      parameters: [{ name: group, in: path, required: true, schema: { type: integer, minimum: 0 } }]
+      parameters: [{ name: group, in: path, required: true, schema: { type: integer, format: int32, minimum: 0 } }]
       requestBody:
         content:
           application/json:
@@ -1174,15 +1176,15 @@ paths:
                 type: object
                 required: [group, index, position, time_millis, digest, era, next]
                 properties:
-                  group: { type: integer }
-                  index: { type: integer }
-                  position: { type: integer }
-                  time_millis: { type: integer }
-                  digest: { type: integer, format: int64 }
-                  era: { type: integer }
-                  splits: { type: integer, description: How many the group and its ancestors had been through. }
-                  level: { type: integer, description: "The group's, or 0 for the first." }
-                  checksum: { type: integer, description: "CRC-32C of the numbers above, each as 8 big-endian bytes, but without `splits` or `level` if that is 0." }
+                  group: { type: integer, format: int32 }
+                  index: { type: integer, format: int64 }
+                  position: { type: integer, format: int64 }
+                  time_millis: { type: integer, format: int64 }
+                  digest: { type: integer, format: int64, description: "It uses all 64 bits, so JavaScript's numbers would round it." }
+                  era: { type: integer, format: int64 }
+                  splits: { type: integer, format: int32, description: How many the group and its ancestors had been through. }
+                  level: { type: integer, format: int32, description: "The group's, or 0 for the first." }
+                  checksum: { type: integer, format: int64, description: "CRC-32C of the numbers above, each as 8 big-endian bytes, but without `splits` or `level` if that is 0." }
                   next: { type: string, description: The first chunk's cursor. }
         default: { $ref: "#/components/responses/Error" }
 
@@ -1353,7 +1355,7 @@ components:
       name: wait_ms
       in: query
       description: How long to wait for the first event.
-      schema: { type: integer, minimum: 0, maximum: 60000 }
+      schema: { type: integer, format: int32, minimum: 0, maximum: 60000 }
     ZonePrefix:
       name: zone_prefix
       in: query
@@ -1362,7 +1364,7 @@ components:
     Limit:
       name: limit
       in: query
-      schema: { type: integer, minimum: 1, maximum: 1000, default: 100 }
+      schema: { type: integer, format: int32, minimum: 1, maximum: 1000, default: 100 }
     After:
       name: after
       in: query
@@ -1399,7 +1401,7 @@ components:
               unavailable_groups:
                 description: The groups that could not answer. Their events come on later pages.
                 type: array
-                items: { type: integer }
+                items: { type: integer, format: int32 }
     Marked:
       description: The task's state, and whether its holder has been asked to stop.
       headers: { Idempotency-Key: { $ref: "#/components/headers/Echo" } }
@@ -1442,7 +1444,7 @@ components:
         Idempotency-Key: { $ref: "#/components/headers/Echo" }
         Retry-After:
           description: Seconds to wait, with every 429, 503 and 507.
-          schema: { type: integer }
+          schema: { type: integer, format: int32 }
       content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
 
   schemas:
@@ -1468,10 +1470,11 @@ components:
       description: "`priority` takes the most urgent task of all the queues, and among equals that of the earlier queue."
       enum: [queues, priority]
       default: queues
-    Max: { type: integer, minimum: 1, maximum: 1000, default: 1 }
+    Max: { type: integer, format: int32, minimum: 1, maximum: 1000, default: 1 }
     Wait:
       description: How long to wait for the first task. A wait ends after 55 s at most, or with its token.
       type: integer
+      format: int32
       minimum: 0
       maximum: 60000
       default: 0
@@ -1486,7 +1489,7 @@ components:
     Count: { type: integer, format: int64, minimum: 0 }
     Next: { type: string, description: Pass it as `after`. The last page has none. }
     Nodes: { type: array, items: { type: string, examples: [n1] } }
-    Groups: { type: array, items: { type: integer } }
+    Groups: { type: array, items: { type: integer, format: int32 } }
     State: { enum: [ready, delayed, blocked, claimed, overdue, dead, completed, cancelled] }
     Cause:
       enum:
@@ -1503,8 +1506,8 @@ components:
       properties:
         tag: { $ref: "#/components/schemas/Name" }
         queue: { $ref: "#/components/schemas/Name" }
-        arrivals: { type: integer, minimum: 0, description: "From a read of the tag, or else the queue, with the header `Viewq-Episodes: true`. If it has risen, the answer is `task_unavailable`. It needs level 2." }
-        deaths: { type: integer, minimum: 0, description: "Likewise." }
+        arrivals: { type: integer, format: int64, minimum: 0, description: "From a read of the tag, or else the queue, with the header `Viewq-Episodes: true`. If it has risen, the answer is `task_unavailable`. It needs level 2." }
+        deaths: { type: integer, format: int64, minimum: 0, description: "Likewise." }
     Completion:
       type: object
       additionalProperties: false
@@ -1568,7 +1571,7 @@ components:
         queue: { type: string }
         payload: { $ref: "#/components/schemas/Payload" }
         priority: { $ref: "#/components/schemas/Priority" }
-        attempt: { type: integer, minimum: 1 }
+        attempt: { type: integer, format: int32, minimum: 1 }
         token: { $ref: "#/components/schemas/Token" }
         lease_ms: { $ref: "#/components/schemas/Count", description: "In `held`, what remains." }
         resumed: { $ref: "#/components/schemas/Count", description: "In `held`, how many sessions its worker has opened while holding it." }
@@ -1577,6 +1580,7 @@ components:
         enqueued_at: { $ref: "#/components/schemas/Time" }
     Generation:
       type: integer
+      format: int64
       minimum: 0
       description: The number in the name of the worker's newest session; 0 if none is alive.
     Holdings:
@@ -1594,7 +1598,7 @@ components:
         queue: { type: string }
         state: { $ref: "#/components/schemas/State" }
         priority: { $ref: "#/components/schemas/Priority" }
-        attempt: { type: integer, minimum: 0 }
+        attempt: { type: integer, format: int32, minimum: 0 }
         cancel_requested: { type: boolean }
         payload: { $ref: "#/components/schemas/Payload", description: Absent once it has finished. }
         lock: { type: string }
@@ -1603,9 +1607,9 @@ components:
         result: { $ref: "#/components/schemas/Payload" }
         reason: { type: string, description: That of the last `requeue` or `release`. }
         waiting_for: { type: array, items: { type: string }, description: "If it is blocked, what is left of its `after`." }
-        resumed: { type: integer, minimum: 1, description: How many sessions its holder has opened while holding it. }
+        resumed: { type: integer, format: int32, minimum: 1, description: How many sessions its holder has opened while holding it. }
         crash_looping: { const: true, description: "`resumed` has passed its queue's `max_attempts`." }
-        episode: { type: integer, minimum: 1, description: "For a held or dead task, in a search or with the header `Viewq-Episodes: true`. Each claim, and each death, has another." }
+        episode: { type: integer, format: int64, minimum: 1, description: "For a held or dead task, in a search or with the header `Viewq-Episodes: true`. Each claim, and each death, has another." }
         enqueued_at: { $ref: "#/components/schemas/Time" }
         claimed_at: { $ref: "#/components/schemas/Time", description: Of its last claim. }
         finished_at: { $ref: "#/components/schemas/Time" }
@@ -1625,14 +1629,14 @@ components:
           enum: [enqueued, claimed, requeued, overdue, released, updated, unblocked, cancel_requested, dead, cancelled, completed]
         at: { $ref: "#/components/schemas/Time" }
         position: { $ref: "#/components/schemas/Count", description: That of the operation or timer. One can make many events. }
-        attempt: { type: integer, minimum: 0 }
+        attempt: { type: integer, format: int32, minimum: 0 }
         worker: { type: string, description: "The task's holder, also if this change took it away." }
         by: { type: string, description: The worker whose session made the change. A timer has none. }
         lock: { type: string }
         tag: { type: string }
         reason: { type: string }
         result: { $ref: "#/components/schemas/Payload" }
-    EventLimit: { type: integer, minimum: 1, maximum: 10000, description: "By default 1,000 for one zone, and 10,000 for all." }
+    EventLimit: { type: integer, format: int32, minimum: 1, maximum: 10000, description: "By default 1,000 for one zone, and 10,000 for all." }
     EventPage:
       type: object
       required: [events, next, more]
@@ -1658,7 +1662,7 @@ components:
         arrivals: { $ref: "#/components/schemas/Count", description: "For `where`, with the header `Viewq-Episodes: true`." }
         deaths: { $ref: "#/components/schemas/Count", description: Likewise. }
         blocked: { $ref: "#/components/schemas/Count" }
-        crash_looping: { type: integer, minimum: 1, description: How many of its held tasks have that flag. }
+        crash_looping: { type: integer, format: int64, minimum: 1, description: How many of its held tasks have that flag. }
         oldest_ready_ms: { $ref: "#/components/schemas/Count", description: "For how long its oldest ready task has been ready, if it has any. With over 100 priorities, a lower bound." }
     InZone:
       type: object
@@ -1709,12 +1713,12 @@ components:
         properties:
           node: { type: string }
           host: { type: string }
-          port: { type: integer }
+          port: { type: integer, format: int32 }
     Placement:
       type: object
       required: [group, replicas]
       properties:
-        group: { type: integer }
+        group: { type: integer, format: int32 }
         replicas: { $ref: "#/components/schemas/Nodes" }
         sequencer: { type: string, description: As far as this node knows. }
     View:
@@ -1729,7 +1733,7 @@ components:
       type: object
       required: [group, role, view, delivered, digest, ready]
       properties:
-        group: { type: integer }
+        group: { type: integer, format: int32 }
         role: { enum: [sequencer, follower, joining] }
         view:
           description: The last one delivered.
@@ -1785,10 +1789,10 @@ components:
                   state: { enum: [joining, active, draining, leaving] }
                   unheard: { type: boolean, description: Since the directory was recovered. }
                   emptied: { type: boolean, description: It has been drained of groups' only copies. }
-            last_number: { type: integer, description: No node's number is used twice. }
+            last_number: { type: integer, format: int32, description: No node's number is used twice. }
             skipped_numbers: { type: array, description: "The `first` and `last` of those that nodes may have which a recovery forgot." }
-            next_group: { type: integer, description: "New groups skip the numbers below this, which groups may have that a recovery forgot." }
-            level: { type: integer, description: Absent at level 1. }
+            next_group: { type: integer, format: int32, description: "New groups skip the numbers below this, which groups may have that a recovery forgot." }
+            level: { type: integer, format: int32, description: Absent at level 1. }
             ring: { $ref: "#/components/schemas/Nodes" }
             sites:
               type: array
@@ -1797,12 +1801,12 @@ components:
                 required: [name, first_group, groups, ring]
                 properties:
                   name: { type: string }
-                  first_group: { type: integer }
-                  groups: { type: integer, description: How many it has. }
+                  first_group: { type: integer, format: int32 }
+                  groups: { type: integer, format: int32, description: How many it has. }
                   ring: { $ref: "#/components/schemas/Nodes" }
-                  added: { type: integer, description: "The version that added it, if any did." }
+                  added: { type: integer, format: int64, description: "The version that added it, if any did." }
                   kept_zones: { type: object, description: The group of each zone that stayed outside. }
-                  last_number: { type: integer, description: Its positions and claim tokens begin above this. }
+                  last_number: { type: integer, format: int64, description: Its positions and claim tokens begin above this. }
                   replaced_nodes:
                     description: The `node` and `address` of each node of a forgotten site whose name it has taken.
                     type: array
@@ -1815,14 +1819,14 @@ components:
                 required: [name, version, called_off, awaited, kept_zones]
                 properties:
                   name: { type: string }
-                  version: { type: integer }
+                  version: { type: integer, format: int64 }
                   called_off: { type: boolean }
                   awaited:
                     description: The groups that have yet to give up its zones.
                     type: array
-                    items: { type: integer }
+                    items: { type: integer, format: int32 }
                   kept_zones: { type: object }
-                  last_number: { type: integer }
+                  last_number: { type: integer, format: int64 }
                   may_have_served: { type: boolean, description: The directory has been recovered since. }
             splits:
               description: One is over once its child is `founded`. One that was called off stays until its parent's next.
@@ -1831,14 +1835,14 @@ components:
                 type: object
                 required: [version, parent, child, zones, salt, site, stage, copied]
                 properties:
-                  version: { type: integer }
-                  parent: { type: integer }
-                  child: { type: integer }
+                  version: { type: integer, format: int64 }
+                  parent: { type: integer, format: int32 }
+                  child: { type: integer, format: int32 }
                   zones:
                     description: Those that the child takes. If there are none, it takes the half that `salt` picks.
                     type: array
                     items: { type: string }
-                  salt: { type: integer }
+                  salt: { type: integer, format: int32 }
                   site: { type: string }
                   stage: { enum: [copying, decided, called_off] }
                   copied: { $ref: "#/components/schemas/Nodes" }
@@ -1913,16 +1917,16 @@ components:
       required: [version, highest_level, level, replicas_behind]
       properties:
         version: { type: string }
-        highest_level: { type: integer, description: The highest at which that version can work. }
-        level: { type: integer, description: "The cluster's, as far as the node knows. Above 1, the map has it too." }
-        replicas_behind: { type: integer, description: How many of the node's replicas have yet to reach it. }
+        highest_level: { type: integer, format: int32, description: The highest at which that version can work. }
+        level: { type: integer, format: int32, description: "The cluster's, as far as the node knows. Above 1, the map has it too." }
+        replicas_behind: { type: integer, format: int32, description: How many of the node's replicas have yet to reach it. }
     GroupHealth:
       type: object
       required: [group, state, can_lose, view, ready, not_ready]
       properties:
-        group: { type: integer }
+        group: { type: integer, format: int32 }
         state: { enum: [serving, waiting, unknown] }
-        can_lose: { type: integer, description: How many more of its ready replicas may fail. }
+        can_lose: { type: integer, format: int32, description: How many more of its ready replicas may fail. }
         view: { $ref: "#/components/schemas/Count", description: 0 unless it serves. }
         sequencer: { type: string }
         ready: { $ref: "#/components/schemas/Nodes" }
