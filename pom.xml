@@ -28,8 +28,10 @@
     <module>api</module>
     <module>node</module>
     <module>client</module>
-    <module>fleet</module>
+    <module>admin</module>
+    <module>importer</module>
     <module>cli</module>
+    <module>lab</module>
     <module>simulator</module>
     <module>bench</module>
     <module>dist</module>
@@ -133,7 +135,17 @@
       </dependency>
       <dependency>
         <groupId>io.viewq</groupId>
-        <artifactId>viewq-fleet</artifactId>
+        <artifactId>viewq-admin</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.viewq</groupId>
+        <artifactId>viewq-importer</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.viewq</groupId>
+        <artifactId>viewq-lab</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>io.viewq</groupId>
-      <artifactId>viewq-cli</artifactId>
+      <artifactId>viewq-lab</artifactId>
     </dependency>
     <dependency>
       <groupId>io.aeron</groupId>

@@ -24,15 +24,15 @@
     </dependency>
     <dependency>
       <groupId>io.viewq</groupId>
-      <artifactId>viewq-fleet</artifactId>
+      <artifactId>viewq-admin</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.viewq</groupId>
+      <artifactId>viewq-importer</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>tools.jackson.dataformat</groupId>
-      <artifactId>jackson-dataformat-csv</artifactId>
     </dependency>
     <dependency>
       <groupId>ch.qos.logback</groupId>

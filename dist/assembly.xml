@@ -47,14 +47,12 @@
         <include>examples/**</include>
         <include>group/src/test/java/io/viewq/group/example/CounterHost.java</include>
         <include>group/src/test/java/io/viewq/group/example/ReplicatedCounter.java</include>
-        <include>journal/**</include>
         <include>monitoring/alerts.yml</include>
         <include>monitoring/grafana.json</include>
         <include>protocol/src/main/protobuf/viewq.proto</include>
         <include>python/pyproject.toml</include>
         <include>python/viewq/*.py</include>
         <include>python/viewq/py.typed</include>
-        <include>scripts/machines</include>
         <include>api/src/main/resources/web/openapi.yaml</include>
       </includes>
     </fileSet>

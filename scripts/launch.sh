@@ -69,6 +69,7 @@ launch() {
   # The JVM locks a signed jar for 0.2 s to check it, and a node's other threads would wait to look
   # for their classes in it. So Bouncy Castle's come last.
   local path=$lib/\* jar
+  if [[ -d $lib/lab ]]; then path+=:$lib/lab/\*; fi
   if [[ ${1:-} == node ]]; then
     path=
     for jar in "$lib"/*.jar; do

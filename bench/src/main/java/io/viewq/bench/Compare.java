@@ -2,10 +2,10 @@ package io.viewq.bench;
 
 import static io.viewq.bench.Scoreboard.format;
 
+import io.viewq.admin.local.LocalCluster;
 import io.viewq.bench.load.Result;
 import io.viewq.bench.load.Timing;
 import io.viewq.bench.systems.Contender;
-import io.viewq.fleet.cluster.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

@@ -1,23 +1,22 @@
 package io.viewq.cli;
 
-import static io.viewq.cli.CommandException.usage;
+import static io.viewq.admin.CommandException.usage;
 
+import io.viewq.admin.FileErrors;
+import io.viewq.admin.connect.ClusterFinder;
+import io.viewq.admin.connect.Contact;
+import io.viewq.admin.connect.Credentials;
+import io.viewq.admin.connect.Reached;
 import io.viewq.cli.text.Output;
-import io.viewq.client.AccessException;
-import io.viewq.client.NoAnswerException;
 import io.viewq.client.ViewqClient;
 import io.viewq.cluster.config.Address;
 import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.cluster.config.ClusterDirectory;
 import io.viewq.cluster.config.ConfigException;
 import io.viewq.cluster.config.TomlFile;
-import io.viewq.dispatch.access.RevokedTokens;
-import io.viewq.fleet.link.Credentials;
-import io.viewq.protocol.wire.ClusterMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -29,13 +28,12 @@ import picocli.CommandLine.Option;
 
 /** The options with which a command finds its cluster. */
 public final class ClusterOptions {
-  private static final String VARIABLE = "VIEWQ_NODES";
+  private static final String VARIABLE = ClusterFinder.NODES_VARIABLE;
   private static final String ID_VARIABLE = "VIEWQ_CLUSTER_ID";
   private static final String AUTHORITY_VARIABLE = "VIEWQ_CA";
   private static final String TOKEN_VARIABLE = "VIEWQ_TOKEN";
   private static final List<String> LOCAL_CLUSTER =
       IntStream.range(0, 5).mapToObj(i -> "127.0.0.1:" + (7400 + 10 * i)).toList();
-  private static final Duration FIRST_ANSWER = Duration.ofSeconds(3);
 
   private record ClientFile(
       @Nullable Integer version,
@@ -43,29 +41,6 @@ public final class ClusterOptions {
       @Nullable List<String> nodes,
       @Nullable String ca,
       @Nullable String tokenFile) {}
-
-  /**
-   * A cluster that has answered, and credentials that no other cluster accepts.
-   *
-   * @param tunnel where the map's node answers, if it cannot be reached at its own address
-   */
-  public record Reached(ClusterMap map, Credentials credentials, Optional<Address> tunnel) {
-    /** Returns an address for what any node can answer. */
-    public Address contact() {
-      return tunnel.or(() -> Tunnel.addressOfAuthor(map)).orElseThrow();
-    }
-
-    /** Fails if the command is behind a tunnel, since it needs the nodes' own addresses. */
-    public void requireNoTunnel(String need) {
-      if (tunnel.isPresent()) {
-        throw new CommandException(
-            ExitCode.UNAVAILABLE,
-            "this command reaches n%d at %s, but not at the node's own address, %s. %s, so run it where the nodes' addresses can be reached, as on one of them."
-                .formatted(
-                    map.getNode(), tunnel.get(), Tunnel.addressOfAuthor(map).orElseThrow(), need));
-      }
-    }
-  }
 
   @Option(
       names = "--nodes",
@@ -176,72 +151,24 @@ public final class ClusterOptions {
 
   /** Finds the cluster for a command that goes on to ask its nodes over HTTP. */
   public Reached reach(Output output) throws InterruptedException {
-    return reach(contact(), output);
+    return ClusterFinder.reach(contact(), nodes(), credentials(), output::warn);
   }
 
   /** Like {@link #reach(Output)}, for commands that show which nodes refuse the token. */
   public Reached reachPastRefusals(Output output) throws InterruptedException {
-    return reach(contact(() -> Contact.pastRefusals(nodes(), credentials(), FIRST_ANSWER)), output);
-  }
-
-  private Reached reach(Contact contact, Output output) throws InterruptedException {
-    contact.client().close();
-    Credentials credentials = credentials().forCluster(contact.map().getClusterId());
-    try (Tunnel tunnel = new Tunnel(nodes(), contact.map(), credentials)) {
-      ClusterMap newest = NewestMap.from(contact.map(), credentials, output::warn);
-      // Any other node has answered at its own address.
-      boolean isFirst = newest.getNode() == contact.map().getNode();
-      return new Reached(newest, credentials, isFirst ? tunnel.entrance() : Optional.empty());
-    }
-  }
-
-  /** Asks the nodes of a map for the present one. */
-  public static ClusterMap mapAfter(ClusterMap older, Credentials credentials)
-      throws InterruptedException {
-    List<String> nodes =
-        older.getNodesList().stream()
-            .map(node -> new Address(node.getHost(), node.getPort()).toString())
-            .toList();
-    Contact contact = explaining(() -> Contact.with(nodes, credentials, FIRST_ANSWER));
-    contact.client().close();
-    return NewestMap.from(contact.map(), credentials, _ -> {});
+    Contact contact = contact(() -> ClusterFinder.contactPastRefusals(nodes(), credentials()));
+    return ClusterFinder.reach(contact, nodes(), credentials(), output::warn);
   }
 
   private Contact contact() {
-    return contact(() -> Contact.with(nodes(), credentials(), FIRST_ANSWER));
+    return contact(() -> ClusterFinder.contact(nodes(), credentials()));
   }
 
   private static Contact contact(Supplier<Contact> attempt) {
     try {
-      return explaining(attempt);
+      return attempt.get();
     } catch (IllegalArgumentException e) {
       throw usage(String.valueOf(e.getMessage()));
-    }
-  }
-
-  /** Returns the cluster's map, or fails soon if no node answers. */
-  public static ClusterMap reach(ViewqClient client) {
-    return explaining(
-        () -> OwnDelay.allowedFor(() -> client.describeCluster().deadline(FIRST_ANSWER).run()));
-  }
-
-  private static <T> T explaining(Supplier<T> firstCall) {
-    try {
-      return firstCall.get();
-    } catch (AccessException e) {
-      throw new CommandException(
-          ExitCode.DENIED, e.getMessage() + " See --cluster, --ca and --token-file.");
-    } catch (NoAnswerException e) {
-      // The client waits for most nodes to refuse a token, but one's word on a revocation is final.
-      if (String.valueOf(e.getMessage()).contains(RevokedTokens.MESSAGE)) {
-        throw new CommandException(ExitCode.DENIED, RevokedTokens.MESSAGE);
-      }
-      throw new CommandException(
-          ExitCode.UNAVAILABLE,
-          e.getMessage()
-              + ". Check that these nodes run, with HTTP on these ports, and that each next port can be reached too. Name others with --nodes, --cluster or "
-              + VARIABLE
-              + ", or start a cluster with 'viewq up'.");
     }
   }
 

@@ -1,10 +1,12 @@
 package io.viewq.cli;
 
-import io.viewq.cli.text.Json;
-import io.viewq.cli.text.Terminal;
+import io.viewq.admin.ClusterException;
+import io.viewq.admin.CommandException;
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.text.Json;
+import io.viewq.admin.text.Terminal;
 import io.viewq.cluster.config.ConfigException;
 import io.viewq.dispatch.levels.LevelException;
-import io.viewq.fleet.FleetException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -43,7 +45,7 @@ final class Failures {
     return switch (failure) {
       case CommandException e -> fail(e.exitCode(), message);
       case ConfigException _, LevelException _ -> fail(ExitCode.USAGE, message);
-      case FleetException _ -> fail(ExitCode.FAILED, message);
+      case ClusterException _ -> fail(ExitCode.FAILED, message);
       case IOException _, UncheckedIOException _ -> fail(ExitCode.FAILED, failure.toString());
       default -> {
         StringWriter trace = new StringWriter();

@@ -1,6 +1,6 @@
 package io.viewq.cli;
 
-import io.viewq.fleet.Libc;
+import io.viewq.admin.Libc;
 
 /**
  * Puts shared memory in huge pages, which halves the time of a cache miss in a virtual machine.

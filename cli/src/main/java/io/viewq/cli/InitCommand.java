@@ -1,8 +1,11 @@
 package io.viewq.cli;
 
-import static io.viewq.cli.CommandException.usage;
+import static io.viewq.admin.CommandException.usage;
 import static io.viewq.cluster.config.ClusterConfig.DEFAULT_SITE_GROUPS;
 
+import io.viewq.admin.CommandException;
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.FileErrors;
 import io.viewq.cli.backup.RestoreCommand;
 import io.viewq.cluster.config.Address;
 import io.viewq.cluster.config.ClusterConfig;

@@ -2,6 +2,9 @@ package io.viewq.cli;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.viewq.admin.CommandException;
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.FileErrors;
 import io.viewq.cluster.config.ConfigException;
 import io.viewq.cluster.config.NodeConfig;
 import io.viewq.cluster.config.NodeFile;

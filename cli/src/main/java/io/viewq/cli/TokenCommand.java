@@ -1,8 +1,11 @@
 package io.viewq.cli;
 
-import static io.viewq.cli.CommandException.usage;
+import static io.viewq.admin.CommandException.usage;
 
-import io.viewq.cli.text.Terminal;
+import io.viewq.admin.CommandException;
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.text.Terminal;
+import io.viewq.admin.tokens.IssuedTokens;
 import io.viewq.cluster.security.Role;
 import io.viewq.cluster.security.SecretFiles;
 import io.viewq.cluster.security.TokenGrant;

@@ -1,21 +1,17 @@
 package io.viewq.cli;
 
-import io.viewq.cli.admin.CanStopCommand;
-import io.viewq.cli.admin.RecoverCommand;
-import io.viewq.cli.admin.StatusCommand;
-import io.viewq.cli.admin.ViewsCommand;
 import io.viewq.cli.backup.BackupCommand;
 import io.viewq.cli.backup.RestoreCommand;
 import io.viewq.cli.backup.ResumeCommand;
-import io.viewq.cli.bench.BenchCommand;
-import io.viewq.cli.bench.DriveCommand;
 import io.viewq.cli.bulk.ImportCommand;
 import io.viewq.cli.cluster.ClusterCommand;
 import io.viewq.cli.cluster.RenewCommand;
 import io.viewq.cli.cluster.RevokeCommand;
 import io.viewq.cli.cluster.SplitCommands;
-import io.viewq.cli.demo.DemoCommand;
-import io.viewq.cli.faults.FaultsCommand;
+import io.viewq.cli.operate.CanStopCommand;
+import io.viewq.cli.operate.RecoverCommand;
+import io.viewq.cli.operate.StatusCommand;
+import io.viewq.cli.operate.ViewsCommand;
 import io.viewq.cli.zone.DeviceCommands;
 import io.viewq.cli.zone.EnqueueCommand;
 import io.viewq.cli.zone.EventsCommand;
@@ -27,6 +23,7 @@ import io.viewq.cli.zone.SupervisorCommands;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.ServiceLoader;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -35,13 +32,7 @@ import picocli.CommandLine.HelpCommand;
 
 /** All commands, as the help groups them. */
 enum Topic {
-  TRY(
-      "Try it",
-      DemoCommand.class,
-      UpCommand.class,
-      BenchCommand.class,
-      FaultsCommand.class,
-      DriveCommand.class),
+  TRY("Try it", UpCommand.class),
   SET_UP(
       "Set a cluster up",
       InitCommand.class,
@@ -104,7 +95,15 @@ enum Topic {
     this.commands = List.of(commands);
   }
 
-  static List<Class<?>> allCommands() {
+  /** Returns none unless the lab is installed. */
+  static List<Class<?>> labCommands() {
+    return ServiceLoader.load(LabCommands.class)
+        .findFirst()
+        .map(LabCommands::all)
+        .orElse(List.of());
+  }
+
+  static List<Class<?>> productCommands() {
     return Stream.of(values()).flatMap(topic -> topic.commands.stream()).toList();
   }
 
@@ -119,7 +118,11 @@ enum Topic {
 
   private String list(Help help) {
     Map<String, Help> listed = new LinkedHashMap<>(help.subcommands());
-    listed.keySet().retainAll(commands.stream().map(Topic::nameOf).toList());
+    List<String> names = commands.stream().map(Topic::nameOf).toList();
+    listed
+        .keySet()
+        .removeIf(
+            name -> !names.contains(name) && !(this == TRY && LabCommands.NAMES.contains(name)));
     return help.createHeading("%n%s:%n", heading) + help.commandList(listed);
   }
 }

@@ -1,9 +1,10 @@
 package io.viewq.cli;
 
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.local.LocalCluster;
+import io.viewq.admin.local.LocalNode;
 import io.viewq.cluster.config.Address;
 import io.viewq.cluster.config.ClusterDirectory;
-import io.viewq.fleet.cluster.LocalCluster;
-import io.viewq.fleet.cluster.LocalNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

@@ -8,14 +8,13 @@ import static io.viewq.protocol.wire.TaskState.OVERDUE;
 import static io.viewq.protocol.wire.TaskState.READY;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.text.Terminal;
 import io.viewq.cli.text.ProcessOutput;
-import io.viewq.cli.text.Terminal;
 import io.viewq.client.OperationId;
 import io.viewq.cluster.config.Durations;
 import io.viewq.cluster.security.Role;
 import io.viewq.dispatch.levels.Program;
-import io.viewq.fleet.driver.Part;
-import io.viewq.fleet.scenario.Scenario;
 import io.viewq.protocol.wire.ClaimOrder;
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.TaskState;
@@ -23,6 +22,7 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -73,7 +73,7 @@ public final class Viewq {
   }
 
   /** Runs a command, and returns its exit code. */
-  static int run(PrintWriter standardOutput, PrintWriter err, String... args) {
+  public static int run(PrintWriter standardOutput, PrintWriter err, String... args) {
     return run(standardOutput, text -> new PrintWriter(text, true), () -> false, err, args);
   }
 
@@ -109,6 +109,12 @@ public final class Viewq {
       NodeCommand.turnOffNameCache();
       Preload.beginLibraries();
     }
+    if (args.length > 0 && LabCommands.NAMES.contains(args[0]) && Topic.labCommands().isEmpty()) {
+      return failures.fail(
+          ExitCode.USAGE,
+          "'%s' is in the lab: unpack viewq-lab-%2$s.tar.gz where you unpacked viewq-%2$s.tar.gz"
+              .formatted(args[0], Program.CURRENT.version()));
+    }
     return commandLineFor(args)
         .setOut(out)
         .setErr(err)
@@ -119,8 +125,6 @@ public final class Viewq {
         .registerConverter(TaskState.class, oneOf(READY, DELAYED, BLOCKED, CLAIMED, OVERDUE, DEAD))
         .registerConverter(ClaimOrder.class, oneOf(ClaimOrder.QUEUES, ClaimOrder.PRIORITY))
         .registerConverter(OnOverdue.class, oneOf(OnOverdue.HOLD, OnOverdue.REQUEUE))
-        .registerConverter(Scenario.class, converter(Scenario::named))
-        .registerConverter(Part.class, converter(Part::parse))
         .registerConverter(Duration.class, converter(Durations::parse))
         .registerConverter(Role.class, converter(Role::parse))
         .registerConverter(OperationId.class, converter(OperationId::parse))
@@ -167,14 +171,21 @@ public final class Viewq {
   private static CommandLine commandLineFor(String[] args) {
     String name = args.length == 0 ? "" : args[0];
     boolean concernsAll = name.equals("help") || name.equals("completion");
-    List<Class<?>> all = Topic.allCommands();
-    List<Class<?>> named = all.stream().filter(type -> Topic.nameOf(type).equals(name)).toList();
+    List<Class<?>> all = new ArrayList<>(Topic.productCommands());
+    if (concernsAll || named(name, all).isEmpty()) {
+      all.addAll(0, Topic.labCommands());
+    }
+    List<Class<?>> named = named(name, all);
     CommandLine line = new CommandLine(new Viewq());
     (concernsAll || named.isEmpty() ? all : named).forEach(line::addSubcommand);
     addHelpOptions(line);
     line.getHelpSectionMap().remove(UsageMessageSpec.SECTION_KEY_COMMAND_LIST_HEADING);
     line.getHelpSectionMap().put(UsageMessageSpec.SECTION_KEY_COMMAND_LIST, Topic::listAll);
     return line;
+  }
+
+  private static List<Class<?>> named(String name, List<Class<?>> commands) {
+    return commands.stream().filter(type -> Topic.nameOf(type).equals(name)).toList();
   }
 
   private static void addHelpOptions(CommandLine line) {
@@ -232,7 +243,8 @@ public final class Viewq {
     }
   }
 
-  private static <T> ITypeConverter<T> converter(Function<String, T> parse) {
+  /** Makes a usage error of the parser's {@link IllegalArgumentException}. */
+  public static <T> ITypeConverter<T> converter(Function<String, T> parse) {
     return text -> {
       try {
         return parse.apply(text);

@@ -1,7 +1,9 @@
 package io.viewq.cli;
 
-import io.viewq.fleet.cluster.Launcher;
-import io.viewq.fleet.cluster.LocalCluster;
+import io.viewq.admin.CommandException;
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.local.Launcher;
+import io.viewq.admin.local.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;

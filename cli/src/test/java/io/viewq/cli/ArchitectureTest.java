@@ -55,7 +55,8 @@ final class ArchitectureTest {
             "api",
             "node",
             "client",
-            "fleet",
+            "admin",
+            "importer",
             "cli")) {
       modules = modules.layer(module).definedBy("io.viewq." + module + "..");
     }
@@ -78,6 +79,10 @@ final class ArchitectureTest {
         .mayOnlyAccessLayers("group", "dispatch", "storage", "protocol", "loop", "cluster", "api")
         .whereLayer("client")
         .mayOnlyAccessLayers("protocol")
+        .whereLayer("admin")
+        .mayOnlyBeAccessedByLayers("importer", "cli")
+        .whereLayer("importer")
+        .mayOnlyBeAccessedByLayers("cli")
         .whereLayer("cli")
         .mayNotBeAccessedByAnyLayer()
         .check(CLASSES);
@@ -111,18 +116,6 @@ final class ArchitectureTest {
         .callMethod(InetAddress.class, "getByName", String.class)
         .orShould()
         .callMethod(Bootstrap.class, "connect", String.class, int.class)
-        .check(CLASSES);
-  }
-
-  /** Otherwise a checker could share a bug with what it checks. */
-  @Test
-  void fleetKnowsNothingOfDispatch() {
-    noClasses()
-        .that()
-        .resideInAPackage("io.viewq.fleet..")
-        .should()
-        .dependOnClassesThat()
-        .resideInAPackage("io.viewq.dispatch..")
         .check(CLASSES);
   }
 

@@ -2,16 +2,14 @@ package io.viewq.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.admin.local.Launcher;
+import io.viewq.admin.local.LocalCluster;
+import io.viewq.admin.local.LocalNode;
 import io.viewq.client.Session;
 import io.viewq.client.ViewqClient;
-import io.viewq.fleet.cluster.Launcher;
-import io.viewq.fleet.cluster.LocalCluster;
-import io.viewq.fleet.cluster.LocalNode;
-import io.viewq.fleet.stage.Stage;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -36,11 +34,7 @@ class FileLimitTest {
         while (crowd.size() < FILES) {
           crowd.add(new Socket(node.address().host(), node.address().port()));
         }
-        Stage.await(
-            "a warning",
-            Duration.ofSeconds(30),
-            () -> Files.readString(node.log()).contains("turning clients away"));
-
+        InProcessCluster.await(() -> Files.readString(node.log()).contains("turning clients away"));
         assertThat(session.enqueue("q", "1").start().get().getCreated()).isTrue();
         assertThat(node.log()).content().doesNotContain("Too many open files");
       }

@@ -6,6 +6,7 @@ import static io.viewq.cli.InProcessCluster.succeed;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.admin.ExitCode;
 import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.cluster.topology.TopologyJson;

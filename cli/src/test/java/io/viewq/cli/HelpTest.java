@@ -14,6 +14,14 @@ class HelpTest {
   }
 
   @Test
+  void withoutTheLabItsCommandsSayHowToAddIt() {
+    CommandTest.Outcome outcome = run("bench", "--rate", "5");
+
+    assertThat(outcome.exitCode()).isEqualTo(2);
+    assertThat(outcome.err()).hasLineCount(1).contains("'bench' is in the lab", "viewq-lab-");
+  }
+
+  @Test
   void completionOffersWhatTheOptionsTake() {
     assertThat(run("completion").out())
         .contains("\"hold\" \"requeue\"")

@@ -2,7 +2,7 @@ package io.viewq.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewq.fleet.cluster.Launcher;
+import io.viewq.admin.local.Launcher;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;

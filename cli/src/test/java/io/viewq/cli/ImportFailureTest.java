@@ -3,6 +3,7 @@ package io.viewq.cli;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.admin.ExitCode;
 import io.viewq.protocol.wire.Enqueued;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Failure;

@@ -4,8 +4,9 @@ import static io.viewq.cli.InProcessCluster.succeed;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.text.Json;
 import io.viewq.cli.CommandTest.Outcome;
-import io.viewq.cli.text.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

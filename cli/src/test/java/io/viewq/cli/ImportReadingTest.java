@@ -4,7 +4,8 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
-import io.viewq.cli.text.Json;
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.text.Json;
 import io.viewq.protocol.wire.Enqueued;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Reply;

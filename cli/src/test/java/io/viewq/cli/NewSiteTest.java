@@ -6,8 +6,9 @@ import static io.viewq.cli.InProcessCluster.succeed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.text.Json;
 import io.viewq.cli.CommandTest.Outcome;
-import io.viewq.cli.text.Json;
 import io.viewq.cluster.config.NodeFile;
 import io.viewq.cluster.topology.Member;
 import io.viewq.node.directory.FoundingRecord;

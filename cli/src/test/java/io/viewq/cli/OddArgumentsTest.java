@@ -2,8 +2,9 @@ package io.viewq.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.text.Json;
 import io.viewq.cli.CommandTest.Outcome;
-import io.viewq.cli.text.Json;
 import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -5,9 +5,10 @@ import static io.viewq.cli.InProcessCluster.await;
 import static io.viewq.cli.InProcessCluster.succeed;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.admin.Directories;
+import io.viewq.admin.ExitCode;
 import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.cluster.config.NodeFile;
-import io.viewq.fleet.cluster.Directories;
 import io.viewq.group.NodeId;
 import java.io.IOException;
 import java.nio.file.Files;

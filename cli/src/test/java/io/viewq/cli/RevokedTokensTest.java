@@ -6,12 +6,14 @@ import static io.viewq.cli.InProcessCluster.succeed;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.connect.Credentials;
+import io.viewq.admin.tokens.IssuedTokens;
 import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.cluster.config.Address;
 import io.viewq.cluster.security.Role;
 import io.viewq.cluster.security.TokenGrant;
 import io.viewq.cluster.security.TokenIssuer;
-import io.viewq.fleet.link.Credentials;
 import io.viewq.node.directory.MapSeed;
 import java.io.IOException;
 import java.net.http.HttpClient;

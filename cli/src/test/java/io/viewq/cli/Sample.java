@@ -2,9 +2,9 @@ package io.viewq.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.admin.Directories;
 import io.viewq.cli.SampleClient.Answer;
 import io.viewq.cli.SampleClient.Question;
-import io.viewq.fleet.cluster.Directories;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;

@@ -1,8 +1,8 @@
 package io.viewq.cli;
 
+import io.viewq.admin.connect.Credentials;
 import io.viewq.cluster.config.Address;
 import io.viewq.cluster.config.ClusterDirectory;
-import io.viewq.fleet.link.Credentials;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

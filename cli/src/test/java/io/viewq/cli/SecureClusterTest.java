@@ -4,6 +4,8 @@ import static io.viewq.cli.CommandTest.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.connect.Credentials;
 import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.client.AccessException;
 import io.viewq.client.Call;
@@ -22,7 +24,6 @@ import io.viewq.cluster.config.Sizing;
 import io.viewq.cluster.security.Role;
 import io.viewq.cluster.security.TokenGrant;
 import io.viewq.cluster.security.TokenIssuer;
-import io.viewq.fleet.link.Credentials;
 import io.viewq.group.NodeId;
 import io.viewq.node.Node;
 import io.viewq.node.directory.MapSeed;

@@ -3,6 +3,7 @@ package io.viewq.cli;
 import static io.viewq.cli.CommandTest.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.admin.ExitCode;
 import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.cluster.config.NodeFile;
 import io.viewq.cluster.config.Protection;

@@ -4,7 +4,8 @@ import static io.viewq.cli.CommandTest.run;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewq.fleet.cluster.Launcher;
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.local.Launcher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

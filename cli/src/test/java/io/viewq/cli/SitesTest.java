@@ -5,8 +5,9 @@ import static io.viewq.cli.InProcessCluster.await;
 import static io.viewq.cli.InProcessCluster.succeed;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.text.Json;
 import io.viewq.cli.CommandTest.Outcome;
-import io.viewq.cli.text.Json;
 import io.viewq.client.Session;
 import io.viewq.client.ViewqClient;
 import io.viewq.group.NodeId;

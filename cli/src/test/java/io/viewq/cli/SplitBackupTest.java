@@ -6,7 +6,7 @@ import static io.viewq.cli.InProcessCluster.succeed;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewq.cli.text.Json;
+import io.viewq.admin.text.Json;
 import io.viewq.cluster.topology.GroupSplit;
 import io.viewq.protocol.ZoneTable;
 import java.io.IOException;

@@ -3,12 +3,13 @@ package io.viewq.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.local.Launcher;
+import io.viewq.admin.local.LocalCluster;
+import io.viewq.admin.local.LocalNode;
+import io.viewq.admin.text.Json;
 import io.viewq.cli.CommandTest.Outcome;
-import io.viewq.cli.text.Json;
 import io.viewq.dispatch.levels.Program;
-import io.viewq.fleet.cluster.Launcher;
-import io.viewq.fleet.cluster.LocalCluster;
-import io.viewq.fleet.cluster.LocalNode;
 import io.viewq.node.directory.MapSeed;
 import java.io.IOException;
 import java.nio.file.Files;

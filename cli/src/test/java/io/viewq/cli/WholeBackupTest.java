@@ -5,9 +5,11 @@ import static io.viewq.cli.InProcessCluster.succeed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.backup.BackupWriter;
+import io.viewq.admin.connect.ClusterFinder;
+import io.viewq.admin.text.Json;
 import io.viewq.cli.CommandTest.Outcome;
-import io.viewq.cli.backup.BackupWriter;
-import io.viewq.cli.text.Json;
 import io.viewq.client.ViewqClient;
 import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.cluster.config.NodeFile;
@@ -40,7 +42,7 @@ class WholeBackupTest extends InProcessClusterScenario {
     serve(1, "--groups=1", "--keep-events=168h", "--retry-window=1h");
     backup = scratch.resolve("backup");
     try (ViewqClient client = cluster.operator().javaClient(List.of(cluster.address(1))).build()) {
-      oldMap = ClusterOptions.reach(client);
+      oldMap = ClusterFinder.mapOf(client);
     }
     cluster.enqueue("wh2-kept");
     succeed(cluster.viewq("cluster add --site=wh2 " + cluster.address(2)));

@@ -3,8 +3,7 @@ package io.viewq.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.viewq.cli.text.Json;
-import io.viewq.fleet.stage.Outcome;
+import io.viewq.admin.text.Json;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.Changed;
 import io.viewq.protocol.wire.Claim;

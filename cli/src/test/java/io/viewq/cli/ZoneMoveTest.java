@@ -4,6 +4,7 @@ import static io.viewq.cli.InProcessCluster.await;
 import static io.viewq.cli.InProcessCluster.succeed;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.admin.ExitCode;
 import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.cluster.topology.Placement;
 import java.nio.file.Files;

@@ -3,7 +3,7 @@ package io.viewq.bench.systems;
 import io.aeron.Aeron;
 import io.aeron.driver.MediaDriver;
 import io.aeron.driver.ThreadingMode;
-import io.viewq.fleet.cluster.Directories;
+import io.viewq.admin.Directories;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

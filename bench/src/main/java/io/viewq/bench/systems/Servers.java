@@ -1,7 +1,7 @@
 package io.viewq.bench.systems;
 
-import io.viewq.fleet.cluster.Child;
-import io.viewq.fleet.cluster.Directories;
+import io.viewq.admin.Directories;
+import io.viewq.admin.local.Child;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,11 +1,11 @@
 package io.viewq.bench.systems;
 
 import com.google.protobuf.ByteString;
+import io.viewq.admin.local.Launcher;
+import io.viewq.admin.local.LocalCluster;
 import io.viewq.bench.load.Payloads;
 import io.viewq.bench.load.Queues;
 import io.viewq.client.ViewqClient;
-import io.viewq.fleet.cluster.Launcher;
-import io.viewq.fleet.cluster.LocalCluster;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.NewTask;
 import java.io.IOException;

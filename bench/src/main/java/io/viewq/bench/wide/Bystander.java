@@ -3,10 +3,10 @@ package io.viewq.bench.wide;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import io.viewq.admin.local.Inspector;
+import io.viewq.admin.local.LocalCluster;
 import io.viewq.client.Session;
 import io.viewq.client.ViewqClient;
-import io.viewq.fleet.cluster.Inspector;
-import io.viewq.fleet.cluster.LocalCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

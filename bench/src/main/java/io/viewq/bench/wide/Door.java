@@ -1,10 +1,10 @@
 package io.viewq.bench.wide;
 
+import io.viewq.admin.connect.Credentials;
 import io.viewq.client.ViewqException;
 import io.viewq.cluster.config.Address;
-import io.viewq.fleet.link.Credentials;
-import io.viewq.fleet.traffic.HttpReplies;
-import io.viewq.fleet.traffic.HttpRequests;
+import io.viewq.lab.traffic.HttpReplies;
+import io.viewq.lab.traffic.HttpRequests;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import java.io.IOException;

@@ -2,9 +2,9 @@ package io.viewq.bench.wide;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.viewq.admin.local.Launcher;
+import io.viewq.admin.local.LocalCluster;
 import io.viewq.client.ViewqClient;
-import io.viewq.fleet.cluster.Launcher;
-import io.viewq.fleet.cluster.LocalCluster;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.http.HttpClient;

@@ -1,9 +1,9 @@
 package io.viewq.bench.wide;
 
+import io.viewq.admin.local.Launcher;
+import io.viewq.admin.local.LocalCluster;
 import io.viewq.cli.text.Table;
 import io.viewq.client.ViewqException;
-import io.viewq.fleet.cluster.Launcher;
-import io.viewq.fleet.cluster.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

@@ -3,8 +3,8 @@ package io.viewq.bench.wide;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.viewq.fleet.cluster.Launcher;
-import io.viewq.fleet.cluster.LocalCluster;
+import io.viewq.admin.local.Launcher;
+import io.viewq.admin.local.LocalCluster;
 import io.viewq.protocol.wire.Claims;
 import io.viewq.protocol.wire.Reply;
 import java.nio.file.Path;

@@ -1,9 +1,13 @@
 package io.viewq.cli.backup;
 
+import io.viewq.admin.CommandException;
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.FileErrors;
+import io.viewq.admin.backup.Backup;
+import io.viewq.admin.backup.BackupWriter;
+import io.viewq.admin.backup.SourceConnection;
+import io.viewq.admin.connect.Reached;
 import io.viewq.cli.ClusterOptions;
-import io.viewq.cli.CommandException;
-import io.viewq.cli.ExitCode;
-import io.viewq.cli.FileErrors;
 import io.viewq.cli.text.Output;
 import io.viewq.cluster.config.Address;
 import io.viewq.group.NodeId;
@@ -82,7 +86,7 @@ public final class BackupCommand implements Callable<Integer> {
       throw CommandException.usage("--without-sites is for --check; a new backup has every site");
     }
     Instant began = Instant.now().truncatedTo(ChronoUnit.SECONDS);
-    ClusterOptions.Reached reached = cluster.reach(output);
+    Reached reached = cluster.reach(output);
     new BackupWriter(target, reached.credentials(), began, spec.commandLine().getErr())
         .write(sourcesIn(reached));
     Backup.Summary written = Backup.open(target).summary();
@@ -90,7 +94,7 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   /** Returns the map with only the nodes that the command can copy from, at working addresses. */
-  static ClusterMap sourcesIn(ClusterOptions.Reached reached) throws InterruptedException {
+  static ClusterMap sourcesIn(Reached reached) throws InterruptedException {
     ClusterMap map = reached.map();
     if (reached.tunnel().isEmpty()) {
       return map;

@@ -1,12 +1,15 @@
 package io.viewq.cli.backup;
 
-import static io.viewq.cli.CommandException.usage;
+import static io.viewq.admin.CommandException.usage;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.viewq.cli.CommandException;
-import io.viewq.cli.ExitCode;
-import io.viewq.cli.FileErrors;
+import io.viewq.admin.CommandException;
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.FileErrors;
+import io.viewq.admin.backup.Backup;
+import io.viewq.admin.backup.Manifest;
+import io.viewq.admin.backup.RestoreProgress;
 import io.viewq.cli.text.Output;
 import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.cluster.config.ClusterDirectory;

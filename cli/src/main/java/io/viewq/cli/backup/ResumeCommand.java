@@ -2,12 +2,13 @@ package io.viewq.cli.backup;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import io.viewq.admin.CommandException;
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.connect.ClusterFinder;
+import io.viewq.admin.text.Terminal;
 import io.viewq.cli.ClusterOptions;
-import io.viewq.cli.CommandException;
-import io.viewq.cli.ExitCode;
 import io.viewq.cli.NotEmpty;
 import io.viewq.cli.text.Output;
-import io.viewq.cli.text.Terminal;
 import io.viewq.client.AccessException;
 import io.viewq.client.Session;
 import io.viewq.client.ViewqClient;
@@ -60,7 +61,7 @@ public final class ResumeCommand implements Runnable {
   @Override
   public void run() {
     try (ViewqClient client = cluster.client()) {
-      hasCondition = ClusterOptions.reach(client).getRevision() >= CONDITION_REVISION;
+      hasCondition = ClusterFinder.mapOf(client).getRevision() >= CONDITION_REVISION;
       resumeAll(client);
     } catch (ViewqException e) {
       throw new CommandException(

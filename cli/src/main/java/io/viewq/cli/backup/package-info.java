@@ -1,4 +1,4 @@
-/** The commands that back a cluster up, restore it and resume it, and the files of a backup. */
+/** The commands that back a cluster up, restore it and resume it. */
 @NullMarked
 package io.viewq.cli.backup;
 

@@ -1,29 +1,44 @@
 package io.viewq.cli.bulk;
 
-import static io.viewq.cli.CommandException.usage;
-import static io.viewq.cli.bulk.TallyText.tasks;
+import static io.viewq.admin.CommandException.usage;
+import static io.viewq.importer.TallyText.tasks;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.viewq.admin.CommandException;
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.FileErrors;
+import io.viewq.admin.text.SignalNotice;
+import io.viewq.admin.text.Terminal;
 import io.viewq.cli.ClusterOptions;
-import io.viewq.cli.CommandException;
-import io.viewq.cli.ExitCode;
-import io.viewq.cli.FileErrors;
 import io.viewq.cli.NotEmpty;
-import io.viewq.cli.TaskReader;
 import io.viewq.cli.text.Output;
-import io.viewq.cli.text.Parting;
 import io.viewq.cli.text.ProgressBar;
-import io.viewq.cli.text.Terminal;
+import io.viewq.cli.text.Table;
 import io.viewq.client.AccessException;
 import io.viewq.client.TaskException;
 import io.viewq.client.ViewqClient;
 import io.viewq.client.ViewqException;
+import io.viewq.importer.AfterCheck;
+import io.viewq.importer.BadRows;
+import io.viewq.importer.Destination;
+import io.viewq.importer.LabelCheck;
+import io.viewq.importer.MadeUpIds;
+import io.viewq.importer.RowIntake;
+import io.viewq.importer.Source;
+import io.viewq.importer.Spool;
+import io.viewq.importer.Summary;
+import io.viewq.importer.Tally;
+import io.viewq.importer.TallyText;
+import io.viewq.importer.TaskReader;
+import io.viewq.importer.Upload;
+import io.viewq.importer.Values;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -54,7 +69,7 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Mixin private InputOptions input;
 
-  @Mixin private Values values;
+  @Mixin private ValueOptions valueOptions;
 
   @Mixin private ClusterOptions cluster;
 
@@ -140,11 +155,12 @@ public final class ImportCommand implements Callable<Integer> {
 
   private Checked check(InputStream bytes, MadeUpIds ids, Spool spool)
       throws IOException, InterruptedException {
+    Values values = valueOptions.values();
     Source source = input.rowsOf(bytes, values, /* needsIds= */ !ids.hasLabel());
-    Intake.Contents contents;
+    RowIntake.Contents contents;
     try (ProgressBar bar = new ProgressBar(err(), "Checking")) {
       contents =
-          new Intake(source, values, input.defaults(), ids, spool)
+          new RowIntake(source, values, input.defaults(), ids, spool)
               .readAll(rows -> bar.show(rows, InputOptions.shareRead(bytes)));
     }
     AfterCheck after = new AfterCheck(spool, ids);
@@ -153,7 +169,7 @@ public final class ImportCommand implements Callable<Integer> {
     source.checkDestinations(contents.named());
     source.notes().forEach(this::note);
     values.changes().forEach(this::note);
-    contents.counts().print(output.progress());
+    printCounts(contents.counts(), output.progress());
     boolean namesQueues = contents.named().stream().anyMatch(to -> !to.queue().isEmpty());
     return new Checked(
         contents.counts(), contents.queues(), namesQueues, after, new LabelCheck(spool, ids));
@@ -205,7 +221,7 @@ public final class ImportCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     long rows = file.counts().valid();
     try (ProgressBar bar = new ProgressBar(err(), "Sending");
-        Parting _ = new Parting(() -> onInterrupt(bar))) {
+        SignalNotice _ = new SignalNotice(() -> onInterrupt(bar))) {
       Upload upload =
           new Upload(
               clients,
@@ -245,6 +261,21 @@ public final class ImportCommand implements Callable<Integer> {
   private void onInterrupt(ProgressBar bar) {
     bar.close();
     Terminal.complain(err(), "interrupted. " + RERUN);
+  }
+
+  private static void printCounts(Summary.Counts counts, PrintWriter out) {
+    if (!counts.queues().isEmpty()) {
+      Table table = new Table("ZONE", "QUEUE", "TASKS");
+      counts.queues().forEach(each -> table.row(each.zone(), each.queue(), each.tasks()));
+      table.print(out);
+    }
+    out.printf(
+        Locale.ROOT,
+        "Rows: %,d. With an id: %,d. With a priority: %,d. With a lock: %,d.%n",
+        counts.valid(),
+        counts.withId(),
+        counts.withPriority(),
+        counts.withLock());
   }
 
   private void print(Object facts, String words) {

@@ -1,8 +1,16 @@
 package io.viewq.cli.bulk;
 
-import static io.viewq.cli.CommandException.usage;
+import static io.viewq.admin.CommandException.usage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.viewq.importer.Csv;
+import io.viewq.importer.Destination;
+import io.viewq.importer.JsonLines;
+import io.viewq.importer.Source;
+import io.viewq.importer.Spelling;
+import io.viewq.importer.TableFormat;
+import io.viewq.importer.Text;
+import io.viewq.importer.Values;
 import java.io.BufferedReader;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -48,7 +56,7 @@ final class InputOptions {
       description = "Such as windows-1252 or UTF-16 (default: UTF-8).")
   private Charset encoding = UTF_8;
 
-  @Mixin private TableOptions table;
+  @Mixin private TableOptions tableOptions;
 
   InputStream open() {
     if (WORKBOOK.matcher(file).matches()) {
@@ -79,6 +87,7 @@ final class InputOptions {
 
   Source rowsOf(InputStream input, Values values, boolean needsIds) throws IOException {
     BufferedReader text = Text.of(input, encoding);
+    TableFormat table = tableOptions.format();
     boolean isTable = table.anyGiven() || TABLE.matcher(file).matches();
     Format chosen = format.orElse(isTable ? Format.CSV : Format.JSONL);
     if (chosen == Format.CSV) {

@@ -1,4 +1,4 @@
-/** {@code viewq import}: checks a whole file of tasks, then sends it. */
+/** {@code viewq import} and its options. */
 @NullMarked
 package io.viewq.cli.bulk;
 

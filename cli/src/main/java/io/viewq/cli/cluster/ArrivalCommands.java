@@ -1,7 +1,9 @@
 package io.viewq.cli.cluster;
 
-import static io.viewq.cli.CommandException.usage;
+import static io.viewq.admin.CommandException.usage;
 
+import io.viewq.admin.connect.DirectoryClient;
+import io.viewq.admin.map.Layout;
 import io.viewq.cluster.config.Address;
 import io.viewq.cluster.config.ClusterDirectory;
 import io.viewq.cluster.config.NodeConfig;
@@ -13,7 +15,6 @@ import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.MapPage;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.cluster.topology.TopologyJson;
-import io.viewq.fleet.cluster.DirectoryClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;

@@ -1,10 +1,11 @@
 package io.viewq.cli.cluster;
 
+import io.viewq.admin.connect.DirectoryClient;
+import io.viewq.admin.map.Layout;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.MapPage;
 import io.viewq.cluster.topology.Proposal;
 import io.viewq.cluster.topology.Topology;
-import io.viewq.fleet.cluster.DirectoryClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import picocli.CommandLine.Option;

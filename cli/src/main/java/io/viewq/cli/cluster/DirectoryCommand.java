@@ -1,19 +1,21 @@
 package io.viewq.cli.cluster;
 
+import io.viewq.admin.ClusterException;
+import io.viewq.admin.CommandException;
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.FileErrors;
+import io.viewq.admin.connect.DirectoryClient;
+import io.viewq.admin.connect.Reached;
+import io.viewq.admin.map.Layout;
+import io.viewq.admin.text.Terminal;
 import io.viewq.cli.ClusterOptions;
-import io.viewq.cli.CommandException;
-import io.viewq.cli.ExitCode;
-import io.viewq.cli.FileErrors;
 import io.viewq.cli.text.Output;
-import io.viewq.cli.text.Terminal;
 import io.viewq.cluster.config.Address;
 import io.viewq.cluster.config.ClusterDirectory;
 import io.viewq.cluster.topology.MapPage;
 import io.viewq.cluster.topology.Member;
 import io.viewq.cluster.topology.Proposal;
 import io.viewq.cluster.topology.Topology;
-import io.viewq.fleet.FleetException;
-import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.group.NodeId;
 import io.viewq.node.directory.MapSeed;
 import io.viewq.protocol.wire.ClusterMap;
@@ -43,7 +45,7 @@ abstract class DirectoryCommand implements Callable<Integer> {
   @Mixin Output output;
 
   /** The cluster as it was when the command began. */
-  ClusterOptions.Reached reached;
+  Reached reached;
 
   private boolean hasChanged;
 
@@ -65,7 +67,7 @@ abstract class DirectoryCommand implements Callable<Integer> {
       }
       throw new CommandException(
           e.isDenial() ? ExitCode.DENIED : ExitCode.REFUSED, String.valueOf(e.getMessage()));
-    } catch (FleetException e) {
+    } catch (ClusterException e) {
       throw new CommandException(
           ExitCode.UNAVAILABLE, e.getMessage() + "; see 'viewq cluster show'");
     }
@@ -87,7 +89,7 @@ abstract class DirectoryCommand implements Callable<Integer> {
       MapPage made = directory.propose(proposal);
       noteChange();
       return made;
-    } catch (FleetException e) {
+    } catch (ClusterException e) {
       throw new CommandException(
           ExitCode.OUTCOME_UNKNOWN,
           e.getMessage()
@@ -202,7 +204,7 @@ abstract class DirectoryCommand implements Callable<Integer> {
   }
 
   /** Returns the node that answers first, and then all others, since that one may be leaving. */
-  private static List<Address> addresses(ClusterOptions.Reached reached) {
+  private static List<Address> addresses(Reached reached) {
     if (reached.tunnel().isPresent()) {
       return List.of(reached.contact());
     }

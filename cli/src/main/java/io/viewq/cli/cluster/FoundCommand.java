@@ -1,12 +1,12 @@
 package io.viewq.cli.cluster;
 
-import io.viewq.cli.CommandException;
-import io.viewq.cli.ExitCode;
-import io.viewq.cli.text.Terminal;
+import io.viewq.admin.ClusterException;
+import io.viewq.admin.CommandException;
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.connect.DirectoryClient;
+import io.viewq.admin.text.Terminal;
 import io.viewq.cluster.topology.Member;
 import io.viewq.cluster.topology.Topology;
-import io.viewq.fleet.FleetException;
-import io.viewq.fleet.cluster.DirectoryClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -56,7 +56,7 @@ final class FoundCommand extends DirectoryCommand {
       throws IOException, InterruptedException {
     try {
       var _ = MapCommands.newest(directory);
-    } catch (FleetException _) {
+    } catch (ClusterException _) {
       throw new CommandException(
           ExitCode.UNAVAILABLE,
           "this cluster has served before, so it is not founded again, but its directory gives no answer. 'viewq status' says what that waits for");

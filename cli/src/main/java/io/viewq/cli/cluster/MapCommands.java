@@ -1,10 +1,11 @@
 package io.viewq.cli.cluster;
 
-import io.viewq.cli.CommandException;
-import io.viewq.cli.ExitCode;
-import io.viewq.cli.admin.AbsentGroups;
-import io.viewq.cli.admin.FiledMaps;
-import io.viewq.cli.admin.ZoneLoad;
+import io.viewq.admin.CommandException;
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.connect.DirectoryClient;
+import io.viewq.admin.map.FiledMaps;
+import io.viewq.admin.nodes.ZoneLoad;
+import io.viewq.cli.operate.AbsentGroups;
 import io.viewq.cli.text.Table;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.MapPage;
@@ -12,7 +13,6 @@ import io.viewq.cluster.topology.Member;
 import io.viewq.cluster.topology.Proposal;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.cluster.topology.TopologyJson;
-import io.viewq.fleet.cluster.DirectoryClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
@@ -98,7 +98,8 @@ final class MapCommands {
     void run(DirectoryClient directory) throws IOException, InterruptedException {
       reached.requireNoTunnel("A recovery must ask each of the directory's nodes");
       absentGroups.requireConsent(reached, output.progress());
-      FiledMaps filed = FiledMaps.of(cluster, reached.map().getClusterId(), output::warn);
+      FiledMaps filed =
+          FiledMaps.of(cluster.directory(), reached.map().getClusterId(), output::warn);
       String refusal = "";
       Topology known = directory.map(0).map();
       filed.leaveForRecovery(directory, known);

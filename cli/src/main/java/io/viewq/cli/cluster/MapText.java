@@ -2,6 +2,7 @@ package io.viewq.cli.cluster;
 
 import static java.util.stream.Collectors.joining;
 
+import io.viewq.admin.map.Layout;
 import io.viewq.cli.text.Table;
 import io.viewq.cluster.topology.GroupSplit;
 import io.viewq.cluster.topology.Member;

@@ -1,13 +1,13 @@
 package io.viewq.cli.cluster;
 
-import io.viewq.cli.CommandException;
-import io.viewq.cli.ExitCode;
+import io.viewq.admin.CommandException;
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.connect.DirectoryClient;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.MapPage;
 import io.viewq.cluster.topology.Member;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.cluster.topology.TopologyJson;
-import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.group.NodeId;
 import java.io.IOException;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.viewq.cli.cluster;
 
-import io.viewq.cli.CommandException;
-import io.viewq.cli.ExitCode;
+import io.viewq.admin.CommandException;
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.connect.DirectoryClient;
 import io.viewq.cli.text.Table;
 import io.viewq.cluster.topology.MapPage;
 import io.viewq.cluster.topology.PlannedSite;
 import io.viewq.cluster.topology.Site;
-import io.viewq.fleet.cluster.DirectoryClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;

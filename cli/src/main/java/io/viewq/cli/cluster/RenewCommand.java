@@ -1,8 +1,8 @@
 package io.viewq.cli.cluster;
 
-import static io.viewq.cli.CommandException.usage;
+import static io.viewq.admin.CommandException.usage;
 
-import io.viewq.cli.ExitCode;
+import io.viewq.admin.ExitCode;
 import io.viewq.cluster.config.ClusterDirectory;
 import io.viewq.cluster.config.ConfigException;
 import io.viewq.cluster.config.NodeConfig;

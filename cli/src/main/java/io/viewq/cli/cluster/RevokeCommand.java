@@ -1,18 +1,19 @@
 package io.viewq.cli.cluster;
 
-import static io.viewq.cli.CommandException.usage;
+import static io.viewq.admin.CommandException.usage;
 import static java.util.stream.Collectors.toMap;
 
-import io.viewq.cli.CommandException;
-import io.viewq.cli.ExitCode;
-import io.viewq.cli.IssuedTokens;
-import io.viewq.cli.IssuedTokens.Entry;
-import io.viewq.cli.admin.MapSpread;
-import io.viewq.cli.text.Terminal;
+import io.viewq.admin.CommandException;
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.connect.DirectoryClient;
+import io.viewq.admin.nodes.MapSpread;
+import io.viewq.admin.text.Terminal;
+import io.viewq.admin.tokens.IssuedTokens;
+import io.viewq.admin.tokens.IssuedTokens.Entry;
+import io.viewq.admin.tokens.RevocationEntries;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.MapPage;
 import io.viewq.cluster.topology.Proposal;
-import io.viewq.fleet.cluster.DirectoryClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

@@ -2,10 +2,11 @@ package io.viewq.cli.cluster;
 
 import static java.util.Comparator.comparingLong;
 
-import io.viewq.cli.CommandException;
-import io.viewq.cli.ExitCode;
+import io.viewq.admin.CommandException;
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.connect.DirectoryClient;
+import io.viewq.admin.text.Terminal;
 import io.viewq.cli.text.Table;
-import io.viewq.cli.text.Terminal;
 import io.viewq.client.ViewqClient;
 import io.viewq.client.ViewqException;
 import io.viewq.cluster.topology.GroupSplit;
@@ -14,7 +15,6 @@ import io.viewq.cluster.topology.MapPage;
 import io.viewq.cluster.topology.Proposal;
 import io.viewq.cluster.topology.SplitLineage;
 import io.viewq.cluster.topology.Topology;
-import io.viewq.fleet.cluster.DirectoryClient;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.ZoneChoice;
 import io.viewq.protocol.ZoneTable;

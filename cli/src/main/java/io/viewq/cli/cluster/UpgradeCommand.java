@@ -1,13 +1,13 @@
 package io.viewq.cli.cluster;
 
-import io.viewq.cli.CommandException;
-import io.viewq.cli.ExitCode;
-import io.viewq.cli.admin.LevelSpread;
+import io.viewq.admin.CommandException;
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.connect.DirectoryClient;
+import io.viewq.admin.nodes.LevelSpread;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.MapPage;
 import io.viewq.cluster.topology.Proposal;
 import io.viewq.dispatch.levels.Program;
-import io.viewq.fleet.cluster.DirectoryClient;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;

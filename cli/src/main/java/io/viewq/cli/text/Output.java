@@ -1,5 +1,7 @@
 package io.viewq.cli.text;
 
+import io.viewq.admin.text.Json;
+import io.viewq.admin.text.Terminal;
 import java.io.PrintWriter;
 import java.util.function.Consumer;
 import picocli.CommandLine.Model.CommandSpec;

@@ -1,5 +1,6 @@
 package io.viewq.cli.text;
 
+import io.viewq.admin.text.Terminal;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;

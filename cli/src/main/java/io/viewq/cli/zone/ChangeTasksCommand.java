@@ -1,6 +1,6 @@
 package io.viewq.cli.zone;
 
-import static io.viewq.cli.CommandException.usage;
+import static io.viewq.admin.CommandException.usage;
 
 import io.viewq.protocol.wire.Where;
 import java.util.Optional;

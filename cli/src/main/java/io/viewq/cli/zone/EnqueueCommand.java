@@ -1,15 +1,15 @@
 package io.viewq.cli.zone;
 
-import static io.viewq.cli.CommandException.usage;
+import static io.viewq.admin.CommandException.usage;
 
 import com.google.protobuf.ByteString;
-import io.viewq.cli.CommandException;
-import io.viewq.cli.ExitCode;
-import io.viewq.cli.Predecessors;
-import io.viewq.cli.TaskReader;
-import io.viewq.cli.text.Terminal;
+import io.viewq.admin.CommandException;
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.text.Terminal;
 import io.viewq.client.ViewqException;
 import io.viewq.client.Zone;
+import io.viewq.importer.Predecessors;
+import io.viewq.importer.TaskReader;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.EnqueuedTask;

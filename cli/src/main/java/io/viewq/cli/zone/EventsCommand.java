@@ -1,9 +1,9 @@
 package io.viewq.cli.zone;
 
-import io.viewq.cli.text.Parting;
+import io.viewq.admin.text.SignalNotice;
+import io.viewq.admin.text.Terminal;
 import io.viewq.cli.text.ProcessOutput;
 import io.viewq.cli.text.ProcessOutput.Fate;
-import io.viewq.cli.text.Terminal;
 import io.viewq.client.Call;
 import io.viewq.client.ViewqClient;
 import io.viewq.client.ViewqException;
@@ -64,7 +64,7 @@ public final class EventsCommand extends ReplyCommand {
     if (limit < 1) {
       throw new ParameterException(spec.commandLine(), "--limit must be at least 1");
     }
-    try (var _ = new Parting(this::sayWhereStopped)) {
+    try (var _ = new SignalNotice(this::sayWhereStopped)) {
       return lastPageFrom(client);
     } catch (ViewqException e) {
       if (!e.reply().getFailure().hasNext()) {

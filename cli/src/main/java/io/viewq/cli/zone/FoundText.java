@@ -1,7 +1,7 @@
 package io.viewq.cli.zone;
 
+import io.viewq.admin.text.Terminal;
 import io.viewq.cli.text.Table;
-import io.viewq.cli.text.Terminal;
 import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.TaskInfo;

@@ -1,6 +1,6 @@
 package io.viewq.cli.zone;
 
-import io.viewq.cli.text.Terminal;
+import io.viewq.admin.text.Terminal;
 import io.viewq.client.ViewqClient;
 import io.viewq.dispatch.tasks.TypedName;
 import io.viewq.protocol.Limits;

@@ -1,6 +1,6 @@
 package io.viewq.cli.zone;
 
-import io.viewq.cli.ExitCode;
+import io.viewq.admin.ExitCode;
 import io.viewq.client.OperationId;
 import io.viewq.client.ViewqException;
 import io.viewq.client.Zone;

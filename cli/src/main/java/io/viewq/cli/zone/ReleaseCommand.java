@@ -1,8 +1,8 @@
 package io.viewq.cli.zone;
 
-import static io.viewq.cli.CommandException.usage;
+import static io.viewq.admin.CommandException.usage;
 
-import io.viewq.cli.text.Terminal;
+import io.viewq.admin.text.Terminal;
 import io.viewq.client.ViewqException;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Expected;

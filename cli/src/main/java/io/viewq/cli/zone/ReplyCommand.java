@@ -2,11 +2,11 @@ package io.viewq.cli.zone;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.viewq.admin.CommandException;
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.text.Terminal;
 import io.viewq.api.http.ReplyJson;
 import io.viewq.cli.ClusterOptions;
-import io.viewq.cli.CommandException;
-import io.viewq.cli.ExitCode;
-import io.viewq.cli.text.Terminal;
 import io.viewq.client.Call;
 import io.viewq.client.NoAnswerException;
 import io.viewq.client.OutcomeUnknownException;

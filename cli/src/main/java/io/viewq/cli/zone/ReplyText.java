@@ -1,7 +1,7 @@
 package io.viewq.cli.zone;
 
+import io.viewq.admin.text.Terminal;
 import io.viewq.cli.text.Table;
-import io.viewq.cli.text.Terminal;
 import io.viewq.cluster.config.Durations;
 import io.viewq.protocol.Times;
 import io.viewq.protocol.wire.Changed;

@@ -1,8 +1,8 @@
 package io.viewq.cli.zone;
 
-import io.viewq.cli.CommandException;
-import io.viewq.cli.ExitCode;
-import io.viewq.cli.text.Terminal;
+import io.viewq.admin.CommandException;
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.text.Terminal;
 import io.viewq.client.ViewqClient;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Found;

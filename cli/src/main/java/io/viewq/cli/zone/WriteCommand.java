@@ -1,9 +1,9 @@
 package io.viewq.cli.zone;
 
-import io.viewq.cli.CommandException;
-import io.viewq.cli.ExitCode;
+import io.viewq.admin.CommandException;
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.text.SignalNotice;
 import io.viewq.cli.NotEmpty;
-import io.viewq.cli.text.Parting;
 import io.viewq.client.Operation;
 import io.viewq.client.OutcomeUnknownException;
 import io.viewq.client.TaskException;
@@ -36,7 +36,7 @@ abstract class WriteCommand extends ZoneCommand {
     Operation<Reply> operation = zone.openSession(worker).deadline(timeout).run().write(write);
     String warning =
         "interrupted during operation " + operation.id() + ". " + howToResolve(operation.id());
-    try (Parting _ = new Parting(spec.commandLine().getErr(), warning)) {
+    try (SignalNotice _ = new SignalNotice(spec.commandLine().getErr(), warning)) {
       try {
         return operation.deadline(timeout.plusMillis(write.getWaitMs())).run();
       } catch (OutcomeUnknownException unknown) {

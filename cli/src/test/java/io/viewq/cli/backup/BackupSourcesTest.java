@@ -2,9 +2,9 @@ package io.viewq.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewq.cli.ClusterOptions.Reached;
+import io.viewq.admin.connect.Credentials;
+import io.viewq.admin.connect.Reached;
 import io.viewq.cluster.config.Address;
-import io.viewq.fleet.link.Credentials;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;

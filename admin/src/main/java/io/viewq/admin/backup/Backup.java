@@ -1,0 +1,140 @@
+package io.viewq.admin.backup;
+
+import io.viewq.admin.CommandException;
+import io.viewq.admin.text.Terminal;
+import io.viewq.cluster.backup.BackupPoint;
+import io.viewq.cluster.config.ClusterConfig;
+import io.viewq.cluster.config.Durations;
+import io.viewq.dispatch.levels.Program;
+import io.viewq.node.backup.BackupSource;
+import io.viewq.node.backup.Parallel;
+import io.viewq.storage.store.SnapshotCheck;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Consumer;
+
+/**
+ * A backup on disk. Nothing of it is used before its checksum has been checked.
+ *
+ * @param keepEvents its cluster's setting. If the manifest lacks that, it is zero, unless {@link
+ *     #check} has found events that the default would delete
+ */
+public record Backup(Path directory, Sums sums, Manifest manifest, Duration keepEvents)
+    implements BackupSource {
+  /** What commands say of a backup. */
+  public record Summary(
+      String clusterId, Instant takenAt, int groups, long bytes, String initOptions) {
+    public String inWords() {
+      return String.format(
+          Locale.ROOT,
+          "cluster %s as of %s, %d groups, %,.1f MiB",
+          Terminal.escape(clusterId),
+          takenAt,
+          groups,
+          bytes / 1_048_576.0);
+    }
+  }
+
+  public static Backup open(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      throw CommandException.usage(
+          directory + " is not a directory; name one that 'viewq backup' wrote");
+    }
+    Sums sums = new Sums(directory);
+    sums.check(Manifest.FILE);
+    Manifest manifest = Manifest.read(directory);
+    return new Backup(directory, sums, manifest, Duration.ofMillis(manifest.keepEventsMs()));
+  }
+
+  /**
+   * Finds damage anywhere, and any site that is missing, before anything is written.
+   *
+   * @param waivedSites those that the operator does without
+   * @return the backup, with what its rows have told
+   */
+  public Backup check(List<String> waivedSites) throws IOException, InterruptedException {
+    Program.CURRENT.requireKnown(manifest.level());
+    LongAccumulator keptMillis = new LongAccumulator(Math::max, 0);
+    Set<String> missing = new ConcurrentSkipListSet<>();
+    Parallel.map(
+        manifest.groups().stream().map(BackupPoint::group).toList(),
+        group ->
+            checkedInside(group, frozen(group).chunkCheck(missing::add, keptMillis::accumulate)));
+    missing.removeIf(site -> manifest.accountsFor(site) || waivedSites.contains(site));
+    if (!missing.isEmpty()) {
+      throw new IOException(
+          "the backup in %s lacks the site %s, to which its groups had given zones. Unless the site was still being added at %s, its tasks are missing. Use another backup, or give '--without-sites %s' to do without them"
+              .formatted(
+                  directory, String.join(" and ", missing), takenAt(), String.join(",", missing)));
+    }
+    // Events may outlast their time by a moment, so only whole hours count.
+    Duration kept = Duration.ofMillis(keptMillis.get()).truncatedTo(ChronoUnit.HOURS);
+    return keepEvents.isZero()
+            && kept.compareTo(Durations.parse(ClusterConfig.DEFAULT_KEEP_EVENTS)) > 0
+        ? new Backup(directory, sums, manifest, kept.plusHours(1))
+        : this;
+  }
+
+  /** Asks for the settings that the manifest lacks, if any. */
+  public Optional<String> question() {
+    return manifest.keepEventsMs() > 0
+        ? Optional.empty()
+        : Optional.of(
+            "This backup does not record --keep-events or --retry-window. If its cluster had its own, give them to 'viewq init' too.");
+  }
+
+  @Override
+  public Instant takenAt() {
+    return manifest.takenAt();
+  }
+
+  @Override
+  public BackupPoint frozen(int group) {
+    return manifest.group(group);
+  }
+
+  @Override
+  public void read(int group, Consumer<byte[]> chunks) throws IOException {
+    GroupFile.read(checked(group), chunks);
+  }
+
+  public Summary summary() throws IOException {
+    return new Summary(
+        manifest.clusterId(),
+        manifest.takenAt(),
+        manifest.groups().size(),
+        sums.bytes(),
+        initOptions());
+  }
+
+  public String initOptions() {
+    return manifest.initOptions(directory, keepEvents);
+  }
+
+  /** An earlier release summed up whatever it had been sent, damaged or not. */
+  private Path checkedInside(int group, SnapshotCheck chunks) throws IOException {
+    Path file = checked(group);
+
+    try {
+      GroupFile.read(file, chunks::add);
+      chunks.end();
+    } catch (IllegalArgumentException e) {
+      throw new IOException("%s is damaged: %s".formatted(file, e.getMessage()), e);
+    }
+    return file;
+  }
+
+  private Path checked(int group) throws IOException {
+    return sums.check(GroupFile.nameOf(group));
+  }
+}

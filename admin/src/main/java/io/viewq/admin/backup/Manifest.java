@@ -1,0 +1,240 @@
+package io.viewq.admin.backup;
+
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import io.viewq.admin.text.Json;
+import io.viewq.api.backend.SiteSummary;
+import io.viewq.cluster.backup.BackupPoint;
+import io.viewq.cluster.config.ClusterConfig;
+import io.viewq.cluster.config.Durations;
+import io.viewq.cluster.config.FirstSites;
+import io.viewq.cluster.config.PastGroups;
+import io.viewq.cluster.config.PastSplit;
+import io.viewq.dispatch.levels.Program;
+import io.viewq.protocol.wire.ClusterMap;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Says what a backup is of.
+ *
+ * @param takenAt when it began: it holds all that had been acknowledged by then
+ * @param keepEventsMs 0 if 0.3.0 or an earlier release wrote it
+ * @param retryWindowMs likewise 0 then
+ * @param groups all of them, in ascending order
+ * @param sites in the order of their groups; empty if the cluster has none
+ * @param nodesWithoutSite how many a cluster with sites had
+ * @param splits those that the groups had made when they were frozen, and those that the restore is
+ *     to finish. See {@link Contents}
+ * @param sitesWithoutGroups those to which groups had given zones, and which were still being
+ *     added. 0.3.0 did not list them
+ */
+public record Manifest(
+    int version,
+    String clusterId,
+    Instant takenAt,
+    long keepFinishedMs,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) long keepEventsMs,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) long retryWindowMs,
+    List<BackupPoint> groups,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<SiteSummary> sites,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        int nodesWithoutSite,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<PastSplit> splits,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> sitesWithoutGroups) {
+  static final String FILE = "manifest.json";
+
+  /** Earlier releases can read it. */
+  static final int VERSION = 1;
+
+  /** They would pass over sites and splits, and take their groups for shared ones. */
+  private static final int VERSION_WITH_SITES = 2;
+
+  /** Some group is above the first level, and has rows that 0.3.0 cannot read. */
+  private static final int VERSION_WITH_LEVELS = 3;
+
+  /** Takes a map without the groups that splits have made. */
+  static Manifest of(
+      ClusterMap map,
+      Instant takenAt,
+      Contents contents,
+      List<String> sitesWithoutGroups,
+      long keepEventsMs) {
+    int version =
+        map.getSitesCount() == 0 && contents.splits().isEmpty() ? VERSION : VERSION_WITH_SITES;
+
+    return new Manifest(
+        levelOf(contents.groups()) > Program.FIRST_LEVEL ? VERSION_WITH_LEVELS : version,
+        map.getClusterId(),
+        takenAt,
+        map.getKeepFinishedMs(),
+        keepEventsMs,
+        map.getRetryWindowMs(),
+        contents.groups(),
+        SiteSummary.allIn(map),
+        countNodesWithoutSite(map),
+        contents.splits(),
+        sitesWithoutGroups);
+  }
+
+  /**
+   * If there are any, the shared groups are on no others. A site that is being added is not listed.
+   */
+  private static int countNodesWithoutSite(ClusterMap map) {
+    Set<Integer> hosts =
+        map.getGroupsList().stream().flatMap(it -> it.getReplicasList().stream()).collect(toSet());
+    boolean areApart =
+        map.getSitesList().stream()
+            .allMatch(site -> Collections.disjoint(site.getNodesList(), hosts));
+    return map.getSitesCount() > 0 && areApart ? hosts.size() : 0;
+  }
+
+  static Manifest read(Path directory) throws IOException {
+    JsonNode json = Json.MAPPER.readTree(Files.readAllBytes(directory.resolve(FILE)));
+    int version = json.path("version").asInt(0);
+    if (version < VERSION || version > VERSION_WITH_LEVELS) {
+      throw new IOException(
+          "the backup in %s has format version %d, and this program reads only versions up to %d"
+              .formatted(directory, version, VERSION_WITH_LEVELS));
+    }
+    return Json.MAPPER.treeToValue(json, Manifest.class);
+  }
+
+  void write(Path directory) throws IOException {
+    String json = Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this);
+    Files.writeString(directory.resolve(FILE), json + "\n");
+  }
+
+  /** For the child of an unfinished split, it returns the parent. */
+  BackupPoint group(int number) {
+    return groups.stream()
+        .filter(it -> it.group() == number)
+        .findFirst()
+        .orElseGet(() -> group(splitOf(number).orElseThrow().parent()));
+  }
+
+  private Optional<PastSplit> splitOf(int child) {
+    return splits.stream().filter(it -> it.child() == child).findFirst();
+  }
+
+  /** Returns the level that a cluster needs for it. */
+  public int level() {
+    return levelOf(groups);
+  }
+
+  private static int levelOf(List<BackupPoint> groups) {
+    return groups.stream().mapToInt(BackupPoint::level).reduce(Program.FIRST_LEVEL, Math::max);
+  }
+
+  /** Whether the backup is known to have all the tasks that the site had. */
+  boolean accountsFor(String site) {
+    return siteNames().contains(site) || sitesWithoutGroups.contains(site);
+  }
+
+  /** Whether that cluster divides the zones among its groups in the same way. */
+  public boolean hasGroupsOf(ClusterConfig cluster) {
+    return cluster.groups() == sharedGroups()
+        && cluster.siteGroups() == siteGroups()
+        && List.copyOf(cluster.firstSites().sizes().keySet()).equals(siteNames())
+        && cluster.pastGroups().equals(pastGroups());
+  }
+
+  public PastGroups pastGroups() {
+    return new PastGroups(
+        sites.stream().map(SiteSummary::site).toList(),
+        splitsInItsSites(),
+        new Contents(groups, splits).missingNumbers());
+  }
+
+  private List<PastSplit> splitsInItsSites() {
+    return splits.stream()
+        .map(
+            it ->
+                new PastSplit(
+                    it.parent(),
+                    it.child(),
+                    it.zones(),
+                    it.salt(),
+                    // The site may have been added while the backup was being taken.
+                    siteNames().contains(it.site()) ? it.site() : ""))
+        .toList();
+  }
+
+  /**
+   * Returns the options of {@code viewq init} that a cluster needs to take this backup. Its sites
+   * may have other numbers of nodes than these.
+   *
+   * @param keepEvents see {@link Backup#keepEvents}
+   */
+  String initOptions(Path backup, Duration keepEvents) {
+    String options =
+        "--for-restore%s --groups %s --keep-finished %s"
+                .formatted(
+                    pastGroups().equals(PastGroups.NONE)
+                        ? ""
+                        : " --groups-of " + asShellWord(backup.toString()),
+                    sharedGroups(),
+                    Durations.format(Duration.ofMillis(keepFinishedMs)))
+            + unlessDefault("--keep-events", keepEvents, ClusterConfig.DEFAULT_KEEP_EVENTS)
+            + unlessDefault(
+                "--retry-window",
+                Duration.ofMillis(retryWindowMs),
+                ClusterConfig.DEFAULT_RETRY_WINDOW);
+    String ofNodes =
+        Stream.concat(
+                Collections.nCopies(nodesWithoutSite, FirstSites.NO_SITE).stream(),
+                sites.stream().flatMap(site -> site.nodes().stream().map(_ -> site.site())))
+            .collect(joining(","));
+    return sites.isEmpty()
+        ? options
+        : "%s%s --site-groups %s --sites %s"
+            .formatted(options, hasSmallSite() ? " --replicas 1" : "", siteGroups(), ofNodes);
+  }
+
+  /** By default, {@code init} takes such a site for a misspelling. */
+  private boolean hasSmallSite() {
+    return IntStream.concat(
+            IntStream.of(nodesWithoutSite), sites.stream().mapToInt(site -> site.nodes().size()))
+        .anyMatch(nodes -> nodes == 1 || nodes == 2);
+  }
+
+  private static String unlessDefault(String option, Duration value, String byDefault) {
+    return value.isZero() || value.equals(Durations.parse(byDefault))
+        ? ""
+        : " " + option + " " + Durations.format(value);
+  }
+
+  private static String asShellWord(String text) {
+    return text.matches("[\\w./:-]+") ? text : "'" + text.replace("'", "'\\''") + "'";
+  }
+
+  private int sharedGroups() {
+    int roots = (int) groups.stream().filter(it -> splitOf(it.group()).isEmpty()).count();
+    return roots - sites.size() * siteGroups();
+  }
+
+  private int siteGroups() {
+    return sites.isEmpty() ? 0 : sites.getFirst().groups().size();
+  }
+
+  private List<String> siteNames() {
+    return sites.stream().map(SiteSummary::site).sorted().toList();
+  }
+}

@@ -1,0 +1,104 @@
+package io.viewq.admin.map;
+
+import io.viewq.admin.connect.DirectoryClient;
+import io.viewq.cluster.config.Address;
+import io.viewq.cluster.config.ClusterDirectory;
+import io.viewq.cluster.config.ConfigException;
+import io.viewq.cluster.topology.MapChange;
+import io.viewq.cluster.topology.Member;
+import io.viewq.cluster.topology.Proposal;
+import io.viewq.cluster.topology.Relearning;
+import io.viewq.cluster.topology.Revocations;
+import io.viewq.cluster.topology.Topology;
+import io.viewq.group.NodeId;
+import io.viewq.node.directory.MapSeed;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * The maps under {@code --cluster}. Commands record each revocation, site and split there, so these
+ * may know what all the nodes that take part in a recovery have forgotten.
+ */
+public record FiledMaps(List<Topology> maps, Consumer<String> warn) {
+  /** Reads them, and warns of those that cannot be read. */
+  public static FiledMaps of(Optional<Path> directory, String clusterId, Consumer<String> warn)
+      throws IOException {
+    Map<Long, Topology> byVersion = new TreeMap<>();
+    for (Path files : directory.stream().toList()) {
+      for (NodeId node : ClusterDirectory.nodesIn(files)) {
+        try {
+          new MapSeed(files.resolve(node.toString()), clusterId)
+              .read()
+              .ifPresent(map -> byVersion.put(map.version(), map));
+        } catch (ConfigException e) {
+          warn.accept(String.valueOf(e.getMessage()));
+        }
+      }
+    }
+    return new FiledMaps(List.copyOf(byVersion.values()), warn);
+  }
+
+  public boolean knowMoreThan(Topology present) {
+    return maps.stream().anyMatch(filed -> knowsMore(filed, present));
+  }
+
+  /**
+   * Leaves them with the nodes of a directory that is about to be recovered, so that it begins with
+   * them. Groups that were recovered earlier do not wait for {@link #remind}.
+   */
+  public void leaveForRecovery(DirectoryClient directory, Topology present) {
+    List<Address> keepers =
+        present.directoryReplicas().stream()
+            .flatMap(node -> present.find(node).stream())
+            .map(Member::address)
+            .toList();
+    for (Topology filed : maps) {
+      if (knowsMore(filed, present)) {
+        MapChange reminder =
+            new MapChange.Remind(filed.withRevoked(lostRevocations(filed, present)));
+        directory.leaveWith(keepers, Proposal.of(reminder));
+      }
+    }
+  }
+
+  /** Gives the directory what that map of it lacks, and returns the map that has it. */
+  public Topology remind(DirectoryClient directory, Topology present)
+      throws IOException, InterruptedException {
+    Topology map = present;
+    for (Topology filed : maps.reversed()) {
+      if (knowsMore(filed, map)) {
+        map = remindOf(directory, filed.withRevoked(lostRevocations(filed, map)));
+      }
+    }
+    return map;
+  }
+
+  private Topology remindOf(DirectoryClient directory, Topology filed)
+      throws IOException, InterruptedException {
+    try {
+      return directory.propose(Proposal.of(new MapChange.Remind(filed))).map();
+    } catch (DirectoryClient.Refusal e) {
+      if (!e.isNotUnderstood()) {
+        throw e;
+      }
+    }
+    warn.accept(
+        "nodes of viewq 0.3.0 take back only revocations. Upgrade them, so that the directory also learns of added nodes, sites and moved zones");
+    return filed.revoked().isEmpty()
+        ? directory.map(0).map()
+        : directory.propose(Proposal.of(new MapChange.Revoke(filed.revoked()))).map();
+  }
+
+  private static boolean knowsMore(Topology filed, Topology present) {
+    return Relearning.isDue(present, filed) || !lostRevocations(filed, present).isEmpty();
+  }
+
+  private static List<String> lostRevocations(Topology filed, Topology present) {
+    return Revocations.missingFrom(present.revoked(), filed.revoked());
+  }
+}

@@ -1,5 +1,0 @@
-/** {@code viewq bench}: its options, its run and its report. */
-@NullMarked
-package io.viewq.cli.bench;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** {@code viewq demo}: a failover on real processes, told as it happens. */
-@NullMarked
-package io.viewq.cli.demo;
-
-import org.jspecify.annotations.NullMarked;

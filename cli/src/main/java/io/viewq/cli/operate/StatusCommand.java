@@ -1,0 +1,70 @@
+package io.viewq.cli.operate;
+
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.nodes.Health;
+import io.viewq.admin.nodes.HiddenNodes;
+import io.viewq.admin.nodes.Nodes;
+import io.viewq.cli.ClusterOptions;
+import io.viewq.cli.text.Output;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code viewq status}. */
+@Command(
+    name = "status",
+    description = "Shows the nodes and groups, and how many more failures they can take.")
+@SuppressWarnings("NullAway.Init") // Picocli sets the fields.
+public final class StatusCommand implements Callable<Integer> {
+
+  @Mixin private ClusterOptions cluster;
+
+  @Option(names = "--groups", description = "List every group, with its sequencer.")
+  private boolean eachGroup;
+
+  @Mixin private Output output;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    try (Nodes nodes = Nodes.of(cluster.reachPastRefusals(output))) {
+      Health surveyed = nodes.surveyPastRefusals();
+      Optional<HiddenNodes> hidden = HiddenNodes.find(nodes, surveyed);
+      hidden.ifPresent(it -> output.warn(it.describe() + ". That report is shown."));
+      Health health =
+          hidden.map(it -> it.overview().asHealth()).orElseGet(() -> completed(surveyed, nodes));
+      output.print(health, out -> print(out, health));
+      nodes.taskFilesAt(surveyed.running()).forEach(this::warnOfTasks);
+      return (health.waiting().isEmpty() ? ExitCode.OK : ExitCode.UNAVAILABLE).number();
+    }
+  }
+
+  private void warnOfTasks(String file, List<String> holders) {
+    output.warn(
+        "confirmed tasks are in no queue, but in %s on %s. See \"Tasks of a second owner\" in docs/recovery.md"
+            .formatted(file, String.join(", ", holders)));
+  }
+
+  private static Health completed(Health surveyed, Nodes nodes) {
+    Health usable =
+        nodes.refuseForLackOfAMap(surveyed)
+            ? surveyed.withAllRefusing(HealthText.NO_MAP)
+            : surveyed;
+    return usable.withLowDisks(nodes.withLowDisks(usable.running())).withoutCutOff();
+  }
+
+  private void print(PrintWriter out, Health health) {
+    HealthText.summary(out, health);
+    out.println();
+    HealthText.nodes(out, health);
+    out.println();
+    if (eachGroup) {
+      HealthText.eachGroup(out, health);
+    } else {
+      HealthText.likeGroups(out, health, health.groups(), health.directory());
+    }
+  }
+}

@@ -1,8 +1,0 @@
-/**
- * A sequential model of one zone, which takes each answer in position order and objects to any that
- * the API rules out.
- */
-@NullMarked
-package io.viewq.fleet.audit.model;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Runs the recording fleet against real processes while breaking them. */
-@NullMarked
-package io.viewq.fleet.faults;
-
-import org.jspecify.annotations.NullMarked;

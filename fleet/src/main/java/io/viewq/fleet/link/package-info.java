@@ -1,5 +1,0 @@
-/** Carries a simulated device's operations to a cluster, over either of its interfaces. */
-@NullMarked
-package io.viewq.fleet.link;
-
-import org.jspecify.annotations.NullMarked;

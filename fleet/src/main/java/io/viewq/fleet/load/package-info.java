@@ -1,5 +1,0 @@
-/** Simulated devices: what they do, and when. */
-@NullMarked
-package io.viewq.fleet.load;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Turns what devices went through into throughput, percentiles and a timeline. */
-@NullMarked
-package io.viewq.fleet.measure;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** A chain's head office, which sends tasks to all sites and reads their events. */
-@NullMarked
-package io.viewq.fleet.office;
-
-import org.jspecify.annotations.NullMarked;

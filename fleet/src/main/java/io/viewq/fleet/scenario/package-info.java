@@ -1,5 +1,0 @@
-/** The situations in which viewq has targets to meet, a class for each kind. */
-@NullMarked
-package io.viewq.fleet.scenario;
-
-import org.jspecify.annotations.NullMarked;

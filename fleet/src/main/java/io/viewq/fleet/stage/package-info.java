@@ -1,5 +1,0 @@
-/** What scenarios are written with: a cluster under load, faults, extra loads and scores. */
-@NullMarked
-package io.viewq.fleet.stage;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,8 +1,0 @@
-/**
- * A fleet that uses the whole API through both interfaces, misbehaves as clients may, and records
- * it all.
- */
-@NullMarked
-package io.viewq.fleet.traffic;
-
-import org.jspecify.annotations.NullMarked;

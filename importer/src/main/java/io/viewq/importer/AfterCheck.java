@@ -1,0 +1,175 @@
+package io.viewq.importer;
+
+import io.viewq.importer.AwaitedIds.Standing;
+import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.protocol.wire.TaskState;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Checks the ids in the rows' {@code after}. The cluster would refuse an unknown one only when half
+ * of the file is in, and it reports a row as added even if it cancels that at once.
+ */
+public final class AfterCheck {
+  /** Bounds the search for their lines, if much of the file is in the wrong order. */
+  private static final int MOST_MISPLACED = 100_000;
+
+  private final Spool spool;
+  private final MadeUpIds ids;
+  private final AwaitedIds awaited;
+
+  public AfterCheck(Spool spool, MadeUpIds ids) throws IOException, InterruptedException {
+    this.spool = spool;
+    this.ids = ids;
+    this.awaited = new AwaitedIds(spool);
+  }
+
+  /** Reports the rows that come before a row for which they wait. */
+  public void checkOrder(BadRows bad) throws IOException, InterruptedException {
+    if (!spool.hasSteps()) {
+      return;
+    }
+    Map<List<String>, Long> misplaced = new HashMap<>();
+    spool.forEachRow((to, row) -> follow(to.zone(), row, misplaced));
+    if (misplaced.isEmpty()) {
+      return;
+    }
+    spool.forEachRow(
+        (to, row) -> {
+          for (String id : row.task().getAfterList()) {
+            Long line = misplaced.remove(List.of(to.zone(), id));
+            if (line != null) {
+              bad.add(
+                  row.line(),
+                  "`after` names '%s', which is on line %d. Put each row below those that it waits for."
+                      .formatted(id, line));
+            }
+          }
+        });
+  }
+
+  /**
+   * Reports the rows that wait for a task which neither the file nor the cluster has. A row that is
+   * in already may outlive the task that it waited for.
+   */
+  public void checkOutside(TaskReader reader, boolean reopensCancelled, BadRows bad)
+      throws IOException, InterruptedException {
+    Predecessors predecessors =
+        new Predecessors(
+            reader,
+            task -> TaskReader.isCalledOff(task) || task.getState() == TaskState.DEAD,
+            (zone, id, _) -> noteStalled(zone, id));
+    forEachWait(Standing.OUTSIDE, (to, _, id) -> lookUp(reader, predecessors, to.zone(), id));
+    reader.finish();
+    forEachWait(
+        Standing.UNKNOWN,
+        (to, row, id) ->
+            reader.read(
+                to.zone(),
+                ids.named(to, row).getId(),
+                own -> {
+                  if (own.isEmpty()
+                      || (reopensCancelled && own.get().getState() == TaskState.CANCELLED)) {
+                    bad.add(
+                        row.line(),
+                        "`after` names '%s', which neither the file nor the zone has. Correct it, remove it if that task was completed long ago, or if it is several ids, write them as [\"a\", \"b\"]."
+                            .formatted(id));
+                  }
+                }));
+    reader.finish();
+  }
+
+  /** The zone may forget a completed task before the row is sent, and would then refuse it. */
+  NewTask withoutCompleted(String zone, NewTask task) {
+    if (task.getAfterCount() == 0) {
+      return task;
+    }
+    List<String> left =
+        task.getAfterList().stream()
+            .filter(id -> awaited.of(zone, id) != Standing.COMPLETED)
+            .toList();
+    return task.toBuilder().clearAfter().addAllAfter(left).build();
+  }
+
+  /** Takes a row's task that is dead, cancelled or about to be. */
+  void noteStalled(String zone, String id) {
+    awaited.set(zone, id, Standing.STALLED);
+  }
+
+  /** Once all rows are in, counts those that a stalled task has blocked or cancelled. */
+  public void findStalled(TaskReader reader, Tally tally) throws IOException, InterruptedException {
+    if (awaited.hasAny(Standing.STALLED)) {
+      spool.forEachRow(
+          (to, row) ->
+              row.task().getAfterList().stream()
+                  .filter(id -> awaited.of(to.zone(), id) == Standing.STALLED)
+                  .findFirst()
+                  .ifPresent(cause -> countIfStalled(reader, to, row, cause, tally)));
+      reader.finish();
+    }
+  }
+
+  private void countIfStalled(
+      TaskReader reader, Destination to, Batch.Row row, String cause, Tally tally) {
+    String id = ids.named(to, row).getId();
+    noteStalled(to.zone(), id);
+    reader.read(
+        to.zone(),
+        id,
+        own ->
+            own.filter(
+                    it ->
+                        it.getState() == TaskState.CANCELLED
+                            || it.getWaitingForList().contains(cause))
+                .ifPresent(it -> tally.addStalled(to.zone(), row.line(), it, cause)));
+  }
+
+  private void lookUp(TaskReader reader, Predecessors predecessors, String zone, String id) {
+    awaited.set(zone, id, Standing.EXPECTED);
+    reader.read(zone, id, found -> judge(predecessors, zone, id, found));
+  }
+
+  private void judge(Predecessors predecessors, String zone, String id, Optional<TaskInfo> found) {
+    if (found.isEmpty()) {
+      awaited.set(zone, id, Standing.UNKNOWN);
+    } else if (found.get().getState() == TaskState.COMPLETED) {
+      awaited.set(zone, id, Standing.COMPLETED);
+    } else {
+      predecessors.follow(zone, found.get());
+    }
+  }
+
+  private void follow(String zone, Batch.Row row, Map<List<String>, Long> misplaced) {
+    for (String id : row.task().getAfterList()) {
+      if (awaited.of(zone, id) == Standing.UNMET) {
+        awaited.set(zone, id, Standing.OUTSIDE);
+      }
+    }
+    String own = row.task().getId();
+    if (awaited.of(zone, own) == Standing.OUTSIDE && misplaced.size() < MOST_MISPLACED) {
+      misplaced.put(List.of(zone, own), row.line());
+    }
+    awaited.set(zone, own, Standing.EXPECTED);
+  }
+
+  private interface Wait {
+    void visit(Destination to, Batch.Row row, String awaitedId);
+  }
+
+  private void forEachWait(Standing standing, Wait wait) throws IOException, InterruptedException {
+    if (awaited.hasAny(standing)) {
+      spool.forEachRow(
+          (to, row) -> {
+            for (String id : row.task().getAfterList()) {
+              if (awaited.of(to.zone(), id) == standing) {
+                wait.visit(to, row, id);
+              }
+            }
+          });
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** Checks a whole file of tasks, then sends it. */
+@NullMarked
+package io.viewq.importer;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,168 @@
+package io.viewq.lab.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.viewq.admin.ClusterException;
+import io.viewq.cluster.config.Address;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A network namespace that holds nothing but this run, so that its firewall is the run's to use.
+ * Each node has a loopback address of its own. Clients connect from another, and reach every node.
+ */
+public final class PrivateNetwork {
+  /** The command that runs the rest of its line in a new namespace. It needs no privileges. */
+  public static final List<String> UNSHARE = List.of("unshare", "--map-root-user", "--net");
+
+  private static final String NODES = "127.0.1.0/24";
+  private static final Pattern SENT_BYTES = Pattern.compile("Sent (\\d+)");
+
+  /** The way from one node to another, by their hosts. */
+  public record Hop(String from, String to) {}
+
+  private final List<String> mendingScripts = new ArrayList<>();
+  private boolean hasDelayLine;
+
+  private PrivateNetwork() {}
+
+  /** Whether this machine has the tools, and allows a namespace with a firewall. */
+  public static boolean canBeMade() throws InterruptedException {
+    try {
+      run(
+          Stream.concat(
+                  UNSHARE.stream(),
+                  Stream.of("sh", "-c", "ip link set lo up && nft add table ip probe"))
+              .toArray(String[]::new));
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /**
+   * Takes over this process's network if it is a new namespace. There even the loopback interface
+   * is down, which is never so on a host whose firewall matters to anyone.
+   */
+  public static Optional<PrivateNetwork> adopt() throws InterruptedException {
+    try {
+      if (!run("ip", "-oneline", "link", "show", "up").isBlank()) {
+        return Optional.empty();
+      }
+      run("ip", "link", "set", "lo", "up");
+      run(
+          "nft",
+          "add table ip viewq; add chain ip viewq cuts { type filter hook input priority 0; }");
+      return Optional.of(new PrivateNetwork());
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+  }
+
+  public List<Address> addresses(int nodes) {
+    return IntStream.range(0, nodes).mapToObj(node -> new Address(host(node), 7400)).toList();
+  }
+
+  /** Drops all packets on these hops, and none on others. */
+  public void cut(Collection<Hop> hops) throws IOException, InterruptedException {
+    StringBuilder rules = new StringBuilder("flush chain ip viewq cuts");
+    for (Hop hop : hops) {
+      rules.append(
+          "; add rule ip viewq cuts ip saddr %s ip daddr %s drop".formatted(hop.from(), hop.to()));
+    }
+    run("nft", rules.toString());
+  }
+
+  /** Drops that share of what the node sends and of what it is sent, by clients too. */
+  public void losePacketsOf(Address node, int percent) throws IOException, InterruptedException {
+    for (String end : List.of("saddr", "daddr")) {
+      run(
+          "nft",
+          "add rule ip viewq cuts ip %s %s numgen random mod 100 < %d drop"
+              .formatted(end, node.host(), percent));
+    }
+    mendingScripts.add("nft flush chain ip viewq cuts");
+  }
+
+  /** Lengthens the round trip between the node and everyone else, clients too. */
+  public void moveAway(Address node, Duration roundTrip) throws IOException, InterruptedException {
+    delay("from " + node.host(), roundTrip);
+    delay("to " + node.host(), roundTrip);
+  }
+
+  /** Lengthens the round trip between any two nodes. */
+  public void moveNodesApart(Duration roundTrip) throws IOException, InterruptedException {
+    delay("from %s to %1$s".formatted(NODES), roundTrip);
+  }
+
+  /** Gives what the node sends a queue of its own, which can then be limited. */
+  public void countSentBy(Address node) throws IOException, InterruptedException {
+    shell("tc qdisc add dev lo root handle 1: htb");
+    mendingScripts.add("tc qdisc del dev lo root");
+    limitCounted(Integer.MAX_VALUE);
+    shell(
+        "tc filter add dev lo parent 1: protocol ip u32 match ip src %s/32 flowid 1:1"
+            .formatted(node.host()));
+  }
+
+  public long countedBytes() throws IOException, InterruptedException {
+    String figures = shell("tc -s class show dev lo");
+    return Long.parseLong(SENT_BYTES.matcher(figures).results().findFirst().orElseThrow().group(1));
+  }
+
+  public void limitCounted(long bytesPerSecond) throws IOException, InterruptedException {
+    shell(
+        "tc class replace dev lo parent 1: classid 1:1 htb rate %dbps burst 64k cburst 64k quantum 65536"
+            .formatted(bytesPerSecond));
+  }
+
+  /** Ends all losses, delays and limits. */
+  public void mend() throws IOException, InterruptedException {
+    shell(String.join("\n", mendingScripts));
+    mendingScripts.clear();
+  }
+
+  /** A run has one delay line, so its first round trip holds for all later ones. */
+  private void delay(String packets, Duration roundTrip) throws IOException, InterruptedException {
+    if (!hasDelayLine) {
+      hasDelayLine = true;
+      DelayLine.create(roundTrip.dividedBy(2));
+      // Local addresses are looked up first of all, unless that rule is moved behind ours.
+      shell(
+          """
+          for key in route_localnet accept_local; do echo 1 > /proc/sys/net/ipv4/conf/%1$s/$key; done
+          ip link set %1$s mtu 65535 txqueuelen 20000 up
+          ip route add 127.0.0.0/8 dev %1$s src 127.0.0.1 table 5
+          ip rule add pref 100 lookup local
+          ip rule del pref 0
+          """
+              .formatted(DelayLine.INTERFACE));
+    }
+    shell("ip rule add pref 10 iif lo %s lookup 5".formatted(packets));
+    mendingScripts.add("ip rule del pref 10");
+  }
+
+  private static String shell(String script) throws IOException, InterruptedException {
+    return run("sh", "-ec", script);
+  }
+
+  private static String host(int node) {
+    return "127.0.1." + (1 + node);
+  }
+
+  private static String run(String... command) throws IOException, InterruptedException {
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    if (process.waitFor() != 0) {
+      throw new ClusterException(command[0] + " failed: " + output.strip());
+    }
+    return output;
+  }
+}

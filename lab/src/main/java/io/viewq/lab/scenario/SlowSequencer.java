@@ -1,0 +1,93 @@
+package io.viewq.lab.scenario;
+
+import io.viewq.admin.local.LocalNode;
+import io.viewq.lab.cluster.SlowDisk;
+import io.viewq.lab.measure.Figures.Waits;
+import io.viewq.lab.measure.Recorder.Watch;
+import io.viewq.lab.stage.Script;
+import io.viewq.lab.stage.Stage;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+
+/** The busiest sequencer's node goes on answering, but badly. Devices should soon not notice. */
+enum SlowSequencer implements Script {
+  CPU,
+  DISK,
+  DISTANCE,
+  LOSS,
+  LINK;
+
+  private static final Duration GRACE = Duration.ofSeconds(5);
+  private static final Duration NORMAL_SAMPLE = Duration.ofSeconds(10);
+  private static final Duration STOPPED = Duration.ofMillis(90);
+  private static final Duration RUNNING = Duration.ofMillis(10);
+  private static final Duration ROUND_TRIP = Duration.ofMillis(300);
+  private static final int LOST_PERCENT = 10;
+
+  boolean needsPrivateNetwork() {
+    return this != CPU && this != DISK;
+  }
+
+  @Override
+  public void play(Stage stage) throws IOException, InterruptedException {
+    stage.startFleet();
+    LocalNode victim = stage.groups().busiestSequencer();
+    stage.trials(
+        trial -> {
+          if (this == LINK) {
+            // It slows all packets a little, so the normal waits must include it too.
+            stage.network().countSentBy(victim.address());
+          }
+          Waits normal = stage.waitsDuring(() -> Thread.sleep(NORMAL_SAMPLE));
+          long graceEndNanos = System.nanoTime() + GRACE.toNanos();
+          Watch early = stage.fleet().recorder().watch(it -> it.dueNanos() < graceEndNanos);
+          Waits late =
+              stage.waitsDuring(
+                  it -> it.dueNanos() >= graceEndNanos, () -> slow(stage, trial.harm(victim)));
+          stage.gauge("longest wait in the first 5 s, ms").record(early.close().longestMillis());
+          stage.gauge("longest wait from then, ms").atMost(500).record(late.longestMillis());
+          stage.gauge("normal p99, ms").record(normal.p99Millis());
+          stage
+              .gauge("p99 after 5 s, times normal")
+              .atMost(2)
+              .record(late.p99Millis() / normal.p99Millis());
+          Waits after = stage.waitsDuring(trial::restoreAndRest);
+          stage.gauge("longest wait at the return, ms").atMost(500).record(after.longestMillis());
+          stage
+              .gauge("most changes of sequencer in a group")
+              .atMost(2)
+              .count(trial.views().mostChangesOfSequencerInAGroup());
+        });
+  }
+
+  private void slow(Stage stage, LocalNode node) throws IOException, InterruptedException {
+    Duration length = GRACE.plus(stage.setup().duration());
+    switch (this) {
+      case CPU -> starve(node, length);
+      case DISK -> {
+        try (SlowDisk _ = new SlowDisk(node)) {
+          Thread.sleep(length);
+        }
+      }
+      case DISTANCE -> stage.network().moveAway(node.address(), ROUND_TRIP);
+      case LOSS -> stage.network().losePacketsOf(node.address(), LOST_PERCENT);
+      case LINK ->
+          stage
+              .network()
+              .limitCounted(stage.network().countedBytes() / NORMAL_SAMPLE.toSeconds() / 2);
+    }
+    if (needsPrivateNetwork()) {
+      Thread.sleep(length);
+      stage.network().mend();
+    }
+  }
+
+  private static void starve(LocalNode node, Duration length)
+      throws IOException, InterruptedException {
+    for (Instant end = Instant.now().plus(length); Instant.now().isBefore(end); ) {
+      node.pauseFor(STOPPED);
+      Thread.sleep(RUNNING);
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package io.viewq.lab.stage;
+
+import io.viewq.admin.ClusterException;
+import io.viewq.admin.local.Inspector.View;
+import io.viewq.admin.local.LocalNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** One round of a scenario, which knows whom it has harmed and how the groups stood before. */
+public final class Trial {
+  private static final Duration EXIT_LIMIT = Duration.ofSeconds(30);
+
+  private final Stage stage;
+  private final Map<Integer, View> viewsBefore;
+  private final Set<String> harmed = new HashSet<>();
+  private final List<LocalNode> silenced = new ArrayList<>();
+
+  /** What happens in each trial. */
+  public interface Steps {
+    void play(Trial trial) throws IOException, InterruptedException;
+  }
+
+  Trial(Stage stage) throws InterruptedException {
+    this.stage = stage;
+    viewsBefore = stage.inspector().views();
+  }
+
+  /** Marks a node as not healthy, so that its groups may remove it. */
+  public LocalNode harm(LocalNode node) {
+    harmed.add(node.name());
+    return node;
+  }
+
+  /** Freezes a node with its connections open, until {@link #restore}. */
+  public void silence(LocalNode node) throws IOException, InterruptedException {
+    harm(node).pause();
+    silenced.add(node);
+  }
+
+  public void kill(LocalNode node) {
+    harm(node).kill();
+  }
+
+  /** Sends SIGTERM, and waits for the node to exit. */
+  public void stop(LocalNode node) throws IOException, InterruptedException {
+    harm(node).terminate();
+    if (!node.awaitExit(EXIT_LIMIT)) {
+      throw new ClusterException(node.name() + " did not exit on SIGTERM");
+    }
+  }
+
+  /** Brings all nodes back, and waits until each sequences its groups again. */
+  public void restore() throws IOException, InterruptedException {
+    for (LocalNode node : silenced) {
+      if (node.isRunning()) {
+        node.resume();
+      }
+    }
+    silenced.clear();
+    stage.cluster().start();
+    stage.awaitSettled();
+  }
+
+  /** Also waits for the clients to move back, which they put off to spare it their handshakes. */
+  public void restoreAndRest() throws IOException, InterruptedException {
+    restore();
+    Thread.sleep(stage.setup().rest());
+  }
+
+  /** Returns the views since the trial began. */
+  public ViewHistory views() throws InterruptedException {
+    return stage.viewsSince(viewsBefore);
+  }
+
+  public long takeoversFromHealthyNodes() throws InterruptedException {
+    return views().takeoversExceptFrom(harmed);
+  }
+
+  long healthyMembersRemoved() throws InterruptedException {
+    return views().membersRemovedExcept(harmed);
+  }
+}
