@@ -21,7 +21,9 @@
     <module>frozen</module>
     <module>protocol</module>
     <module>group</module>
-    <module>dispatch</module>
+    <module>rows</module>
+    <module>state</module>
+    <module>service</module>
     <module>storage</module>
     <module>loop</module>
     <module>cluster</module>
@@ -86,7 +88,17 @@
       </dependency>
       <dependency>
         <groupId>io.viewq</groupId>
-        <artifactId>viewq-dispatch</artifactId>
+        <artifactId>viewq-rows</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.viewq</groupId>
+        <artifactId>viewq-state</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.viewq</groupId>
+        <artifactId>viewq-service</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

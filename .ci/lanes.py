@@ -17,7 +17,7 @@ ROOT = Path(__file__).resolve().parent.parent
 
 # Their tests only compute, so `mvn verify` runs them. The others' tests mostly wait for real
 # sockets, disks and processes, and Maven would run them one module after another.
-_COMPUTING_MODULES = ("protocol", "group", "dispatch", "simulator")
+_COMPUTING_MODULES = ("protocol", "group", "rows", "state", "service", "simulator")
 _FIRST = 10_000
 """An expected time that puts a step ahead of the tests."""
 _SHARD_S = 75

@@ -20,6 +20,10 @@
   <dependencies>
     <dependency>
       <groupId>io.viewq</groupId>
+      <artifactId>viewq-service</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.viewq</groupId>
       <artifactId>viewq-loop</artifactId>
     </dependency>
     <dependency>

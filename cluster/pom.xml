@@ -20,6 +20,10 @@
   <dependencies>
     <dependency>
       <groupId>io.viewq</groupId>
+      <artifactId>viewq-state</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.viewq</groupId>
       <artifactId>viewq-storage</artifactId>
     </dependency>
     <dependency>

@@ -24,7 +24,7 @@
     </dependency>
     <dependency>
       <groupId>io.viewq</groupId>
-      <artifactId>viewq-dispatch</artifactId>
+      <artifactId>viewq-rows</artifactId>
     </dependency>
     <dependency>
       <groupId>com.github.ben-manes.caffeine</groupId>

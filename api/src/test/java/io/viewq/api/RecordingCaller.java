@@ -1,8 +1,8 @@
 package io.viewq.api;
 
 import io.viewq.cluster.TestClusters;
-import io.viewq.dispatch.Caller;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.service.Caller;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 

@@ -22,8 +22,6 @@ import io.viewq.cluster.security.Role;
 import io.viewq.cluster.security.SecureDirectory;
 import io.viewq.cluster.security.TokenGrant;
 import io.viewq.cluster.security.TokenIssuer;
-import io.viewq.dispatch.Caller;
-import io.viewq.dispatch.holders.Intake;
 import io.viewq.group.detector.Waits;
 import io.viewq.protocol.Framing;
 import io.viewq.protocol.ZoneTable;
@@ -33,6 +31,8 @@ import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.service.Caller;
+import io.viewq.service.holders.HolderCommands;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
@@ -186,7 +186,7 @@ class SecurePortsTest {
     ((SSLSocket) secure(node.port, "TLSv1.3")).startHandshake();
 
     for (int i = 0; i < 10; i++) {
-      Thread.sleep(Intake.PERIOD_MILLIS);
+      Thread.sleep(HolderCommands.PERIOD_MILLIS);
       assertThat(holdersWait()).isGreaterThan(1_000);
     }
   }

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.viewq.api.FakeBackend.Call;
 import io.viewq.api.connection.PortLimits;
-import io.viewq.dispatch.holders.Intake;
 import io.viewq.group.detector.Waits;
 import io.viewq.protocol.Framing;
 import io.viewq.protocol.Replies;
@@ -22,6 +21,7 @@ import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolve;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
+import io.viewq.service.holders.HolderCommands;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -362,7 +362,7 @@ class WaitingHoldersTest {
 
   private void assertWaitsStayLong() throws InterruptedException {
     for (int i = 0; i < 10; i++) {
-      Thread.sleep(Intake.PERIOD_MILLIS);
+      Thread.sleep(HolderCommands.PERIOD_MILLIS);
       assertThat(waitOf(GROUP)).isBetween(LONG_MILLIS, Waits.UNBOUNDED_MILLIS - 1);
     }
   }

@@ -6,7 +6,7 @@ import io.viewq.admin.ExitCode;
 import io.viewq.admin.text.Json;
 import io.viewq.admin.text.Terminal;
 import io.viewq.cluster.config.ConfigException;
-import io.viewq.dispatch.levels.LevelException;
+import io.viewq.state.levels.LevelException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

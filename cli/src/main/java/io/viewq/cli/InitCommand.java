@@ -20,7 +20,7 @@ import io.viewq.cluster.config.Protection;
 import io.viewq.cluster.security.Certificates;
 import io.viewq.cluster.security.SecureDirectory;
 import io.viewq.cluster.topology.Topology;
-import io.viewq.dispatch.levels.Program;
+import io.viewq.state.levels.Program;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

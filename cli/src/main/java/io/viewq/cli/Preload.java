@@ -1,11 +1,11 @@
 package io.viewq.cli;
 
 import io.viewq.cluster.config.NodeConfig;
-import io.viewq.dispatch.Dispatcher;
 import io.viewq.group.rehearsal.Rehearsal;
 import io.viewq.group.replica.Replica;
 import io.viewq.node.Libraries;
 import io.viewq.node.Node;
+import io.viewq.service.Dispatcher;
 import io.viewq.storage.NodeStorage;
 import java.io.File;
 import java.io.IOException;

@@ -48,7 +48,9 @@ final class ArchitectureTest {
         List.of(
             "protocol",
             "group",
-            "dispatch",
+            "rows",
+            "state",
+            "service",
             "storage",
             "loop",
             "cluster",
@@ -65,18 +67,23 @@ final class ArchitectureTest {
         .mayNotAccessAnyLayer()
         .whereLayer("group")
         .mayNotAccessAnyLayer()
-        .whereLayer("dispatch")
-        .mayOnlyAccessLayers("group", "protocol")
+        .whereLayer("rows")
+        .mayOnlyAccessLayers("group")
+        .whereLayer("state")
+        .mayOnlyAccessLayers("rows", "group", "protocol")
+        .whereLayer("service")
+        .mayOnlyAccessLayers("state", "rows", "group", "protocol")
         .whereLayer("storage")
-        .mayOnlyAccessLayers("group", "dispatch")
+        .mayOnlyAccessLayers("group", "rows")
         .whereLayer("loop")
         .mayOnlyAccessLayers("group", "protocol")
         .whereLayer("cluster")
-        .mayOnlyAccessLayers("group", "dispatch", "storage", "protocol")
+        .mayOnlyAccessLayers("group", "rows", "state", "storage", "protocol")
         .whereLayer("api")
-        .mayOnlyAccessLayers("group", "dispatch", "protocol", "loop", "cluster")
+        .mayOnlyAccessLayers("group", "rows", "state", "service", "protocol", "loop", "cluster")
         .whereLayer("node")
-        .mayOnlyAccessLayers("group", "dispatch", "storage", "protocol", "loop", "cluster", "api")
+        .mayOnlyAccessLayers(
+            "group", "rows", "state", "service", "storage", "protocol", "loop", "cluster", "api")
         .whereLayer("client")
         .mayOnlyAccessLayers("protocol")
         .whereLayer("admin")
@@ -126,7 +133,9 @@ final class ArchitectureTest {
         .that()
         .resideInAnyPackage(
             "io.viewq.group..",
-            "io.viewq.dispatch..",
+            "io.viewq.rows..",
+            "io.viewq.state..",
+            "io.viewq.service..",
             "io.viewq.cluster.topology..",
             "io.viewq.node.balance..",
             HOST,

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.cluster.config.NodeFile;
 import io.viewq.cluster.topology.Topology;
-import io.viewq.dispatch.levels.Program;
+import io.viewq.state.levels.Program;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;

@@ -9,8 +9,8 @@ import io.viewq.admin.local.LocalCluster;
 import io.viewq.admin.local.LocalNode;
 import io.viewq.admin.text.Json;
 import io.viewq.cli.CommandTest.Outcome;
-import io.viewq.dispatch.levels.Program;
 import io.viewq.node.directory.MapSeed;
+import io.viewq.state.levels.Program;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,7 +42,7 @@ class UpgradeTest {
   void start() throws Exception {
     Path overlay = scratch.resolve("next");
     Files.writeString(
-        Files.createDirectories(overlay.resolve("io/viewq/dispatch/levels"))
+        Files.createDirectories(overlay.resolve("io/viewq/state/levels"))
             .resolve("program.properties"),
         "version=9.9.9%nlowest_level=%s%nhighest_level=%s%n".formatted(LEVEL, LEVEL + 1));
     List<String> command = new ArrayList<>(present.command());

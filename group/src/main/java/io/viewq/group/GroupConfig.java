@@ -1,6 +1,6 @@
 package io.viewq.group;
 
-import io.viewq.group.local.Inheritance;
+import io.viewq.group.local.StateFromParent;
 import java.util.List;
 import java.util.Optional;
 
@@ -15,7 +15,7 @@ public record GroupConfig(
     NodeId self,
     Assignment assignment,
     Tuning tuning,
-    Optional<Inheritance> inheritance,
+    Optional<StateFromParent> inheritance,
     long firstPosition) {
   public GroupConfig(NodeId self, Assignment assignment, Tuning tuning) {
     this(self, assignment, tuning, Optional.empty(), /* firstPosition= */ 1);

@@ -1,13 +1,13 @@
 package io.viewq.importer;
 
 import static io.viewq.admin.CommandException.usage;
-import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
+import static io.viewq.state.validation.InvalidRequestException.invalid;
 import static java.util.function.Predicate.not;
 
 import com.google.protobuf.ByteString;
 import io.viewq.api.http.TaskLine;
-import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.protocol.wire.NewTask;
+import io.viewq.state.validation.InvalidRequestException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumMap;

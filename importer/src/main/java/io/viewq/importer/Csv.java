@@ -1,12 +1,12 @@
 package io.viewq.importer;
 
 import static io.viewq.admin.CommandException.usage;
-import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
 import static io.viewq.importer.Records.label;
+import static io.viewq.state.validation.InvalidRequestException.invalid;
 
-import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.importer.PassedOver.Kind;
 import io.viewq.importer.TableFormat.Quotes;
+import io.viewq.state.validation.InvalidRequestException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package io.viewq.importer;
 
-import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
+import static io.viewq.state.validation.InvalidRequestException.invalid;
 
-import io.viewq.dispatch.validation.Fields;
-import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.state.validation.Fields;
+import io.viewq.state.validation.InvalidRequestException;
 
 /** A queue of a zone. */
 public record Destination(String zone, String queue) {

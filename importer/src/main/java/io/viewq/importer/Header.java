@@ -5,9 +5,9 @@ import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.joining;
 
 import io.viewq.admin.CommandException;
-import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.importer.Source.Unparsed;
 import io.viewq.importer.TableFormat.Quotes;
+import io.viewq.state.validation.InvalidRequestException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.StringReader;

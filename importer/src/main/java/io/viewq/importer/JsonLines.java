@@ -1,11 +1,11 @@
 package io.viewq.importer;
 
-import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
+import static io.viewq.state.validation.InvalidRequestException.invalid;
 
 import com.google.protobuf.ByteString;
 import io.viewq.api.http.TaskLine;
-import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.protocol.wire.NewTask;
+import io.viewq.state.validation.InvalidRequestException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.List;

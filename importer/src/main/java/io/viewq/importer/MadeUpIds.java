@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.netty.util.collection.LongObjectHashMap;
-import io.viewq.dispatch.validation.JsonText;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.state.validation.JsonText;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;

@@ -1,7 +1,7 @@
 package io.viewq.importer;
 
-import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.protocol.wire.NewTask;
+import io.viewq.state.validation.InvalidRequestException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;

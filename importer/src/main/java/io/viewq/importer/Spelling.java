@@ -1,6 +1,6 @@
 package io.viewq.importer;
 
-import io.viewq.dispatch.tasks.TypedName;
+import io.viewq.state.tasks.TypedName;
 import java.text.Normalizer;
 import java.util.Locale;
 import java.util.regex.Pattern;

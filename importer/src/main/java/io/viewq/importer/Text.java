@@ -1,10 +1,10 @@
 package io.viewq.importer;
 
 import static io.viewq.admin.CommandException.usage;
-import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
+import static io.viewq.state.validation.InvalidRequestException.invalid;
 
-import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.protocol.Limits;
+import io.viewq.state.validation.InvalidRequestException;
 import java.io.BufferedReader;
 import java.io.FilterReader;
 import java.io.IOException;

@@ -1,10 +1,10 @@
 package io.viewq.importer;
 
-import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
+import static io.viewq.state.validation.InvalidRequestException.invalid;
 import static java.util.Objects.requireNonNullElse;
 
-import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.protocol.wire.NewTask;
+import io.viewq.state.validation.InvalidRequestException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

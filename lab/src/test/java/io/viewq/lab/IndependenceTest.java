@@ -13,8 +13,7 @@ final class IndependenceTest {
     noClasses()
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage(
-            "io.viewq.dispatch..", "io.viewq.rows..", "io.viewq.state..", "io.viewq.service..")
+        .resideInAnyPackage("io.viewq.rows..", "io.viewq.state..", "io.viewq.service..")
         .check(
             new ClassFileImporter()
                 .withImportOption(new ImportOption.DoNotIncludeTests())

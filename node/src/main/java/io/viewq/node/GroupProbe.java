@@ -1,12 +1,12 @@
 package io.viewq.node;
 
-import io.viewq.dispatch.Caller;
-import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.Sought;
+import io.viewq.service.Caller;
+import io.viewq.state.validation.ValidRequest;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicBoolean;

@@ -16,8 +16,6 @@ import io.viewq.cluster.security.NodeSecurity;
 import io.viewq.cluster.security.Renewal;
 import io.viewq.cluster.security.TokenVerifier;
 import io.viewq.cluster.topology.Member;
-import io.viewq.dispatch.levels.LevelException;
-import io.viewq.dispatch.store.ChangedSettingException;
 import io.viewq.group.Clock;
 import io.viewq.group.View;
 import io.viewq.loop.IoLoop;
@@ -45,11 +43,13 @@ import io.viewq.node.peer.SocketRelayLinks;
 import io.viewq.node.relay.Router;
 import io.viewq.node.relay.SavedHolderZones;
 import io.viewq.protocol.AddressBook;
+import io.viewq.rows.ChangedSettingException;
+import io.viewq.state.levels.LevelException;
 import io.viewq.storage.NodeStorage;
 import io.viewq.storage.Staging;
 import io.viewq.storage.StorageConfig;
+import io.viewq.storage.identity.DiskCondition;
 import io.viewq.storage.identity.Owner;
-import io.viewq.storage.identity.Standing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -294,7 +294,7 @@ public final class Node implements AutoCloseable {
 
   private FoundingRecord readFounded(Path home, NodeStorage storage, Path data) {
     ClusterConfig cluster = config.cluster();
-    boolean isBlank = storage.directory().standing() == Standing.BLANK;
+    boolean isBlank = storage.directory().standing() == DiskCondition.BLANK;
     boolean hasRows =
         storage.recoveredGroups().stream()
             .anyMatch(group -> storage.store(group).checkpoint().index() > 0);

@@ -4,8 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.viewq.api.backend.Backend;
-import io.viewq.dispatch.Caller;
-import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Clock;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.QueueInfo;
@@ -13,6 +11,8 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.Sought;
+import io.viewq.service.Caller;
+import io.viewq.state.validation.ValidRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -4,14 +4,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.viewq.cluster.security.RevocationText;
 import io.viewq.cluster.security.TokenVerifier;
-import io.viewq.dispatch.Caller;
-import io.viewq.dispatch.access.Revocation;
-import io.viewq.dispatch.access.RevokedTokens;
-import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.Sought;
+import io.viewq.service.Caller;
+import io.viewq.state.access.Revocation;
+import io.viewq.state.access.RevokedTokens;
+import io.viewq.state.validation.ValidRequest;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

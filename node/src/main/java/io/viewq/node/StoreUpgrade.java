@@ -5,10 +5,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.cluster.config.MemoryPlan;
-import io.viewq.dispatch.DispatchConfig;
-import io.viewq.dispatch.Upgrade;
-import io.viewq.dispatch.store.Store;
 import io.viewq.group.Invariant;
+import io.viewq.rows.Store;
+import io.viewq.state.DispatchConfig;
+import io.viewq.state.Upgrade;
 import io.viewq.storage.NodeStorage;
 import java.io.IOException;
 import java.io.InterruptedIOException;

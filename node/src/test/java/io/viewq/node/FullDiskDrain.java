@@ -11,7 +11,6 @@ import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.cluster.config.MemoryPlan;
 import io.viewq.cluster.config.NodeConfig;
 import io.viewq.cluster.config.Sizing;
-import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.NodeId;
 import io.viewq.node.directory.MapSeed;
 import io.viewq.protocol.Limits;
@@ -31,6 +30,7 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.Write;
+import io.viewq.state.validation.ValidRequest;
 import java.nio.file.Path;
 import java.util.UUID;
 

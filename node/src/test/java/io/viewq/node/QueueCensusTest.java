@@ -5,14 +5,14 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.api.backend.Backend;
-import io.viewq.dispatch.Caller;
-import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Clock;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Search;
+import io.viewq.service.Caller;
+import io.viewq.state.validation.ValidRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

@@ -3,10 +3,10 @@ package io.viewq.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.api.backend.RoutingRefusals;
-import io.viewq.dispatch.Caller;
-import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.service.Caller;
+import io.viewq.state.validation.ValidRequest;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 

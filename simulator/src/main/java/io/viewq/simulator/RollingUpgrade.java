@@ -1,12 +1,12 @@
 package io.viewq.simulator;
 
-import io.viewq.dispatch.levels.Program;
 import io.viewq.simulator.cluster.Cluster;
 import io.viewq.simulator.cluster.EditedRegistry;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.cluster.Programs;
 import io.viewq.simulator.core.Dice;
 import io.viewq.simulator.core.World;
+import io.viewq.state.levels.Program;
 import java.util.Optional;
 
 /**

@@ -2,10 +2,10 @@ package io.viewq.storage;
 
 import io.viewq.group.Incarnation;
 import io.viewq.storage.disk.Disk;
+import io.viewq.storage.identity.DiskCondition;
 import io.viewq.storage.identity.DiskHistory;
 import io.viewq.storage.identity.Owner;
 import io.viewq.storage.identity.RefusedException;
-import io.viewq.storage.identity.Standing;
 import io.viewq.storage.identity.SyncMark;
 import io.viewq.storage.identity.Witness;
 import io.viewq.storage.log.LogHost;
@@ -23,7 +23,7 @@ import java.util.random.RandomGenerator;
  */
 public record DataDirectory(
     Incarnation incarnation,
-    Standing standing,
+    DiskCondition standing,
     String reason,
     SharedLog log,
     Admissions admissions,

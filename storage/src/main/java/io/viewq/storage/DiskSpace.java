@@ -1,6 +1,6 @@
 package io.viewq.storage;
 
-import io.viewq.dispatch.DiskRoom;
+import io.viewq.rows.DiskRoom;
 
 /** How much room a node's disk has. It is cheap to ask, on any thread. */
 public interface DiskSpace {

@@ -1,7 +1,7 @@
 package io.viewq.storage;
 
-import io.viewq.dispatch.store.Changes;
 import io.viewq.group.Checkpoint;
+import io.viewq.rows.Changes;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 

@@ -2,7 +2,7 @@ package io.viewq.storage;
 
 import io.viewq.storage.disk.DamageException;
 import io.viewq.storage.disk.Disk;
-import io.viewq.storage.identity.Identity;
+import io.viewq.storage.identity.DiskIdentity;
 import io.viewq.storage.identity.Owner;
 import io.viewq.storage.identity.RefusedException;
 import io.viewq.storage.identity.SyncMark;
@@ -26,7 +26,7 @@ final class Layout {
   static final String UNADMITTED_MARK = "unadmitted";
 
   /** The identity comes first: without it, what remains is never trusted. */
-  static final List<String> CONTENTS = List.of(Identity.FILE, SharedLog.DIRECTORY, STORE);
+  static final List<String> CONTENTS = List.of(DiskIdentity.FILE, SharedLog.DIRECTORY, STORE);
 
   private static final Set<String> OTHER_NAMES =
       Set.of(
@@ -35,7 +35,7 @@ final class Layout {
           DAMAGE_MARK,
           UNADMITTED_MARK,
           SyncMark.FILE,
-          Identity.DRAFT_FILE,
+          DiskIdentity.DRAFT_FILE,
           WholeFile.MAP,
           WholeFile.MAP + WholeFile.DRAFT_SUFFIX,
           WholeFile.ADDRESSES,
@@ -53,13 +53,13 @@ final class Layout {
    *
    * @throws RefusedException if the directory is not the owner's to use
    */
-  static Optional<Identity> identify(Disk disk, Owner owner) throws IOException {
-    Optional<Identity> identity = Identity.read(disk);
+  static Optional<DiskIdentity> identify(Disk disk, Owner owner) throws IOException {
+    Optional<DiskIdentity> identity = DiskIdentity.read(disk);
     if (identity.isPresent() && !identity.get().owner().equals(owner)) {
       throw new RefusedException(
           "%s belongs to %s, not to %s".formatted(disk, identity.get().owner(), owner));
     }
-    if (!disk.exists(Identity.FILE)) {
+    if (!disk.exists(DiskIdentity.FILE)) {
       if (disk.exists(RESTORING)) {
         throw new RefusedException(disk + " holds a restore that has not finished; run it again");
       }

@@ -1,7 +1,7 @@
 package io.viewq.storage;
 
-import io.viewq.dispatch.store.Store;
 import io.viewq.group.Checkpoint;
+import io.viewq.rows.Store;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

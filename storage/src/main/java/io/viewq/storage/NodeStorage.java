@@ -2,9 +2,9 @@ package io.viewq.storage;
 
 import static java.util.stream.Collectors.toMap;
 
-import io.viewq.dispatch.store.Store;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
+import io.viewq.rows.Store;
 import io.viewq.storage.disk.Disk;
 import io.viewq.storage.disk.IoThreads;
 import io.viewq.storage.disk.RealDisk;

@@ -1,10 +1,10 @@
 package io.viewq.storage;
 
-import io.viewq.dispatch.store.Store;
 import io.viewq.group.Clock;
 import io.viewq.group.Journal;
 import io.viewq.group.Snapshot;
 import io.viewq.group.Split;
+import io.viewq.rows.Store;
 import io.viewq.storage.disk.DiskFullException;
 import io.viewq.storage.disk.RealDisk;
 import io.viewq.storage.identity.Witness;

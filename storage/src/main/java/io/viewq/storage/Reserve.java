@@ -1,14 +1,13 @@
 package io.viewq.storage;
 
-import io.viewq.dispatch.Growth;
+import io.viewq.rows.Growth;
 
 /**
  * The part of a disk that new tasks may not take, because finishing tasks needs room before it
  * frees any. As it is used up, operations stop in the order of how much they add and for how long,
  * so that the last of it is left to the log, flushes and compactions.
  *
- * <p>It is for what passes within minutes. What finished tasks leave for hours has {@linkplain
- * io.viewq.dispatch.tasks.FinishingSpace room of its own}.
+ * <p>It is for what passes within minutes. What finished tasks leave for hours has room of its own.
  */
 record Reserve(long bytes) {
   /** The greatest {@linkplain #shortageAt shortage}, which fits in four bits of a heartbeat. */

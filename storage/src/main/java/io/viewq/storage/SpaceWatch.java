@@ -1,8 +1,7 @@
 package io.viewq.storage;
 
-import io.viewq.dispatch.DiskRoom;
-import io.viewq.dispatch.Growth;
-import io.viewq.dispatch.tasks.FinishingSpace;
+import io.viewq.rows.DiskRoom;
+import io.viewq.rows.Growth;
 import io.viewq.storage.disk.Disk;
 import io.viewq.storage.log.SharedLog;
 import io.viewq.storage.store.Reclaimer;
@@ -244,7 +243,7 @@ public final class SpaceWatch implements DiskSpace, Closeable {
 
       @Override
       public long bulkChangeBytes() {
-        return last.store().finishingBytes() / FinishingSpace.COPIES_OF_NAMES;
+        return last.store().finishingBytes() / COPIES_OF_NAMES;
       }
 
       // With no room at all, operations must not wait, but go on to be refused.

@@ -1,10 +1,10 @@
 package io.viewq.storage;
 
-import io.viewq.dispatch.store.Store;
 import io.viewq.group.Clock;
+import io.viewq.rows.Store;
 import io.viewq.storage.disk.Disk;
 import io.viewq.storage.disk.RealDisk;
-import io.viewq.storage.identity.Identity;
+import io.viewq.storage.identity.DiskIdentity;
 import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.ProcessLock;
 import io.viewq.storage.identity.RefusedException;
@@ -39,7 +39,7 @@ public final class Staging {
       return;
     }
     try (RealDisk disk = new RealDisk(directory)) {
-      boolean wasInterrupted = disk.exists(Layout.RESTORING) && !disk.exists(Identity.FILE);
+      boolean wasInterrupted = disk.exists(Layout.RESTORING) && !disk.exists(DiskIdentity.FILE);
       for (String name : disk.list(Disk.ROOT)) {
         boolean isLeftOver = name.equals(Layout.RESTORING) || Layout.CONTENTS.contains(name);
         if (!name.equals("lost+found") && !(wasInterrupted && isLeftOver)) {
@@ -51,7 +51,7 @@ public final class Staging {
 
   /** Whether a node would take the directory for its data, as it does once it has been created. */
   public static boolean isWhole(Path directory) {
-    return Files.exists(directory.resolve(Identity.FILE));
+    return Files.exists(directory.resolve(DiskIdentity.FILE));
   }
 
   /** Blocks until the directory is whole and durable. If it fails, it can be called again. */

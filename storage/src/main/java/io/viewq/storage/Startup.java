@@ -4,10 +4,10 @@ import io.viewq.group.Incarnation;
 import io.viewq.storage.disk.DamageException;
 import io.viewq.storage.disk.Disk;
 import io.viewq.storage.identity.DeferredWitness;
+import io.viewq.storage.identity.DiskCondition;
 import io.viewq.storage.identity.DiskHistory;
-import io.viewq.storage.identity.Identity;
+import io.viewq.storage.identity.DiskIdentity;
 import io.viewq.storage.identity.Owner;
-import io.viewq.storage.identity.Standing;
 import io.viewq.storage.identity.SyncMark;
 import io.viewq.storage.identity.Witness.Admission;
 import io.viewq.storage.identity.Witness.Testimony;
@@ -59,7 +59,7 @@ final class Startup {
   }
 
   DataDirectory run() throws IOException {
-    Optional<Identity> identity = Layout.identify(disk, owner);
+    Optional<DiskIdentity> identity = Layout.identify(disk, owner);
     disk.syncDirectory(Disk.ROOT); // A process that died may have left names that are not durable.
     if (identity.isEmpty()) {
       return Layout.hasContents(disk)
@@ -113,20 +113,20 @@ final class Startup {
     boolean proven = proof.isPresent();
     Incarnation incarnation = proven ? found : new Incarnation(found.disk(), newId());
     if (!proven) {
-      new Identity(owner, incarnation).write(disk); // Before the witness can vouch for it.
+      new DiskIdentity(owner, incarnation).write(disk); // Before the witness can vouch for it.
     }
     SharedLog log = recovery.resume();
     Admission admission = proof.map(Testimony::admission).orElse(Admission.PARTIAL);
     beginMark(incarnation, log, notedSince);
     swear(incarnation, log, admission, proof.map(Testimony::groups).orElse(0L));
     if (proven) {
-      return judged(incarnation, Standing.PROVEN, "the witness vouches for the disk", log);
+      return judged(incarnation, DiskCondition.PROVEN, "the witness vouches for the disk", log);
     }
     String lack =
         seen.isPresent()
             ? "the witness speaks for another start or data directory"
             : "there is no witness, as after a reboot";
-    return judged(incarnation, Standing.UNPROVEN, "the disk is intact, but " + lack, log);
+    return judged(incarnation, DiskCondition.UNPROVEN, "the disk is intact, but " + lack, log);
   }
 
   private DataDirectory distrust(String why) throws IOException {
@@ -135,7 +135,7 @@ final class Startup {
 
   private DataDirectory startBlank(String reason) throws IOException {
     // From here on, what is found in the directory is half made, and not worth setting aside.
-    new Identity(owner, Incarnation.NONE).write(disk);
+    new DiskIdentity(owner, Incarnation.NONE).write(disk);
     Layout.clear(disk);
     SharedLog log = LogRecovery.create(logSetup);
     state.create();
@@ -144,8 +144,8 @@ final class Startup {
     Incarnation incarnation = new Incarnation(newId(), newId());
     beginMark(incarnation, log, 0);
     swear(incarnation, log, Admission.PARTIAL, 0);
-    new Identity(owner, incarnation).write(disk);
-    return judged(incarnation, Standing.BLANK, reason, log);
+    new DiskIdentity(owner, incarnation).write(disk);
+    return judged(incarnation, DiskCondition.BLANK, reason, log);
   }
 
   private void beginMark(Incarnation incarnation, SharedLog log, long since) throws IOException {
@@ -166,7 +166,7 @@ final class Startup {
   }
 
   private DataDirectory judged(
-      Incarnation incarnation, Standing standing, String reason, SharedLog log) {
+      Incarnation incarnation, DiskCondition standing, String reason, SharedLog log) {
     return new DataDirectory(
         incarnation, standing, reason, log, new Admissions(witness, log, logSetup, history), mark);
   }

@@ -4,19 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.viewq.dispatch.DiskRoom;
-import io.viewq.dispatch.Growth;
-import io.viewq.dispatch.store.Changes;
-import io.viewq.dispatch.store.Store;
-import io.viewq.dispatch.store.Table;
-import io.viewq.dispatch.store.UndoLog;
 import io.viewq.group.NodeId;
 import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
+import io.viewq.rows.Changes;
+import io.viewq.rows.DiskRoom;
+import io.viewq.rows.Growth;
+import io.viewq.rows.Store;
+import io.viewq.rows.Table;
+import io.viewq.rows.UndoLog;
 import io.viewq.storage.disk.DiskFullException;
+import io.viewq.storage.identity.DiskCondition;
 import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.Owner;
-import io.viewq.storage.identity.Standing;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -96,7 +96,7 @@ class FullDiskTest {
       assertThatThrownBy(() -> Files.write(Path.of(args[0], "ballast"), new byte[DISK_BYTES]))
           .isInstanceOf(IOException.class);
       try (RealNode node = new RealNode(data, owner)) {
-        assertThat(node.standing()).isEqualTo(Standing.PROVEN);
+        assertThat(node.standing()).isEqualTo(DiskCondition.PROVEN);
         assertThat(node.storage.store(0).get(Table.ROWS, key(0))).hasSize(ROW_BYTES);
       }
     }
@@ -238,7 +238,7 @@ class FullDiskTest {
           .isInstanceOf(IOException.class);
       MappedWitness.delete(owner); // A reboot makes the start write more.
       try (RealNode node = new RealNode(data, owner)) {
-        assertThat(node.standing()).isEqualTo(Standing.UNPROVEN);
+        assertThat(node.standing()).isEqualTo(DiskCondition.UNPROVEN);
         node.journal(0).append(start, new byte[1]);
         node.sync();
       }
@@ -279,7 +279,7 @@ class FullDiskTest {
         takeAllInodes(data.getParent());
         MappedWitness.delete(owner);
         try (RealNode node = new RealNode(data, owner)) {
-          assertThat(node.standing()).isEqualTo(Standing.UNPROVEN);
+          assertThat(node.standing()).isEqualTo(DiskCondition.UNPROVEN);
         }
       }
     }

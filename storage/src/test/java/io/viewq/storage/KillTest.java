@@ -5,12 +5,12 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.viewq.dispatch.store.Store;
-import io.viewq.dispatch.store.Table;
 import io.viewq.group.NodeId;
+import io.viewq.rows.Store;
+import io.viewq.rows.Table;
+import io.viewq.storage.identity.DiskCondition;
 import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.Owner;
-import io.viewq.storage.identity.Standing;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -80,7 +80,7 @@ class KillTest {
 
       assertThat(temporaryFiles).isEmptyDirectory();
       try (RealNode node = new RealNode(data, owner)) {
-        assertThat(node.standing()).isEqualTo(Standing.PROVEN);
+        assertThat(node.standing()).isEqualTo(DiskCondition.PROVEN);
         assertThat(node.journal(0).replay(reported.syncedIndex()).next())
             .isEqualTo(valueAt(reported.syncedIndex()));
         for (int group = 0; group < GROUPS; group++) {

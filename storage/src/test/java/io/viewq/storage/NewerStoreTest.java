@@ -4,12 +4,12 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.viewq.dispatch.store.Table;
 import io.viewq.group.NodeId;
+import io.viewq.rows.Table;
+import io.viewq.storage.identity.DiskCondition;
 import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.Owner;
 import io.viewq.storage.identity.RefusedException;
-import io.viewq.storage.identity.Standing;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -68,7 +68,7 @@ class NewerStoreTest {
       Files.write(table, bytes);
     }
     try (RealNode node = new RealNode(data, owner)) {
-      assertThat(node.standing()).isEqualTo(Standing.PROVEN);
+      assertThat(node.standing()).isEqualTo(DiskCondition.PROVEN);
       assertThat(node.storage.store(0).get(Table.ROWS, KEY)).isEqualTo(KEY);
     }
   }

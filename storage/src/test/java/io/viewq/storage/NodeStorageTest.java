@@ -4,15 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
-import io.viewq.dispatch.store.Table;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.NodeId;
 import io.viewq.group.Snapshot;
+import io.viewq.rows.Table;
 import io.viewq.storage.disk.DamageException;
+import io.viewq.storage.identity.DiskCondition;
 import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.Owner;
 import io.viewq.storage.identity.RefusedException;
-import io.viewq.storage.identity.Standing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,7 +71,7 @@ class NodeStorageTest {
       assertThat(node.storage.store(0).checkpoint()).isEqualTo(Checkpoint.ORIGIN);
     }
     try (RealNode node = start()) {
-      assertThat(node.standing()).isEqualTo(Standing.PROVEN);
+      assertThat(node.standing()).isEqualTo(DiskCondition.PROVEN);
       assertThat(node.storage.recoveredGroups()).containsExactly(5, 6);
       assertThat(node.storage.store(0).get(Table.ROWS, KEY)).isNull();
       assertThat(node.storage.store(6).get(Table.ROWS, KEY)).isEqualTo(KEY);
@@ -83,7 +83,7 @@ class NodeStorageTest {
     List<byte[]> entries =
         Stream.of(0, 200, 6 << 20, 9 << 20, 1).map(NodeStorageTest::randomBytes).toList();
     try (RealNode node = start()) {
-      assertThat(node.standing()).isEqualTo(Standing.BLANK);
+      assertThat(node.standing()).isEqualTo(DiskCondition.BLANK);
       assertThat(node.storage.freeBytes()).isPositive();
       for (byte[] entry : entries) {
         node.journal(5).append(node.journal(5).lastIndex() + 1, entry);
@@ -92,7 +92,7 @@ class NodeStorageTest {
       save(node, KEY);
     }
     try (RealNode node = start()) {
-      assertThat(node.standing()).isEqualTo(Standing.PROVEN);
+      assertThat(node.standing()).isEqualTo(DiskCondition.PROVEN);
       List<byte[]> read = new ArrayList<>();
       node.journal(5).read(1, 5, Integer.MAX_VALUE, read::addAll);
       node.runUntil(() -> !read.isEmpty());
@@ -101,7 +101,7 @@ class NodeStorageTest {
     }
     MappedWitness.delete(owner);
     try (RealNode node = start()) {
-      assertThat(node.standing()).isEqualTo(Standing.UNPROVEN);
+      assertThat(node.standing()).isEqualTo(DiskCondition.UNPROVEN);
       assertThat(node.journal(5).lastIndex()).isEqualTo(5);
     }
   }
@@ -131,7 +131,7 @@ class NodeStorageTest {
     fillSegments();
 
     try (RealNode node = start()) {
-      assertThat(node.standing()).isEqualTo(Standing.PROVEN);
+      assertThat(node.standing()).isEqualTo(DiskCondition.PROVEN);
       List<byte[]> read = new ArrayList<>();
       node.journal(5).replay(1).forEachRemaining(read::add);
       assertThat(read).hasSize((int) node.journal(6).lastIndex()).hasSizeGreaterThan(20);
@@ -149,7 +149,7 @@ class NodeStorageTest {
     Files.write(second, file);
 
     try (RealNode node = start()) {
-      assertThat(node.standing()).isEqualTo(Standing.BLANK);
+      assertThat(node.standing()).isEqualTo(DiskCondition.BLANK);
       assertThat(node.storage.directory().reason()).contains("damaged before batch");
     }
   }
@@ -160,7 +160,7 @@ class NodeStorageTest {
     Files.move(data().resolve("store"), root.resolve("elsewhere"));
 
     try (RealNode node = start()) {
-      assertThat(node.standing()).isEqualTo(Standing.BLANK);
+      assertThat(node.standing()).isEqualTo(DiskCondition.BLANK);
       assertThat(node.storage.directory().reason()).contains("the store is missing");
       assertThat(data().resolve("set-aside/1/log")).isNotEmptyDirectory();
       assertThat(node.storage.hasSetAside()).isTrue();
@@ -175,7 +175,7 @@ class NodeStorageTest {
     Files.delete(largestTableFile());
 
     try (RealNode node = start()) {
-      assertThat(node.standing()).isEqualTo(Standing.BLANK);
+      assertThat(node.standing()).isEqualTo(DiskCondition.BLANK);
     }
   }
 
@@ -195,7 +195,7 @@ class NodeStorageTest {
       assertThat(node.failures).isNotEmpty().hasOnlyElementsOfType(DamageException.class);
     }
     try (RealNode node = start()) {
-      assertThat(node.standing()).isEqualTo(Standing.BLANK);
+      assertThat(node.standing()).isEqualTo(DiskCondition.BLANK);
       assertThat(node.storage.store(0).checkpoint()).isEqualTo(Checkpoint.ORIGIN);
     }
   }
@@ -215,7 +215,7 @@ class NodeStorageTest {
     flipBit(table);
 
     try (RealNode node = start()) {
-      assertThat(node.standing()).isEqualTo(Standing.PROVEN);
+      assertThat(node.standing()).isEqualTo(DiskCondition.PROVEN);
       assertThat(node.storage.store(0).get(Table.ROWS, KEY)).isEqualTo(value);
     }
   }
@@ -229,7 +229,7 @@ class NodeStorageTest {
     }
 
     try (RealNode node = start()) {
-      assertThat(node.standing()).isEqualTo(Standing.BLANK);
+      assertThat(node.standing()).isEqualTo(DiskCondition.BLANK);
     }
   }
 
@@ -243,12 +243,12 @@ class NodeStorageTest {
       Files.move(root.resolve("away"), blob);
     }
     try (RealNode node = start()) {
-      assertThat(node.standing()).isEqualTo(Standing.PROVEN);
+      assertThat(node.standing()).isEqualTo(DiskCondition.PROVEN);
     }
 
     Files.delete(blob);
     try (RealNode node = start()) {
-      assertThat(node.standing()).isEqualTo(Standing.BLANK);
+      assertThat(node.standing()).isEqualTo(DiskCondition.BLANK);
     }
   }
 

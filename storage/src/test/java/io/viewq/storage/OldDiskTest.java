@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewq.group.NodeId;
 import io.viewq.storage.disk.Checksums;
 import io.viewq.storage.disk.RealDisk;
+import io.viewq.storage.identity.DiskCondition;
 import io.viewq.storage.identity.DiskHistory;
 import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.Owner;
-import io.viewq.storage.identity.Standing;
 import io.viewq.storage.identity.SyncMark;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -60,7 +60,7 @@ class OldDiskTest {
     return new RealNode(new StorageConfig(root.resolve(data), owner).withHome(root.resolve(home)));
   }
 
-  private Standing standingWith(String home, String data) throws IOException {
+  private DiskCondition standingWith(String home, String data) throws IOException {
     try (RealNode node = start(home, data)) {
       return node.standing();
     }
@@ -68,11 +68,11 @@ class OldDiskTest {
 
   @Test
   void anOldDataDirectoryIsSetAsideAndCanBePutBack() throws IOException {
-    assertThat(standingWith("home", "old-data")).isEqualTo(Standing.BLANK);
+    assertThat(standingWith("home", "old-data")).isEqualTo(DiskCondition.BLANK);
 
     putBack("old-data");
-    assertThat(standingWith("home", "old-data")).isEqualTo(Standing.UNPROVEN);
-    assertThat(standingWith("home", "old-data")).isEqualTo(Standing.PROVEN);
+    assertThat(standingWith("home", "old-data")).isEqualTo(DiskCondition.UNPROVEN);
+    assertThat(standingWith("home", "old-data")).isEqualTo(DiskCondition.PROVEN);
   }
 
   private void putBack(String name) throws IOException {
@@ -88,16 +88,16 @@ class OldDiskTest {
   void anOldDataDirectoryWithoutItsMarkIsSetAside() throws IOException {
     Files.delete(root.resolve("old-data").resolve(SyncMark.FILE));
 
-    assertThat(standingWith("home", "old-data")).isEqualTo(Standing.BLANK);
+    assertThat(standingWith("home", "old-data")).isEqualTo(DiskCondition.BLANK);
   }
 
   @Test
   void aCopyFromBeforeTheUpgradeIsSetAsideAndCanBePutBack() throws Exception {
     upgradeAndGoOn();
-    assertThat(standingWith("upgraded-home", "before")).isEqualTo(Standing.BLANK);
+    assertThat(standingWith("upgraded-home", "before")).isEqualTo(DiskCondition.BLANK);
 
     putBack("before");
-    assertThat(standingWith("upgraded-home", "before")).isEqualTo(Standing.UNPROVEN);
+    assertThat(standingWith("upgraded-home", "before")).isEqualTo(DiskCondition.UNPROVEN);
   }
 
   @Test
@@ -107,9 +107,9 @@ class OldDiskTest {
     leaveAsAnEarlierReleaseWould("before");
     RealNode.copyTree(root.resolve("upgraded-home"), root.resolve("never-renewed"));
 
-    assertThat(standingWith("upgraded-home", "before")).isEqualTo(Standing.UNPROVEN);
+    assertThat(standingWith("upgraded-home", "before")).isEqualTo(DiskCondition.UNPROVEN);
     reboot();
-    assertThat(standingWith("never-renewed", "before")).isEqualTo(Standing.UNPROVEN);
+    assertThat(standingWith("never-renewed", "before")).isEqualTo(DiskCondition.UNPROVEN);
   }
 
   /** Keeps a copy of the data directory as "before". */
@@ -136,7 +136,7 @@ class OldDiskTest {
   @Test
   void startsOnEmptyDirectoriesHideNoOldDiskAndCondemnNoCurrentOne() throws IOException {
     for (int boot = 0; boot < 13; boot++) {
-      assertThat(standingWith("home", "unmounted")).isEqualTo(Standing.BLANK);
+      assertThat(standingWith("home", "unmounted")).isEqualTo(DiskCondition.BLANK);
       try (RealDisk disk = new RealDisk(root)) {
         disk.delete("unmounted");
       }
@@ -144,9 +144,9 @@ class OldDiskTest {
     }
     RealNode.copyTree(root.resolve("home"), root.resolve("same-home"));
 
-    assertThat(standingWith("home", "old-data")).isEqualTo(Standing.BLANK);
+    assertThat(standingWith("home", "old-data")).isEqualTo(DiskCondition.BLANK);
     reboot();
-    assertThat(standingWith("same-home", "data")).isEqualTo(Standing.UNPROVEN);
+    assertThat(standingWith("same-home", "data")).isEqualTo(DiskCondition.UNPROVEN);
   }
 
   @Test
@@ -158,16 +158,16 @@ class OldDiskTest {
         StandardCopyOption.REPLACE_EXISTING);
     reboot();
 
-    assertThat(standingWith("home", "old-data")).isEqualTo(Standing.BLANK);
+    assertThat(standingWith("home", "old-data")).isEqualTo(DiskCondition.BLANK);
   }
 
   @Test
   void anOldCopyIsSetAsideAgainIfItIsRestoredAgain() throws IOException {
     RealNode.copyTree(root.resolve("old-data"), root.resolve("again"));
-    assertThat(standingWith("home", "old-data")).isEqualTo(Standing.BLANK);
+    assertThat(standingWith("home", "old-data")).isEqualTo(DiskCondition.BLANK);
     reboot();
 
-    assertThat(standingWith("home", "again")).isEqualTo(Standing.BLANK);
+    assertThat(standingWith("home", "again")).isEqualTo(DiskCondition.BLANK);
   }
 
   @Test
@@ -176,10 +176,10 @@ class OldDiskTest {
     reboot();
     standingWith("home", "other");
     reboot();
-    assertThat(standingWith("home", "data")).isEqualTo(Standing.BLANK);
+    assertThat(standingWith("home", "data")).isEqualTo(DiskCondition.BLANK);
 
     putBack("data");
-    assertThat(standingWith("home", "data")).isEqualTo(Standing.UNPROVEN);
+    assertThat(standingWith("home", "data")).isEqualTo(DiskCondition.UNPROVEN);
   }
 
   @Test
@@ -194,9 +194,9 @@ class OldDiskTest {
     }
     reboot();
 
-    assertThat(standingWith("home", "other")).isEqualTo(Standing.UNPROVEN);
+    assertThat(standingWith("home", "other")).isEqualTo(DiskCondition.UNPROVEN);
     reboot();
-    assertThat(standingWith("home", "data")).isEqualTo(Standing.BLANK);
+    assertThat(standingWith("home", "data")).isEqualTo(DiskCondition.BLANK);
   }
 
   @Test
@@ -223,11 +223,11 @@ class OldDiskTest {
       node.sync();
     }
     reboot();
-    assertThat(standingWith("home", "old-data")).isEqualTo(Standing.BLANK);
+    assertThat(standingWith("home", "old-data")).isEqualTo(DiskCondition.BLANK);
 
     for (String data : new String[] {"data", "other", "data"}) {
       reboot();
-      assertThat(standingWith("home", data)).isEqualTo(Standing.UNPROVEN);
+      assertThat(standingWith("home", data)).isEqualTo(DiskCondition.UNPROVEN);
     }
   }
 
@@ -238,19 +238,19 @@ class OldDiskTest {
     append(3);
     reboot();
 
-    assertThat(standingWith("home", "restored")).isEqualTo(Standing.UNPROVEN);
+    assertThat(standingWith("home", "restored")).isEqualTo(DiskCondition.UNPROVEN);
   }
 
   @Test
   void anOldNodeDirectoryDoesNoHarm() throws IOException {
-    assertThat(standingWith("old-home", "data")).isEqualTo(Standing.UNPROVEN);
+    assertThat(standingWith("old-home", "data")).isEqualTo(DiskCondition.UNPROVEN);
   }
 
   @Test
   void aNodeStartsIfItCannotKeepTheCopy() throws IOException {
     Files.createDirectories(root.resolve("unusable").resolve(SyncMark.FILE));
 
-    assertThat(standingWith("unusable", "data")).isEqualTo(Standing.UNPROVEN);
+    assertThat(standingWith("unusable", "data")).isEqualTo(DiskCondition.UNPROVEN);
   }
 
   @Test
@@ -269,7 +269,7 @@ class OldDiskTest {
     }
     reboot();
 
-    assertThat(standingWith("home", "data")).isEqualTo(Standing.BLANK);
+    assertThat(standingWith("home", "data")).isEqualTo(DiskCondition.BLANK);
   }
 
   @Test
@@ -281,7 +281,7 @@ class OldDiskTest {
     serve("upgraded-home", "other", 1);
     reboot();
 
-    assertThat(standingWith("upgraded-home", "data")).isEqualTo(Standing.BLANK);
+    assertThat(standingWith("upgraded-home", "data")).isEqualTo(DiskCondition.BLANK);
   }
 
   @Test
@@ -289,6 +289,6 @@ class OldDiskTest {
       value = "the machine is then bit for bit one that lost power when the image was taken",
       withExceptions = AssertionError.class)
   void anImageOfBothDirectoriesIsSetAside() throws IOException {
-    assertThat(standingWith("old-home", "old-data")).isEqualTo(Standing.BLANK);
+    assertThat(standingWith("old-home", "old-data")).isEqualTo(DiskCondition.BLANK);
   }
 }

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
 import io.viewq.group.Journal;
+import io.viewq.storage.identity.DiskCondition;
 import io.viewq.storage.identity.Owner;
-import io.viewq.storage.identity.Standing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,7 +48,7 @@ final class RealNode implements AutoCloseable {
     return new Checkpoint(index, index, 0, 0, List.of());
   }
 
-  Standing standing() {
+  DiskCondition standing() {
     return storage.directory().standing();
   }
 

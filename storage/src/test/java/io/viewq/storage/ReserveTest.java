@@ -2,7 +2,7 @@ package io.viewq.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewq.dispatch.Growth;
+import io.viewq.rows.Growth;
 import io.viewq.storage.Reserve.Pressure;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

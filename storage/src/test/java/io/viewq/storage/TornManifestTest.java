@@ -2,12 +2,12 @@ package io.viewq.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewq.dispatch.store.Table;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
+import io.viewq.rows.Table;
+import io.viewq.storage.identity.DiskCondition;
 import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.Owner;
-import io.viewq.storage.identity.Standing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -101,7 +101,7 @@ class TornManifestTest {
     try (RealNode node = new RealNode(copyWith(manifest), owner)) {
       assertThat(node.standing())
           .as(node.storage.directory().reason())
-          .isEqualTo(Standing.UNPROVEN);
+          .isEqualTo(DiskCondition.UNPROVEN);
       assertThat(node.storage.store(0).checkpoint().index()).isOne();
       assertThat(node.journal(0).lastIndex()).isEqualTo(2);
     }
@@ -175,7 +175,7 @@ class TornManifestTest {
     damaged[damaged.length - 1] ^= 1;
 
     try (RealNode node = new RealNode(copyWith(damaged), owner)) {
-      if (node.standing() != Standing.BLANK) {
+      if (node.standing() != DiskCondition.BLANK) {
         assertThat(node.storage.store(0).get(Table.ROWS, KEY)).isEqualTo(KEY);
       }
     }
@@ -183,7 +183,7 @@ class TornManifestTest {
 
   private void assertSetAsideUntouched(Path data, byte[] manifest) throws IOException {
     try (RealNode node = new RealNode(data, owner)) {
-      assertThat(node.standing()).isEqualTo(Standing.BLANK);
+      assertThat(node.standing()).isEqualTo(DiskCondition.BLANK);
     }
     assertThat(manifestOf(data.resolve("set-aside/1"))).hasBinaryContent(manifest);
   }

@@ -8,7 +8,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.viewq.cluster.config.TomlFile;
 import io.viewq.cluster.security.TokenGrant;
-import io.viewq.dispatch.access.Revocation;
+import io.viewq.state.access.Revocation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;

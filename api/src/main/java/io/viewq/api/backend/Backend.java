@@ -1,9 +1,5 @@
 package io.viewq.api.backend;
 
-import io.viewq.dispatch.Caller;
-import io.viewq.dispatch.holders.HolderWaits;
-import io.viewq.dispatch.levels.Program;
-import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.NodeId;
 import io.viewq.group.Snapshot;
@@ -15,6 +11,10 @@ import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.service.Caller;
+import io.viewq.service.holders.HolderWaits;
+import io.viewq.state.levels.Program;
+import io.viewq.state.validation.ValidRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -1,13 +1,12 @@
 package io.viewq.api.binary;
 
-import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
+import static io.viewq.state.validation.InvalidRequestException.invalid;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.viewq.api.connection.BulkyRequests;
-import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Cancel;
@@ -16,6 +15,7 @@ import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
+import io.viewq.state.validation.InvalidRequestException;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 

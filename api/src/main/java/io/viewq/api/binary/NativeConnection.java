@@ -1,7 +1,7 @@
 package io.viewq.api.binary;
 
-import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
-import static io.viewq.dispatch.validation.InvalidRequestException.tooLarge;
+import static io.viewq.state.validation.InvalidRequestException.invalid;
+import static io.viewq.state.validation.InvalidRequestException.tooLarge;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -17,8 +17,6 @@ import io.viewq.api.connection.Loop;
 import io.viewq.api.connection.Port;
 import io.viewq.cluster.security.Gate;
 import io.viewq.cluster.security.TokenGrant;
-import io.viewq.dispatch.validation.InvalidRequestException;
-import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.protocol.Framing;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.Replies;
@@ -26,6 +24,8 @@ import io.viewq.protocol.wire.Authenticate;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.state.validation.InvalidRequestException;
+import io.viewq.state.validation.ValidRequest;
 import java.util.List;
 
 /** One connection of the native protocol, with many requests in flight. */

@@ -3,20 +3,20 @@ package io.viewq.api.connection;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.util.concurrent.EventExecutor;
-import io.viewq.dispatch.holders.Intake;
 import io.viewq.group.Clock;
+import io.viewq.service.holders.HolderCommands;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Does for new connections what {@link ReadProgress} does for a loop's: tells an {@link Intake} up
- * to what time they have been accepted, and their TLS handshakes answered. It runs on the thread
- * that accepts.
+ * Does for new connections what {@link ReadProgress} does for a loop's: tells an {@link
+ * HolderCommands} up to what time they have been accepted, and their TLS handshakes answered. It
+ * runs on the thread that accepts.
  */
 final class AcceptProgress {
   private final EventExecutor thread;
   private final ConnectionSlots seats;
-  private final Intake intake;
+  private final HolderCommands intake;
   private final Clock clock;
   private final Supplier<CompletableFuture<Boolean>> handshakes;
   private long accepted;
@@ -29,7 +29,7 @@ final class AcceptProgress {
   AcceptProgress(
       EventExecutor thread,
       ConnectionSlots seats,
-      Intake intake,
+      HolderCommands intake,
       Clock clock,
       Supplier<CompletableFuture<Boolean>> handshakes) {
     this.thread = thread;
@@ -67,6 +67,6 @@ final class AcceptProgress {
 
   private void end(long beganMillis) {
     intake.readUpTo(beganMillis);
-    var _ = thread.schedule(this::check, Intake.PERIOD_MILLIS, MILLISECONDS);
+    var _ = thread.schedule(this::check, HolderCommands.PERIOD_MILLIS, MILLISECONDS);
   }
 }

@@ -14,11 +14,11 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.EventExecutor;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.viewq.dispatch.holders.HolderWaits;
-import io.viewq.dispatch.holders.Intake;
 import io.viewq.group.Clock;
 import io.viewq.loop.ReplyBacklog;
 import io.viewq.loop.SharedBudget;
+import io.viewq.service.holders.HolderCommands;
+import io.viewq.service.holders.HolderWaits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -42,7 +42,7 @@ public final class ClientConnections {
   final PortMetrics metrics;
 
   /** Of the connections that have yet to reach a loop. */
-  final Intake newcomers;
+  final HolderCommands newcomers;
 
   private final EventExecutor acceptor;
   private final Clock clock;

@@ -2,12 +2,12 @@ package io.viewq.api.connection;
 
 import static java.util.Objects.requireNonNull;
 
-import io.viewq.dispatch.Caller;
 import io.viewq.group.Invariant;
 import io.viewq.loop.ReplyBacklog;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.service.Caller;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 

@@ -7,11 +7,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.AbstractEventExecutor;
 import io.netty.util.concurrent.EventExecutor;
-import io.viewq.dispatch.holders.Intake;
 import io.viewq.group.Clock;
 import io.viewq.loop.ReplyBacklog;
 import io.viewq.loop.SharedBudget;
 import io.viewq.loop.Wakeups;
+import io.viewq.service.holders.HolderCommands;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -72,7 +72,7 @@ public final class Loop {
       SharedBudget buffers,
       ReplyBacklog backlog,
       PortMetrics metrics,
-      Intake intake,
+      HolderCommands intake,
       Clock clock) {
     this.thread = thread;
     this.limits = limits;
@@ -101,7 +101,7 @@ public final class Loop {
     return bulky;
   }
 
-  public Intake intake() {
+  public HolderCommands intake() {
     return progress.intake();
   }
 
@@ -255,7 +255,7 @@ public final class Loop {
     arrivals.onceAllIsRead(
         () -> {
           progress.endCheck();
-          var _ = thread.schedule(this::checkProgress, Intake.PERIOD_MILLIS, MILLISECONDS);
+          var _ = thread.schedule(this::checkProgress, HolderCommands.PERIOD_MILLIS, MILLISECONDS);
         });
   }
 

@@ -1,6 +1,6 @@
 package io.viewq.api.connection;
 
-import io.viewq.dispatch.holders.Intake;
+import io.viewq.service.holders.HolderCommands;
 
 /**
  * For how long a slow loop has kept one connection's client from finishing its next request. A
@@ -8,11 +8,11 @@ import io.viewq.dispatch.holders.Intake;
  * in which the loop kept up is the client's own, so a slow client delays no requeue.
  */
 final class LoopDelay {
-  private final Intake intake;
+  private final HolderCommands intake;
   private long readMillis;
   private long millis;
 
-  LoopDelay(Intake intake) {
+  LoopDelay(HolderCommands intake) {
     this.intake = intake;
     this.readMillis = intake.readUpToMillis();
   }

@@ -1,13 +1,13 @@
 package io.viewq.api.connection;
 
-import io.viewq.dispatch.holders.Intake;
 import io.viewq.group.Clock;
+import io.viewq.service.holders.HolderCommands;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Tells a loop's {@link Intake} up to what time its sockets have been read. A check notes the time,
- * and ends once the loop has been through all sockets. It runs on the loop's thread.
+ * Tells a loop's {@link HolderCommands} up to what time its sockets have been read. A check notes
+ * the time, and ends once the loop has been through all sockets. It runs on the loop's thread.
  */
 final class ReadProgress {
   /**
@@ -16,20 +16,20 @@ final class ReadProgress {
    */
   private record Backlog(long sinceMillis, long socketMillis, long lastCheck) {}
 
-  private final Intake intake;
+  private final HolderCommands intake;
   private final Clock clock;
   private final Map<ClientConnection, Backlog> backlogs = new HashMap<>();
   private long check;
   private long beganMillis;
   private long checkedMillis;
 
-  ReadProgress(Intake intake, Clock clock) {
+  ReadProgress(HolderCommands intake, Clock clock) {
     this.intake = intake;
     this.clock = clock;
     checkedMillis = intake.readUpToMillis();
   }
 
-  Intake intake() {
+  HolderCommands intake() {
     return intake;
   }
 

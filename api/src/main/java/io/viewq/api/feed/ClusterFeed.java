@@ -1,14 +1,14 @@
 package io.viewq.api.feed;
 
 import io.viewq.api.gather.NodeMap;
-import io.viewq.dispatch.Caller;
-import io.viewq.dispatch.events.EventRefusals;
-import io.viewq.dispatch.events.Scope;
-import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Clock;
 import io.viewq.loop.SharedBudget;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.service.Caller;
+import io.viewq.state.events.EventRefusals;
+import io.viewq.state.events.Scope;
+import io.viewq.state.validation.ValidRequest;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

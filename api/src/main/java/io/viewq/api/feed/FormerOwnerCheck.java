@@ -1,11 +1,5 @@
 package io.viewq.api.feed;
 
-import io.viewq.dispatch.Caller;
-import io.viewq.dispatch.ForwardingCaller;
-import io.viewq.dispatch.events.EventCursor;
-import io.viewq.dispatch.events.Place;
-import io.viewq.dispatch.events.Scope;
-import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.Zones;
 import io.viewq.protocol.wire.ErrorCode;
@@ -13,6 +7,12 @@ import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.service.Caller;
+import io.viewq.service.ForwardingCaller;
+import io.viewq.state.events.EventCursor;
+import io.viewq.state.events.Place;
+import io.viewq.state.events.Scope;
+import io.viewq.state.validation.ValidRequest;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.BiConsumer;

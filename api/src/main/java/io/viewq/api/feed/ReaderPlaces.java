@@ -2,11 +2,11 @@ package io.viewq.api.feed;
 
 import io.viewq.api.feed.ReaderAge.Beginning;
 import io.viewq.api.gather.NodeMap;
-import io.viewq.dispatch.events.EventCursor;
-import io.viewq.dispatch.events.Place;
-import io.viewq.dispatch.events.Scope;
 import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.ReadEvents;
+import io.viewq.state.events.EventCursor;
+import io.viewq.state.events.Place;
+import io.viewq.state.events.Scope;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;

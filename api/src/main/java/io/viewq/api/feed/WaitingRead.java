@@ -1,7 +1,5 @@
 package io.viewq.api.feed;
 
-import io.viewq.dispatch.Caller;
-import io.viewq.dispatch.ForwardingCaller;
 import io.viewq.group.Clock;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.Requests;
@@ -9,6 +7,8 @@ import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.service.Caller;
+import io.viewq.service.ForwardingCaller;
 import java.time.Duration;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;

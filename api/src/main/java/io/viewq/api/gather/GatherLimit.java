@@ -2,12 +2,12 @@ package io.viewq.api.gather;
 
 import io.viewq.api.backend.RoutingRefusals;
 import io.viewq.cluster.config.MemoryPlan;
-import io.viewq.dispatch.Caller;
-import io.viewq.dispatch.ForwardingCaller;
-import io.viewq.dispatch.WaitingRoom;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.service.Caller;
+import io.viewq.service.ForwardingCaller;
+import io.viewq.service.WaitingClaimLimit;
 import java.util.function.Consumer;
 
 /**
@@ -28,12 +28,12 @@ public final class GatherLimit {
   private static final int RELAYED_PART_BYTES = 2 << 10;
 
   // Apart, since those that wait stay for a minute.
-  private final WaitingRoom waiting;
-  private final WaitingRoom prompt;
+  private final WaitingClaimLimit waiting;
+  private final WaitingClaimLimit prompt;
 
   public GatherLimit(MemoryPlan memory) {
-    this.waiting = new WaitingRoom(Integer.MAX_VALUE, memory.gatheringBytes());
-    this.prompt = new WaitingRoom(Integer.MAX_VALUE, memory.gatheringBytes());
+    this.waiting = new WaitingClaimLimit(Integer.MAX_VALUE, memory.gatheringBytes());
+    this.prompt = new WaitingClaimLimit(Integer.MAX_VALUE, memory.gatheringBytes());
   }
 
   /**
@@ -52,7 +52,7 @@ public final class GatherLimit {
             + GROUP_BYTES * groups
             + RELAYED_PART_BYTES * relayed
             + CURSOR_CHAR_BYTES * cursorChars;
-    WaitingRoom room = Requests.waitMillis(request) > 0 ? waiting : prompt;
+    WaitingClaimLimit room = Requests.waitMillis(request) > 0 ? waiting : prompt;
     // As no zone can take a whole share, no prefix can.
     String tenant =
         request.hasSearch()

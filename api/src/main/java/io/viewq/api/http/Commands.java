@@ -1,9 +1,7 @@
 package io.viewq.api.http;
 
-import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
+import static io.viewq.state.validation.InvalidRequestException.invalid;
 
-import io.viewq.dispatch.validation.Fields;
-import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claim;
@@ -24,6 +22,8 @@ import io.viewq.protocol.wire.Requeue;
 import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.Write;
+import io.viewq.state.validation.Fields;
+import io.viewq.state.validation.InvalidRequestException;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON form of each command. The rules for the values are validation's, and come later. */

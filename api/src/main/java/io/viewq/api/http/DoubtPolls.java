@@ -1,10 +1,10 @@
 package io.viewq.api.http;
 
-import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
+import static io.viewq.state.validation.InvalidRequestException.invalid;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.viewq.api.backend.Backend;
-import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.state.validation.InvalidRequestException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

@@ -3,7 +3,7 @@ package io.viewq.api.http;
 import io.netty.handler.codec.http.HttpMethod;
 import io.viewq.cluster.security.Gate;
 import io.viewq.cluster.security.Permission;
-import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.state.validation.InvalidRequestException;
 import org.jspecify.annotations.Nullable;
 
 /**

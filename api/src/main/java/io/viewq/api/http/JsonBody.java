@@ -1,12 +1,12 @@
 package io.viewq.api.http;
 
-import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
+import static io.viewq.state.validation.InvalidRequestException.invalid;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
-import io.viewq.dispatch.validation.InvalidRequestException;
-import io.viewq.dispatch.validation.JsonText;
 import io.viewq.protocol.Limits;
+import io.viewq.state.validation.InvalidRequestException;
+import io.viewq.state.validation.JsonText;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;

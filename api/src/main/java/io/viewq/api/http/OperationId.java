@@ -1,10 +1,10 @@
 package io.viewq.api.http;
 
-import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
+import static io.viewq.state.validation.InvalidRequestException.invalid;
 
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.AsciiString;
-import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.state.validation.InvalidRequestException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

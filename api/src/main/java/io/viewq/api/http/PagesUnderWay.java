@@ -2,9 +2,9 @@ package io.viewq.api.http;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.loop.SharedBudget;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.state.validation.InvalidRequestException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpMethod;
-import io.viewq.dispatch.holders.Intake;
+import io.viewq.service.holders.HolderCommands;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.regex.Pattern;
@@ -22,12 +22,12 @@ final class PipelinedHolders {
 
   private record Command(long lineEnd, String zone, Runnable endWatch) {}
 
-  private final Intake intake;
+  private final HolderCommands intake;
   private final Queue<Command> commands = new ArrayDeque<>(1);
   private long lineStart;
   private long searchedTo;
 
-  PipelinedHolders(Intake intake) {
+  PipelinedHolders(HolderCommands intake) {
     this.intake = intake;
   }
 

@@ -1,15 +1,15 @@
 package io.viewq.api.http;
 
-import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
+import static io.viewq.state.validation.InvalidRequestException.invalid;
 
 import io.viewq.api.backend.LogEnds;
 import io.viewq.api.backend.RecoveryOrder;
 import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.cluster.config.ConfigException;
 import io.viewq.cluster.topology.TopologyJson;
-import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.group.NodeId;
 import io.viewq.group.log.Mark;
+import io.viewq.state.validation.InvalidRequestException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;

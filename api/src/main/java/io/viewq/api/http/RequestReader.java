@@ -1,7 +1,7 @@
 package io.viewq.api.http;
 
-import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
-import static io.viewq.dispatch.validation.InvalidRequestException.tooLarge;
+import static io.viewq.state.validation.InvalidRequestException.invalid;
+import static io.viewq.state.validation.InvalidRequestException.tooLarge;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -19,8 +19,8 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.AsciiString;
 import io.netty.util.ReferenceCountUtil;
-import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.protocol.Limits;
+import io.viewq.state.validation.InvalidRequestException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;

@@ -1,9 +1,9 @@
 package io.viewq.api.http;
 
-import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
+import static io.viewq.state.validation.InvalidRequestException.invalid;
 import static java.util.stream.Collectors.joining;
 
-import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.state.validation.InvalidRequestException;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;

@@ -1,11 +1,11 @@
 package io.viewq.api.http;
 
-import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
+import static io.viewq.state.validation.InvalidRequestException.invalid;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import io.viewq.dispatch.validation.InvalidRequestException;
+import io.viewq.state.validation.InvalidRequestException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.viewq.api.http;
 
-import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.protocol.wire.NewTask;
+import io.viewq.state.validation.InvalidRequestException;
 import java.nio.CharBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

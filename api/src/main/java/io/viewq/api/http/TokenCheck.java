@@ -3,14 +3,14 @@ package io.viewq.api.http;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.viewq.api.backend.Backend;
-import io.viewq.dispatch.Caller;
-import io.viewq.dispatch.validation.InvalidRequestException;
-import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.service.Caller;
+import io.viewq.state.validation.InvalidRequestException;
+import io.viewq.state.validation.ValidRequest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;

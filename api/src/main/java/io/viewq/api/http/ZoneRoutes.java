@@ -1,11 +1,10 @@
 package io.viewq.api.http;
 
-import static io.viewq.dispatch.validation.InvalidRequestException.invalid;
+import static io.viewq.state.validation.InvalidRequestException.invalid;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.viewq.cluster.security.Gate;
 import io.viewq.cluster.security.Permission;
-import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.protocol.wire.GetHistory;
 import io.viewq.protocol.wire.GetLock;
 import io.viewq.protocol.wire.GetOperation;
@@ -24,6 +23,7 @@ import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.Sought;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
+import io.viewq.state.validation.InvalidRequestException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

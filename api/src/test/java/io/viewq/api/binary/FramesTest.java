@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.viewq.cluster.Mutations;
-import io.viewq.dispatch.validation.InvalidRequestException;
-import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.Complete;
@@ -14,6 +12,8 @@ import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
+import io.viewq.state.validation.InvalidRequestException;
+import io.viewq.state.validation.ValidRequest;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;

@@ -1,25 +1,25 @@
 package io.viewq.api.feed;
 
 import com.google.protobuf.ByteString;
-import io.viewq.dispatch.events.Change;
-import io.viewq.dispatch.events.EventLog;
-import io.viewq.dispatch.events.EventReads;
-import io.viewq.dispatch.events.Place;
-import io.viewq.dispatch.events.Scope;
-import io.viewq.dispatch.store.Key;
-import io.viewq.dispatch.store.MemoryStore;
-import io.viewq.dispatch.store.RowCache;
-import io.viewq.dispatch.zones.Cession;
-import io.viewq.dispatch.zones.Lineage;
-import io.viewq.dispatch.zones.Split;
-import io.viewq.dispatch.zones.SplitHistory;
-import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.protocol.ZoneChoice;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.Zones;
 import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.rows.Key;
+import io.viewq.rows.MemoryStore;
+import io.viewq.rows.RowCache;
+import io.viewq.state.events.EventLog;
+import io.viewq.state.events.EventReads;
+import io.viewq.state.events.Place;
+import io.viewq.state.events.Scope;
+import io.viewq.state.events.StoredEvent;
+import io.viewq.state.zones.SplitCounters;
+import io.viewq.state.zones.SplitHistory;
+import io.viewq.state.zones.ZoneHandover;
+import io.viewq.state.zones.ZoneSet;
+import io.viewq.state.zones.ZoneSplit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -41,17 +41,17 @@ final class ModelGroups {
     final List<Made> history = new ArrayList<>();
     final EventLog log = new EventLog(new RowCache(new MemoryStore(), 1 << 20), 1, KEEP_MILLIS, 0);
     ZoneSet share;
-    Lineage lineage;
+    SplitCounters lineage;
     long era;
 
     /** When its own clock, which begins again if it is started empty, showed 0. */
     long originMillis;
 
-    Group(List<Made> events, ZoneSet share, Lineage lineage, long era) {
+    Group(List<Made> events, ZoneSet share, SplitCounters lineage, long era) {
       this(events, share, lineage, era, 0);
     }
 
-    Group(List<Made> events, ZoneSet share, Lineage lineage, long era, long originMillis) {
+    Group(List<Made> events, ZoneSet share, SplitCounters lineage, long era, long originMillis) {
       this.originMillis = originMillis;
       this.share = share;
       this.lineage = lineage;
@@ -65,7 +65,7 @@ final class ModelGroups {
       log.noteEra(event.cluster(), event.era());
       Key task = Key.of(2, event.zone(), event.id());
       log.add(
-          new Change(
+          new StoredEvent(
               Event.Kind.ENQUEUED,
               event.atMillis(),
               history.size(),
@@ -97,7 +97,10 @@ final class ModelGroups {
       groups.put(
           group,
           new Group(
-              List.of(), new ZoneSet("", group, SHARED, Set.of(), Map.of()), Lineage.NONE, 0));
+              List.of(),
+              new ZoneSet("", group, SHARED, Set.of(), Map.of()),
+              SplitCounters.NONE,
+              0));
     }
   }
 
@@ -126,8 +129,8 @@ final class ModelGroups {
     int parentNumber = table().groupOf(zone);
     Group parent = groups.get(parentNumber);
     ZoneChoice choice = new ZoneChoice(isInHalf ? List.of() : List.of(zone), number);
-    Lineage.Point point = new Lineage.Point(parentNumber, 0, parent.log.end());
-    Split split = new Split(number, choice, /* isChild= */ true, 0);
+    SplitCounters.Point point = new SplitCounters.Point(parentNumber, 0, parent.log.end());
+    ZoneSplit split = new ZoneSplit(number, choice, /* isChild= */ true, 0);
     groups.put(
         number,
         new Group(
@@ -156,20 +159,21 @@ final class ModelGroups {
     for (Group group : groups.values()) {
       ZoneSet old = group.share;
       if (old.site().isEmpty()) {
-        Map<String, Cession> cessions = new TreeMap<>(old.cessions());
-        cessions.put(site, new Cession(1, Cession.State.MADE, kept));
+        Map<String, ZoneHandover> cessions = new TreeMap<>(old.cessions());
+        cessions.put(site, new ZoneHandover(1, ZoneHandover.State.MADE, kept));
         group.share = new ZoneSet("", old.index(), old.count(), Set.of(), cessions, old.splits());
       }
     }
     sites.put(site, new ZoneTable.Range(nextNumber(), 1));
     groups.put(
         nextNumber(),
-        new Group(List.of(), new ZoneSet(site, 0, 1, kept, Map.of()), Lineage.NONE, 0));
+        new Group(List.of(), new ZoneSet(site, 0, 1, kept, Map.of()), SplitCounters.NONE, 0));
   }
 
   /** Recovers a group that no split has made from empty disks. */
   void startEmpty(int group, long era, long nowMillis) {
-    groups.put(group, new Group(List.of(), groups.get(group).share, Lineage.NONE, era, nowMillis));
+    groups.put(
+        group, new Group(List.of(), groups.get(group).share, SplitCounters.NONE, era, nowMillis));
   }
 
   /** Returns what a feed should have of the zone, had nothing expired. */

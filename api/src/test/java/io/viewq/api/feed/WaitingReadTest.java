@@ -3,7 +3,6 @@ package io.viewq.api.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.api.RecordingCaller;
-import io.viewq.dispatch.Caller;
 import io.viewq.group.Clock;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.ErrorCode;
@@ -12,6 +11,7 @@ import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.service.Caller;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

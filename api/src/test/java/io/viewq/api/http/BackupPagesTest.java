@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.api.backend.Backend;
 import io.viewq.cluster.backup.BackupPoint;
-import io.viewq.dispatch.Caller;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
 import io.viewq.group.Snapshot;
@@ -13,6 +12,7 @@ import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.service.Caller;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.Optional;

@@ -5,11 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewq.api.RecordingCaller;
 import io.viewq.api.gather.MapCheck;
 import io.viewq.api.gather.TestMap;
-import io.viewq.dispatch.Caller;
-import io.viewq.dispatch.validation.ValidRequest;
-import io.viewq.dispatch.zones.Lineage;
-import io.viewq.dispatch.zones.SplitHistory;
-import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.group.Clock;
 import io.viewq.loop.SharedBudget;
 import io.viewq.protocol.ZoneTable;
@@ -20,6 +15,11 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.service.Caller;
+import io.viewq.state.validation.ValidRequest;
+import io.viewq.state.zones.SplitCounters;
+import io.viewq.state.zones.SplitHistory;
+import io.viewq.state.zones.ZoneSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -92,7 +92,7 @@ class SiteSearchTest {
   void aRestoredGroupThatKeepsOneOfTheSitesZonesIsNamedUntilItHasServed() throws Exception {
     table = WITH_SITE;
     ZoneSet share = new ZoneSet("wh", 0, 1, Set.of("wh-dock"), Map.of());
-    ofSite = new SplitHistory(share, Lineage.NONE).givenAway("wh-");
+    ofSite = new SplitHistory(share, SplitCounters.NONE).givenAway("wh-");
     Search.Builder search = Search.newBuilder().setZonePrefix("wh-");
     assertThat(search(search).getFound().getUnavailableGroupsList()).containsExactly(0);
 

@@ -7,7 +7,7 @@ import io.viewq.admin.nodes.LevelSpread;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.MapPage;
 import io.viewq.cluster.topology.Proposal;
-import io.viewq.dispatch.levels.Program;
+import io.viewq.state.levels.Program;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;

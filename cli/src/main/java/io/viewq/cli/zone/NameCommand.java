@@ -2,13 +2,13 @@ package io.viewq.cli.zone;
 
 import io.viewq.admin.text.Terminal;
 import io.viewq.client.ViewqClient;
-import io.viewq.dispatch.tasks.TypedName;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.Sought;
 import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.state.tasks.TypedName;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

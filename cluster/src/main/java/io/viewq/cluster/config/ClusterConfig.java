@@ -1,9 +1,9 @@
 package io.viewq.cluster.config;
 
-import io.viewq.dispatch.DispatchConfig;
-import io.viewq.dispatch.levels.Program;
-import io.viewq.dispatch.tasks.EntryLimits;
 import io.viewq.group.NodeId;
+import io.viewq.state.DispatchConfig;
+import io.viewq.state.levels.Program;
+import io.viewq.state.tasks.EntryLimits;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Comparator;

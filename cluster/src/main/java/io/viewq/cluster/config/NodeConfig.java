@@ -1,7 +1,7 @@
 package io.viewq.cluster.config;
 
-import io.viewq.dispatch.levels.Program;
 import io.viewq.group.NodeId;
+import io.viewq.state.levels.Program;
 import java.net.InetSocketAddress;
 
 /** All that one node is told, and the release that it runs. */

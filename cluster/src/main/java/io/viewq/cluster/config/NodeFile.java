@@ -4,8 +4,8 @@ import static io.viewq.cluster.config.TomlFile.TOML;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
-import io.viewq.dispatch.levels.Program;
 import io.viewq.group.NodeId;
+import io.viewq.state.levels.Program;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;

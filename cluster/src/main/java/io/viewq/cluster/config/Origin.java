@@ -1,7 +1,7 @@
 package io.viewq.cluster.config;
 
-import io.viewq.dispatch.levels.Program;
 import io.viewq.group.NodeId;
+import io.viewq.state.levels.Program;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;

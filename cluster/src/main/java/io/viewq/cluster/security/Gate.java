@@ -1,11 +1,11 @@
 package io.viewq.cluster.security;
 
-import io.viewq.dispatch.access.RevokedTokens;
-import io.viewq.dispatch.validation.InvalidRequestException;
-import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.state.access.RevokedTokens;
+import io.viewq.state.validation.InvalidRequestException;
+import io.viewq.state.validation.ValidRequest;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

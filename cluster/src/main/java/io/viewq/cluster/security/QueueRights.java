@@ -3,13 +3,13 @@ package io.viewq.cluster.security;
 import static io.viewq.cluster.security.TokenGrant.forbidden;
 
 import io.viewq.cluster.config.ConfigException;
-import io.viewq.dispatch.Ownership;
-import io.viewq.dispatch.validation.Fields;
-import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.QueueSet;
 import io.viewq.protocol.wire.Write;
+import io.viewq.state.Ownership;
+import io.viewq.state.validation.Fields;
+import io.viewq.state.validation.InvalidRequestException;
 import java.util.List;
 
 /**

@@ -1,7 +1,7 @@
 package io.viewq.cluster.security;
 
-import io.viewq.dispatch.access.Revocation;
-import io.viewq.dispatch.access.RevokedTokens;
+import io.viewq.state.access.Revocation;
+import io.viewq.state.access.RevokedTokens;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.regex.Pattern;

@@ -1,8 +1,8 @@
 package io.viewq.cluster.security;
 
-import io.viewq.dispatch.access.Revocation;
-import io.viewq.dispatch.access.RevokedTokens;
 import io.viewq.protocol.wire.Bearer;
+import io.viewq.state.access.Revocation;
+import io.viewq.state.access.RevokedTokens;
 import java.nio.ByteBuffer;
 import java.security.PublicKey;
 import java.time.Instant;

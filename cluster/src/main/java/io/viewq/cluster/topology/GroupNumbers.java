@@ -1,7 +1,7 @@
 package io.viewq.cluster.topology;
 
 import io.viewq.cluster.config.ClusterConfig;
-import io.viewq.dispatch.levels.Program;
+import io.viewq.state.levels.Program;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

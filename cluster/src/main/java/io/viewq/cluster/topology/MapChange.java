@@ -6,10 +6,10 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.viewq.cluster.config.Address;
-import io.viewq.dispatch.levels.Program;
-import io.viewq.dispatch.zones.Cession;
 import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
+import io.viewq.state.levels.Program;
+import io.viewq.state.zones.ZoneHandover;
 import java.util.List;
 
 /** What may be asked of the directory. Repeating one does no more than asking once. */
@@ -145,11 +145,11 @@ public sealed interface MapChange {
   record Ceded(
       int group,
       String site,
-      Cession cession,
+      ZoneHandover cession,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
           long lastNumber)
       implements Report {
-    public Ceded(int group, String site, Cession cession) {
+    public Ceded(int group, String site, ZoneHandover cession) {
       this(group, site, cession, /* lastNumber= */ 0);
     }
   }

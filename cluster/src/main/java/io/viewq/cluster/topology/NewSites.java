@@ -3,8 +3,8 @@ package io.viewq.cluster.topology;
 import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.cluster.config.ConfigException;
 import io.viewq.cluster.config.FirstSites;
-import io.viewq.dispatch.zones.Cession;
 import io.viewq.protocol.Zones;
+import io.viewq.state.zones.ZoneHandover;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,9 +13,9 @@ import java.util.stream.Stream;
 
 /**
  * The steps by which a running cluster gains a site. The site is first only <em>planned</em>, and
- * each group that may own one of its zones logs a {@link Cession}. It gets its groups once all have
- * reported theirs and its nodes have started. So a zone has no new owner before the old one has let
- * go, and until then the site can be called off.
+ * each group that may own one of its zones logs a {@link ZoneHandover}. It gets its groups once all
+ * have reported theirs and its nodes have started. So a zone has no new owner before the old one
+ * has let go, and until then the site can be called off.
  */
 record NewSites(ClusterConfig cluster) {
   /** Every node and client gets them with each version of the map. */
@@ -71,7 +71,7 @@ record NewSites(ClusterConfig cluster) {
             .mapToInt(Map::size)
             .sum();
     return isAwaited(map, report)
-        && (report.cession().state() == Cession.State.DECLINED
+        && (report.cession().state() == ZoneHandover.State.DECLINED
             || kept + report.cession().kept().size() > MAX_KEPT_ZONES);
   }
 

@@ -3,7 +3,7 @@ package io.viewq.cluster.topology;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-import io.viewq.dispatch.levels.Program;
+import io.viewq.state.levels.Program;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

@@ -6,8 +6,8 @@ import static com.fasterxml.jackson.annotation.Nulls.AS_EMPTY;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import io.viewq.cluster.security.RevocationText;
-import io.viewq.dispatch.access.Revocation;
-import io.viewq.dispatch.access.RevokedTokens;
+import io.viewq.state.access.Revocation;
+import io.viewq.state.access.RevokedTokens;
 
 /**
  * A change, and how to go about it.

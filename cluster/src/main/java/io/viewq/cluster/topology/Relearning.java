@@ -1,8 +1,8 @@
 package io.viewq.cluster.topology;
 
 import io.viewq.cluster.topology.Member.State;
-import io.viewq.dispatch.levels.Program;
 import io.viewq.group.NodeId;
+import io.viewq.state.levels.Program;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

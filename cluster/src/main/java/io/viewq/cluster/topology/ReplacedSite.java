@@ -2,8 +2,8 @@ package io.viewq.cluster.topology;
 
 import io.viewq.cluster.config.Address;
 import io.viewq.cluster.config.ClusterConfig;
-import io.viewq.dispatch.levels.Program;
 import io.viewq.group.NodeId;
+import io.viewq.state.levels.Program;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;

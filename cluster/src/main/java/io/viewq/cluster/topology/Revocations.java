@@ -2,9 +2,9 @@ package io.viewq.cluster.topology;
 
 import io.viewq.cluster.config.ConfigException;
 import io.viewq.cluster.security.RevocationText;
-import io.viewq.dispatch.access.Revocation;
-import io.viewq.dispatch.access.RevokedTokens;
-import io.viewq.dispatch.levels.Program;
+import io.viewq.state.access.Revocation;
+import io.viewq.state.access.RevokedTokens;
+import io.viewq.state.levels.Program;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -6,9 +6,9 @@ import static java.util.stream.Collectors.toList;
 
 import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.cluster.config.ConfigException;
-import io.viewq.dispatch.validation.Fields;
-import io.viewq.dispatch.validation.InvalidRequestException;
 import io.viewq.group.NodeId;
+import io.viewq.state.validation.Fields;
+import io.viewq.state.validation.InvalidRequestException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

@@ -5,8 +5,8 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 
 import io.viewq.cluster.config.ConfigException;
-import io.viewq.dispatch.levels.Program;
 import io.viewq.group.NodeId;
+import io.viewq.state.levels.Program;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

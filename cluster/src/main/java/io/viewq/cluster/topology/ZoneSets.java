@@ -1,10 +1,10 @@
 package io.viewq.cluster.topology;
 
-import io.viewq.dispatch.zones.Cession;
-import io.viewq.dispatch.zones.Cession.State;
-import io.viewq.dispatch.zones.Split;
-import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.protocol.Zones;
+import io.viewq.state.zones.ZoneHandover;
+import io.viewq.state.zones.ZoneHandover.State;
+import io.viewq.state.zones.ZoneSet;
+import io.viewq.state.zones.ZoneSplit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,9 +40,9 @@ public final class ZoneSets {
 
   private static ZoneSet founded(Topology map, int group) {
     Site home = homeOf(map, group);
-    Map<String, Cession> cessions = new HashMap<>();
+    Map<String, ZoneHandover> cessions = new HashMap<>();
     home.innerSitesAtFounding(map)
-        .forEach((site, version) -> cessions.put(site, new Cession(version, State.MADE)));
+        .forEach((site, version) -> cessions.put(site, new ZoneHandover(version, State.MADE)));
     return of(home, group, home.added() == 0 ? Set.of() : home.keptZones().keySet(), cessions);
   }
 
@@ -58,7 +58,7 @@ public final class ZoneSets {
       boolean isOwn = split.parent() == descent.line().getLast() && !split.isRestored();
       zones =
           zones.with(
-              new Split(
+              new ZoneSplit(
                   split.version(),
                   split.choice(),
                   descent.isChildIn(split),
@@ -72,27 +72,28 @@ public final class ZoneSets {
   private static ZoneSet beforeSplits(Topology map, List<Integer> line) {
     int group = line.getFirst();
     Site home = homeOf(map, group);
-    Map<String, Cession> cessions = new HashMap<>();
+    Map<String, ZoneHandover> cessions = new HashMap<>();
     for (Site site : map.sites()) {
       cessions.put(
           site.name(),
-          new Cession(site.cessionVersion(), State.MADE, keptBy(line, site.keptZones())));
+          new ZoneHandover(site.cessionVersion(), State.MADE, keptBy(line, site.keptZones())));
     }
     for (PlannedSite site : map.plannedSites()) {
       State state =
           site.calledOff()
               ? State.CALLED_OFF
               : site.awaited().contains(line.getLast()) ? State.ASKED : State.MADE;
-      cessions.put(site.name(), new Cession(site.version(), state, keptBy(line, site.keptZones())));
+      cessions.put(
+          site.name(), new ZoneHandover(site.version(), state, keptBy(line, site.keptZones())));
     }
     cessions.keySet().removeIf(site -> !takesFrom(site, home));
     map.plannedSite(map.siteOf(line.getLast()))
-        .ifPresent(heir -> cessions.put(home.name(), new Cession(heir.version(), State.MADE)));
+        .ifPresent(heir -> cessions.put(home.name(), new ZoneHandover(heir.version(), State.MADE)));
     return of(home, group, home.keptZones().keySet(), cessions);
   }
 
   private static ZoneSet of(
-      Site home, int group, Set<String> keptByOthers, Map<String, Cession> cessions) {
+      Site home, int group, Set<String> keptByOthers, Map<String, ZoneHandover> cessions) {
     return new ZoneSet(
         home.name(), group - home.firstGroup(), home.groups(), keptByOthers, cessions);
   }

@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewq.cluster.config.ConfigException;
-import io.viewq.dispatch.access.Revocation;
-import io.viewq.dispatch.validation.InvalidRequestException;
-import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolve;
+import io.viewq.state.access.Revocation;
+import io.viewq.state.validation.InvalidRequestException;
+import io.viewq.state.validation.ValidRequest;
 import java.security.KeyPair;
 import java.time.Instant;
 import java.util.List;

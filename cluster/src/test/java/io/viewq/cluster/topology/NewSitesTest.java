@@ -4,10 +4,10 @@ import static io.viewq.cluster.topology.Rehearsal.nodes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.viewq.dispatch.zones.Cession;
-import io.viewq.dispatch.zones.Cession.State;
-import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.group.NodeId;
+import io.viewq.state.zones.ZoneHandover;
+import io.viewq.state.zones.ZoneHandover.State;
+import io.viewq.state.zones.ZoneSet;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -121,7 +121,7 @@ class NewSitesTest {
   @Test
   void aReportFromBeforeASiteWasCalledOffDoesNotCountWhenItIsAddedAgain() {
     cluster.make(add("a", 3));
-    Cession old = new Cession(cluster.map.version(), State.MADE);
+    ZoneHandover old = new ZoneHandover(cluster.map.version(), State.MADE);
     cluster.make(new MapChange.Remove(nodes(4, 5, 6))).make(add("a", 3));
 
     cluster.make(new MapChange.Ceded(0, "a", old));
@@ -132,7 +132,7 @@ class NewSitesTest {
   @Test
   void ifOneOwnerDeclinesTheOthersGetTheirZonesBack() {
     cluster.make(add("a", 3));
-    Cession declined = new Cession(cluster.map.version(), State.DECLINED);
+    ZoneHandover declined = new ZoneHandover(cluster.map.version(), State.DECLINED);
     int owner = cluster.map.zones().groupOf("a");
     cede(owner, List.of());
 

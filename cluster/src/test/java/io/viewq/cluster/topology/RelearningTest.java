@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewq.cluster.config.ConfigException;
-import io.viewq.dispatch.zones.Cession;
-import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
 import io.viewq.group.Wish;
+import io.viewq.state.zones.ZoneHandover;
+import io.viewq.state.zones.ZoneSet;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -206,8 +206,8 @@ class RelearningTest {
     cluster.map = cluster.map.withLevel(2);
     cluster.make(addNodes("a", 3)).startNodes();
     cluster.map = Relearning.afterRecovery(cluster.map, nodes(5));
-    Cession made =
-        new Cession(cluster.map.sitesUnderWay().getFirst().version(), Cession.State.MADE);
+    ZoneHandover made =
+        new ZoneHandover(cluster.map.sitesUnderWay().getFirst().version(), ZoneHandover.State.MADE);
 
     cluster.make(new MapChange.Ceded(0, "a", made)).make(new MapChange.Ceded(1, "a", made));
 
@@ -459,7 +459,7 @@ class RelearningTest {
         .filter(member -> member.state() == Member.State.JOINING)
         .forEach(member -> due.add(new MapChange.Started(member.node())));
     for (PlannedSite site : map.sitesUnderWay()) {
-      Cession made = new Cession(site.version(), Cession.State.MADE);
+      ZoneHandover made = new ZoneHandover(site.version(), ZoneHandover.State.MADE);
       site.awaited().forEach(group -> due.add(new MapChange.Ceded(group, site.name(), made)));
     }
     for (GroupSplit split : map.splitsUnderWay()) {

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewq.cluster.config.ConfigException;
-import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.ZoneTable;
+import io.viewq.state.zones.ZoneSet;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;

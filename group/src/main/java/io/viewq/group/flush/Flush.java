@@ -14,7 +14,7 @@ import io.viewq.group.log.GroupLog;
 import io.viewq.group.log.Mark;
 import io.viewq.group.message.Flow;
 import io.viewq.group.message.Message;
-import io.viewq.group.message.Report;
+import io.viewq.group.message.ReplicaReport;
 import io.viewq.group.sequencer.Sequencer;
 import java.util.List;
 import java.util.NavigableMap;
@@ -136,7 +136,7 @@ public final class Flush {
       return local.flowTo(cut.holder());
     }
     boolean isAnyBehind =
-        local.whereabouts().peers().stream()
+        local.location().peers().stream()
             .filter(peer -> !answers.containsKey(peer) && local.suspicions().trusts(peer))
             .anyMatch(peer -> local.flowTo(peer) == Flow.BEHIND);
     return isAnyBehind ? Flow.BEHIND : Flow.CLEAR;
@@ -147,7 +147,7 @@ public final class Flush {
     Stream<NodeId> awaited =
         cut != null
             ? Stream.of(local.self(), cut.holder())
-            : Stream.concat(Stream.of(local.self()), local.whereabouts().peers().stream())
+            : Stream.concat(Stream.of(local.self()), local.location().peers().stream())
                 .filter(node -> !answers.containsKey(node));
     return local.awake().since(wedgedAt) < SLOW_NODE_MILLIS
         && awaited.anyMatch(local.suspicions()::isSlow);
@@ -186,14 +186,14 @@ public final class Flush {
   private void sendWedge() {
     resendAt = local.awake().now() + RESEND_MILLIS;
     // A candidate that slept through a move may know of some replicas only by their probes.
-    TreeSet<NodeId> asked = new TreeSet<>(local.whereabouts().peers());
+    TreeSet<NodeId> asked = new TreeSet<>(local.location().peers());
     asked.addAll(intent.expected);
     asked.remove(local.self());
     asked.forEach(node -> local.send(node, new Message.Wedge(epoch, asking)));
   }
 
   public void onPromise(NodeId from, Message.Promise promise) {
-    Report report = promise.report();
+    ReplicaReport report = promise.report();
     // A node that is out of contact might have been put back to an earlier time, and not told so.
     boolean counts = from.equals(local.self()) || local.suspicions().isInContact(from);
     if (counts && cut == null && promise.asking() == asking && report.promised().equals(epoch)) {
@@ -209,7 +209,7 @@ public final class Flush {
   // Step 3: cut.
 
   private @Nullable Cut decide() {
-    NavigableMap<NodeId, Report> reports = reports();
+    NavigableMap<NodeId, ReplicaReport> reports = reports();
     FlushRules.Verdict verdict =
         intent.insistsOnColdStart
             ? FlushRules.judgeAsColdStart(local, reports)
@@ -248,8 +248,8 @@ public final class Flush {
         .anyMatch(node -> isEarly || (lacksHighestLog && !local.suspicions().isFrozen(node)));
   }
 
-  private NavigableMap<NodeId, Report> reports() {
-    NavigableMap<NodeId, Report> reports = new TreeMap<>();
+  private NavigableMap<NodeId, ReplicaReport> reports() {
+    NavigableMap<NodeId, ReplicaReport> reports = new TreeMap<>();
     answers.forEach((node, answer) -> reports.put(node, answer.report()));
     return reports;
   }
@@ -284,12 +284,12 @@ public final class Flush {
     Invariant.check(log.last() == cut.log().last(), "the log goes on after %s", cut);
     long downtimeMillis =
         local.groupClock().carryOver(epoch, log, answers.values(), cut.lineup().majority());
-    NavigableMap<NodeId, Report> reports = reports();
+    NavigableMap<NodeId, ReplicaReport> reports = reports();
     View view = nextView(cut, reports, downtimeMillis);
-    return new Sequencer(local, view, cut.seating(), reports);
+    return new Sequencer(local, view, cut.widerQuorum(), reports);
   }
 
-  private View nextView(Cut cut, NavigableMap<NodeId, Report> reports, long downtimeMillis) {
+  private View nextView(Cut cut, NavigableMap<NodeId, ReplicaReport> reports, long downtimeMillis) {
     View last = log.lastView();
     TreeSet<NodeId> members = new TreeSet<>(cut.counted());
     boolean recovers = cut.cause() == Cause.RECOVERED;

@@ -11,9 +11,9 @@ import io.viewq.group.View.Cause;
 import io.viewq.group.local.Local;
 import io.viewq.group.log.LogOutline;
 import io.viewq.group.log.Mark;
-import io.viewq.group.message.Report;
-import io.viewq.group.message.Standing;
-import io.viewq.group.sequencer.Seating;
+import io.viewq.group.message.ReplicaReport;
+import io.viewq.group.message.ReplicaTrust;
+import io.viewq.group.sequencer.WiderFlushQuorum;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -48,7 +48,7 @@ public final class FlushRules {
       LogOutline log,
       Lineup lineup,
       List<NodeId> counted,
-      Seating seating)
+      WiderFlushQuorum widerQuorum)
       implements Verdict {
     /** Whether it counts replicas that are not voters, and so must ask twice. */
     boolean isWide() {
@@ -69,7 +69,7 @@ public final class FlushRules {
           + " go on from a copy that may lack some, run 'viewq recover'";
 
   private final NodeId self;
-  private final NavigableMap<NodeId, Report> answers;
+  private final NavigableMap<NodeId, ReplicaReport> answers;
   private final Optional<String> foundingAwaits;
   private final boolean insistsOnColdStart;
 
@@ -77,33 +77,33 @@ public final class FlushRules {
   private final Lineup recorded;
 
   private FlushRules(
-      Local local, NavigableMap<NodeId, Report> answers, boolean insistsOnColdStart) {
+      Local local, NavigableMap<NodeId, ReplicaReport> answers, boolean insistsOnColdStart) {
     this.insistsOnColdStart = insistsOnColdStart;
     this.self = local.self();
     this.answers = answers;
-    foundingAwaits = local.whereabouts().foundingAwaits();
+    foundingAwaits = local.location().foundingAwaits();
     recorded =
         answers.values().stream()
-            .map(Report::recorded)
-            .reduce(local.whereabouts().assignment().lineup(), Lineup::orNewer);
+            .map(ReplicaReport::recorded)
+            .reduce(local.location().assignment().lineup(), Lineup::orNewer);
   }
 
   /** Judges the answers. With an operator's consent, any majority of disks will do. */
   static Verdict judge(
-      Local local, NavigableMap<NodeId, Report> answers, @Nullable Consent consent) {
+      Local local, NavigableMap<NodeId, ReplicaReport> answers, @Nullable Consent consent) {
     FlushRules rules = new FlushRules(local, answers, /* insistsOnColdStart= */ false);
     Verdict verdict = rules.amongAdmittedDisks();
     return verdict instanceof Cut ? verdict : rules.amongAllDisks(consent).orElse(verdict);
   }
 
   /** Allows only a cold start, even if a majority of voters answer. */
-  static Verdict judgeAsColdStart(Local local, NavigableMap<NodeId, Report> answers) {
+  static Verdict judgeAsColdStart(Local local, NavigableMap<NodeId, ReplicaReport> answers) {
     return new FlushRules(local, answers, /* insistsOnColdStart= */ true).amongAdmittedDisks();
   }
 
   /** The usual flush and the cold start, which pass over blank replicas' logs. */
   private Verdict amongAdmittedDisks() {
-    Optional<NodeId> holder = highestLog(report -> report.standing() != Standing.BLANK);
+    Optional<NodeId> holder = highestLog(report -> report.standing() != ReplicaTrust.BLANK);
     Lineup lineup = holder.map(node -> lineupOf(logOf(node))).orElse(recorded);
     List<NodeId> present = presentIn(lineup);
     if (present.size() < lineup.majority()) {
@@ -136,13 +136,14 @@ public final class FlushRules {
     LogOutline log = logOf(holder);
     List<NodeId> voters = seated(log, FlushRules::isVoter);
     if (voters.size() >= lineup.majority() && !insistsOnColdStart) {
-      return new Cut(Cause.FAILOVER, holder, log, lineup, voters, Seating.NONE);
+      return new Cut(Cause.FAILOVER, holder, log, lineup, voters, WiderFlushQuorum.NONE);
     }
     // Any of these disks might be an old copy.
     List<NodeId> disks = seated(log, FlushRules::hasSeatedDisk);
     int coldQuorum = lineup.coldQuorum();
     if (disks.size() >= coldQuorum) {
-      return new Cut(Cause.COLD_START, holder, log, lineup, disks, new Seating(disks, coldQuorum));
+      return new Cut(
+          Cause.COLD_START, holder, log, lineup, disks, new WiderFlushQuorum(disks, coldQuorum));
     }
     return new Wait(
         lineup,
@@ -168,9 +169,11 @@ public final class FlushRules {
         && lackOfMembers(log).isEmpty()
         && (hasServed ? hasMostDisks : mayBeNew(log))) {
       // A blank replica's word is not counted on: its node might go back to a disk that votes.
-      Seating seating =
-          hasServed ? new Seating(disks, lineup.majority()) : new Seating(present, present.size());
-      return Optional.of(new Cut(Cause.FULL_ROSTER, holder, log, lineup, present, seating));
+      WiderFlushQuorum widerQuorum =
+          hasServed
+              ? new WiderFlushQuorum(disks, lineup.majority())
+              : new WiderFlushQuorum(present, present.size());
+      return Optional.of(new Cut(Cause.FULL_ROSTER, holder, log, lineup, present, widerQuorum));
     }
     if (present.size() >= lineup.majority() && isBackupBesideHistory(log)) {
       return Optional.of(
@@ -185,9 +188,9 @@ public final class FlushRules {
     if (consent.leastEnd().isAfter(log.end())) {
       return Optional.of(new Wait(lineup, "the replica whose log the recovery is to go on from"));
     }
-    Seating seating = new Seating(present, lineup.majority());
+    WiderFlushQuorum widerQuorum = new WiderFlushQuorum(present, lineup.majority());
     return consent.covers(log)
-        ? Optional.of(new Cut(Cause.RECOVERED, holder, log, lineup, present, seating))
+        ? Optional.of(new Cut(Cause.RECOVERED, holder, log, lineup, present, widerQuorum))
         : Optional.empty();
   }
 
@@ -197,7 +200,7 @@ public final class FlushRules {
    */
   private boolean isBackupBesideHistory(LogOutline adopted) {
     return adopted.isAsRestored()
-        && answers.values().stream().map(Report::log).anyMatch(LogOutline::isOwnHistory);
+        && answers.values().stream().map(ReplicaReport::log).anyMatch(LogOutline::isOwnHistory);
   }
 
   /**
@@ -211,11 +214,11 @@ public final class FlushRules {
 
   /** One host is enough: it may be the only one that saw the group begin to move away. */
   private boolean isKnownFounded() {
-    return answers.values().stream().anyMatch(Report::knownFounded);
+    return answers.values().stream().anyMatch(ReplicaReport::knownFounded);
   }
 
   /** Among equal logs the candidate's own wins, which saves fetching it. */
-  private Optional<NodeId> highestLog(Predicate<Report> eligible) {
+  private Optional<NodeId> highestLog(Predicate<ReplicaReport> eligible) {
     return answers.entrySet().stream()
         .filter(answer -> eligible.test(answer.getValue()))
         .map(Map.Entry::getKey)
@@ -265,7 +268,7 @@ public final class FlushRules {
         .anyMatch(stable -> stable.index() > adopted.stable() && !adopted.holds(stable));
   }
 
-  private List<NodeId> seated(LogOutline adopted, BiPredicate<Report, Incarnation> counts) {
+  private List<NodeId> seated(LogOutline adopted, BiPredicate<ReplicaReport, Incarnation> counts) {
     View view = adopted.lastView();
     return view == null
         ? List.of()
@@ -283,7 +286,7 @@ public final class FlushRules {
     return view == null ? recorded : view.lineup().orNewer(recorded);
   }
 
-  private Report reportOf(NodeId node) {
+  private ReplicaReport reportOf(NodeId node) {
     return Invariant.present(answers.get(node));
   }
 
@@ -295,15 +298,15 @@ public final class FlushRules {
     return lineup.replicas().stream().sorted().toList();
   }
 
-  private static boolean isVoter(Report report, Incarnation seat) {
-    return report.standing() == Standing.VOTER && report.incarnation().equals(seat);
+  private static boolean isVoter(ReplicaReport report, Incarnation seat) {
+    return report.standing() == ReplicaTrust.VOTER && report.incarnation().equals(seat);
   }
 
-  private static boolean hasSeatedDisk(Report report, Incarnation seat) {
-    return report.standing() != Standing.BLANK && report.incarnation().disk() == seat.disk();
+  private static boolean hasSeatedDisk(ReplicaReport report, Incarnation seat) {
+    return report.standing() != ReplicaTrust.BLANK && report.incarnation().disk() == seat.disk();
   }
 
-  private static boolean holdsOperations(Report report) {
+  private static boolean holdsOperations(ReplicaReport report) {
     View view = report.log().lastView();
     return view != null && view.founded();
   }

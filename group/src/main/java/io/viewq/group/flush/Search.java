@@ -15,7 +15,7 @@ import io.viewq.group.flush.FlushRules.Wait;
 import io.viewq.group.local.Local;
 import io.viewq.group.message.Flow;
 import io.viewq.group.message.Message.Probe;
-import io.viewq.group.message.Report;
+import io.viewq.group.message.ReplicaReport;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -79,7 +79,7 @@ public final class Search {
   private record Heard(Probe probe, long at) {}
 
   private final Local local;
-  private final OperatorsWord word;
+  private final ConsentInForce word;
   private final NavigableMap<NodeId, Heard> heard = new TreeMap<>();
 
   private Epoch newestEpoch = Epoch.NONE;
@@ -98,7 +98,7 @@ public final class Search {
 
   public Search(Local local) {
     this.local = local;
-    word = new OperatorsWord(local.awake());
+    word = new ConsentInForce(local.awake());
   }
 
   public String waitingFor() {
@@ -206,7 +206,7 @@ public final class Search {
       probeAt = now + Math.clamp(now - beganAt, FIRST_PROBE_GAP_MILLIS, LONGEST_PROBE_GAP_MILLIS);
       local.sendToPeers(new Probe(local.report(willing), true, true));
     }
-    NavigableMap<NodeId, Report> reports = reports(willing);
+    NavigableMap<NodeId, ReplicaReport> reports = reports(willing);
     Consent consent = word.consent();
     Verdict verdict = judge(reports, consent);
     isBlocked = verdict instanceof Wait && mostHaveNoSequencer(verdict.lineup());
@@ -232,7 +232,7 @@ public final class Search {
     };
   }
 
-  private Verdict judge(NavigableMap<NodeId, Report> reports, @Nullable Consent consent) {
+  private Verdict judge(NavigableMap<NodeId, ReplicaReport> reports, @Nullable Consent consent) {
     Verdict verdict = FlushRules.judge(local, reports, consent);
     Lineup lineup = verdict.lineup();
     if (verdict instanceof Cut cut
@@ -246,17 +246,18 @@ public final class Search {
         : verdict;
   }
 
-  private static Set<NodeId> seatedAmong(NavigableMap<NodeId, Report> reports, Lineup lineup) {
+  private static Set<NodeId> seatedAmong(
+      NavigableMap<NodeId, ReplicaReport> reports, Lineup lineup) {
     return reports.keySet().stream().filter(lineup::seats).collect(toCollection(TreeSet::new));
   }
 
-  private NavigableMap<NodeId, Report> reports(boolean willing) {
+  private NavigableMap<NodeId, ReplicaReport> reports(boolean willing) {
     heard
         .values()
         .removeIf(
             answer ->
                 local.awake().since(answer.at) > REPORT_LIFE_MILLIS || mayBeOutdated(answer.probe));
-    NavigableMap<NodeId, Report> reports = new TreeMap<>();
+    NavigableMap<NodeId, ReplicaReport> reports = new TreeMap<>();
     reports.put(local.self(), local.report(willing));
     for (Map.Entry<NodeId, Heard> answer : heard.entrySet()) {
       if (local.suspicions().isWorthWaitingFor(answer.getKey())) {
@@ -278,7 +279,8 @@ public final class Search {
             && local.suspicions().isWorthWaitingFor(node));
   }
 
-  private long delayMillis(Cut cut, NavigableMap<NodeId, Report> reports, boolean isStillServed) {
+  private long delayMillis(
+      Cut cut, NavigableMap<NodeId, ReplicaReport> reports, boolean isStillServed) {
     Set<NodeId> behind = behindAmong(reports, cut);
     Set<NodeId> laggards =
         reports.keySet().stream()
@@ -324,7 +326,7 @@ public final class Search {
         : 0;
   }
 
-  private Set<NodeId> behindAmong(NavigableMap<NodeId, Report> reports, Cut cut) {
+  private Set<NodeId> behindAmong(NavigableMap<NodeId, ReplicaReport> reports, Cut cut) {
     long furthestMillis =
         reports.entrySet().stream()
             .filter(report -> mightBeCandidate(report.getKey(), report.getValue(), cut))
@@ -337,7 +339,7 @@ public final class Search {
         .collect(toCollection(TreeSet::new));
   }
 
-  private boolean mightBeCandidate(NodeId node, @Nullable Report report, Cut cut) {
+  private boolean mightBeCandidate(NodeId node, @Nullable ReplicaReport report, Cut cut) {
     return report == null
         ? local.suspicions().trusts(node) && local.suspicions().paceOf(node) != Pace.LATE
         : report.willing() && cut.counted().contains(node);

@@ -1,7 +1,7 @@
 package io.viewq.group.local;
 
 import io.viewq.group.Epoch;
-import io.viewq.group.message.Report.Reading;
+import io.viewq.group.message.ReplicaReport.Reading;
 import java.util.List;
 
 /**

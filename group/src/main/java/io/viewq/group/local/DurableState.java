@@ -8,7 +8,7 @@ import io.viewq.group.Journal;
 import io.viewq.group.NodeId;
 import io.viewq.group.View;
 import io.viewq.group.log.Mark;
-import io.viewq.group.message.Standing;
+import io.viewq.group.message.ReplicaTrust;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -120,11 +120,13 @@ public final class DurableState {
    * once that is on disk: operators and the founding of a group rely on a voter surviving a power
    * cut.
    */
-  public Standing standing() {
+  public ReplicaTrust standing() {
     if (durablyAdmitted.equals(incarnation)) {
-      return Standing.VOTER;
+      return ReplicaTrust.VOTER;
     }
-    return durablyAdmitted.disk() == incarnation.disk() ? Standing.UNPROVEN : Standing.BLANK;
+    return durablyAdmitted.disk() == incarnation.disk()
+        ? ReplicaTrust.UNPROVEN
+        : ReplicaTrust.BLANK;
   }
 
   /** Returns an entry that is known to be stable. Later ones may be stable too. */
@@ -161,7 +163,7 @@ public final class DurableState {
       admit(incarnation);
     }
     noteStable(Mark.of(view));
-    if (admits && standing() != Standing.VOTER) {
+    if (admits && standing() != ReplicaTrust.VOTER) {
       journal.sync(() -> durablyAdmitted = incarnation);
     }
   }

@@ -6,9 +6,9 @@ import io.viewq.group.Epoch;
 import io.viewq.group.View;
 import io.viewq.group.local.DurableState.WallAnchor;
 import io.viewq.group.log.GroupLog;
-import io.viewq.group.message.Report;
-import io.viewq.group.message.Report.Reading;
-import io.viewq.group.message.Times;
+import io.viewq.group.message.ReplicaReport;
+import io.viewq.group.message.ReplicaReport.Reading;
+import io.viewq.group.message.SequencerTimes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -45,7 +45,7 @@ public final class GroupClock {
    * A replica's report, when it arrived by the monotonic clock, and how long after it was asked
    * for.
    */
-  public record Answer(Report report, long receivedMillis, long roundTripMillis) {}
+  public record Answer(ReplicaReport report, long receivedMillis, long roundTripMillis) {}
 
   private final Clock clock;
   private final DurableState state;
@@ -84,8 +84,8 @@ public final class GroupClock {
     return offsetMillis + downtimeMillis;
   }
 
-  public Times times() {
-    return new Times(now(), downtimeMillis, servedAtMillis);
+  public SequencerTimes times() {
+    return new SequencerTimes(now(), downtimeMillis, servedAtMillis);
   }
 
   /**
@@ -117,12 +117,12 @@ public final class GroupClock {
   void inherit(GroupClock parent, Checkpoint split) {
     if (split.view().filter(view -> view.epoch().equals(parent.epoch)).isPresent()) {
       long servedMillis = Math.min(parent.vouchedServiceMillis(), split.timeMillis());
-      begin(parent.epoch, new Times(parent.now(), parent.downtimeMillis, servedMillis));
+      begin(parent.epoch, new SequencerTimes(parent.now(), parent.downtimeMillis, servedMillis));
     }
   }
 
   /** Follows the word of that epoch's sequencer. */
-  public void follow(Epoch followed, Times word) {
+  public void follow(Epoch followed, SequencerTimes word) {
     if (!followed.equals(epoch)) {
       expectedMillis = elapsedReading().timeMillis() - word.downtimeMillis();
       begin(followed, word);
@@ -151,7 +151,7 @@ public final class GroupClock {
     List<Reading> elapsed = new ArrayList<>();
     List<Reading> unbroken = new ArrayList<>();
     for (Answer answer : answers) {
-      Report report = answer.report;
+      ReplicaReport report = answer.report;
       long ageMillis = clock.monotonicMillis() - answer.receivedMillis - ROUNDING_MILLIS;
       if (report.time().epoch().equals(previous)) {
         timeMillis = Math.max(timeMillis, report.time().timeMillis() + ageMillis);
@@ -183,7 +183,7 @@ public final class GroupClock {
       missedMillis = Math.clamp(ownMillis, missedMillis, missedMillis + wayMillis);
     }
     expectedMillis = timeMillis;
-    begin(next, new Times(timeMillis, missedMillis, servedMillis));
+    begin(next, new SequencerTimes(timeMillis, missedMillis, servedMillis));
     return missedMillis;
   }
 
@@ -206,7 +206,7 @@ public final class GroupClock {
     return first <= adopted.last() ? adopted.entry(first).stamp().timeMillis() : Long.MAX_VALUE;
   }
 
-  private void begin(Epoch next, Times times) {
+  private void begin(Epoch next, SequencerTimes times) {
     epoch = next;
     downtimeMillis = times.downtimeMillis();
     servedAtMillis = times.servedAtMillis();

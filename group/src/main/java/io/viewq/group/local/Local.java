@@ -9,7 +9,7 @@ import io.viewq.group.Tuning;
 import io.viewq.group.log.GroupLog;
 import io.viewq.group.message.Flow;
 import io.viewq.group.message.Message;
-import io.viewq.group.message.Report;
+import io.viewq.group.message.ReplicaReport;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -20,11 +20,11 @@ public record Local(
     Environment environment,
     MemoryAccounts memory,
     GroupLog log,
-    Whereabouts whereabouts,
+    GroupLocation location,
     DurableState state,
     GroupClock groupClock,
     AwakeClock awake,
-    Suspicions suspicions,
+    SuspectedNodes suspicions,
     OlderReplicas older,
     Outranked outranked) {
 
@@ -46,26 +46,26 @@ public record Local(
     }
     state.promise(log.outline().end().epoch());
     AwakeClock awake = new AwakeClock(clock);
-    Suspicions suspicions = new Suspicions(config.self(), awake);
-    Whereabouts whereabouts = new Whereabouts(config.self(), log, config.assignment());
+    SuspectedNodes suspicions = new SuspectedNodes(config.self(), awake);
+    GroupLocation location = new GroupLocation(config.self(), log, config.assignment());
     return new Local(
         config.self(),
         config.tuning(),
         environment,
         memory,
         log,
-        whereabouts,
+        location,
         state,
         groupClock,
         awake,
         suspicions,
-        new OlderReplicas(whereabouts, suspicions),
+        new OlderReplicas(location, suspicions),
         new Outranked(environment, log, state, awake));
   }
 
   /** Returns how many of the replicas with a seat this one trusts, itself included. */
   public int reach() {
-    return suspicions.trustedAmong(whereabouts.latest().replicas());
+    return suspicions.trustedAmong(location.latest().replicas());
   }
 
   /** Whether the node is slower than the others. */
@@ -82,19 +82,19 @@ public record Local(
   }
 
   public void sendToPeers(Message message) {
-    whereabouts.peers().forEach(peer -> send(peer, message));
+    location.peers().forEach(peer -> send(peer, message));
   }
 
-  public Report report(boolean willing) {
-    return new Report(
+  public ReplicaReport report(boolean willing) {
+    return new ReplicaReport(
         state.incarnation(),
         state.standing(),
         state.promised(),
         willing,
         log.summary(),
         log.deliveredTimeMillis(),
-        whereabouts.assignment().lineup(),
-        whereabouts.isKnownFounded(),
+        location.assignment().lineup(),
+        location.isKnownFounded(),
         groupClock.timeReading(),
         groupClock.elapsedReading(),
         groupClock.vouchedServiceMillis());

@@ -16,13 +16,13 @@ import java.util.function.Predicate;
  * then relay all requests. They still help to admit an upgraded replica that has lost its vote.
  */
 public final class OlderReplicas {
-  private final Whereabouts whereabouts;
-  private final Suspicions suspicions;
+  private final GroupLocation location;
+  private final SuspectedNodes suspicions;
   private volatile Predicate<NodeId> runsOlderRelease = _ -> false;
   private volatile boolean isFaultKnown;
 
-  OlderReplicas(Whereabouts whereabouts, Suspicions suspicions) {
-    this.whereabouts = whereabouts;
+  OlderReplicas(GroupLocation location, SuspectedNodes suspicions) {
+    this.location = location;
     this.suspicions = suspicions;
   }
 
@@ -56,7 +56,7 @@ public final class OlderReplicas {
 
   /** Returns the barred replicas that are running, and whose upgrade may end a wait. */
   public List<NodeId> barredInContact() {
-    return whereabouts.latest().replicas().stream()
+    return location.latest().replicas().stream()
         .filter(node -> isBarred(node) && suspicions.isInContact(node))
         .sorted()
         .toList();
@@ -74,7 +74,7 @@ public final class OlderReplicas {
   }
 
   private boolean isMajorityInContact(Predicate<NodeId> counts) {
-    Lineup lineup = whereabouts.latest();
+    Lineup lineup = location.latest();
     return lineup.replicas().stream().filter(counts).filter(suspicions::isInContact).count()
         >= lineup.majority();
   }

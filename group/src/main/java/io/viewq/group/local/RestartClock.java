@@ -8,7 +8,7 @@ import io.viewq.group.Epoch;
 import io.viewq.group.View;
 import io.viewq.group.local.DurableState.WallAnchor;
 import io.viewq.group.log.GroupLog;
-import io.viewq.group.message.Report.Reading;
+import io.viewq.group.message.ReplicaReport.Reading;
 import java.util.Optional;
 
 /**

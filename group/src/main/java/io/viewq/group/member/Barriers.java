@@ -31,7 +31,7 @@ public final class Barriers {
     requested = barrier;
   }
 
-  public void send(Route route) {
+  public void send(RouteToSequencer route) {
     if (covered == passed && requested > passed) {
       covered = requested;
       // At random, so that a late reply to an earlier process cannot let a stale read through.

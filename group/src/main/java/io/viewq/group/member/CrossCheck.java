@@ -103,7 +103,7 @@ public final class CrossCheck {
       Attestation word = point.said.get(donor);
       if (word != null
           && Collections.frequency(point.said.values(), word)
-              >= local.whereabouts().latest().majority()) {
+              >= local.location().latest().majority()) {
         return true;
       } else if (hasHeardAll(point)) {
         return word != null && !point.isDisputed();
@@ -113,7 +113,7 @@ public final class CrossCheck {
   }
 
   private boolean hasHeardAll(Point point) {
-    List<NodeId> roster = local.whereabouts().latest().replicas();
+    List<NodeId> roster = local.location().latest().replicas();
     // An upgraded majority sends the older replicas nothing that they could attest.
     return roster.stream()
         .filter(node -> !local.older().mayDiffer(node) || local.older().mayOutvote(roster))
@@ -138,7 +138,7 @@ public final class CrossCheck {
     return verdict.endsWith(EXPLAINED)
         || (verdict.contains(RESULTS)
             && (knownFault.get() != KnownFault.NONE
-                || local.whereabouts().peers().stream().anyMatch(local.older()::mayDiffer)));
+                || local.location().peers().stream().anyMatch(local.older()::mayDiffer)));
   }
 
   private void beginRepair(String verdict) {
@@ -176,7 +176,7 @@ public final class CrossCheck {
 
   /** Takes another's word, if it has a seat: a newcomer only repeats the replica that it copied. */
   public void onAttestation(NodeId from, Attestation attestation) {
-    if (!local.whereabouts().latest().seats(from)) {
+    if (!local.location().latest().seats(from)) {
       return;
     }
     if (!attestation.mark().epoch().equals(Epoch.NONE)) {
@@ -243,8 +243,8 @@ public final class CrossCheck {
   private void warnOfOlderPeers() {
     warnAt = local.awake().now() + WARNING_MILLIS;
     local.older().noteFault();
-    if (local.whereabouts().peers().stream().anyMatch(local.older()::mayDiffer)) {
-      local.whereabouts().peers().stream()
+    if (local.location().peers().stream().anyMatch(local.older()::mayDiffer)) {
+      local.location().peers().stream()
           .filter(peer -> !local.older().mayDiffer(peer))
           .forEach(peer -> local.send(peer, FAULT_IN_OLDER_PEERS));
     }
@@ -258,7 +258,7 @@ public final class CrossCheck {
     for (Attestation other : List.copyOf(point.said.values())) {
       List<NodeId> opponents = new ArrayList<>(point.said.keySet());
       opponents.removeIf(node -> !other.equals(point.said.get(node)));
-      boolean outvoted = heardOut || opponents.size() >= local.whereabouts().latest().majority();
+      boolean outvoted = heardOut || opponents.size() >= local.location().latest().majority();
       if (own == null || own.equals(other) || !outvoted || isCondemned() || needsRepair) {
         continue;
       }
@@ -276,7 +276,7 @@ public final class CrossCheck {
 
   /** Whether clients have had their results from those replicas, and none from this one. */
   private boolean haveAnswered(List<NodeId> opponents) {
-    return local.older().mayOutvote(local.whereabouts().latest().replicas())
+    return local.older().mayOutvote(local.location().latest().replicas())
         && opponents.stream().anyMatch(local.older()::mayDiffer);
   }
 

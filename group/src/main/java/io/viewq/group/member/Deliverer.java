@@ -32,7 +32,7 @@ public final class Deliverer {
   private final Local local;
   private final GroupLog log;
   private final Application application;
-  private final Outbox outbox;
+  private final OwnMulticasts outbox;
   private final long firstPosition;
   private final MemoryPool.Account memory;
   private final CRC32C checksum = new CRC32C();
@@ -51,7 +51,11 @@ public final class Deliverer {
   private long goalSetAt;
 
   public Deliverer(
-      Local local, Application application, Outbox outbox, Checkpoint saved, long firstPosition) {
+      Local local,
+      Application application,
+      OwnMulticasts outbox,
+      Checkpoint saved,
+      long firstPosition) {
     this.firstPosition = firstPosition;
     this.local = local;
     this.log = local.log();

@@ -6,7 +6,7 @@ import io.viewq.group.local.Leader;
 import io.viewq.group.local.Local;
 import io.viewq.group.log.GroupLog;
 import io.viewq.group.message.Message;
-import io.viewq.group.message.Standing;
+import io.viewq.group.message.ReplicaTrust;
 
 /**
  * Copies the sequencer's log and acknowledges what is on disk. Members and outsiders do the same.
@@ -25,7 +25,7 @@ public final class Follower {
   private long sparedIndex;
 
   private long ackedMatch;
-  private Standing ackedStanding;
+  private ReplicaTrust ackedStanding;
   private boolean owesAck;
   private boolean owesMismatch;
 
@@ -99,7 +99,7 @@ public final class Follower {
   public void step(boolean fit, long snapshotIndex) {
     // Holding acknowledgements back closes the sequencer's window until the application catches up.
     long held = log.isBacklogged() ? ackedMatch : Math.min(match, log.synced());
-    Standing standing = local.state().standing();
+    ReplicaTrust standing = local.state().standing();
     if (!owesAck && !owesMismatch && held == ackedMatch && standing == ackedStanding) {
       return;
     }

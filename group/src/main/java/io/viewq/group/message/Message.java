@@ -43,7 +43,7 @@ public sealed interface Message {
       long stableIndex,
       long wantedIndex,
       long sparedIndex,
-      Times times)
+      SequencerTimes times)
       implements Message {}
 
   /**
@@ -52,7 +52,12 @@ public sealed interface Message {
    * @param reach how many replicas it trusts, itself included; 0 if it is unfit to take over
    */
   record Ack(
-      Epoch epoch, long round, Incarnation incarnation, Standing standing, long match, int reach)
+      Epoch epoch,
+      long round,
+      Incarnation incarnation,
+      ReplicaTrust standing,
+      long match,
+      int reach)
       implements Message {}
 
   /**
@@ -76,7 +81,7 @@ public sealed interface Message {
   // The flush.
 
   /** Step 1, agree. It changes nothing. A probe that {@code asks} is answered with another. */
-  record Probe(Report report, boolean lacksSequencer, boolean asks) implements Message {}
+  record Probe(ReplicaReport report, boolean lacksSequencer, boolean asks) implements Message {}
 
   /**
    * The sequencer asks a follower to flush at once, without step 1.
@@ -89,7 +94,7 @@ public sealed interface Message {
   record Wedge(Epoch epoch, int asking) implements Message {}
 
   /** A replica has synced its promise to acknowledge no older epoch. */
-  record Promise(int asking, Report report) implements Message {}
+  record Promise(int asking, ReplicaReport report) implements Message {}
 
   /** Answers an append or a wedge of an older epoch. */
   record Superseded(Epoch promised) implements Message {}

@@ -26,7 +26,7 @@ import io.viewq.group.message.Message.Promise;
 import io.viewq.group.message.Message.Submit;
 import io.viewq.group.message.Message.Superseded;
 import io.viewq.group.message.Message.Wedge;
-import io.viewq.group.message.Report.Reading;
+import io.viewq.group.message.ReplicaReport.Reading;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -56,7 +56,7 @@ final class MessageCodec {
   }
 
   private static final Kind[] KINDS = Kind.values();
-  private static final Standing[] STANDINGS = Standing.values();
+  private static final ReplicaTrust[] STANDINGS = ReplicaTrust.values();
 
   private MessageCodec() {}
 
@@ -198,16 +198,16 @@ final class MessageCodec {
     return log;
   }
 
-  private static Encoder write(Encoder out, Times times) {
+  private static Encoder write(Encoder out, SequencerTimes times) {
     out.number(times.timeMillis()).number(times.downtimeMillis());
     return out.number(times.servedAtMillis());
   }
 
-  private static Times times(Decoder in) {
-    return new Times(in.number(), in.number(), in.number());
+  private static SequencerTimes times(Decoder in) {
+    return new SequencerTimes(in.number(), in.number(), in.number());
   }
 
-  private static Encoder write(Encoder out, Report report) {
+  private static Encoder write(Encoder out, ReplicaReport report) {
     out.incarnation(report.incarnation()).choice(report.standing()).epoch(report.promised());
     write(out.flag(report.willing()), report.log()).number(report.deliveredMillis());
     out.lineup(report.recorded());
@@ -216,8 +216,8 @@ final class MessageCodec {
     return out.number(report.servedAtMillis());
   }
 
-  private static Report report(Decoder in) {
-    return new Report(
+  private static ReplicaReport report(Decoder in) {
+    return new ReplicaReport(
         in.incarnation(),
         in.choice(STANDINGS),
         in.epoch(),

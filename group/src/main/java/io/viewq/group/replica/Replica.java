@@ -16,10 +16,10 @@ import io.viewq.group.flush.Flush;
 import io.viewq.group.flush.Participant;
 import io.viewq.group.flush.Search;
 import io.viewq.group.local.Environment;
-import io.viewq.group.local.Inheritance;
 import io.viewq.group.local.Leader;
 import io.viewq.group.local.Local;
 import io.viewq.group.local.OlderReplicas;
+import io.viewq.group.local.StateFromParent;
 import io.viewq.group.log.Entry;
 import io.viewq.group.log.LogOutline;
 import io.viewq.group.log.Mark;
@@ -27,8 +27,8 @@ import io.viewq.group.member.Barriers;
 import io.viewq.group.member.CrossCheck;
 import io.viewq.group.member.Deliverer;
 import io.viewq.group.member.Follower;
-import io.viewq.group.member.Outbox;
-import io.viewq.group.member.Route;
+import io.viewq.group.member.OwnMulticasts;
+import io.viewq.group.member.RouteToSequencer;
 import io.viewq.group.message.Message;
 import io.viewq.group.message.Message.Append;
 import io.viewq.group.message.Message.Probe;
@@ -66,7 +66,7 @@ public final class Replica implements Group {
   private final Local local;
   private final Application application;
   private final Predicate<ByteBuffer> canTake;
-  private final Outbox outbox;
+  private final OwnMulticasts outbox;
   private final Barriers barriers;
   private final Consumer<Message.BarrierReply> ownBarrier;
   private final Deliverer deliverer;
@@ -74,7 +74,7 @@ public final class Replica implements Group {
   private final SnapshotDonor donor;
   private final SnapshotReceiver receiver;
   private final CrossCheck crossCheck;
-  private final Allegiance allegiance;
+  private final PhaseMachine phaseMachine;
   private final StateRepair repair;
   private final StatusReporter reporter;
   private final QuietWatch quiet;
@@ -82,11 +82,11 @@ public final class Replica implements Group {
 
   private CompletableFuture<Void> foundingRecorded = CompletableFuture.completedFuture(null);
   private long unnotedBytes;
-  private @Nullable Route route;
+  private @Nullable RouteToSequencer route;
   private @Nullable Phase routedPhase;
 
   /** The route on which the last review found all in order, unless there has been news since. */
-  private @Nullable Route steadyRoute;
+  private @Nullable RouteToSequencer steadyRoute;
 
   /**
    * Recovers from the journal. The application hears nothing before the first {@link #drain}. Every
@@ -101,15 +101,15 @@ public final class Replica implements Group {
     this.application = application;
     canTake = application::canTake;
     crossCheck = new CrossCheck(local, application::knownFault);
-    outbox = new Outbox(local, application);
+    outbox = new OwnMulticasts(local, application);
     barriers = new Barriers(local, application);
     ownBarrier = barriers::onReply;
     deliverer = new Deliverer(local, application, outbox, saved, config.firstPosition());
     search = new Search(local);
     donor = new SnapshotDonor(local, application);
     receiver = new SnapshotReceiver(local, application, deliverer, this::snapshotInstalled);
-    allegiance = new Allegiance(local, search, receiver);
-    repair = new StateRepair(local, crossCheck, allegiance, donor, receiver);
+    phaseMachine = new PhaseMachine(local, search, receiver);
+    repair = new StateRepair(local, crossCheck, phaseMachine, donor, receiver);
     repair.tick();
     reporter = new StatusReporter(local, application, deliverer, search, receiver, repair);
     quiet = new QuietWatch(local);
@@ -120,13 +120,13 @@ public final class Replica implements Group {
 
   @Override
   public void multicast(byte[] message) {
-    allegiance.noteRequest();
+    phaseMachine.noteRequest();
     outbox.add(message);
   }
 
   @Override
   public void barrier(long barrier) {
-    allegiance.noteRequest();
+    phaseMachine.noteRequest();
     barriers.request(barrier);
   }
 
@@ -162,14 +162,14 @@ public final class Replica implements Group {
         || message instanceof Message.Submit)) {
       steadyRoute = null;
     }
-    Phase phase = allegiance.phase();
+    Phase phase = phaseMachine.phase();
     switch (message) {
-      case Append append -> allegiance.onAppend(from, append);
-      case Wedge wedge -> allegiance.onWedge(from, wedge);
+      case Append append -> phaseMachine.onAppend(from, append);
+      case Wedge wedge -> phaseMachine.onWedge(from, wedge);
       case Probe probe -> onProbe(from, probe);
-      case Message.Handover handover -> allegiance.onHandover(handover);
-      case Message.Superseded(Epoch newer) -> allegiance.onSuperseded(newer);
-      case Message.NeedsSnapshot needs -> allegiance.onNeedsSnapshot(needs);
+      case Message.Handover handover -> phaseMachine.onHandover(handover);
+      case Message.Superseded(Epoch newer) -> phaseMachine.onSuperseded(newer);
+      case Message.NeedsSnapshot needs -> phaseMachine.onNeedsSnapshot(needs);
       case Message.BarrierReply reply -> barriers.onReply(reply);
       case Message.Attestation attestation -> crossCheck.onAttestation(from, attestation);
       case Message.Submit submit when !submit.bundle().allMatch(canTake) -> {}
@@ -196,7 +196,7 @@ public final class Replica implements Group {
         .log()
         .stableView()
         .ifPresent(view -> local.state().claimInheritedSeat(view, local.self()));
-    allegiance.onProbe(from, probe);
+    phaseMachine.onProbe(from, probe);
     if (probe.asks()) {
       resendTo(from);
     }
@@ -231,7 +231,7 @@ public final class Replica implements Group {
   /** Entries drive a follower that keeps up, and its timers are as long as a quiet one's. */
   private boolean onlyFollows() {
     return isSteady()
-        && allegiance.phase() instanceof Following
+        && phaseMachine.phase() instanceof Following
         && deliverer.delivered().index() == local.log().stable()
         && catchUp.currentUntilMillis() != Long.MIN_VALUE;
   }
@@ -248,7 +248,7 @@ public final class Replica implements Group {
     repair.tick();
     donor.tick();
     receiver.tick();
-    allegiance.tick(deliverer.lags());
+    phaseMachine.tick(deliverer.lags());
     local.groupClock().anchorWallClock();
     if (reporter.status().serving()) {
       search.succeeded();
@@ -260,9 +260,9 @@ public final class Replica implements Group {
   }
 
   private boolean isNoLongerNeeded() {
-    return local.whereabouts().hasLeft()
+    return local.location().hasLeft()
         && !receiver.isCommitting()
-        && local.outranked().mayDrop(local.whereabouts().stable());
+        && local.outranked().mayDrop(local.location().stable());
   }
 
   private void releaseLog() {
@@ -274,9 +274,9 @@ public final class Replica implements Group {
     if (!receiver.isCommitting()) {
       receiver.abandon();
     }
-    allegiance.depart();
+    phaseMachine.depart();
     local.memory().close();
-    reporter.update(allegiance.phase());
+    reporter.update(phaseMachine.phase());
   }
 
   /**
@@ -289,12 +289,12 @@ public final class Replica implements Group {
       return;
     }
     if (isSteady()) {
-      moveEntries(allegiance.phase());
+      moveEntries(phaseMachine.phase());
       freeMemory();
       return;
     }
-    allegiance.step();
-    Phase phase = allegiance.phase();
+    phaseMachine.step();
+    Phase phase = phaseMachine.phase();
     moveEntries(phase);
     receiver.step();
     local.outranked().step(application, deliverer.delivered());
@@ -317,7 +317,7 @@ public final class Replica implements Group {
         case Sequencing(Sequencer sequencer) -> sequencer.step(ownBarrier);
         case Following(Follower follower) ->
             follower.step(
-                allegiance.isWilling() && reporter.status().ready() && !deliverer.lags(),
+                phaseMachine.isWilling() && reporter.status().ready() && !deliverer.lags(),
                 receiver.snapshotIndex());
         case Wedged(Participant participant) -> participant.step();
         case Flushing _, Unattached _, Departed _ -> {}
@@ -341,7 +341,7 @@ public final class Replica implements Group {
           phase instanceof Following(Follower follower) ? follower.sequencerStable() : 0,
           deliverer.appliedIndex());
     }
-    boolean isAtRest = reporter.status().ready() && allegiance.isAtRest();
+    boolean isAtRest = reporter.status().ready() && phaseMachine.isAtRest();
     long deliveredIndex = deliverer.delivered().index();
     quiet.update(isAtRest, deliveredIndex);
     // A quiet replica's ticks are skipped, and only a review ends that.
@@ -352,13 +352,13 @@ public final class Replica implements Group {
   }
 
   private boolean hasStopped() {
-    return crossCheck.isCondemned() || allegiance.phase() instanceof Departed;
+    return crossCheck.isCondemned() || phaseMachine.phase() instanceof Departed;
   }
 
   private void sendToSequencer() {
     if (route == null || !isRouteCurrent(route)) {
       route = findRoute();
-      routedPhase = allegiance.phase();
+      routedPhase = phaseMachine.phase();
     }
     if (route == null) {
       outbox.interrupt();
@@ -370,24 +370,24 @@ public final class Replica implements Group {
   }
 
   @SuppressWarnings("ReferenceEquality") // Equal ones only have the route found again.
-  private boolean isRouteCurrent(Route known) {
-    return routedPhase == allegiance.phase()
+  private boolean isRouteCurrent(RouteToSequencer known) {
+    return routedPhase == phaseMachine.phase()
         && known.view() == local.log().lastView()
         && known.view().epoch().equals(local.state().promised());
   }
 
   /** A member may send once its own log holds a view of the present epoch that includes it. */
-  private @Nullable Route findRoute() {
+  private @Nullable RouteToSequencer findRoute() {
     View view = local.log().lastView();
     if (view == null
         || !view.epoch().equals(local.state().promised())
         || !view.members().contains(local.self())) {
       return null;
     }
-    return switch (allegiance.phase()) {
+    return switch (phaseMachine.phase()) {
       case Sequencing(Sequencer sequencer) ->
-          new Route(view, m -> sequencer.receive(local.self(), m));
-      case Following _ -> new Route(view, m -> local.send(view.sequencer(), m));
+          new RouteToSequencer(view, m -> sequencer.receive(local.self(), m));
+      case Following _ -> new RouteToSequencer(view, m -> local.send(view.sequencer(), m));
       case Wedged _, Flushing _, Unattached _, Departed _ -> null;
     };
   }
@@ -439,11 +439,11 @@ public final class Replica implements Group {
     deliverer.restartAt(checkpoint);
     outbox.giveUp();
     noteStableView();
-    allegiance.snapshotInstalled(Mark.of(checkpoint).epoch());
+    phaseMachine.snapshotInstalled(Mark.of(checkpoint).epoch());
   }
 
   private long wantedIndex() {
-    return switch (allegiance.phase()) {
+    return switch (phaseMachine.phase()) {
       case Sequencing(Sequencer sequencer) -> sequencer.wantedIndex();
       case Following(Follower follower) -> follower.wantedIndex();
       case Wedged _, Flushing _, Unattached _, Departed _ -> 0;
@@ -452,7 +452,7 @@ public final class Replica implements Group {
 
   /** Passes on the host's record of where the group lives and should. Old news does no harm. */
   public void assign(Assignment assignment) {
-    local.whereabouts().assign(assignment);
+    local.location().assign(assignment);
   }
 
   /**
@@ -460,7 +460,7 @@ public final class Replica implements Group {
    * record may have begun afresh, so this replaces all earlier ones, as a restart would.
    */
   public void reassign(Assignment assignment) {
-    local.whereabouts().reassign(assignment);
+    local.location().reassign(assignment);
   }
 
   /**
@@ -468,12 +468,12 @@ public final class Replica implements Group {
    * The others count it among their peers, and it does not depart meanwhile.
    */
   public void setBackupHolder(Optional<NodeId> holder) {
-    local.whereabouts().setBackupHolder(holder);
+    local.location().setBackupHolder(holder);
   }
 
   /** Returns what goes into the {@link GroupConfig} of a group that was split off this one. */
-  public Inheritance inheritanceOf(int child) {
-    return new Inheritance(local, child);
+  public StateFromParent inheritanceOf(int child) {
+    return new StateFromParent(local, child);
   }
 
   /** Returns what the host tells of its peers' releases, and asks before it answers. */
@@ -488,7 +488,7 @@ public final class Replica implements Group {
 
   /** Says that no later assignment will come, and that none will ever name this node again. */
   public void dismiss() {
-    local.whereabouts().dismiss();
+    local.location().dismiss();
   }
 
   /**
@@ -498,7 +498,7 @@ public final class Replica implements Group {
    * it.
    */
   public void deferFounding(Optional<String> forWhat) {
-    local.whereabouts().deferFounding(forWhat);
+    local.location().deferFounding(forWhat);
   }
 
   /**
@@ -506,7 +506,7 @@ public final class Replica implements Group {
    * {@link #recover} overrides it.
    */
   public void forbidFounding() {
-    local.whereabouts().forbidFounding();
+    local.location().forbidFounding();
   }
 
   /** Passes on the failure detector's suspicion of a peer that is out of contact. */
@@ -530,7 +530,7 @@ public final class Replica implements Group {
   private void checkLeader() {
     steadyRoute = null;
     quiet.disturb();
-    Leader leader = allegiance.phase().leader();
+    Leader leader = phaseMachine.phase().leader();
     if (leader != null) {
       leader.checkSuspicion();
     }
@@ -543,14 +543,14 @@ public final class Replica implements Group {
 
   /** Says that the link to a peer is new, so that what was sent before may be lost. */
   public void reconnected(NodeId peer) {
-    if (!hasStopped() && local.whereabouts().peers().contains(peer)) {
+    if (!hasStopped() && local.location().peers().contains(peer)) {
       resendTo(peer);
       crossCheck.repeatTo(peer);
     }
   }
 
   private void resendTo(NodeId peer) {
-    Phase phase = allegiance.phase();
+    Phase phase = phaseMachine.phase();
     if (phase instanceof Sequencing(Sequencer sequencer)) {
       sequencer.poke(peer);
     } else if (phase instanceof Following(Follower follower)
@@ -579,7 +579,7 @@ public final class Replica implements Group {
    * copy that is under way is then given up.
    */
   public void postponeCopy(boolean postpone) {
-    allegiance.postponeCopy(postpone);
+    phaseMachine.postponeCopy(postpone);
   }
 
   /**
@@ -591,7 +591,7 @@ public final class Replica implements Group {
    */
   public boolean withdraw() {
     boolean isDispensable =
-        allegiance.phase() instanceof Following(Follower follower)
+        phaseMachine.phase() instanceof Following(Follower follower)
             && follower.isSpared()
             && !receiver.isCommitting();
     if (isDispensable) {
@@ -614,7 +614,7 @@ public final class Replica implements Group {
 
   /** Prepares for shutdown: hands over if this is the sequencer, and never becomes it again. */
   public void retire() {
-    allegiance.retire();
+    phaseMachine.retire();
     steadyRoute = null;
   }
 
@@ -645,8 +645,8 @@ public final class Replica implements Group {
 
   /** Says where the group lives and how its move goes. The host asks a few times a second. */
   public RosterStatus rosterStatus() {
-    RosterStatus status = reporter.rosterStatus(allegiance.phase());
-    return allegiance.phase() instanceof Departed && !status.departed() && isNoLongerNeeded()
+    RosterStatus status = reporter.rosterStatus(phaseMachine.phase());
+    return phaseMachine.phase() instanceof Departed && !status.departed() && isNoLongerNeeded()
         ? new RosterStatus(status.lineup(), status.peers(), "", /* departed= */ true)
         : status;
   }

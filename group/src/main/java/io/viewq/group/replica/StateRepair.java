@@ -16,7 +16,7 @@ import java.util.List;
 final class StateRepair {
   private final Local local;
   private final CrossCheck crossCheck;
-  private final Allegiance allegiance;
+  private final PhaseMachine phaseMachine;
   private final SnapshotDonor donor;
   private final SnapshotReceiver receiver;
   private boolean isUnderWay;
@@ -24,12 +24,12 @@ final class StateRepair {
   StateRepair(
       Local local,
       CrossCheck crossCheck,
-      Allegiance allegiance,
+      PhaseMachine phaseMachine,
       SnapshotDonor donor,
       SnapshotReceiver receiver) {
     this.local = local;
     this.crossCheck = crossCheck;
-    this.allegiance = allegiance;
+    this.phaseMachine = phaseMachine;
     this.donor = donor;
     this.receiver = receiver;
   }
@@ -51,7 +51,7 @@ final class StateRepair {
       local.outranked().copyOutvotedState();
     }
     if (isUnderWay
-        && allegiance.phase() instanceof Following(Follower follower)
+        && phaseMachine.phase() instanceof Following(Follower follower)
         && crossCheck.mayCopy(follower.leader().node())) {
       receiver.start(List.of(follower.leader().node()), follower.sequencerStable());
     }
@@ -66,7 +66,7 @@ final class StateRepair {
 
   private void setUnderWay(boolean underWay) {
     isUnderWay = underWay;
-    allegiance.setHasWrongState(underWay);
+    phaseMachine.setHasWrongState(underWay);
     receiver.setHasWrongState(underWay);
   }
 }

@@ -8,11 +8,11 @@ import io.viewq.group.Status;
 import io.viewq.group.Status.Role;
 import io.viewq.group.View;
 import io.viewq.group.flush.Search;
+import io.viewq.group.local.GroupLocation;
 import io.viewq.group.local.Local;
-import io.viewq.group.local.Whereabouts;
 import io.viewq.group.member.Deliverer;
 import io.viewq.group.member.Follower;
-import io.viewq.group.message.Standing;
+import io.viewq.group.message.ReplicaTrust;
 import io.viewq.group.replica.Phase.Departed;
 import io.viewq.group.replica.Phase.Flushing;
 import io.viewq.group.replica.Phase.Following;
@@ -71,25 +71,25 @@ final class StatusReporter {
   }
 
   RosterStatus rosterStatus(Phase phase) {
-    Whereabouts whereabouts = local.whereabouts();
-    Lineup lineup = whereabouts.stable();
+    GroupLocation location = local.location();
+    Lineup lineup = location.stable();
     String waitsFor = "";
-    if (!lineup.isSettled()
-        || whereabouts.assignment().wish().version() > lineup.wish().version()) {
+    if (!lineup.isSettled() || location.assignment().wish().version() > lineup.wish().version()) {
       waitsFor =
           phase instanceof Sequencing(Sequencer sequencer)
               ? sequencer.moveWaitsFor()
               : "the sequencer";
     }
     return new RosterStatus(
-        lineup, whereabouts.peers(), waitsFor, phase instanceof Departed && stoppedFor == null);
+        lineup, location.peers(), waitsFor, phase instanceof Departed && stoppedFor == null);
   }
 
   void update(Phase phase) {
     String obstacle = obstacle(phase);
     boolean serving = obstacle == null;
     Role role = role(phase);
-    boolean ready = serving && role != Role.JOINING && local.state().standing() == Standing.VOTER;
+    boolean ready =
+        serving && role != Role.JOINING && local.state().standing() == ReplicaTrust.VOTER;
     ready &= isInLatestRoster();
     String waitingFor = obstacle != null ? obstacle : ready ? "" : "admission as a voter";
     NodeId sequencer = sequencer(phase);

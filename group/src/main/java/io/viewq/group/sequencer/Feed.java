@@ -27,7 +27,7 @@ final class Feed {
   private final Local local;
   private final GroupLog log;
   private final Epoch epoch;
-  private final Progress replica;
+  private final ReplicaProgress replica;
   private final ReplayPace pace;
   private final Deque<Batch> unacknowledged = new ArrayDeque<>();
 
@@ -51,7 +51,7 @@ final class Feed {
   private long sparedIndex;
   private boolean owesNews = true;
 
-  Feed(Local local, Epoch epoch, Progress replica, long common) {
+  Feed(Local local, Epoch epoch, ReplicaProgress replica, long common) {
     this.local = local;
     this.log = local.log();
     this.epoch = epoch;
@@ -62,7 +62,7 @@ final class Feed {
     next = resumedAfter + 1;
   }
 
-  Progress replica() {
+  ReplicaProgress replica() {
     return replica;
   }
 

@@ -18,11 +18,11 @@ final class Membership {
   private static final long REMOVAL_MILLIS = 8_000;
 
   private final Local local;
-  private final Replicas replicas;
+  private final ReplicaFeeds replicas;
   private final Quorums quorums;
-  private final Moves moves;
+  private final RosterMoves moves;
 
-  Membership(Local local, Replicas replicas, Quorums quorums, Moves moves) {
+  Membership(Local local, ReplicaFeeds replicas, Quorums quorums, RosterMoves moves) {
     this.local = local;
     this.replicas = replicas;
     this.quorums = quorums;
@@ -34,13 +34,13 @@ final class Membership {
     if (outageMillis.isEmpty() && !moves.isWanted(current) && !needsOtherMembers(current)) {
       return Optional.empty();
     }
-    Stream<Change> opening =
+    Stream<NextView> opening =
         outageMillis.isPresent()
             ? opening(current, outageMillis.getAsLong()).stream()
             : Stream.empty();
-    Stream<Change> joins =
+    Stream<NextView> joins =
         replicas.seatedIn(current).filter(r -> mayJoin(r, current)).map(r -> join(r, current));
-    Stream<Change> removals =
+    Stream<NextView> removals =
         replicas.seatedIn(current).filter(r -> mustGo(r, current)).map(r -> removal(r, current));
     // Slow disks that are out of step may never all be free of a stall at once.
     return firstOf(opening, current, quorums::canServeSlowly)
@@ -50,7 +50,7 @@ final class Membership {
 
   private boolean needsOtherMembers(View current) {
     for (NodeId node : current.lineup().replicas()) {
-      Progress replica = replicas.of(node);
+      ReplicaProgress replica = replicas.of(node);
       if (mustGo(replica, current) || (!replica.votesIn(current) && mayJoin(replica, current))) {
         return true;
       }
@@ -58,7 +58,7 @@ final class Membership {
     return false;
   }
 
-  private Optional<View> firstOf(Stream<Change> changes, View current, Predicate<View> isViable) {
+  private Optional<View> firstOf(Stream<NextView> changes, View current, Predicate<View> isViable) {
     return changes
         .map(change -> change.following(current, local.log().last() + 1))
         .filter(isViable)
@@ -69,39 +69,40 @@ final class Membership {
    * A log without a founding view may be discarded by any flush that the whole roster answers. So
    * the group is founded only when all replicas are voters, and can lose a minority from then on.
    */
-  private Optional<Change> opening(View current, long outageMillis) {
+  private Optional<NextView> opening(View current, long outageMillis) {
     if (current.founded()) {
       String gap = outageMillis == Long.MAX_VALUE ? "a restart" : outageMillis / 1000 + " s";
       return Optional.of(
-          Change.of(current, Cause.RESUMED, "serving again after " + gap)
+          NextView.of(current, Cause.RESUMED, "serving again after " + gap)
               .afterOutage(outageMillis));
     }
     return replicas.seatedIn(current).allMatch(replica -> replica.votesIn(current))
-        ? Optional.of(Change.of(current, Cause.FOUNDED, "every replica has become a voter"))
+        ? Optional.of(NextView.of(current, Cause.FOUNDED, "every replica has become a voter"))
         : Optional.empty();
   }
 
-  private static boolean mayJoin(Progress replica, View current) {
+  private static boolean mayJoin(ReplicaProgress replica, View current) {
     return replica.isInStep()
         && !(current.members().contains(replica.node()) && replica.isAdmittedIn(current.roster()));
   }
 
-  private boolean mustGo(Progress replica, View current) {
+  private boolean mustGo(ReplicaProgress replica, View current) {
     return replica.unresponsiveMillis() > REMOVAL_MILLIS
         && current.members().contains(replica.node())
         && !replica.node().equals(local.self());
   }
 
-  private static Change join(Progress replica, View current) {
+  private static NextView join(ReplicaProgress replica, View current) {
     String how = replica.isAdmittedIn(current.roster()) ? " is back" : " caught up and is admitted";
-    return Change.of(current, Cause.JOINED, replica.node() + how)
+    return NextView.of(current, Cause.JOINED, replica.node() + how)
         .withMember(replica.node())
         .with(current.roster().admit(replica.node(), replica.incarnation()));
   }
 
-  private Change removal(Progress replica, View current) {
+  private NextView removal(ReplicaProgress replica, View current) {
     NodeId node = replica.node();
-    return Change.of(current, Cause.REMOVED, local.suspicions().describe(node) + " and is removed")
+    return NextView.of(
+            current, Cause.REMOVED, local.suspicions().describe(node) + " and is removed")
         .withoutMember(node);
   }
 }

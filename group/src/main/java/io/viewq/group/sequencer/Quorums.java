@@ -16,17 +16,17 @@ import java.util.function.ToLongFunction;
  */
 final class Quorums {
   private final Local local;
-  private final List<Progress> replicas;
+  private final List<ReplicaProgress> replicas;
   private final View first;
-  private final Seating seating;
+  private final WiderFlushQuorum widerQuorum;
 
   private long[] scratch = new long[0];
 
-  Quorums(Local local, List<Progress> replicas, View first, Seating seating) {
+  Quorums(Local local, List<ReplicaProgress> replicas, View first, WiderFlushQuorum widerQuorum) {
     this.local = local;
     this.replicas = replicas;
     this.first = first;
-    this.seating = seating;
+    this.widerQuorum = widerQuorum;
   }
 
   /** Whether the flush's view is stable, and with it all that this epoch inherited. */
@@ -38,10 +38,10 @@ final class Quorums {
   long stableIndex() {
     View latest = latestView();
     long stable = local.log().stable();
-    long held = reachedFor(latest, Progress::match);
+    long held = reachedFor(latest, ReplicaProgress::match);
     if (held >= latest.index()) {
       // A wider flush's rule is for its view alone; what follows needs voters.
-      return isEstablished() || !seating.isWide() ? held : latest.index();
+      return isEstablished() || !widerQuorum.isWide() ? held : latest.index();
     }
     if (!isEstablished() || stable >= latest.index()) {
       // Copies of an older epoch's entry prove nothing: a log of a later epoch could still win.
@@ -50,12 +50,12 @@ final class Quorums {
     // A seat that is only added needs no more than the roster before it: every majority that could
     // flush, with that seat or without, meets that one. So the newcomer may die at this step.
     long limit = latest.cause() == View.Cause.SEATED ? latest.index() : latest.index() - 1;
-    return Math.min(reachedByVoters(stableView(), Progress::match), limit);
+    return Math.min(reachedByVoters(stableView(), ReplicaProgress::match), limit);
   }
 
   /** Returns the last round in which a majority still followed this epoch. */
   long confirmedRound() {
-    return isEstablished() ? reachedByVoters(latestView(), Progress::round) : 0;
+    return isEstablished() ? reachedByVoters(latestView(), ReplicaProgress::round) : 0;
   }
 
   /** Whether the responsive replicas could make stable what comes next under that view. */
@@ -83,7 +83,7 @@ final class Quorums {
    */
   boolean needsBarredReplicas() {
     View view = latestView();
-    ToLongFunction<Progress> present =
+    ToLongFunction<ReplicaProgress> present =
         replica ->
             replica.isAlive()
                     && replica.hasAnswered()
@@ -100,7 +100,7 @@ final class Quorums {
    */
   boolean isHeldByColdQuorumAlone() {
     View view = latestView();
-    ToLongFunction<Progress> held =
+    ToLongFunction<ReplicaProgress> held =
         replica ->
             replica.isResponsive()
                     && view.lineup().seats(replica.node())
@@ -115,7 +115,7 @@ final class Quorums {
    * Returns how far a majority of responsive voters hold the log without that replica, or 0 if the
    * group may need it. During a move it may need any that has a vote, or is about to.
    */
-  long sparedIndex(Progress spared) {
+  long sparedIndex(ReplicaProgress spared) {
     View view = latestView();
     boolean isInMove =
         !view.lineup().isSettled()
@@ -137,7 +137,7 @@ final class Quorums {
     View view = latestView();
     long[] match = scratch();
     for (int i = 0; i < match.length; i++) {
-      Progress replica = replicas.get(i);
+      ReplicaProgress replica = replicas.get(i);
       match[i] = replica.votesIn(view) && replica.isInStep() ? replica.match() : 0;
     }
     int reserve = view.lineup().majority() + 1;
@@ -145,12 +145,13 @@ final class Quorums {
   }
 
   /** Returns the highest value reached by all whom the latest view, and what follows it, need. */
-  private long reachedFor(View latest, ToLongFunction<Progress> value) {
-    if (!isEstablished() && seating.isWide()) {
+  private long reachedFor(View latest, ToLongFunction<ReplicaProgress> value) {
+    if (!isEstablished() && widerQuorum.isWide()) {
       return ranked(
-          seating.needed(),
+          widerQuorum.needed(),
           replica ->
-              seating.counted().contains(replica.node()) && replica.isAdmittedIn(latest.roster())
+              widerQuorum.counted().contains(replica.node())
+                      && replica.isAdmittedIn(latest.roster())
                   ? value.applyAsLong(replica)
                   : 0);
     }
@@ -168,12 +169,12 @@ final class Quorums {
   }
 
   /** A majority is always of the whole roster, however small the view. */
-  private long reachedByVoters(View view, ToLongFunction<Progress> value) {
+  private long reachedByVoters(View view, ToLongFunction<ReplicaProgress> value) {
     Roster latestRoster = latestView().roster();
     boolean isPast = view.index() < latestView().index();
     long[] values = scratch();
     for (int i = 0; i < values.length; i++) {
-      Progress replica = replicas.get(i);
+      ReplicaProgress replica = replicas.get(i);
       boolean counts = replica.votesIn(view) && (!isPast || replica.isAdmittedIn(latestRoster));
       values[i] = counts ? value.applyAsLong(replica) : 0;
     }
@@ -181,7 +182,7 @@ final class Quorums {
   }
 
   /** Returns the highest value that at least {@code count} replicas have reached. */
-  private long ranked(int count, ToLongFunction<Progress> value) {
+  private long ranked(int count, ToLongFunction<ReplicaProgress> value) {
     long[] values = scratch();
     for (int i = 0; i < values.length; i++) {
       values[i] = value.applyAsLong(replicas.get(i));

@@ -11,8 +11,8 @@ import io.viewq.group.log.Bundle;
 import io.viewq.group.log.Entry;
 import io.viewq.group.log.GroupLog;
 import io.viewq.group.message.Message;
-import io.viewq.group.message.Report;
-import io.viewq.group.message.Standing;
+import io.viewq.group.message.ReplicaReport;
+import io.viewq.group.message.ReplicaTrust;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -27,13 +27,13 @@ public final class Sequencer {
   private final Local local;
   private final GroupLog log;
   private final Epoch epoch;
-  private final Replicas replicas;
-  private final Intake intake = new Intake();
+  private final ReplicaFeeds replicas;
+  private final WaitingBundles intake = new WaitingBundles();
   private final Rounds rounds;
   private final Quorums quorums;
-  private final Moves moves;
+  private final RosterMoves moves;
   private final Membership membership;
-  private final Succession succession;
+  private final SequencerHandover sequencerHandover;
   private final ServiceWatch service;
 
   private View view;
@@ -46,24 +46,25 @@ public final class Sequencer {
    *
    * @param reports what the replicas that promised said of themselves
    */
-  public Sequencer(Local local, View first, Seating seating, Map<NodeId, Report> reports) {
+  public Sequencer(
+      Local local, View first, WiderFlushQuorum widerQuorum, Map<NodeId, ReplicaReport> reports) {
     this.local = local;
     this.log = local.log();
     epoch = first.epoch();
     view = first;
     ableAt = local.awake().now();
     votersSufficedAt = ableAt;
-    replicas = new Replicas(local, first, reports);
+    replicas = new ReplicaFeeds(local, first, reports);
     append(first);
     rounds = new Rounds(local);
-    quorums = new Quorums(local, replicas.all(), first, seating);
-    moves = new Moves(local, replicas);
+    quorums = new Quorums(local, replicas.all(), first, widerQuorum);
+    moves = new RosterMoves(local, replicas);
     membership = new Membership(local, replicas, quorums, moves);
-    succession = new Succession(local, replicas);
+    sequencerHandover = new SequencerHandover(local, replicas);
     service = new ServiceWatch(local, rounds);
   }
 
-  /** See {@link Replicas#wantedIndex}. */
+  /** See {@link ReplicaFeeds#wantedIndex}. */
   public long wantedIndex() {
     return replicas.wantedIndex();
   }
@@ -119,7 +120,7 @@ public final class Sequencer {
     for (Feed feed : replicas.feeds()) {
       feed.spare(quorums.sparedIndex(feed.replica()));
     }
-    succession.step(view, retiring, lagsInApplying);
+    sequencerHandover.step(view, retiring, lagsInApplying);
     if (quorums.canServeSlowly(view)) {
       ableAt = local.awake().now();
       if (!quorums.canServe(view)) {
@@ -146,7 +147,7 @@ public final class Sequencer {
       replicas.feeds().forEach(Feed::poke);
     }
     Incarnation incarnation = local.state().incarnation();
-    Standing standing = local.state().standing();
+    ReplicaTrust standing = local.state().standing();
     replicas
         .own()
         .update(new Message.Ack(epoch, rounds.current(), incarnation, standing, log.synced(), 0));
@@ -196,7 +197,7 @@ public final class Sequencer {
         || !view.founded()
         || !local.groupClock().hasServedLately()
         || (service.owesWait() && view.index() <= log.stable())
-        || succession.isUnderWay()) {
+        || sequencerHandover.isUnderWay()) {
       return;
     }
     Entry.Stamp stamp = stamp();

@@ -14,7 +14,7 @@ import io.viewq.group.log.Bundle;
 import io.viewq.group.log.Entry;
 import io.viewq.group.log.LogOutline;
 import io.viewq.group.log.Mark;
-import io.viewq.group.message.Report.Reading;
+import io.viewq.group.message.ReplicaReport.Reading;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -44,10 +44,10 @@ final class MessageCodecTest {
       Bundle.of(NODE, -9, 2, List.of(new byte[0], new byte[200]), 200);
   private static final Entry.Stamp STAMP = new Entry.Stamp(EPOCH, 123_456, 39);
   private static final List<Entry> ENTRIES = List.of(STAMP.on(VIEW), STAMP.on(BUNDLE));
-  private static final Report REPORT =
-      new Report(
+  private static final ReplicaReport REPORT =
+      new ReplicaReport(
           INCARNATION,
-          Standing.UNPROVEN,
+          ReplicaTrust.UNPROVEN,
           EPOCH,
           true,
           LOG,
@@ -58,13 +58,13 @@ final class MessageCodecTest {
           Reading.NONE,
           -1);
   private static final Message.Ack ACK =
-      new Message.Ack(EPOCH, 4, INCARNATION, Standing.VOTER, 41, 5);
+      new Message.Ack(EPOCH, 4, INCARNATION, ReplicaTrust.VOTER, 41, 5);
 
   private static final List<Message> SAMPLES =
       List.of(
           new Message.Submit(EPOCH, 3, 1, BUNDLE),
           new Message.Append(
-              EPOCH, 4, new Mark(EPOCH, 39), ENTRIES, 38, 37, 34, new Times(36, 35, -1)),
+              EPOCH, 4, new Mark(EPOCH, 39), ENTRIES, 38, 37, 34, new SequencerTimes(36, 35, -1)),
           ACK,
           new Message.Mismatch(ACK, LOG, 17),
           new Message.BarrierRequest(-3),

@@ -6,13 +6,13 @@ import io.viewq.cluster.config.ConfigException;
 import io.viewq.cluster.config.NodeConfig;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.cluster.topology.ZoneSets;
-import io.viewq.dispatch.Revival;
-import io.viewq.dispatch.store.Store;
-import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Restore;
 import io.viewq.loop.SystemClock;
 import io.viewq.node.directory.FoundingRecord;
+import io.viewq.rows.Store;
+import io.viewq.state.BackupRestore;
+import io.viewq.state.zones.ZoneSet;
 import io.viewq.storage.Staging;
 import io.viewq.storage.StorageConfig;
 import io.viewq.storage.identity.Owner;
@@ -74,7 +74,7 @@ public final class Restorer {
     backup.read(frozen.group(), chunk -> rows.write(chunk).join());
     rows.commit().join();
     Checkpoint seed = frozen.seed(backup.takenAt()).checkpointFor(map.replicasOf(group));
-    Revival.revive(store, seed, zones, frozen.splits(), cluster.keepFinished().toMillis());
+    BackupRestore.revive(store, seed, zones, frozen.splits(), cluster.keepFinished().toMillis());
     return seed;
   }
 }

@@ -1,8 +1,6 @@
 package io.viewq.node.balance;
 
 import io.viewq.cluster.topology.Placement;
-import io.viewq.dispatch.Caller;
-import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.loop.Scheduler;
@@ -15,6 +13,8 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.Sought;
+import io.viewq.service.Caller;
+import io.viewq.state.validation.ValidRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

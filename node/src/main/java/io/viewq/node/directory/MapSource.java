@@ -2,7 +2,7 @@ package io.viewq.node.directory;
 
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.Topology;
-import io.viewq.dispatch.access.RevocationSource;
+import io.viewq.state.access.RevocationSource;
 import java.util.Optional;
 
 /**

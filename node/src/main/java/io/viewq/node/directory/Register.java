@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.viewq.cluster.topology.Topology;
 import io.viewq.cluster.topology.TopologyJson;
-import io.viewq.dispatch.store.Store;
 import io.viewq.group.Application;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Decoder;
@@ -15,6 +14,7 @@ import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
 import io.viewq.group.Status;
 import io.viewq.group.View;
+import io.viewq.rows.Store;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;

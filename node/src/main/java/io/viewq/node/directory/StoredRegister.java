@@ -1,8 +1,8 @@
 package io.viewq.node.directory;
 
-import io.viewq.dispatch.store.Store;
-import io.viewq.dispatch.store.Table;
 import io.viewq.group.Checkpoint;
+import io.viewq.rows.Store;
+import io.viewq.rows.Table;
 import io.viewq.storage.NodeStorage;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;

@@ -1,11 +1,11 @@
 package io.viewq.node.host;
 
 import io.viewq.cluster.config.MemoryPlan;
-import io.viewq.dispatch.RequestMemory;
-import io.viewq.dispatch.holders.HolderWaits;
 import io.viewq.loop.Alarms;
 import io.viewq.loop.SharedBudget;
 import io.viewq.loop.Workers;
+import io.viewq.service.RequestMemory;
+import io.viewq.service.holders.HolderWaits;
 import java.util.concurrent.atomic.LongAdder;
 
 /**

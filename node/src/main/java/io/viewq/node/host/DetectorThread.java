@@ -2,7 +2,6 @@ package io.viewq.node.host;
 
 import io.viewq.cluster.topology.Member;
 import io.viewq.cluster.topology.SiteNodes;
-import io.viewq.dispatch.BulkPace;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.FailureDetector;
 import io.viewq.group.detector.Health;
@@ -12,6 +11,7 @@ import io.viewq.group.detector.Pace;
 import io.viewq.group.detector.StallWatch;
 import io.viewq.loop.Scheduler;
 import io.viewq.node.peer.Peers;
+import io.viewq.service.BulkPace;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

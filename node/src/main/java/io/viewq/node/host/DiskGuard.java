@@ -2,8 +2,8 @@ package io.viewq.node.host;
 
 import static java.util.stream.Collectors.toSet;
 
-import io.viewq.dispatch.DiskRoom;
 import io.viewq.group.NodeId;
+import io.viewq.rows.DiskRoom;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

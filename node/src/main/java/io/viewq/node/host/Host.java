@@ -5,12 +5,6 @@ import io.viewq.api.backend.RecoveryResult;
 import io.viewq.cluster.topology.KnownZones;
 import io.viewq.cluster.topology.Member;
 import io.viewq.cluster.topology.Topology;
-import io.viewq.dispatch.Caller;
-import io.viewq.dispatch.Dispatcher;
-import io.viewq.dispatch.Unconfirmed;
-import io.viewq.dispatch.holders.HolderWaits;
-import io.viewq.dispatch.levels.Program;
-import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.NodeId;
 import io.viewq.group.Status;
@@ -20,6 +14,12 @@ import io.viewq.group.replica.Replica;
 import io.viewq.loop.QuickTimers;
 import io.viewq.loop.Scheduler;
 import io.viewq.loop.Workers;
+import io.viewq.service.Caller;
+import io.viewq.service.Dispatcher;
+import io.viewq.service.Unconfirmed;
+import io.viewq.service.holders.HolderWaits;
+import io.viewq.state.levels.Program;
+import io.viewq.state.validation.ValidRequest;
 import io.viewq.storage.NodeDisk;
 import io.viewq.storage.log.SharedLog;
 import java.util.ArrayList;
@@ -108,7 +108,7 @@ public final class Host {
     return running.group(number);
   }
 
-  /** See {@link io.viewq.dispatch.RequestMemory#mayAdmit}. */
+  /** See {@link io.viewq.service.RequestMemory#mayAdmit}. */
   public boolean mayAdmit(int requestBytes) {
     return applying.admitted().mayAdmit(requestBytes);
   }

@@ -2,9 +2,9 @@ package io.viewq.node.host;
 
 import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.cluster.config.MemoryPlan;
-import io.viewq.dispatch.DispatchConfig;
 import io.viewq.group.EntryMemory;
 import io.viewq.group.Tuning;
+import io.viewq.state.DispatchConfig;
 
 /**
  * A host's sizes and intervals. The simulator draws small ones, so that rare paths are common.

@@ -1,13 +1,6 @@
 package io.viewq.node.host;
 
 import io.viewq.cluster.topology.GroupSplit;
-import io.viewq.dispatch.ApplyFailure;
-import io.viewq.dispatch.Caller;
-import io.viewq.dispatch.DispatchConfig;
-import io.viewq.dispatch.Dispatcher;
-import io.viewq.dispatch.Unconfirmed;
-import io.viewq.dispatch.tasks.Stranded;
-import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
 import io.viewq.group.GroupConfig;
@@ -17,6 +10,13 @@ import io.viewq.loop.SharedBudget;
 import io.viewq.loop.Strand;
 import io.viewq.loop.Workers.Haste;
 import io.viewq.protocol.Requests;
+import io.viewq.service.ApplyFailure;
+import io.viewq.service.Caller;
+import io.viewq.service.Dispatcher;
+import io.viewq.service.Unconfirmed;
+import io.viewq.state.DispatchConfig;
+import io.viewq.state.tasks.Stranded;
+import io.viewq.state.validation.ValidRequest;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;

@@ -1,11 +1,11 @@
 package io.viewq.node.host;
 
 import io.viewq.api.backend.RoutingRefusals;
-import io.viewq.dispatch.Caller;
-import io.viewq.dispatch.holders.HolderWaits;
-import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.NodeId;
 import io.viewq.node.relay.LocalReplicas;
+import io.viewq.service.Caller;
+import io.viewq.service.holders.HolderWaits;
+import io.viewq.state.validation.ValidRequest;
 
 /** Shows a host's groups to the router. */
 public record HostedReplicas(Host host) implements LocalReplicas {

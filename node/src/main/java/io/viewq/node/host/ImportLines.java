@@ -2,9 +2,9 @@ package io.viewq.node.host;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.viewq.dispatch.zones.SurrenderedTask;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.state.zones.SurrenderedTask;
 import java.util.Locale;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;

@@ -1,6 +1,6 @@
 package io.viewq.node.host;
 
-import io.viewq.dispatch.levels.LevelSource;
+import io.viewq.state.levels.LevelSource;
 
 /** Tells one group the level of the node's newest map, and keeps the one that it has reached. */
 final class MapLevel implements LevelSource {

@@ -3,15 +3,15 @@ package io.viewq.node.host;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.cluster.topology.ZoneSets;
-import io.viewq.dispatch.levels.Program;
-import io.viewq.dispatch.store.Changes;
-import io.viewq.dispatch.zones.Cession;
-import io.viewq.dispatch.zones.SurrenderedTask;
-import io.viewq.dispatch.zones.ZoneSet;
-import io.viewq.dispatch.zones.ZoneSource;
 import io.viewq.group.Checkpoint;
 import io.viewq.node.directory.MapSource;
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.rows.Changes;
+import io.viewq.state.levels.Program;
+import io.viewq.state.zones.SurrenderedTask;
+import io.viewq.state.zones.ZoneHandover;
+import io.viewq.state.zones.ZoneSet;
+import io.viewq.state.zones.ZoneSource;
 import io.viewq.storage.NodeDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -69,7 +69,7 @@ final class MapZones implements ZoneSource {
   }
 
   @Override
-  public void report(String site, Cession cession, long lastNumber) {
+  public void report(String site, ZoneHandover cession, long lastNumber) {
     boolean isKnownToAll = maps.map().level() > Program.FIRST_LEVEL;
     maps.report(new MapChange.Ceded(group, site, cession, isKnownToAll ? lastNumber : 0));
   }

@@ -1,11 +1,11 @@
 package io.viewq.node.host;
 
-import io.viewq.dispatch.store.Store;
 import io.viewq.group.NodeId;
 import io.viewq.group.Snapshot;
 import io.viewq.group.Split;
 import io.viewq.group.local.HostRecords;
 import io.viewq.node.directory.Register;
+import io.viewq.rows.Store;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;

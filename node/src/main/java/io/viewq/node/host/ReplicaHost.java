@@ -2,7 +2,6 @@ package io.viewq.node.host;
 
 import io.viewq.api.backend.Backend.ReplicaState;
 import io.viewq.api.backend.Backend.SeenView;
-import io.viewq.dispatch.levels.Program;
 import io.viewq.group.Application;
 import io.viewq.group.Assignment;
 import io.viewq.group.Checkpoint;
@@ -14,6 +13,7 @@ import io.viewq.group.local.Environment;
 import io.viewq.group.replica.Replica;
 import io.viewq.loop.Agenda;
 import io.viewq.loop.Scheduler;
+import io.viewq.state.levels.Program;
 import java.util.List;
 import java.util.function.Consumer;
 

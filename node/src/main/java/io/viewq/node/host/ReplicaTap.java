@@ -1,13 +1,13 @@
 package io.viewq.node.host;
 
-import io.viewq.dispatch.ApplyFailure;
-import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.group.Application;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Group;
 import io.viewq.group.GroupConfig;
 import io.viewq.group.local.Environment;
 import io.viewq.group.replica.Replica;
+import io.viewq.service.ApplyFailure;
+import io.viewq.state.zones.ZoneSet;
 
 /**
  * Where the simulator's checkers watch the calls to and from each of a host's replicas. Its methods
@@ -37,12 +37,12 @@ public interface ReplicaTap {
   /** Says that the host is about to stop the group's replica. This one is for any thread. */
   default void failed(int group, ApplyFailure failure) {}
 
-  /** See {@link io.viewq.dispatch.levels.LevelSource#reached}. This one is for any thread. */
+  /** See {@link io.viewq.state.levels.LevelSource#reached}. This one is for any thread. */
   default void hasLevel(int group, long position, int level) {}
 
-  /** See {@link io.viewq.dispatch.zones.ZoneSource#owned}. This one is for any thread. */
+  /** See {@link io.viewq.state.zones.ZoneSource#owned}. This one is for any thread. */
   default void owns(int group, long position, ZoneSet zones) {}
 
-  /** See {@link io.viewq.dispatch.Dispatcher.FirstEntries}. This one is for any thread too. */
+  /** See {@link io.viewq.service.Dispatcher.FirstEntries}. This one is for any thread too. */
   default void began(String session, long seq, long position) {}
 }

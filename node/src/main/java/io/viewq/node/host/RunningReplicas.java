@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.viewq.cluster.topology.Topology;
 import io.viewq.cluster.topology.ZoneSets;
-import io.viewq.dispatch.Caller;
-import io.viewq.dispatch.DispatchConfig;
-import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.GroupConfig;
+import io.viewq.service.Caller;
+import io.viewq.state.DispatchConfig;
+import io.viewq.state.validation.ValidRequest;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;

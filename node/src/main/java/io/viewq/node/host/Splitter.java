@@ -5,12 +5,12 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.viewq.cluster.topology.GroupSplit;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.Topology;
-import io.viewq.dispatch.store.Changes;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.NodeId;
 import io.viewq.group.Split;
-import io.viewq.group.local.Inheritance;
+import io.viewq.group.local.StateFromParent;
 import io.viewq.group.replica.Replica;
+import io.viewq.rows.Changes;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -213,7 +213,7 @@ final class Splitter {
     return group != null && group.failure().isPresent();
   }
 
-  Optional<Inheritance> inheritanceOf(Topology map, int group) {
+  Optional<StateFromParent> inheritanceOf(Topology map, int group) {
     return map.splitOf(group)
         .map(split -> running.group(split.parent()))
         .map(parent -> parent.replica().peek().inheritanceOf(group));
@@ -226,8 +226,8 @@ final class Splitter {
   }
 
   /**
-   * See {@link io.viewq.dispatch.zones.ZoneSource#fork}. For the parent's dispatcher. A replica
-   * that replays an old log may find that the child is here already, or has left.
+   * See {@link io.viewq.state.zones.ZoneSource#fork}. For the parent's dispatcher. A replica that
+   * replays an old log may find that the child is here already, or has left.
    */
   void fork(int parent, int child, Checkpoint at, Consumer<Changes> differences) {
     if (hasLeft(node.directory().map(), child)) {
@@ -242,7 +242,7 @@ final class Splitter {
   }
 
   /**
-   * See {@link io.viewq.dispatch.zones.ZoneSource#forkBackup}. For the parent's dispatcher. A node
+   * See {@link io.viewq.state.zones.ZoneSource#forkBackup}. For the parent's dispatcher. A node
    * that the child has left cannot tell whether it lives, so it makes the backup too. The replica
    * that starts from it sets it aside, and departs.
    */

@@ -1,6 +1,5 @@
 package io.viewq.node.host;
 
-import io.viewq.dispatch.Dispatcher;
 import io.viewq.group.Application;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Delivery;
@@ -13,6 +12,7 @@ import io.viewq.group.replica.Replica;
 import io.viewq.loop.Agenda;
 import io.viewq.loop.Strand;
 import io.viewq.loop.Workers.Haste;
+import io.viewq.service.Dispatcher;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;

@@ -1,7 +1,6 @@
 package io.viewq.node.host;
 
 import io.viewq.api.backend.RoutingRefusals;
-import io.viewq.dispatch.Caller;
 import io.viewq.loop.Alarms;
 import io.viewq.loop.Alarms.Alarm;
 import io.viewq.protocol.Replies;
@@ -9,6 +8,7 @@ import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.service.Caller;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package io.viewq.node.peer;
 
 import io.netty.channel.Channel;
-import io.viewq.dispatch.levels.Program;
 import io.viewq.group.NodeId;
 import io.viewq.loop.IoLoop;
+import io.viewq.state.levels.Program;
 
 /** A connection whose hellos have been exchanged, on the loop that will serve it. */
 public final class PeerConnection {

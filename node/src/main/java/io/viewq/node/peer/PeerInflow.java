@@ -1,7 +1,7 @@
 package io.viewq.node.peer;
 
-import io.viewq.dispatch.levels.Program;
 import io.viewq.group.detector.LinkMeter;
+import io.viewq.state.levels.Program;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What has come from one peer, on any link. It is for any thread. */

@@ -1,7 +1,7 @@
 package io.viewq.node.relay;
 
-import io.viewq.dispatch.Caller;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.service.Caller;
 import java.util.OptionalLong;
 
 /** A caller whose request may have waited for so long before this node read it. */

@@ -1,9 +1,9 @@
 package io.viewq.node.relay;
 
-import io.viewq.dispatch.Caller;
-import io.viewq.dispatch.holders.HolderWaits;
-import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.NodeId;
+import io.viewq.service.Caller;
+import io.viewq.service.holders.HolderWaits;
+import io.viewq.state.validation.ValidRequest;
 
 /** This node's own replicas, as routing sees them. Any thread may call it. */
 public interface LocalReplicas {

@@ -3,11 +3,11 @@ package io.viewq.node.relay;
 import io.viewq.cluster.topology.Member;
 import io.viewq.cluster.topology.SiteNodes;
 import io.viewq.cluster.topology.Topology;
-import io.viewq.dispatch.holders.Intake;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
+import io.viewq.service.holders.HolderCommands;
 import java.util.Collections;
 import java.util.Queue;
 import java.util.Set;
@@ -53,7 +53,7 @@ final class OtherSites {
   void note(int group, Request request) {
     Write write = request.getWrite();
     String zone = request.getZone();
-    if (!(write.hasClaim() || write.hasClaimTask() || Intake.isHolders(request))
+    if (!(write.hasClaim() || write.hasClaimTask() || HolderCommands.isHolders(request))
         || usedZones.contains(zone)) {
       return;
     }

@@ -2,15 +2,15 @@ package io.viewq.node.relay;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.viewq.api.backend.RoutingRefusals;
-import io.viewq.dispatch.holders.HolderWaits.Scope;
-import io.viewq.dispatch.validation.InvalidRequestException;
-import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Group;
 import io.viewq.group.detector.Waits;
 import io.viewq.node.peer.BadFrameException;
 import io.viewq.node.peer.RelayLinks.End;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.service.holders.HolderWaits.Scope;
+import io.viewq.state.validation.InvalidRequestException;
+import io.viewq.state.validation.ValidRequest;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 
@@ -24,7 +24,7 @@ sealed interface RelayFrame {
    *
    * @param group the one to give it to. Around a split, two maps may name different ones
    * @param insists whether the replica should take it even though it is not serving
-   * @param waitedMillis see {@link io.viewq.dispatch.Caller#waitedMillis}
+   * @param waitedMillis see {@link io.viewq.service.Caller#waitedMillis}
    * @param stampMillis that of the {@link Stamp} which it answers, or {@link #UNSTAMPED}
    */
   record Ask(

@@ -1,14 +1,14 @@
 package io.viewq.node.relay;
 
 import io.viewq.api.backend.RoutingRefusals;
-import io.viewq.dispatch.holders.HolderWaits;
-import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.Waits;
 import io.viewq.node.peer.BadFrameException;
 import io.viewq.node.peer.RelayLinks;
 import io.viewq.node.peer.RelayLinks.End;
+import io.viewq.service.holders.HolderWaits;
+import io.viewq.state.validation.ValidRequest;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -1,6 +1,5 @@
 package io.viewq.node.relay;
 
-import io.viewq.dispatch.Caller;
 import io.viewq.group.Clock;
 import io.viewq.group.detector.Waits;
 import io.viewq.loop.Pauses;
@@ -12,6 +11,7 @@ import io.viewq.node.peer.RelayLinks.End;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.service.Caller;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashMap;

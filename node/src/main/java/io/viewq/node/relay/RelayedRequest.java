@@ -1,14 +1,14 @@
 package io.viewq.node.relay;
 
 import io.viewq.api.backend.RoutingRefusals;
-import io.viewq.dispatch.Caller;
-import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.service.Caller;
+import io.viewq.state.validation.ValidRequest;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;

@@ -1,10 +1,6 @@
 package io.viewq.node.relay;
 
 import io.viewq.api.backend.RoutingRefusals;
-import io.viewq.dispatch.Caller;
-import io.viewq.dispatch.Dispatcher;
-import io.viewq.dispatch.ForwardingCaller;
-import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Clock;
 import io.viewq.loop.Scheduler;
 import io.viewq.loop.SharedBudget;
@@ -13,6 +9,10 @@ import io.viewq.protocol.Requests;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.service.Caller;
+import io.viewq.service.Dispatcher;
+import io.viewq.service.ForwardingCaller;
+import io.viewq.state.validation.ValidRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;

@@ -8,11 +8,6 @@ import io.viewq.cluster.config.MemoryPlan;
 import io.viewq.cluster.config.NodeConfig;
 import io.viewq.cluster.topology.KnownZones;
 import io.viewq.cluster.topology.Topology;
-import io.viewq.dispatch.Caller;
-import io.viewq.dispatch.Ownership;
-import io.viewq.dispatch.WaitingRoom;
-import io.viewq.dispatch.levels.Program;
-import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.Waits;
@@ -23,6 +18,11 @@ import io.viewq.loop.SharedBudget;
 import io.viewq.node.peer.RelayLinks;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.ZoneTable;
+import io.viewq.service.Caller;
+import io.viewq.service.WaitingClaimLimit;
+import io.viewq.state.Ownership;
+import io.viewq.state.levels.Program;
+import io.viewq.state.validation.ValidRequest;
 import io.viewq.storage.WholeFile;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -64,7 +64,7 @@ public final class Router {
   private final SharedBudget budget;
 
   /** Apart from the budget, or they would keep out the very enqueue that would end their wait. */
-  private final WaitingRoom waitingRoom;
+  private final WaitingClaimLimit waitingRoom;
 
   private final ReplyBacklog backlog;
   private final AtomicIntegerArray sequencersSeen;
@@ -98,7 +98,7 @@ public final class Router {
     this.otherSites = new OtherSites(self, map, zones);
     this.replicas = replicas;
     this.budget = new SharedBudget(memory.relayedBytes());
-    this.waitingRoom = new WaitingRoom(Integer.MAX_VALUE, memory.relayedBytes());
+    this.waitingRoom = new WaitingClaimLimit(Integer.MAX_VALUE, memory.relayedBytes());
     this.backlog = new ReplyBacklog(memory.relayedBytes());
     this.clock = clock;
     this.pauses = new Pauses(clock);

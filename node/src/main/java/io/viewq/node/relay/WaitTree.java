@@ -2,14 +2,14 @@ package io.viewq.node.relay;
 
 import static java.util.Comparator.comparingInt;
 
-import io.viewq.dispatch.holders.HolderWaits;
-import io.viewq.dispatch.holders.HolderWaits.Scope;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.Waits;
 import io.viewq.node.peer.BadFrameException;
 import io.viewq.node.peer.RelayLinks;
 import io.viewq.node.peer.RelayLinks.End;
+import io.viewq.service.holders.HolderWaits;
+import io.viewq.service.holders.HolderWaits.Scope;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

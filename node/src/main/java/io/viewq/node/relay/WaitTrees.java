@@ -2,11 +2,11 @@ package io.viewq.node.relay;
 
 import io.viewq.cluster.topology.Member;
 import io.viewq.cluster.topology.Topology;
-import io.viewq.dispatch.holders.HolderWaits;
-import io.viewq.dispatch.holders.HolderWaits.Scope;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.node.peer.RelayLinks;
+import io.viewq.service.holders.HolderWaits;
+import io.viewq.service.holders.HolderWaits.Scope;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.viewq.api.http.TaskLine;
-import io.viewq.dispatch.zones.SurrenderedTask;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.state.zones.SurrenderedTask;
 import org.junit.jupiter.api.Test;
 
 class ImportLinesTest {

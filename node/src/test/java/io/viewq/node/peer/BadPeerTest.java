@@ -14,7 +14,6 @@ import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.cluster.config.MemoryPlan;
 import io.viewq.cluster.config.NodeConfig;
 import io.viewq.cluster.config.Sizing;
-import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Epoch;
 import io.viewq.group.Incarnation;
 import io.viewq.group.Lineup;
@@ -26,9 +25,9 @@ import io.viewq.group.log.Entry;
 import io.viewq.group.log.LogOutline;
 import io.viewq.group.log.Mark;
 import io.viewq.group.message.Message;
-import io.viewq.group.message.Report;
-import io.viewq.group.message.Standing;
-import io.viewq.group.message.Times;
+import io.viewq.group.message.ReplicaReport;
+import io.viewq.group.message.ReplicaTrust;
+import io.viewq.group.message.SequencerTimes;
 import io.viewq.node.Node;
 import io.viewq.node.directory.MapSeed;
 import io.viewq.protocol.wire.Claim;
@@ -38,6 +37,7 @@ import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolve;
 import io.viewq.protocol.wire.Write;
+import io.viewq.state.validation.ValidRequest;
 import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.Owner;
 import java.io.DataInputStream;
@@ -229,12 +229,12 @@ class BadPeerTest {
     Mark mark = new Mark(past, edge());
     LogOutline log = new LogOutline(0, 0, edge(), List.of());
     Incarnation incarnation = new Incarnation(edge(), edge());
-    Message.Ack ack = new Message.Ack(past, edge(), incarnation, Standing.VOTER, edge(), 99);
-    Report.Reading reading = new Report.Reading(past, ~edge());
-    Report report =
-        new Report(
+    Message.Ack ack = new Message.Ack(past, edge(), incarnation, ReplicaTrust.VOTER, edge(), 99);
+    ReplicaReport.Reading reading = new ReplicaReport.Reading(past, ~edge());
+    ReplicaReport report =
+        new ReplicaReport(
             incarnation,
-            Standing.VOTER,
+            ReplicaTrust.VOTER,
             past,
             true,
             log,
@@ -257,7 +257,7 @@ class BadPeerTest {
                 edge(),
                 edge(),
                 edge(),
-                new Times(edge(), edge(), edge())),
+                new SequencerTimes(edge(), edge(), edge())),
             ack,
             new Message.Mismatch(ack, log, edge()),
             new Message.BarrierRequest(edge()),

@@ -3,12 +3,12 @@ package io.viewq.node.relay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.api.RecordingCaller;
-import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.Clock;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
+import io.viewq.state.validation.ValidRequest;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 

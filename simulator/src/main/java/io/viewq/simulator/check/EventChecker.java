@@ -2,7 +2,6 @@ package io.viewq.simulator.check;
 
 import static java.util.Objects.requireNonNull;
 
-import io.viewq.dispatch.tasks.Instruction.Hold;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.EnqueuedTask;
@@ -17,6 +16,7 @@ import io.viewq.protocol.wire.Write;
 import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.observe.Observation;
 import io.viewq.simulator.observe.Observation.Answered;
+import io.viewq.state.tasks.Instruction.Hold;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

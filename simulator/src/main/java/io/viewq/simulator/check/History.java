@@ -2,7 +2,6 @@ package io.viewq.simulator.check;
 
 import static java.util.Objects.requireNonNull;
 
-import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Incarnation;
 import io.viewq.group.View;
@@ -34,6 +33,7 @@ import io.viewq.simulator.observe.Observation.ViewDelivered;
 import io.viewq.simulator.observe.Observer;
 import io.viewq.simulator.observe.Operation;
 import io.viewq.simulator.observe.ReplicaId;
+import io.viewq.state.zones.ZoneSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

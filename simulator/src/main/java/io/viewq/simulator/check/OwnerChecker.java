@@ -3,11 +3,11 @@ package io.viewq.simulator.check;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.simulator.observe.Observation;
 import io.viewq.simulator.observe.Observation.Forked;
 import io.viewq.simulator.observe.Observation.Owns;
 import io.viewq.simulator.observe.Observation.Wrote;
+import io.viewq.state.zones.ZoneSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;

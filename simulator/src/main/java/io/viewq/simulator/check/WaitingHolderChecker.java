@@ -1,6 +1,5 @@
 package io.viewq.simulator.check;
 
-import io.viewq.dispatch.tasks.Instruction.Hold;
 import io.viewq.group.NodeId;
 import io.viewq.group.View;
 import io.viewq.protocol.wire.ClaimedTask;
@@ -13,6 +12,7 @@ import io.viewq.simulator.observe.Observation.Started;
 import io.viewq.simulator.observe.Observation.Stopped;
 import io.viewq.simulator.observe.Operation;
 import io.viewq.simulator.observe.ReplicaId;
+import io.viewq.state.tasks.Instruction.Hold;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

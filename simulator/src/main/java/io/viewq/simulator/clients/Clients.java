@@ -1,7 +1,5 @@
 package io.viewq.simulator.clients;
 
-import io.viewq.dispatch.validation.InvalidRequestException;
-import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.wire.Request;
 import io.viewq.simulator.cluster.Cluster;
@@ -11,6 +9,8 @@ import io.viewq.simulator.observe.Attempt;
 import io.viewq.simulator.observe.Observation.Answered;
 import io.viewq.simulator.observe.Observation.Requested;
 import io.viewq.simulator.observe.Operation;
+import io.viewq.state.validation.InvalidRequestException;
+import io.viewq.state.validation.ValidRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

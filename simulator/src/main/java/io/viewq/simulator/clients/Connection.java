@@ -1,15 +1,15 @@
 package io.viewq.simulator.clients;
 
-import io.viewq.dispatch.Caller;
-import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.service.Caller;
 import io.viewq.simulator.check.CheckFailure;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.core.Scheduler;
 import io.viewq.simulator.observe.Attempt;
 import io.viewq.simulator.observe.Observation.Answered;
 import io.viewq.simulator.observe.Observation.Arrived;
+import io.viewq.state.validation.ValidRequest;
 import java.util.function.Consumer;
 
 /** The way back for the reply to one attempt. */

@@ -1,7 +1,6 @@
 package io.viewq.simulator.clients;
 
 import com.google.protobuf.ByteString;
-import io.viewq.dispatch.Caller;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
@@ -11,6 +10,7 @@ import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
+import io.viewq.service.Caller;
 import io.viewq.simulator.check.CheckFailure;
 import io.viewq.simulator.cluster.Node;
 import java.util.function.Consumer;

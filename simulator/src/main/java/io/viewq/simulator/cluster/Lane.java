@@ -2,12 +2,12 @@ package io.viewq.simulator.cluster;
 
 import static io.viewq.simulator.core.Scheduler.MICROS_PER_MILLI;
 
-import io.viewq.dispatch.levels.LevelException;
 import io.viewq.loop.Agenda;
 import io.viewq.loop.Scheduler;
 import io.viewq.simulator.core.Dice;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.disk.SimulatedDisk;
+import io.viewq.state.levels.LevelException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;

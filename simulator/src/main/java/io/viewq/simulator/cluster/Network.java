@@ -4,7 +4,7 @@ import io.viewq.group.NodeId;
 import io.viewq.group.detector.Heartbeat;
 import io.viewq.group.message.Flow;
 import io.viewq.group.message.Message;
-import io.viewq.group.message.Standing;
+import io.viewq.group.message.ReplicaTrust;
 import io.viewq.group.message.Transport;
 import io.viewq.simulator.cluster.SimulatedPeers.Connection;
 import io.viewq.simulator.core.Dice;
@@ -297,7 +297,8 @@ public final class Network {
     switch (message) {
       case Message.Ack ack ->
           cluster.world.report(
-              new Acknowledged(sender, ack.epoch(), ack.match(), ack.standing() == Standing.VOTER));
+              new Acknowledged(
+                  sender, ack.epoch(), ack.match(), ack.standing() == ReplicaTrust.VOTER));
       case Message.Mismatch mismatch -> reportWord(sender, mismatch.ack());
       case Message.Promise promise ->
           cluster.world.report(new Promised(sender, promise.report().promised()));

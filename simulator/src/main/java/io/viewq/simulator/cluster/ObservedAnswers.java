@@ -1,18 +1,18 @@
 package io.viewq.simulator.cluster;
 
-import io.viewq.dispatch.Caller;
-import io.viewq.dispatch.ForwardingCaller;
-import io.viewq.dispatch.holders.HolderWaits;
-import io.viewq.dispatch.validation.ValidRequest;
 import io.viewq.group.NodeId;
 import io.viewq.node.relay.LocalReplicas;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.service.Caller;
+import io.viewq.service.ForwardingCaller;
+import io.viewq.service.holders.HolderWaits;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.observe.Observation.ReplicaAnswered;
 import io.viewq.simulator.observe.Observation.Wrote;
 import io.viewq.simulator.observe.ReplicaId;
+import io.viewq.state.validation.ValidRequest;
 
 /** Reports each answer where a replica gives it, whichever node the client has asked. */
 record ObservedAnswers(Node node, LocalReplicas replicas) implements LocalReplicas {

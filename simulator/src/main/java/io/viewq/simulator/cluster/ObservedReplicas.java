@@ -2,8 +2,6 @@ package io.viewq.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import io.viewq.dispatch.ApplyFailure;
-import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.group.Application;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Group;
@@ -11,10 +9,12 @@ import io.viewq.group.GroupConfig;
 import io.viewq.group.local.Environment;
 import io.viewq.group.replica.Replica;
 import io.viewq.node.host.ReplicaTap;
+import io.viewq.service.ApplyFailure;
 import io.viewq.simulator.observe.Observation.Began;
 import io.viewq.simulator.observe.Observation.HasLevel;
 import io.viewq.simulator.observe.Observation.Owns;
 import io.viewq.simulator.observe.ReplicaId;
+import io.viewq.state.zones.ZoneSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;

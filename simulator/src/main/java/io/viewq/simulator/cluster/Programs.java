@@ -1,6 +1,6 @@
 package io.viewq.simulator.cluster;
 
-import io.viewq.dispatch.levels.Program;
+import io.viewq.state.levels.Program;
 
 /** Two releases that follow each other. Both run today's code, and differ in their levels. */
 public final class Programs {

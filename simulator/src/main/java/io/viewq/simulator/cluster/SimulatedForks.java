@@ -1,8 +1,8 @@
 package io.viewq.simulator.cluster;
 
-import io.viewq.dispatch.store.Changes;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Invariant;
+import io.viewq.rows.Changes;
 import io.viewq.simulator.observe.Observation.Forked;
 import io.viewq.simulator.observe.ReplicaId;
 import io.viewq.storage.Forks;

@@ -2,7 +2,6 @@ package io.viewq.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import io.viewq.dispatch.levels.Program;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.Heartbeat;
 import io.viewq.group.detector.LinkMeter;
@@ -10,6 +9,7 @@ import io.viewq.group.message.Message;
 import io.viewq.group.message.Transport;
 import io.viewq.node.peer.Peers;
 import io.viewq.simulator.observe.ReplicaId;
+import io.viewq.state.levels.Program;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.viewq.simulator.cluster;
 
-import io.viewq.dispatch.DiskRoom;
-import io.viewq.dispatch.store.Store;
+import io.viewq.rows.DiskRoom;
+import io.viewq.rows.Store;
 import io.viewq.simulator.observe.Observation.Erased;
 import io.viewq.simulator.observe.ReplicaId;
 import io.viewq.storage.DataDirectory;

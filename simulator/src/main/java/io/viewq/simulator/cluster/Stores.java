@@ -1,7 +1,7 @@
 package io.viewq.simulator.cluster;
 
-import io.viewq.dispatch.store.MemoryStore;
 import io.viewq.group.log.Mark;
+import io.viewq.rows.MemoryStore;
 import io.viewq.storage.SavedState;
 import io.viewq.storage.disk.DamageException;
 import io.viewq.storage.store.LogStarts;

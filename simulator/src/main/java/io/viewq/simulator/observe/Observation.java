@@ -1,6 +1,5 @@
 package io.viewq.simulator.observe;
 
-import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Epoch;
 import io.viewq.group.Incarnation;
@@ -11,6 +10,7 @@ import io.viewq.group.Wish;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.state.zones.ZoneSet;
 import java.util.List;
 import java.util.Optional;
 

@@ -2,11 +2,11 @@ package io.viewq.simulator.script;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.viewq.dispatch.store.RowWriter;
 import io.viewq.group.NodeId;
 import io.viewq.group.View;
 import io.viewq.group.log.Entry;
 import io.viewq.group.message.Message;
+import io.viewq.rows.RowWriter;
 import io.viewq.simulator.observe.Observation;
 import io.viewq.simulator.observe.Observation.Started;
 import io.viewq.simulator.observe.Observation.Synced;

@@ -3,9 +3,6 @@ package io.viewq.simulator.check;
 import static io.viewq.simulator.check.Forgery.A;
 import static io.viewq.simulator.check.Forgery.B;
 
-import io.viewq.dispatch.zones.Cession;
-import io.viewq.dispatch.zones.Split;
-import io.viewq.dispatch.zones.ZoneSet;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.ZoneChoice;
@@ -13,6 +10,9 @@ import io.viewq.simulator.observe.Observation.Forked;
 import io.viewq.simulator.observe.Observation.Owns;
 import io.viewq.simulator.observe.Observation.Wrote;
 import io.viewq.simulator.observe.ReplicaId;
+import io.viewq.state.zones.ZoneHandover;
+import io.viewq.state.zones.ZoneSet;
+import io.viewq.state.zones.ZoneSplit;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,7 +24,7 @@ final class OwnerCheckerTest {
   private static final ReplicaId CHILD = new ReplicaId(A.node(), 3);
   private static final ZoneSet YARD = new ZoneSet("yard", 0, 1, Set.of(), Map.of());
   private static final ZoneSet ALL_BUT_YARD =
-      new ZoneSet("", 0, 1, Set.of(), Map.of("yard", new Cession(3, Cession.State.MADE)));
+      new ZoneSet("", 0, 1, Set.of(), Map.of("yard", new ZoneHandover(3, ZoneHandover.State.MADE)));
 
   private final Forgery run = new Forgery(history -> new OwnerChecker(history, List.of("yard")));
 
@@ -93,6 +93,6 @@ final class OwnerCheckerTest {
   }
 
   private static ZoneSet sideOf(boolean isChild) {
-    return ZoneSet.ALL.with(new Split(3, new ZoneChoice(List.of("yard"), 0), isChild, 0));
+    return ZoneSet.ALL.with(new ZoneSplit(3, new ZoneChoice(List.of("yard"), 0), isChild, 0));
   }
 }

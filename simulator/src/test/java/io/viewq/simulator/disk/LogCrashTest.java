@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewq.group.Invariant;
-import io.viewq.storage.identity.Standing;
+import io.viewq.storage.identity.DiskCondition;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,7 +60,7 @@ class LogCrashTest {
       } catch (SimulatedDisk.Crash _) {
         machine.disk.setFull(false);
       }
-      Standing standing = null;
+      DiskCondition standing = null;
       while (standing == null) {
         if (machine.random.nextBoolean()) {
           machine.losePower();
@@ -74,7 +74,7 @@ class LogCrashTest {
         }
       }
       machine.disk.cancelCrash();
-      assertThat(standing).isEqualTo(rebooted ? Standing.UNPROVEN : Standing.PROVEN);
+      assertThat(standing).isEqualTo(rebooted ? DiskCondition.UNPROVEN : DiskCondition.PROVEN);
     }
 
     void checkRecovered() {
@@ -109,18 +109,18 @@ class LogCrashTest {
 
   @Test
   void aFlippedBitMakesTheNodeBlankOrChangesNothing() {
-    List<Standing> standings = new ArrayList<>();
+    List<DiskCondition> standings = new ArrayList<>();
     forEachSeed(
         trial -> {
           trial.work();
           trial.syncAll();
           trial.machine.disk.flipBit();
           standings.add(trial.machine.start().standing());
-          if (standings.getLast() != Standing.BLANK) {
+          if (standings.getLast() != DiskCondition.BLANK) {
             trial.checkRecovered();
           }
         });
-    assertThat(standings).contains(Standing.BLANK).doesNotContain(Standing.UNPROVEN);
+    assertThat(standings).contains(DiskCondition.BLANK).doesNotContain(DiskCondition.UNPROVEN);
   }
 
   @Test

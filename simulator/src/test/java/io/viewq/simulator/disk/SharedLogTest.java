@@ -3,7 +3,7 @@ package io.viewq.simulator.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.Journal;
-import io.viewq.storage.identity.Standing;
+import io.viewq.storage.identity.DiskCondition;
 import io.viewq.storage.log.LogLimits;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -62,7 +62,7 @@ class SharedLogTest {
 
     int entries = (int) journal(BUSY).lastIndex();
     machine.losePower();
-    assertThat(machine.start().standing()).isEqualTo(Standing.UNPROVEN);
+    assertThat(machine.start().standing()).isEqualTo(DiskCondition.UNPROVEN);
     assertThat(machine.read(BUSY, 1, entries, Integer.MAX_VALUE)).hasSize(entries);
   }
 
@@ -80,7 +80,7 @@ class SharedLogTest {
     machine.disk.setFull(false);
     machine.settle();
 
-    assertThat(machine.start().standing()).isEqualTo(Standing.PROVEN);
+    assertThat(machine.start().standing()).isEqualTo(DiskCondition.PROVEN);
     assertThat(journal(BUSY).lastIndex()).isEqualTo(index);
   }
 
@@ -351,7 +351,7 @@ class SharedLogTest {
     machine.append(BUSY, 10);
     machine.settle();
     machine.losePower();
-    assertThat(machine.start().standing()).isEqualTo(Standing.UNPROVEN);
+    assertThat(machine.start().standing()).isEqualTo(DiskCondition.UNPROVEN);
     assertThat(machine.read(BUSY, 1, 2, Integer.MAX_VALUE)).hasSize(2);
   }
 

@@ -10,9 +10,9 @@ import io.viewq.storage.DataDirectory;
 import io.viewq.storage.disk.Checksums;
 import io.viewq.storage.disk.DamageException;
 import io.viewq.storage.disk.DiskFile;
+import io.viewq.storage.identity.DiskCondition;
 import io.viewq.storage.identity.Owner;
 import io.viewq.storage.identity.RefusedException;
-import io.viewq.storage.identity.Standing;
 import io.viewq.storage.identity.SyncMark;
 import io.viewq.storage.identity.Witness.Testimony;
 import io.viewq.storage.log.LogLimits;
@@ -37,7 +37,7 @@ class StartupTest {
   @BeforeEach
   void startAndWrite() throws IOException {
     DataDirectory directory = machine.start();
-    assertThat(directory.standing()).isEqualTo(Standing.BLANK);
+    assertThat(directory.standing()).isEqualTo(DiskCondition.BLANK);
     first = directory.incarnation();
     machine.append(0, 2000);
     machine.admit(0);
@@ -45,7 +45,7 @@ class StartupTest {
 
   private void assertStartsBlank(String reason) throws IOException {
     DataDirectory directory = machine.start();
-    assertThat(directory.standing()).isEqualTo(Standing.BLANK);
+    assertThat(directory.standing()).isEqualTo(DiskCondition.BLANK);
     assertThat(directory.reason()).contains(reason);
     assertThat(directory.incarnation().disk()).isNotEqualTo(first.disk());
     assertThat(directory.log().journal(0).lastIndex()).isZero();
@@ -69,7 +69,7 @@ class StartupTest {
   void aCrashedProcessKeepsItsIncarnation() throws IOException {
     DataDirectory directory = machine.start();
 
-    assertThat(directory.standing()).isEqualTo(Standing.PROVEN);
+    assertThat(directory.standing()).isEqualTo(DiskCondition.PROVEN);
     assertThat(directory.incarnation()).isEqualTo(first);
   }
 
@@ -78,7 +78,7 @@ class StartupTest {
     machine.losePower();
     DataDirectory directory = machine.start();
 
-    assertThat(directory.standing()).isEqualTo(Standing.UNPROVEN);
+    assertThat(directory.standing()).isEqualTo(DiskCondition.UNPROVEN);
     assertThat(directory.incarnation().disk()).isEqualTo(first.disk());
     assertThat(directory.incarnation().start()).isNotEqualTo(first.start());
     assertThat(directory.log().journal(0).lastIndex()).isEqualTo(1);
@@ -105,7 +105,7 @@ class StartupTest {
   void oneImageRestoredTwiceIsNotProvenTheSecondTime() throws IOException {
     SimulatedDisk.Image image = machine.disk.image();
     machine.disk.restore(image);
-    assertThat(machine.start().standing()).isEqualTo(Standing.PROVEN);
+    assertThat(machine.start().standing()).isEqualTo(DiskCondition.PROVEN);
     machine.disk.restore(image);
 
     assertStartsBlank("old");
@@ -337,7 +337,7 @@ class StartupTest {
 
     assertStartsBlank("the last run found damage");
     machine.admit(0);
-    assertThat(machine.start().standing()).isEqualTo(Standing.PROVEN);
+    assertThat(machine.start().standing()).isEqualTo(DiskCondition.PROVEN);
   }
 
   @Test
@@ -397,7 +397,7 @@ class StartupTest {
     SimulatedDisk.Image real = machine.disk.image();
     machine.disk.wipe();
     for (int slip = 0; slip < 3; slip++) {
-      assertThat(machine.start().standing()).isNotEqualTo(Standing.PROVEN);
+      assertThat(machine.start().standing()).isNotEqualTo(DiskCondition.PROVEN);
       machine.append(0, 1);
       assertThat(machine.disk.exists("set-aside")).isFalse();
       SimulatedDisk.Image wrong = machine.disk.image();
@@ -483,7 +483,7 @@ class StartupTest {
 
   private void assertStartsUnprovenWithItsLog() throws IOException {
     DataDirectory directory = machine.start();
-    assertThat(directory.standing()).isEqualTo(Standing.UNPROVEN);
+    assertThat(directory.standing()).isEqualTo(DiskCondition.UNPROVEN);
     assertThat(directory.incarnation().disk()).isEqualTo(first.disk());
     assertThat(directory.incarnation().start()).isNotEqualTo(first.start());
     assertThat(directory.log().journal(0).lastIndex()).isOne();

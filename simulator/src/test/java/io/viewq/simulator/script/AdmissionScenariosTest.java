@@ -17,7 +17,7 @@ import io.viewq.group.View.Cause;
 import io.viewq.group.message.Message.Append;
 import io.viewq.group.message.Message.Probe;
 import io.viewq.group.message.Message.Superseded;
-import io.viewq.group.message.Standing;
+import io.viewq.group.message.ReplicaTrust;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.simulator.clients.Call;
 import java.util.List;
@@ -123,7 +123,7 @@ final class AdmissionScenariosTest {
 
   private void assertStillBlank(NodeId node) {
     Probe last = (Probe) story.sent(packets().from(node).of(Probe.class)).getLast().message();
-    assertThat(last.report().standing()).isEqualTo(Standing.BLANK);
+    assertThat(last.report().standing()).isEqualTo(ReplicaTrust.BLANK);
     assertThat(story.isReady(node)).isFalse();
   }
 

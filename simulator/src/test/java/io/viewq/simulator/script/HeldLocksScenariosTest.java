@@ -3,11 +3,11 @@ package io.viewq.simulator.script;
 import static io.viewq.simulator.script.Scenario.A;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewq.dispatch.tasks.EntryLimits;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Write;
 import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.cluster.Setup;
+import io.viewq.state.tasks.EntryLimits;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -10,7 +10,6 @@ import static io.viewq.simulator.script.Scenario.E;
 import static io.viewq.simulator.script.Scenario.F;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewq.dispatch.levels.Program;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.simulator.clients.Settler;
@@ -18,6 +17,7 @@ import io.viewq.simulator.cluster.Setup;
 import io.viewq.simulator.cluster.Sites;
 import io.viewq.simulator.observe.Observation.HasLevel;
 import io.viewq.simulator.observe.Observation.Installing;
+import io.viewq.state.levels.Program;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;

@@ -5,7 +5,6 @@ import static io.viewq.simulator.script.Scenario.B;
 import static io.viewq.simulator.script.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewq.dispatch.tasks.EntryLimits;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
@@ -16,6 +15,7 @@ import io.viewq.simulator.clients.Call;
 import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.cluster.Setup;
 import io.viewq.simulator.observe.Operation;
+import io.viewq.state.tasks.EntryLimits;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;

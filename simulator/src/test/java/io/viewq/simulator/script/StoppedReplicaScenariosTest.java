@@ -5,13 +5,13 @@ import static io.viewq.simulator.script.Scenario.B;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.viewq.dispatch.store.MemoryStore;
 import io.viewq.group.Invariant;
 import io.viewq.group.NodeId;
 import io.viewq.group.Tuning;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.rows.MemoryStore;
 import io.viewq.simulator.clients.Call;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.cluster.Setup;

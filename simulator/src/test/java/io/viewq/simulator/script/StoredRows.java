@@ -2,9 +2,9 @@ package io.viewq.simulator.script;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.viewq.dispatch.store.Cursor;
-import io.viewq.dispatch.store.MemoryStore;
-import io.viewq.dispatch.store.Table;
+import io.viewq.rows.Cursor;
+import io.viewq.rows.MemoryStore;
+import io.viewq.rows.Table;
 import io.viewq.simulator.cluster.Node;
 import java.util.ArrayList;
 import java.util.List;

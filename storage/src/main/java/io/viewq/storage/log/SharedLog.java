@@ -35,7 +35,7 @@ public final class SharedLog {
   private final SegmentChain chain;
   private final LogIndex index;
   private final Trimmer trimmer;
-  private final Reprieve reprieve;
+  private final LogRetention retention;
   private final long syncsFound;
   private final WriteQueue queue = new WriteQueue();
   private final BatchWriter writer = new BatchWriter();
@@ -76,7 +76,7 @@ public final class SharedLog {
     this.syncs = syncs;
     this.syncsFound = syncs - 1;
     this.trimmer = new Trimmer(chain, journals.values(), limits);
-    this.reprieve = new Reprieve(chain, limits);
+    this.retention = new LogRetention(chain, limits);
     this.sizeBytes = chain.sizeBytes();
     // Otherwise a node that restarts often would never reach a checkpoint.
     this.bytesWritten = chain.sizeBytes() - chain.newest().sizeBytes();
@@ -157,9 +157,9 @@ public final class SharedLog {
     if (choresDue) {
       choresMillis = nowMillis + CHORES_MILLIS;
       if (trimmer.trim(isSpaceShort())) {
-        reprieve.fellShort(nowMillis);
+        retention.fellShort(nowMillis);
       }
-      crowded = reprieve.isOverdrawn(nowMillis) && trimmer.isOldestWanted();
+      crowded = retention.isOverdrawn(nowMillis) && trimmer.isOldestWanted();
       chain.maintain();
       sizeBytes = chain.sizeBytes();
       // Counting takes long in a large log, and matters only where space is short.

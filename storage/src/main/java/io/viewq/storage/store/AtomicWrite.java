@@ -1,7 +1,7 @@
 package io.viewq.storage.store;
 
-import io.viewq.dispatch.store.Changes;
-import io.viewq.dispatch.store.Table;
+import io.viewq.rows.Changes;
+import io.viewq.rows.Table;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.viewq.storage.store;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.viewq.dispatch.store.Key;
-import io.viewq.dispatch.store.Table;
+import io.viewq.rows.Key;
+import io.viewq.rows.Table;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.viewq.storage.store;
 
-import io.viewq.dispatch.store.Table;
+import io.viewq.rows.Table;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.rocksdb.MutableColumnFamilyOptions;

@@ -1,6 +1,6 @@
 package io.viewq.storage.store;
 
-import io.viewq.dispatch.store.Table;
+import io.viewq.rows.Table;
 import io.viewq.storage.disk.Checksums;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

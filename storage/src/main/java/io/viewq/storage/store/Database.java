@@ -3,7 +3,7 @@ package io.viewq.storage.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.viewq.dispatch.store.Table;
+import io.viewq.rows.Table;
 import io.viewq.storage.disk.Space;
 import java.io.IOException;
 import java.io.UncheckedIOException;

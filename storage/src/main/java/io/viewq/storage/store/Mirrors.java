@@ -2,8 +2,8 @@ package io.viewq.storage.store;
 
 import static java.util.Objects.requireNonNull;
 
-import io.viewq.dispatch.store.PendingWrite;
 import io.viewq.group.Checkpoint;
+import io.viewq.rows.PendingWrite;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

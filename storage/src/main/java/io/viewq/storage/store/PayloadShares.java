@@ -1,6 +1,6 @@
 package io.viewq.storage.store;
 
-import io.viewq.dispatch.store.Table;
+import io.viewq.rows.Table;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.Arrays;

@@ -1,8 +1,8 @@
 package io.viewq.storage.store;
 
-import io.viewq.dispatch.store.Cursor;
-import io.viewq.dispatch.store.Table;
 import io.viewq.group.Invariant;
+import io.viewq.rows.Cursor;
+import io.viewq.rows.Table;
 import java.util.Arrays;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;

@@ -1,8 +1,8 @@
 package io.viewq.storage.store;
 
-import io.viewq.dispatch.store.Table;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Snapshot;
+import io.viewq.rows.Table;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

@@ -1,15 +1,15 @@
 package io.viewq.storage.store;
 
-import io.viewq.dispatch.store.Changes;
-import io.viewq.dispatch.store.Cursor;
-import io.viewq.dispatch.store.Key;
-import io.viewq.dispatch.store.PendingWrite;
-import io.viewq.dispatch.store.PendingWrites;
-import io.viewq.dispatch.store.Store;
-import io.viewq.dispatch.store.Table;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
+import io.viewq.rows.Changes;
+import io.viewq.rows.Cursor;
+import io.viewq.rows.Key;
+import io.viewq.rows.PendingWrite;
+import io.viewq.rows.PendingWrites;
+import io.viewq.rows.Store;
+import io.viewq.rows.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

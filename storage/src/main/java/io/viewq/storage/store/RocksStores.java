@@ -2,11 +2,11 @@ package io.viewq.storage.store;
 
 import static java.util.stream.Collectors.joining;
 
-import io.viewq.dispatch.store.Changes;
-import io.viewq.dispatch.store.PendingWrite;
-import io.viewq.dispatch.store.Store;
-import io.viewq.dispatch.store.Table;
 import io.viewq.group.Checkpoint;
+import io.viewq.rows.Changes;
+import io.viewq.rows.PendingWrite;
+import io.viewq.rows.Store;
+import io.viewq.rows.Table;
 import io.viewq.storage.Forks;
 import io.viewq.storage.disk.DamageException;
 import io.viewq.storage.disk.IoThreads;

@@ -1,7 +1,7 @@
 package io.viewq.storage.store;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import io.viewq.dispatch.store.Table;
+import io.viewq.rows.Table;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.Deque;

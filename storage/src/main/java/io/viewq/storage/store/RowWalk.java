@@ -1,7 +1,7 @@
 package io.viewq.storage.store;
 
-import io.viewq.dispatch.store.Cursor;
-import io.viewq.dispatch.store.Table;
+import io.viewq.rows.Cursor;
+import io.viewq.rows.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

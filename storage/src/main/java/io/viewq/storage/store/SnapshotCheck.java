@@ -1,6 +1,6 @@
 package io.viewq.storage.store;
 
-import io.viewq.dispatch.store.Table;
+import io.viewq.rows.Table;
 
 /** Checks the chunks of one snapshot, in order, as a restore would, and keeps none of them. */
 public final class SnapshotCheck {

@@ -2,7 +2,7 @@ package io.viewq.storage.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.viewq.dispatch.store.Table;
+import io.viewq.rows.Table;
 import io.viewq.storage.disk.DamageException;
 import io.viewq.storage.identity.RefusedException;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.viewq.storage.store;
 
-import io.viewq.dispatch.store.Table;
+import io.viewq.rows.Table;
 import io.viewq.storage.disk.Space;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -3,13 +3,13 @@ package io.viewq.storage.store;
 import static java.util.stream.Collectors.partitioningBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewq.dispatch.store.Cursor;
-import io.viewq.dispatch.store.Key;
-import io.viewq.dispatch.store.Store;
-import io.viewq.dispatch.store.Table;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
+import io.viewq.rows.Cursor;
+import io.viewq.rows.Key;
+import io.viewq.rows.Store;
+import io.viewq.rows.Table;
 import io.viewq.storage.disk.IoThreads;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,7 +2,7 @@ package io.viewq.storage.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewq.dispatch.store.Table;
+import io.viewq.rows.Table;
 import io.viewq.storage.store.Reclaimer.Need;
 import java.io.IOException;
 import java.nio.ByteBuffer;

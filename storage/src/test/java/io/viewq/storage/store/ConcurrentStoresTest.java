@@ -2,12 +2,12 @@ package io.viewq.storage.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewq.dispatch.store.Changes;
-import io.viewq.dispatch.store.Cursor;
-import io.viewq.dispatch.store.MemoryStore;
-import io.viewq.dispatch.store.Store;
-import io.viewq.dispatch.store.Table;
 import io.viewq.group.Checkpoint;
+import io.viewq.rows.Changes;
+import io.viewq.rows.Cursor;
+import io.viewq.rows.MemoryStore;
+import io.viewq.rows.Store;
+import io.viewq.rows.Table;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

@@ -3,9 +3,9 @@ package io.viewq.storage.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewq.dispatch.store.Store;
-import io.viewq.dispatch.store.Table;
 import io.viewq.group.Checkpoint;
+import io.viewq.rows.Store;
+import io.viewq.rows.Table;
 import io.viewq.storage.disk.DamageException;
 import java.io.IOException;
 import java.io.UncheckedIOException;

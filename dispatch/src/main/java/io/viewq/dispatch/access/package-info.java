@@ -1,5 +1,0 @@
-/** How a node tells its groups which bearer tokens are revoked. */
-@NullMarked
-package io.viewq.dispatch.access;
-
-import org.jspecify.annotations.NullMarked;

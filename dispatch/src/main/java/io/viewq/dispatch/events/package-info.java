@@ -1,8 +1,0 @@
-/**
- * One group's events, each a change of a task: how they are stored, kept for a time, and read back
- * as a task's history or as a feed.
- */
-@NullMarked
-package io.viewq.dispatch.events;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Keeps requeues from overtaking the commands that holders have sent in time. */
-@NullMarked
-package io.viewq.dispatch.holders;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The levels by which nodes of two releases agree on their formats. See docs/levels.md. */
-@NullMarked
-package io.viewq.dispatch.levels;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The replicated state: sessions, remembered results and queues. */
-@NullMarked
-package io.viewq.dispatch;
-
-import org.jspecify.annotations.NullMarked;

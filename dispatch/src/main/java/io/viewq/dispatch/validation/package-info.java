@@ -1,5 +1,0 @@
-/** The rules that a request must meet before it is ordered, whichever interface it came by. */
-@NullMarked
-package io.viewq.dispatch.validation;
-
-import org.jspecify.annotations.NullMarked;

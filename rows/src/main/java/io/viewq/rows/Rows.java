@@ -1,0 +1,383 @@
+package io.viewq.rows;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of one kind in a {@link RowCache}. A row is looked for among the cached ones, then among
+ * those that are {@linkplain #pack packed}, and then in the store.
+ */
+public final class Rows<V> {
+  /** Chooses the rows that are {@linkplain RowCache#beginCarrying carried}. */
+  public interface CarryRule<V> {
+    /** Takes whether the row has changed since the last write-back. */
+    boolean carries(V row, boolean hasChanged);
+  }
+
+  /** A slot, its cells in the table and its key, without the key's bytes. */
+  private static final int SLOT_BYTES = 160;
+
+  private final RowCache cache;
+  private final Table table;
+  private final RowCodec<V> codec;
+  private final RowCounter rowCounter;
+  private final SlotTable<V> slots = new SlotTable<>();
+  private PackedRows packed = new PackedRows();
+
+  /** See {@link RowCache#draft}. No look-up needs them, since their slots stay until written. */
+  private Map<Key, Changes.Row> drafted = new HashMap<>();
+
+  private long draftedBytes;
+
+  private @Nullable CarriedRows carried;
+  private CarryRule<V> carryRule = (_, _) -> false;
+
+  Rows(RowCache cache, Table table, RowCodec<V> codec, RowCounter rowCounter) {
+    this.cache = cache;
+    this.table = table;
+    this.codec = codec;
+    this.rowCounter = rowCounter;
+  }
+
+  /** Carries each row for as long as it changes between every two write-backs. */
+  public Rows<V> carriedUnder(Key name) {
+    return carriedUnder(name, (_, hasChanged) -> hasChanged);
+  }
+
+  /** Lets rows be carried, and takes in those that were. It must come before any other call. */
+  public Rows<V> carriedUnder(Key name, CarryRule<V> rule) {
+    carryRule = rule;
+    carried = new CarriedRows(name);
+    carried.load(cache.store, this::resume);
+    rowCounter.uncached -= rowCounter.cached;
+    return this;
+  }
+
+  private void resume(Key key, CarriedRows.Kind kind, RowReader row) {
+    Slot<V> slot = slot(key, false);
+    if (kind == CarriedRows.Kind.WITHDRAWN) {
+      drop(slot);
+    } else {
+      set(slot, codec.read(slot.key, row), cache.dirty);
+      slot.stored = kind == CarriedRows.Kind.CHANGED;
+    }
+  }
+
+  /** Must hear of an unchanged row that its {@link CarryRule} has ceased to choose. */
+  public void stopCarrying(Key key) {
+    Slot<V> slot = find(key);
+    if (slot != null && withdraw(slot)) {
+      slot.moveTo(cache.dirty);
+    }
+  }
+
+  /** Returns the row, and caches it, or its absence if that took a look-up. */
+  public @Nullable V get(Key key) {
+    Slot<V> slot = find(key);
+    if (slot != null) {
+      slot.wasRead = true;
+      return slot.row;
+    }
+    if (rowCounter.isAllCached()) {
+      return null;
+    }
+    V row = load(key);
+    if (row != null) {
+      rowCounter.uncached--;
+    }
+    set(slot(key, row != null), row, cache.clean);
+    return row;
+  }
+
+  /** Returns the row for reading only, and leaves the cache as it is. */
+  public @Nullable V peek(Key key) {
+    Slot<V> slot = find(key);
+    return slot == null ? load(key) : slot.row;
+  }
+
+  /** Whether none of the keys has a row. Leaves the cache as it is. */
+  public boolean lacksAll(List<Key> keys) {
+    List<Key> unknown = new ArrayList<>(keys.size());
+    for (Key key : keys) {
+      Slot<V> slot = find(key);
+      if (slot != null ? slot.row != null : !rowCounter.isAllCached() && packed.get(key) != null) {
+        return false;
+      } else if (slot == null) {
+        unknown.add(key);
+      }
+    }
+    return rowCounter.isAllCached() || cache.store.lacksAll(table, unknown);
+  }
+
+  /** Has the store {@linkplain Store#prefetch prefetch} those that are not cached. */
+  public void prefetch(List<Key> keys) {
+    cache.store.prefetch(table, keys.stream().filter(key -> !isCached(key)).toList());
+  }
+
+  /** Sets the row, or records that it was changed in place. */
+  public void put(Key key, V row) {
+    set(slot(key, true), row, cache.dirty);
+  }
+
+  /** Like {@link #put}, for a row that the caller knows not to exist. */
+  public void create(Key key, V row) {
+    set(slot(key, false), row, cache.dirty);
+  }
+
+  /** Like {@link #put}, for a large row that is unlikely to be read: it leaves once written. */
+  public void putAway(Key key, V row) {
+    Slot<V> slot = slot(key, true);
+    set(slot, row, cache.dirty);
+    slot.isCold = true;
+  }
+
+  /** Like {@link #putAway}, for a row that the caller knows not to exist. */
+  public void createAway(Key key, V row) {
+    create(key, row);
+    putAway(key, row);
+  }
+
+  /**
+   * Like {@link #put}, for a small row that will not be read soon. Only its bytes wait for the
+   * write-back, so it burdens neither the cache nor the collector. Do not use the object again.
+   */
+  public void pack(Key key, V row) {
+    Slot<V> slot = find(key);
+    if (slot != null) {
+      drop(slot);
+    }
+    Changes.Row outdated = drafted.isEmpty() ? null : drafted.remove(key);
+    draftedBytes -= outdated == null ? 0 : outdated.sizeBytes();
+    rowCounter.uncached++;
+    codec.write(row, cache.out);
+    cache.packedBytes += packed.add(key, cache.out);
+  }
+
+  /** Deletes the row, and remembers its absence if finding that out would take a look-up. */
+  public void delete(Key key) {
+    Slot<V> slot = slot(key, true);
+    if (slot.stored || !rowCounter.isAllCached()) {
+      set(slot, null, slot.stored ? cache.dirty : cache.clean);
+    } else {
+      drop(slot);
+    }
+  }
+
+  /** Like {@link #delete}, for a key that is unlikely to be asked for again. */
+  public void discard(Key key) {
+    discard(key, cache.dirty);
+  }
+
+  /**
+   * Like {@link #discard}, for a row that is too large to be copied to an {@link UndoLog}. Its
+   * deletion stays on the heap until the write-back, so one entry must not cause very many.
+   */
+  public void discardLarge(Key key) {
+    discard(key, cache.doomed);
+  }
+
+  private void discard(Key key, SlotRing ring) {
+    Slot<V> slot = slot(key, true);
+    if (slot.stored) {
+      set(slot, null, ring);
+      slot.isCold = true;
+    } else {
+      drop(slot);
+    }
+  }
+
+  /** Remembers that a row does not exist, which the caller knows. */
+  public void noteAbsent(Key key) {
+    if (!rowCounter.isAllCached() && !isCached(key)) {
+      set(slot(key, false), null, cache.clean);
+    }
+  }
+
+  /** Stops remembering that a row does not exist, as that is unlikely to be asked again. */
+  public void forgetAbsence(Key key) {
+    Slot<V> slot = find(key);
+    if (slot != null && slot.row == null && !slot.stored) {
+      drop(slot);
+    }
+  }
+
+  /**
+   * Gives the key of every row in {@code [from, to)}, wherever it is. Their order, their repeats
+   * and the keys of deleted rows among them differ between replicas.
+   */
+  public void forEachKeyIn(Key from, Key to, Consumer<Key> action) {
+    slots.keys().stream().filter(key -> key.isIn(from, to)).forEach(action);
+    packed.forEachKeyIn(from, to, action);
+    try (Cursor cursor = cache.store.scan(table, from.bytes(), to.bytes())) {
+      while (cursor.next()) {
+        action.accept(Key.wrap(cursor.key()));
+      }
+    }
+  }
+
+  /** Returns the keys that the cache knows of, but for packed rows. The store has all others. */
+  public List<Key> cachedKeys() {
+    return slots.keys();
+  }
+
+  public boolean isCached(Key key) {
+    return find(key) != null;
+  }
+
+  /** Returns how many there are, if they are {@linkplain RowCache#countedRows counted}. */
+  public long count() {
+    return rowCounter.cached + rowCounter.uncached;
+  }
+
+  /** Whether that many rows like this one would be more than the cache can hold. */
+  public boolean wouldOverflow(long count, Key key, V row) {
+    return count * weightOf(key.length(), row) > cache.capacityBytes();
+  }
+
+  /** Drafted rows override packed ones, and the slots that are written next override both. */
+  void writeEncoded(Changes changes) {
+    if (packed.sizeBytes() > 0) {
+      changes.putAll(table, packed);
+      packed = new PackedRows();
+    }
+    if (!drafted.isEmpty()) {
+      changes.addAll(table, drafted, draftedBytes);
+      drafted = new HashMap<>();
+      draftedBytes = 0;
+    }
+    rowCounter.writeBack(changes);
+  }
+
+  void writeCarried(Changes changes) {
+    if (carried != null) {
+      carried.writeBack(changes);
+    }
+  }
+
+  void clearCarried() {
+    if (carried != null) {
+      carried.clear();
+    }
+  }
+
+  void write(Slot<V> slot, Changes changes) {
+    changes.add(table, encode(slot));
+  }
+
+  boolean draft(Slot<V> slot, boolean mayCarry) {
+    V kept = mayCarry ? slot.row : null;
+    if (carried == null || kept == null || !carryRule.carries(kept, slot.hasChanged)) {
+      withdraw(slot);
+      draftUnderOwnKey(slot);
+      return false;
+    }
+    codec.write(kept, cache.out);
+    carried.add(
+        slot.keyBytes, slot.stored ? CarriedRows.Kind.CHANGED : CarriedRows.Kind.NEW, cache.out);
+    slot.carriedRound = carried.round;
+    slot.hasChanged = false;
+    return true;
+  }
+
+  /** Returns whether the next write-back would have carried it. */
+  private boolean withdraw(Slot<V> slot) {
+    if (slot.carriedRound == 0 || carried == null || slot.carriedRound != carried.round) {
+      return false;
+    }
+    carried.add(slot.keyBytes, CarriedRows.Kind.WITHDRAWN, cache.out);
+    slot.carriedRound = 0;
+    return true;
+  }
+
+  private void draftUnderOwnKey(Slot<V> slot) {
+    Changes.Row row = encode(slot);
+    Changes.Row former = drafted.put(slot.key, row);
+    draftedBytes += row.sizeBytes() - (former == null ? 0 : former.sizeBytes());
+    slot.stored = true; // So that a deletion before the write-back is written too.
+  }
+
+  private Changes.Row encode(Slot<V> slot) {
+    return new Changes.Row(slot.key, slot.row == null ? null : codec.encode(slot.row, cache.out));
+  }
+
+  void evict(Slot<V> slot) {
+    if (slot.row != null) {
+      rowCounter.uncached++;
+    }
+    drop(slot);
+  }
+
+  private void set(Slot<V> slot, @Nullable V row, SlotRing ring) {
+    setRow(slot, row);
+    slot.isCold = false;
+    slot.hasChanged = true;
+    slot.weigh(weightOf(slot.keyLength, row), ring);
+  }
+
+  // Storing a reference costs a barrier, even if it is the same.
+  @SuppressWarnings("ReferenceEquality")
+  private void setRow(Slot<V> slot, @Nullable V row) {
+    if (row == slot.row) {
+      return;
+    }
+    rowCounter.cached += (row == null ? 0 : 1) - (slot.row == null ? 0 : 1);
+    slot.row = row;
+    if (row == null) {
+      withdraw(slot);
+    }
+  }
+
+  /** Other keys may still remember the slot, so it must not keep its row on the heap. */
+  private void drop(Slot<V> slot) {
+    setRow(slot, null);
+    slot.leaveRing();
+    slot.key.slot = null;
+    slots.remove(slot);
+  }
+
+  private int weightOf(int keyLength, @Nullable V row) {
+    return SLOT_BYTES + keyLength + (row == null ? 0 : codec.heapBytes(row));
+  }
+
+  private @Nullable Slot<V> find(Key key) {
+    Slot<V> slot = rememberedBy(key);
+    if (slot == null) {
+      slot = slots.get(key, slots.hashOf(key));
+      key.slot = slot;
+    }
+    return slot;
+  }
+
+  private Slot<V> slot(Key key, boolean storedIfUncached) {
+    Slot<V> slot = rememberedBy(key);
+    if (slot == null) {
+      int hash = slots.hashOf(key);
+      slot = slots.get(key, hash);
+      if (slot == null) {
+        slot = new Slot<>(this, key, hash, storedIfUncached);
+        slots.add(slot);
+      }
+      key.slot = slot;
+    }
+    return slot;
+  }
+
+  @SuppressWarnings("unchecked") // A slot of these rows has their type.
+  private @Nullable Slot<V> rememberedBy(Key key) {
+    Slot<?> slot = key.slot;
+    return slot != null && slot.rows == this && slot.isCached() ? (Slot<V>) slot : null;
+  }
+
+  private @Nullable V load(Key key) {
+    if (rowCounter.isAllCached()) {
+      return null;
+    }
+    byte[] value = packed.get(key);
+    value = value != null ? value : cache.store.get(table, key.bytes());
+    return value == null ? null : codec.read(key, new RowReader(value));
+  }
+}

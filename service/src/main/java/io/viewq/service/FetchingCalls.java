@@ -1,0 +1,85 @@
+package io.viewq.service;
+
+import io.viewq.protocol.wire.Request;
+import io.viewq.state.StateMachine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls that wait for a {@link Fetch} before they are sent or answered, while other sessions' go
+ * ahead. The next call of the same session ends the wait, so a session's order never changes.
+ */
+final class FetchingCalls {
+  private static final int MOST_CALLS = 64;
+
+  /** The ids of a larger enqueue would be looked up too many times over. */
+  private static final int MOST_NEW_TASKS = 16;
+
+  private record Waiting(Call call, String session, Fetch fetch, Consumer<Call> next) {
+    void goOn() {
+      next.accept(call);
+    }
+  }
+
+  private final StateMachine state;
+  private final Runnable wake;
+  private final List<Waiting> waiting = new ArrayList<>();
+
+  FetchingCalls(StateMachine state, Runnable wake) {
+    this.state = state;
+    this.wake = wake;
+  }
+
+  /** Passes the call on once its rows are in memory, which is mostly at once. */
+  void add(Call call, Consumer<Call> next) {
+    String session = sessionOf(call.request());
+    for (int i = 0; i < waiting.size() && !session.isEmpty(); i++) {
+      if (waiting.get(i).session().equals(session)) {
+        waiting.remove(i).goOn();
+        break;
+      }
+    }
+    Runnable lookUps = waiting.size() < MOST_CALLS ? lookUpsOf(call) : null;
+    Fetch fetch = lookUps == null ? null : new Fetch(state, lookUps, wake);
+    if (fetch == null || fetch.advance()) {
+      next.accept(call);
+    } else {
+      waiting.add(new Waiting(call, session, fetch, next));
+    }
+  }
+
+  void passOnFetched() {
+    for (int i = 0; i < waiting.size(); i++) {
+      if (waiting.get(i).fetch().advance()) {
+        waiting.remove(i--).goOn();
+      }
+    }
+  }
+
+  void removeIf(Predicate<Call> matches, Consumer<Call> removed) {
+    for (int i = 0; i < waiting.size(); i++) {
+      if (matches.test(waiting.get(i).call())) {
+        removed.accept(waiting.remove(i--).call());
+      }
+    }
+  }
+
+  private @Nullable Runnable lookUpsOf(Call call) {
+    Request request = call.request();
+    if (call.write().hasEnqueue() && call.write().getEnqueue().getTasksCount() <= MOST_NEW_TASKS) {
+      return () -> call.setNovelty(state.checkNovelty(request));
+    }
+    String task =
+        request.hasGetTask() ? request.getGetTask().getTask() : Fetch.taskNamedBy(call.write());
+    return task.isEmpty() ? null : () -> state.lookFor(call.zone(), task);
+  }
+
+  private static String sessionOf(Request request) {
+    return request.hasResolve()
+        ? request.getResolve().getSession()
+        : request.getWrite().getSession();
+  }
+}

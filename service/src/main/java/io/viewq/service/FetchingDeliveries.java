@@ -1,0 +1,102 @@
+package io.viewq.service;
+
+import io.viewq.group.Delivery;
+import io.viewq.protocol.wire.Write;
+import io.viewq.state.LogMessage;
+import io.viewq.state.Ordered;
+import io.viewq.state.StateMachine;
+import io.viewq.state.tasks.Instruction;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deliveries that wait for a {@link Fetch}, and those behind them, in their order. The thread
+ * serves other groups meanwhile, and the reads of several deliveries overlap.
+ */
+final class FetchingDeliveries {
+  /** Decoded messages take several times their size, which no share of the heap allows for. */
+  private static final int MOST_BYTES = 64 << 10;
+
+  private record Waiting(List<Fetch> fetches, long bytes, Runnable event) {}
+
+  private final StateMachine state;
+  private final Runnable wake;
+  private final BiConsumer<Delivery, @Nullable Ordered[]> apply;
+  private final Queue<Waiting> waiting = new ArrayDeque<>();
+  private long bytes;
+
+  /** {@code apply} gets those of a delivery's messages that have been decoded already. */
+  FetchingDeliveries(
+      StateMachine state, Runnable wake, BiConsumer<Delivery, @Nullable Ordered[]> apply) {
+    this.state = state;
+    this.wake = wake;
+    this.apply = apply;
+  }
+
+  void add(Delivery delivery) {
+    @Nullable Ordered[] messages = new Ordered[delivery.messages().size()];
+    long addedBytes = delivery.sizeBytes();
+    List<Fetch> fetches = new ArrayList<>();
+    if (bytes + addedBytes > MOST_BYTES) {
+      applyAll();
+    } else if (!delivery.local()) { // Its own rows were fetched before it was sent.
+      for (int i = 0; i < messages.length; i++) {
+        messages[i] = LogMessage.decode(delivery.messages().get(i));
+        Fetch fetch = fetchFor(messages[i]);
+        if (fetch != null && !fetch.advance()) {
+          fetches.add(fetch);
+        }
+      }
+    }
+    if (fetches.isEmpty() && waiting.isEmpty()) {
+      apply.accept(delivery, messages);
+    } else {
+      bytes += addedBytes;
+      waiting.add(new Waiting(fetches, addedBytes, () -> apply.accept(delivery, messages)));
+    }
+  }
+
+  /** Runs an event once all deliveries so far have been applied. */
+  void runBehind(Runnable event) {
+    if (waiting.isEmpty()) {
+      event.run();
+    } else {
+      waiting.add(new Waiting(new ArrayList<>(), 0, event));
+    }
+  }
+
+  void applyFetched() {
+    if (waiting.isEmpty()) {
+      return;
+    }
+    waiting.forEach(each -> each.fetches().removeIf(Fetch::advance));
+    while (!waiting.isEmpty() && waiting.element().fetches().isEmpty()) {
+      applyFirst();
+    }
+  }
+
+  /** Waits for the disk if it must. */
+  void applyAll() {
+    while (!waiting.isEmpty()) {
+      applyFirst();
+    }
+  }
+
+  private void applyFirst() {
+    Waiting first = waiting.remove();
+    bytes -= first.bytes();
+    first.event().run();
+  }
+
+  private @Nullable Fetch fetchFor(@Nullable Ordered message) {
+    return message instanceof Ordered.Operation operation
+            && operation.instruction() instanceof Instruction.Other(Write write)
+            && !Fetch.taskNamedBy(write).isEmpty()
+        ? new Fetch(state, () -> state.lookFor(operation.zone(), Fetch.taskNamedBy(write)), wake)
+        : null;
+  }
+}

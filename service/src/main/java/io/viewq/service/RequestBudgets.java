@@ -1,0 +1,30 @@
+package io.viewq.service;
+
+import io.viewq.protocol.wire.Request;
+
+/**
+ * A budget for each kind of request. Enqueues and reads each get only a part, so that together they
+ * cannot starve claims and completions. Waiting claims, which stay for long, have a {@link
+ * WaitingRoom} instead, and so can always be multicast once they are admitted.
+ */
+final class RequestBudgets {
+  private static final double ENQUEUE_SHARE = 0.375;
+  private static final double READ_SHARE = 0.25;
+
+  private final RequestBudget requests;
+  private final RequestBudget enqueues;
+  private final RequestBudget reads;
+
+  RequestBudgets(int maxCount, long maxBytes) {
+    requests = new RequestBudget(maxCount, maxBytes);
+    enqueues = requests.share(ENQUEUE_SHARE);
+    reads = requests.share(READ_SHARE);
+  }
+
+  RequestBudget of(Request request) {
+    if (Call.isRead(request)) {
+      return reads;
+    }
+    return request.getWrite().hasEnqueue() ? enqueues : requests;
+  }
+}

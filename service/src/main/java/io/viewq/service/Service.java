@@ -1,0 +1,312 @@
+package io.viewq.service;
+
+import io.viewq.group.Clock;
+import io.viewq.group.Group;
+import io.viewq.group.View;
+import io.viewq.protocol.Requests;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.rows.DiskRoom;
+import io.viewq.service.holders.Lag;
+import io.viewq.state.Ordered;
+import io.viewq.state.Outcome;
+import io.viewq.state.Refusals;
+import io.viewq.state.StateMachine;
+import io.viewq.state.validation.ValidRequest;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * Admits this replica's own requests, keeps them while it cannot serve, and then passes each to the
+ * {@link LocalAnswers} or the {@link OrderedCalls}. It sets the order of their work in each pass.
+ */
+final class Service {
+  /** While there is no room to wait, how often to look for claims whose callers have left. */
+  private static final long PURGE_INTERVAL_MILLIS = 1_000;
+
+  /** A write that may have waited so long would expire before it could be ordered. */
+  private static final long STALE_MILLIS = 3_000;
+
+  /** A claim whose wait ended longer ago stays here, since elsewhere its time would begin again. */
+  private static final long PASSING_MILLIS = 300;
+
+  private static final long DIRECTORY_WAIT_MILLIS = 2_000;
+
+  private final Clock clock;
+  private final ServingState standing;
+  private final StateMachine state;
+  private final Waiters waiters;
+  private final Admission admission;
+  private final SentMessages sentMessages;
+  private final FetchingCalls fetching;
+  private final BarrierReads reads;
+  private final TimerSender timerSender;
+  private final DiskGate disk;
+  private final RefusedHolders refusedHolders;
+  private final LocalAnswers answers;
+  private final OrderedCalls ordered;
+  private final DirectoryFollower directory;
+
+  /** Calls on their way in, in order of arrival. They stay here while the replica cannot serve. */
+  private final Queue<Call> pending = new ArrayDeque<>();
+
+  private boolean diskLow;
+  private boolean logCrowded;
+  private long nextPurgeMillis = Long.MIN_VALUE;
+
+  Service(
+      StateMachine state,
+      Waiters waiters,
+      ServingState standing,
+      RequestMemory memory,
+      Group group,
+      Clock clock,
+      Runnable wake) {
+    this.admission = new Admission(memory);
+    this.clock = clock;
+    this.standing = standing;
+    this.waiters = waiters;
+    this.state = state;
+    this.disk = new DiskGate(state);
+    this.sentMessages = new SentMessages(state, group, disk, clock, this::lose);
+    this.directory = new DirectoryFollower(state, standing, sentMessages);
+    this.timerSender = new TimerSender(state, standing, sentMessages, disk, directory, clock);
+    this.fetching = new FetchingCalls(state, wake);
+    this.reads = new BarrierReads(group, state.zones(), clock);
+    this.refusedHolders = new RefusedHolders(state, sentMessages, reads, disk, this::groupMillis);
+    AnswerSizes sizes = new AnswerSizes(state);
+    this.answers =
+        new LocalAnswers(state, reads, waiters.readers, sizes, fetching, clock, this::groupMillis);
+    var shared =
+        new OrderedCalls.Shared(
+            sentMessages, disk, timerSender, fetching, reads, answers, sizes, refusedHolders);
+    this.ordered =
+        new OrderedCalls(state, waiters, standing, memory, shared, clock, wake, pending::add);
+  }
+
+  DirectoryFollower directory() {
+    return directory;
+  }
+
+  OrderedCalls ordered() {
+    return ordered;
+  }
+
+  void setDiskLow(boolean diskLow) {
+    this.diskLow = diskLow;
+    disk.setNeedsLowDisk(diskLow);
+  }
+
+  void setDiskRoom(DiskRoom room) {
+    disk.setRoom(room);
+  }
+
+  void setRequeueLag(Supplier<Lag> lag) {
+    timerSender.setRequeueLag(lag);
+  }
+
+  /** See {@link DiskGate#needsWriteBack}. */
+  boolean needsWriteBackForDisk() {
+    return disk.needsWriteBack();
+  }
+
+  void setLogCrowded(boolean logCrowded) {
+    this.logCrowded = logCrowded;
+  }
+
+  void submit(ValidRequest request, Caller caller) {
+    Reply foreign = state.zones().refusalFor(request.request().getZone());
+    if (standing.isOut()) {
+      caller.reply(Refusals.NO_QUORUM);
+    } else if (foreign != null) {
+      // Its session would be unknown here, and be called expired.
+      caller.reply(foreign);
+    } else if (caller.waitedMillis() >= STALE_MILLIS && !Call.isRead(request.request())) {
+      caller.reply(Refusals.STALE);
+    } else if (state.level().isFirst()
+        && !state.level().isBehind()
+        && Requests.needsSecondLevel(request.request())) {
+      caller.reply(Refusals.LEVEL_UNKNOWN);
+    } else if (!hasRoomFor(request.request())) {
+      caller.reply(Refusals.OVERLOADED);
+    } else if (diskLow && addsTasks(request.request())) {
+      caller.reply(Refusals.DISK_FULL);
+    } else if (logCrowded && addsTasks(request.request())) {
+      caller.reply(Refusals.LOG_CROWDED);
+    } else {
+      pending.add(new Call(request, caller, admission, clock.monotonicMillis()));
+    }
+  }
+
+  /** Takes note of any sender's message, which has just been applied. */
+  void observe(Ordered message, Outcome outcome, int messageBytes) {
+    ordered.observe(message, outcome, messageBytes);
+    if (message instanceof Ordered.Operation write) {
+      answers.countWrite(write.zone());
+    }
+    if (message instanceof Ordered.Zones) {
+      zonesChanged();
+    }
+  }
+
+  /** Ends the waits in zones that the group no longer owns, and those across zones. */
+  void zonesChanged() {
+    Predicate<Call> isForeign = call -> state.zones().excludes(call.zone());
+    waiters.endWaitsIf(isForeign.or(call -> call.zone().isEmpty()));
+    waiters.results.sendAgainIf(isForeign);
+  }
+
+  void barrierPassed(long barrier) {
+    reads.barrierPassed(barrier);
+  }
+
+  void viewChanged(View view) {
+    timerSender.noteOutage(view);
+    ordered.viewChanged();
+  }
+
+  /** The new state may hold anything, so each parked claim has to look at it afresh. */
+  void snapshotInstalled() {
+    ordered.snapshotInstalled();
+    waiters.endWaitsIf(_ -> true);
+  }
+
+  void passWaitsTo(BiConsumer<ValidRequest, Caller> other) {
+    long nowMillis = clock.monotonicMillis();
+    waiters.endWaitsIf(_ -> true);
+    waiters.moveUnparkedTo(pending);
+    Predicate<Call> waits =
+        call ->
+            Call.isWaitingClaim(call.request())
+                && nowMillis < call.waitEndMillis() + PASSING_MILLIS;
+    List<Call> calls = pending.stream().filter(waits).toList();
+    pending.removeIf(waits);
+    calls.forEach(call -> call.passTo(other, nowMillis));
+  }
+
+  void depart() {
+    standing.depart();
+    ordered.depart();
+    tick();
+  }
+
+  private void expireCalls() {
+    long nowMillis = clock.monotonicMillis();
+    waiters.expire(nowMillis);
+    boolean out = standing.isOut();
+    if (out) {
+      waiters.endWaitsIf(_ -> true);
+    }
+    waiters.moveUnparkedTo(pending);
+
+    ordered.releaseDeferred(out ? Long.MAX_VALUE : nowMillis);
+    // A caller that is told to go on must not have its copy take effect behind its next request.
+    giveUp(call -> call.isOverdue(nowMillis) || (out && !call.hasLiveCopy(nowMillis)));
+    ordered.expireUnsent(nowMillis, out);
+    if (!admission.hasRoomToWait() && nowMillis >= nextPurgeMillis) {
+      nextPurgeMillis = nowMillis + PURGE_INTERVAL_MILLIS;
+      waiters.endWaitsIf(Call::isAbandoned);
+    }
+  }
+
+  void tick() {
+    if (hasCalls()) {
+      expireCalls();
+    }
+    timerSender.sendIfDueBy(standing.groupMillis());
+    directory.tick();
+  }
+
+  void drain() {
+    if (!standing.isRestoring()) {
+      waiters.readers.wake();
+      refusedHolders.answerThoseNoticed();
+      reads.answerPassed();
+    }
+    long nowMillis = clock.monotonicMillis();
+    ordered.beginPass(nowMillis);
+    if (standing.isServing()) {
+      directory.publishUnconfirmed();
+      fetching.passOnFetched();
+      ordered.sendWaiting(nowMillis);
+      waiters.moveUnparkedTo(pending);
+      routePending(nowMillis);
+      ordered.sendAdded(nowMillis);
+      reads.requestBarrier();
+      // One timer message does bounded work, so a backlog takes many, which must not wait for
+      // ticks.
+      timerSender.sendIfDueBy(state.checkpoint().timeMillis());
+    }
+    ordered.endPass();
+  }
+
+  boolean hasCalls() {
+    return !admission.isEmpty() || ordered.hasStalled();
+  }
+
+  /** Whether {@link #drain} has left reads for its next call. */
+  boolean hasReadsToAnswer() {
+    return !standing.isRestoring() && reads.hasPassed();
+  }
+
+  /** A session that has calls queued leaves the last of the memory to those that have none. */
+  private boolean hasRoomFor(Request request) {
+    SessionQueue lane = ordered.laneOf(request);
+    return lane == null
+        ? admission.hasRoomFor(request)
+        : !lane.isFull() && admission.hasRoomToSpareFor(request);
+  }
+
+  /** A group needs only a moment to hear from the directory, unless that is down. */
+  private void routePending(long nowMillis) {
+    if (!pending.isEmpty() && state.level().isBehind()) {
+      // Every group is founded at the first level, whose rules a new cluster must never show.
+      state.level().sendIfBehind(sentMessages::sendLevel);
+      return;
+    }
+    for (int left = pending.size(); left > 0; left--) {
+      Call call = pending.remove();
+      Reply doubt = directory.doubtAbout(call.request());
+      if (doubt == null) {
+        route(call, nowMillis);
+      } else if (nowMillis - call.askedMillis() < DIRECTORY_WAIT_MILLIS) {
+        pending.add(call);
+      } else {
+        ordered.refuse(call, doubt);
+      }
+    }
+  }
+
+  private void route(Call call, long nowMillis) {
+    if (Call.isRead(call.request())) {
+      answers.beginRead(call);
+    } else {
+      ordered.add(call, nowMillis);
+    }
+  }
+
+  private void lose(Call call) {
+    ordered.lose(call);
+  }
+
+  private void giveUp(Predicate<Call> hopeless) {
+    Call.giveUpIn(pending, call -> call, hopeless);
+    reads.giveUp(hopeless);
+    refusedHolders.giveUp(hopeless);
+    ordered.giveUp(hopeless);
+  }
+
+  /** A full disk must not keep the result of a finished enqueue from its retry. */
+  private boolean addsTasks(Request request) {
+    return request.getWrite().hasEnqueue()
+        && (standing.isRestoring() || !state.forecasts().storesNothing(request));
+  }
+
+  private long groupMillis() {
+    return timerSender.groupMillisAt(clock.monotonicMillis());
+  }
+}

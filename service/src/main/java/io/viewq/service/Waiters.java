@@ -1,0 +1,239 @@
+package io.viewq.service;
+
+import io.viewq.protocol.wire.Reply;
+import io.viewq.state.StateMachine;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.SequencedSet;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.ToLongBiFunction;
+
+/**
+ * The claims that are parked on this replica. Nothing here is replicated, and a parked claim costs
+ * nothing until something happens to one of its queues, its session or its deadline.
+ *
+ * <p>A queue with tasks wakes only as many claims as it can satisfy, counting those already on
+ * their way. A woken claim <em>probes</em>: it is multicast, and parks again if it lost the race.
+ */
+final class Waiters implements StateMachine.Listener {
+  private record QueueName(String zone, String queue) {}
+
+  private record OperationId(String session, long seq) {}
+
+  /** They hear of the same changes, and their waits end for the same reasons. */
+  final WaitingReaders readers = new WaitingReaders();
+
+  private final Index<QueueName> byQueue = new Index<>(new HashMap<>());
+  private final Index<String> bySession = new Index<>(new HashMap<>());
+  private final Index<OperationId> byOperation = new Index<>(new HashMap<>());
+  private final NavigableMap<Long, SequencedSet<Call>> waitEnds = new TreeMap<>();
+  private final Index<Long> byWaitEnd = new Index<>(waitEnds);
+
+  /** Queues with parked claims that may have tasks for them. */
+  private final SequencedSet<QueueName> promising = new LinkedHashSet<>();
+
+  private final Map<Call, QueueName> wokenFor = new HashMap<>();
+
+  /** How many of each queue's tasks the claims that were woken for it may take. */
+  private final Map<QueueName, Long> spokenFor = new HashMap<>();
+
+  /** Claims whose wait has ended for any reason but a task. */
+  private final Queue<Call> unparked = new ArrayDeque<>();
+
+  /** Those that must be sent again go with the claims whose wait has ended. */
+  final AwaitedResults results = new AwaitedResults(unparked::add);
+
+  /** Parks a claim whose queues have no task for it. One that lost a race stays at the front. */
+  void park(Call call) {
+    boolean lostRace = wokenFor.containsKey(call);
+    endProbe(call, false);
+    for (String queue : queuesOf(call)) {
+      byQueue.add(new QueueName(call.zone(), queue), call, lostRace);
+    }
+    bySession.add(call.write().getSession(), call, false);
+    byOperation.add(operationOf(call), call, false);
+    byWaitEnd.add(call.waitEndMillis(), call, false);
+  }
+
+  /**
+   * Notes that a call is not going to park again. If it was woken, it may have left the tasks that
+   * it was woken for, and others must get their turn.
+   */
+  void leave(Call call) {
+    if (!wokenFor.isEmpty()) {
+      endProbe(call, true);
+    }
+  }
+
+  /** Unparks claims for the tasks that have turned up, and hands each over to be multicast. */
+  void wake(ToLongBiFunction<String, String> claimable, Consumer<Call> probe) {
+    while (!promising.isEmpty()) {
+      QueueName name = promising.removeFirst();
+      long tasks = claimable.applyAsLong(name.zone(), name.queue());
+      while (byQueue.has(name) && spokenFor.getOrDefault(name, 0L) < tasks) {
+        Call call = byQueue.get(name).getFirst();
+        unpark(call);
+        if (call.isAbandoned()) {
+          call.end();
+        } else {
+          wokenFor.put(call, name);
+          spokenFor.merge(name, appetiteOf(call), Long::sum);
+          probe.accept(call);
+        }
+      }
+    }
+  }
+
+  /** Whether {@link #wake} has anything to look at. */
+  boolean hasPromisingQueues() {
+    return !promising.isEmpty();
+  }
+
+  boolean hasAny() {
+    return !waitEnds.isEmpty() || !unparked.isEmpty() || readers.hasAny() || !results.isEmpty();
+  }
+
+  /** Ends the waits whose time is up. */
+  void expire(long nowMillis) {
+    readers.endWaitsIf(call -> call.waitEndMillis() <= nowMillis);
+    while (!waitEnds.isEmpty() && waitEnds.firstKey() <= nowMillis) {
+      endWaits(byWaitEnd.get(waitEnds.firstKey()));
+    }
+  }
+
+  /** Ends the waits of the matching claims and readers. This looks at every one. */
+  void endWaitsIf(Predicate<Call> matches) {
+    List<Call> calls = new ArrayList<>();
+    waitEnds.values().forEach(some -> some.stream().filter(matches).forEach(calls::add));
+    calls.forEach(this::endWait);
+    readers.endWaitsIf(matches);
+  }
+
+  /** Hands over the claims whose wait has ended for any reason but a task. */
+  void moveUnparkedTo(Queue<Call> target) {
+    while (!unparked.isEmpty()) {
+      target.add(unparked.remove());
+    }
+  }
+
+  @Override
+  public void mayHaveWork(String zone, String queue) {
+    if (!waitEnds.isEmpty()) {
+      markPromising(new QueueName(zone, queue));
+    }
+  }
+
+  @Override
+  public void hasNewEvent(String zone) {
+    readers.noteEvent(zone);
+  }
+
+  @Override
+  public void decided(String session, long seq) {
+    if (!waitEnds.isEmpty()) {
+      endWaits(byOperation.get(new OperationId(session, seq)));
+    }
+  }
+
+  @Override
+  public void ended(String session, long seq, Reply result) {
+    results.answer(session, seq, result);
+  }
+
+  @Override
+  public void superseded(String session) {
+    endWaits(bySession.get(session));
+  }
+
+  private void markPromising(QueueName name) {
+    if (byQueue.has(name)) {
+      promising.add(name);
+    }
+  }
+
+  /**
+   * A probe that found nothing has shown the queue to be empty. Waking another on the strength of
+   * an estimate that is too high would go on for ever.
+   */
+  private void endProbe(Call call, boolean mayHaveLeftTasks) {
+    QueueName name = wokenFor.remove(call);
+    if (name != null) {
+      spokenFor.merge(name, -appetiteOf(call), (a, b) -> a + b == 0 ? null : a + b);
+      if (mayHaveLeftTasks) {
+        markPromising(name);
+      }
+    }
+  }
+
+  private void endWaits(SequencedSet<Call> calls) {
+    while (!calls.isEmpty()) {
+      endWait(calls.getFirst());
+    }
+  }
+
+  private void endWait(Call call) {
+    unpark(call);
+    unparked.add(call);
+  }
+
+  private void unpark(Call call) {
+    for (String queue : queuesOf(call)) {
+      byQueue.remove(new QueueName(call.zone(), queue), call);
+    }
+    bySession.remove(call.write().getSession(), call);
+    byOperation.remove(operationOf(call), call);
+    byWaitEnd.remove(call.waitEndMillis(), call);
+  }
+
+  private static List<String> queuesOf(Call call) {
+    return call.write().getClaim().getQueuesList();
+  }
+
+  private static long appetiteOf(Call call) {
+    return Math.max(1, call.write().getClaim().getMax());
+  }
+
+  private static OperationId operationOf(Call call) {
+    return new OperationId(call.write().getSession(), call.write().getSeq());
+  }
+
+  /** Calls by key, in order. It keeps no key without calls. */
+  private record Index<K>(Map<K, SequencedSet<Call>> sets) {
+    private static final SequencedSet<Call> NONE =
+        Collections.unmodifiableSequencedSet(new LinkedHashSet<>());
+
+    boolean has(K key) {
+      return sets.containsKey(key);
+    }
+
+    /** Returns a live view. */
+    SequencedSet<Call> get(K key) {
+      return sets.getOrDefault(key, NONE);
+    }
+
+    void add(K key, Call call, boolean first) {
+      SequencedSet<Call> calls = sets.computeIfAbsent(key, _ -> LinkedHashSet.newLinkedHashSet(1));
+      if (first) {
+        calls.addFirst(call);
+      } else {
+        calls.addLast(call);
+      }
+    }
+
+    void remove(K key, Call call) {
+      SequencedSet<Call> calls = sets.get(key);
+      if (calls != null && calls.remove(call) && calls.isEmpty()) {
+        sets.remove(key);
+      }
+    }
+  }
+}

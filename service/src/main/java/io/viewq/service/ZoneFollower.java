@@ -1,0 +1,74 @@
+package io.viewq.service;
+
+import io.viewq.state.StateMachine;
+import io.viewq.state.zones.ZoneHandover;
+import io.viewq.state.zones.ZoneSet;
+import io.viewq.state.zones.ZoneSource;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * While this replica is the sequencer, logs what the map asks of the group's {@link OwnedZones},
+ * and tells the directory what has come of it.
+ */
+final class ZoneFollower {
+  private final StateMachine state;
+  private final SentMessages sentMessages;
+  private final ZoneSource source;
+
+  /** The map's and the group's shares when they were last found to agree. */
+  private @Nullable ZoneSet agreedWanted;
+
+  private @Nullable ZoneSet agreedOwn;
+  private long askedEra;
+  private long ticket;
+
+  ZoneFollower(StateMachine state, SentMessages sentMessages, ZoneSource source) {
+    this.state = state;
+    this.sentMessages = sentMessages;
+    this.source = source;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Both shares keep one object until they change.
+  void sendIfDue() {
+    if (sentMessages.hasZonesInFlight()) {
+      return;
+    }
+    // The answer is read first, since the map must be as new as that.
+    boolean confirms = !state.zones().isConfirmedIn(state.era()) && isAnsweredInThisEra();
+    ZoneSet wanted = source.wanted();
+    ZoneSet own = state.zones().share();
+    if (!confirms && wanted == agreedWanted && own == agreedOwn) {
+      return;
+    }
+    // After a recovery, this node's map may ask for a child that has long been made.
+    boolean forks = state.zones().isConfirmedIn(state.era()) && own.forkAskedBy(wanted).isPresent();
+    boolean aligns =
+        state.zones().isConfirmedIn(state.era()) && state.zones().mayDifferFrom(wanted);
+    if (confirms || forks || aligns || own.isBehind(wanted)) {
+      sentMessages.sendZones(wanted, confirms ? askedEra : 0);
+      return;
+    }
+    Map<String, ZoneHandover> news = own.unreported(wanted);
+    news.forEach((site, cession) -> source.report(site, cession, state.lastNumber()));
+    if (news.isEmpty()) {
+      agreedWanted = wanted;
+      agreedOwn = own;
+    }
+  }
+
+  /** Whether the level may rise, and so put the zones under a digest that all replicas share. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean areReplicasAligned() {
+    ZoneSet wanted = source.wanted();
+    return !state.level().isFirst() || wanted == agreedWanted || !wanted.hasLaterSites();
+  }
+
+  private boolean isAnsweredInThisEra() {
+    if (askedEra != state.era()) {
+      askedEra = state.era();
+      ticket = source.ask();
+    }
+    return source.isAnswered(ticket);
+  }
+}

@@ -1,0 +1,25 @@
+package io.viewq.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.state.BackupRestore;
+import io.viewq.state.GroupLevel;
+import io.viewq.state.levels.Program;
+import io.viewq.state.zones.ZoneSet;
+import org.junit.jupiter.api.Test;
+
+class BackupRestoreLevelTest extends GroupScenario {
+  @Test
+  void aRestoredGroupHasItsLevelFromItsFirstEntryOn() {
+    b.dispatcher.setLevelSource(() -> 2);
+    b.send(manager.enqueue("x"));
+    group.settle();
+    b.dispatcher.writeBack();
+
+    BackupRestore.revive(b.store, b.store.checkpoint(), ZoneSet.ALL, 0, 86_400_000);
+
+    GroupLevel level = new GroupLevel(Program.CURRENT);
+    level.load(b.store);
+    assertThat(level.isFirst()).isFalse();
+  }
+}

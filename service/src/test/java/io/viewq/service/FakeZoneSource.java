@@ -1,0 +1,70 @@
+package io.viewq.service;
+
+import io.viewq.group.Checkpoint;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.rows.Changes;
+import io.viewq.state.zones.SurrenderedTask;
+import io.viewq.state.zones.ZoneHandover;
+import io.viewq.state.zones.ZoneSet;
+import io.viewq.state.zones.ZoneSource;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** What a test has the map say of a group's zones. */
+final class FakeZoneSource implements ZoneSource {
+  final Map<String, ZoneHandover> reports = new HashMap<>();
+  final List<Consumer<Changes>> forks = new ArrayList<>();
+  final List<Integer> backups = new ArrayList<>();
+  final List<SurrenderedTask> saved = new ArrayList<>();
+  ZoneSet first = ZoneSet.ALL;
+  ZoneSet wanted = ZoneSet.ALL;
+  boolean isUp = true;
+  long lastNumber;
+
+  @Override
+  public ZoneSet first() {
+    return first;
+  }
+
+  @Override
+  public ZoneSet wanted() {
+    return wanted;
+  }
+
+  @Override
+  public long ask() {
+    return 1;
+  }
+
+  @Override
+  public boolean isAnswered(long ticket) {
+    return isUp;
+  }
+
+  @Override
+  public void report(String site, ZoneHandover cession, long lastNumber) {
+    reports.put(site, cession);
+    this.lastNumber = lastNumber;
+  }
+
+  @Override
+  public void fork(int child, Checkpoint at, Consumer<Changes> childRows) {
+    forks.add(childRows);
+  }
+
+  @Override
+  public void forkBackup(int child, Checkpoint at, Consumer<Changes> childRows) {
+    backups.add(child);
+  }
+
+  @Override
+  public void saveTasks(long position, TaskState state, Consumer<Consumer<SurrenderedTask>> tasks) {
+    tasks.accept(saved::add);
+  }
+
+  @Override
+  public void owned(long position, ZoneSet zones) {}
+}

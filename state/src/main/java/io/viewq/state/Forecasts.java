@@ -1,0 +1,191 @@
+package io.viewq.state;
+
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Resolve;
+import io.viewq.protocol.wire.Resolved;
+import io.viewq.protocol.wire.Write;
+import io.viewq.state.sessions.Opened;
+import io.viewq.state.sessions.OperationVerdict;
+import io.viewq.state.sessions.RunningOperation;
+import io.viewq.state.sessions.Session;
+import io.viewq.state.tasks.EndingLeases;
+import io.viewq.state.tasks.Instruction.Hold;
+import io.viewq.state.tasks.StoredResult;
+import io.viewq.state.validation.ValidRequest;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells from this replica's state what would become of a request if it were ordered. It changes
+ * nothing, and only steers calls: the {@link SessionRules} decide at the delivery.
+ */
+public final class Forecasts {
+  private final StateMachine state;
+  private final SessionRules rules;
+  private final StateReplies replies;
+
+  Forecasts(StateMachine state, SessionRules rules, StateReplies replies) {
+    this.state = state;
+    this.rules = rules;
+    this.replies = replies;
+  }
+
+  /** Whether a claim would be applied, and find no task, if it were ordered at that group time. */
+  public boolean wouldFindNothing(Request request, long nowMillis) {
+    String zone = request.getZone();
+    Write claim = request.getWrite();
+    return claim.getClaim().getQueuesList().stream()
+            .allMatch(queue -> state.claimable(zone, queue) == 0)
+        && !state.isForeign(request.getActingAs(), zone, claim.getSession())
+        && state
+                .sessions()
+                .check(zone, claim.getSession(), claim.getSeq(), state.elapsedAt(nowMillis))
+            instanceof OperationVerdict.Undecided(Session session)
+        && rules.isInOrder(session, claim.getAfter(), claim.getAfterApplied());
+  }
+
+  /** Whether a write's ID has a result to replay, or is sure to get one. */
+  public boolean isDone(String zone, Write write) {
+    return hasBegun(state.check(zone, write.getSession(), write.getSeq()));
+  }
+
+  /**
+   * Whether the request is a write or a {@code resolve} whose ID is settled for good, so that
+   * ordering it stores nothing. A session that is unknown here may only be too new.
+   */
+  public boolean storesNothing(Request request) {
+    Write write = request.getWrite();
+    Resolve resolve = request.getResolve();
+    OperationVerdict verdict =
+        request.hasResolve()
+            ? state.check(request.getZone(), resolve.getSession(), resolve.getSeq())
+            : state.check(request.getZone(), write.getSession(), write.getSeq());
+    return !(verdict instanceof OperationVerdict.Undecided)
+        && verdict != OperationVerdict.Barred.SESSION_EXPIRED;
+  }
+
+  /** Returns the sender's leases that end soon, unless the request cannot be a holder's. */
+  public EndingLeases endingLeasesOfSender(Request request, long nowMillis) {
+    String zone = request.getZone();
+    Write write = request.getWrite();
+    String session = request.hasResolve() ? request.getResolve().getSession() : write.getSession();
+    String worker = state.sessions().workerOf(zone, session, state.checkpoint().elapsedMillis());
+    if (worker == null || state.isForeign(request.getActingAs(), zone, session)) {
+      return EndingLeases.NONE;
+    }
+    // A task may be finished through another session than its holder's.
+    Stream<String> holders =
+        request.hasResolve()
+            ? Stream.of(worker)
+            : Hold.allOf(write).stream()
+                .filter(
+                    it ->
+                        !Ownership.usesForeignClaim(request.getActingAs(), zone, it, state.board()))
+                .flatMap(
+                    it -> Stream.ofNullable(state.board().holderWith(zone, it.task(), it.token())));
+    return state.board().endingLeasesOf(zone, holders.distinct().toList(), nowMillis);
+  }
+
+  static boolean hasBegun(OperationVerdict verdict) {
+    return verdict instanceof OperationVerdict.Done || verdict instanceof RunningOperation;
+  }
+
+  /**
+   * Whether a write, a resolve or an opening has been decided by that group time, so that ordering
+   * it would do nothing. It leaves out a write that {@link #lacksSession}.
+   */
+  public boolean isDecided(ValidRequest valid, long nowMillis) {
+    Request request = valid.request();
+    if (request.hasOpenSession()) {
+      return replayOfOpening(request, nowMillis) != null;
+    }
+    OperationVerdict verdict = verdictOn(request, nowMillis);
+    return !(verdict instanceof OperationVerdict.Undecided || verdict instanceof RunningOperation)
+        && verdict != OperationVerdict.Barred.SESSION_EXPIRED
+        && !state.isForeign(request.getActingAs(), request.getZone(), sessionOf(request));
+  }
+
+  /** Whether a write's session has expired, or else is too new for this replica. */
+  public boolean lacksSession(Request request, long nowMillis) {
+    return verdictOn(request, nowMillis) == OperationVerdict.Barred.SESSION_EXPIRED;
+  }
+
+  /** Answers a request that {@link #isDecided}, as its ordering would. */
+  public Reply decisionOn(ValidRequest valid, long nowMillis) {
+    Request request = valid.request();
+    if (state.revocations().refusalOf(request, state.era()) != null
+        || state.zones().excludes(request.getZone())) {
+      return Refusals.OUTCOME_UNKNOWN;
+    }
+    if (request.hasOpenSession()) {
+      Opened opened = replayOfOpening(request, nowMillis);
+      return opened == null
+          ? Refusals.OUTCOME_UNKNOWN
+          : replies.describe(request.getZone(), opened, state.checkpoint().position());
+    }
+    return switch (verdictOn(request, nowMillis)) {
+      case OperationVerdict.Done done when request.hasResolve() ->
+          replies.resolvedAsDone(
+              request.getZone(),
+              StoredResult.decode(done.result().get()),
+              state.checkpoint().position());
+      case OperationVerdict.Barred barred
+          when request.hasResolve()
+              && (barred == OperationVerdict.Barred.ABORTED
+                  || barred == OperationVerdict.Barred.SUPERSEDED) ->
+          StateReplies.resolved(Resolved.newBuilder(), state.checkpoint().position());
+      case OperationVerdict.Done done when done.fingerprint() != fingerprintOf(valid) ->
+          Refusals.MISMATCH;
+      case OperationVerdict.Done done ->
+          replies.replay(
+              request.getZone(),
+              request.getWrite().getSession(),
+              request.getWrite(),
+              StoredResult.decode(done.result().get()));
+      case OperationVerdict.Barred barred -> Refusals.of(barred);
+      case OperationVerdict.Undecided _, RunningOperation _ -> Refusals.OUTCOME_UNKNOWN;
+    };
+  }
+
+  private OperationVerdict verdictOn(Request request, long nowMillis) {
+    long seq = request.hasResolve() ? request.getResolve().getSeq() : request.getWrite().getSeq();
+    return state
+        .sessions()
+        .check(request.getZone(), sessionOf(request), seq, state.elapsedAt(nowMillis));
+  }
+
+  private static String sessionOf(Request request) {
+    return request.hasResolve()
+        ? request.getResolve().getSession()
+        : request.getWrite().getSession();
+  }
+
+  private @Nullable Opened replayOfOpening(Request request, long nowMillis) {
+    return state
+        .sessions()
+        .replayOf(request.getZone(), request.getOpenSession(), state.elapsedAt(nowMillis));
+  }
+
+  /**
+   * Returns the fingerprint to log, which is the former one for a retry from before the upgrade.
+   */
+  public long fingerprintOf(ValidRequest valid) {
+    Request request = valid.request();
+    Write write = request.getWrite();
+    return request.hasWrite()
+            && state.check(request.getZone(), write.getSession(), write.getSeq())
+                instanceof OperationVerdict.Done done
+            && done.fingerprint() != valid.fingerprint()
+            && done.fingerprint() == valid.formerFingerprint()
+        ? done.fingerprint()
+        : valid.fingerprint();
+  }
+
+  /** Whether a job is running for whose sake that write may be deferred. */
+  public boolean mayAwaitJob(Request request) {
+    Write write = request.getWrite();
+    return state.sessions().isRunning(write.getSession(), write.getAfter())
+        || state.board().hasOutcomesToCome(request.getZone());
+  }
+}

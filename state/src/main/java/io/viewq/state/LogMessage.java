@@ -1,0 +1,268 @@
+package io.viewq.state;
+
+import io.viewq.group.Invariant;
+import io.viewq.protocol.wire.Bearer;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Write;
+import io.viewq.rows.RowReader;
+import io.viewq.rows.RowWriter;
+import io.viewq.state.access.RevokedTokens;
+import io.viewq.state.tasks.Instruction.Hold;
+import io.viewq.state.tasks.Instructions;
+import io.viewq.state.tasks.LogVersion;
+import io.viewq.state.tasks.RequeuesDue;
+import io.viewq.state.tasks.UnusedIdsHint;
+import io.viewq.state.tasks.WallClock;
+import io.viewq.state.zones.ZoneSet;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What dispatchers multicast. Its format is a byte for its {@link LogVersion}, a byte for its form,
+ * the tag, and the fields of that kind of {@link Ordered}.
+ *
+ * @param tag rises with each message of one process, which alone uses it, to find who is waiting
+ */
+public record LogMessage(
+    Kind kind, long tag, RequestTiming terms, long fingerprint, Request request) {
+  private static final List<LogVersion> VERSIONS = List.of(LogVersion.values());
+
+  private static final int OPERATION = 1;
+  private static final int PROBING_OPERATION = 2;
+  private static final int TIMER = 3;
+  private static final int ABOUT_SESSION = 4;
+  private static final int LEASE_NOTICE = 5;
+  private static final int REVOCATIONS = 6;
+  private static final int ZONES = 7;
+  private static final int LEVEL = 15;
+
+  public enum Kind {
+    /** A write, a {@code resolve} or the opening of a session. */
+    REQUEST,
+    /** A claim that has time left to wait: if it finds no task, it stays undecided. */
+    PROBE
+  }
+
+  public static byte[] encode(Ordered.Timer timer) {
+    RowWriter out =
+        begin(TIMER, timer)
+            .unsigned(timer.leasesDueByMillis())
+            .unsigned(timer.graceEndMillis())
+            .unsigned(timer.mostRequeues());
+    timer.requeuesDue().write(timer.version(), out).unsigned(timer.firstKeptEvent());
+    return writeWallOffset(timer.wallOffsetMillis(), out).finish();
+  }
+
+  public static byte[] encode(Ordered.Revocations message) {
+    RowWriter out = begin(REVOCATIONS, message).signed(message.completesEra());
+    return message.change().write(out).finish();
+  }
+
+  public static byte[] encode(Ordered.Zones message) {
+    return message.wanted().write(begin(ZONES, message).unsigned(message.confirmsEra())).finish();
+  }
+
+  public static byte[] encode(Ordered.Level message) {
+    return begin(LEVEL, message).unsigned(message.level()).finish();
+  }
+
+  public static byte[] encode(Ordered.LeaseNotice notice) {
+    RowWriter out = begin(LEASE_NOTICE, notice).text(notice.zone());
+    return out.text(notice.hold().task()).unsigned(notice.hold().token()).finish();
+  }
+
+  private static RowWriter begin(int form, Ordered message) {
+    return new RowWriter()
+        .unsigned(message.version().number)
+        .unsigned(form)
+        .unsigned(message.tag());
+  }
+
+  /** Encodes it without the sender's word on whether its ids are free. */
+  public byte[] encode() {
+    return encode(LogVersion.CURRENT, UnusedIdsHint.UNKNOWN, new RowWriter());
+  }
+
+  /** Takes what {@link StateMachine#checkNovelty} said, and a writer to use and leave empty. */
+  public byte[] encode(LogVersion version, UnusedIdsHint unusedIds, RowWriter out) {
+    out.unsigned(version.number);
+    if (request.hasWrite()) {
+      Write write = request.getWrite();
+      out.unsigned(kind == Kind.PROBE ? PROBING_OPERATION : OPERATION).unsigned(tag);
+      writeTerms(terms, out).fixed(fingerprint).text(request.getZone()).text(request.getActingAs());
+      out.text(write.getSession()).unsigned(write.getSeq()).unsigned(write.getAfter());
+      out.flag(write.getAfterApplied());
+      writeBearer(version, out);
+      Instructions.write(write, unusedIds, out);
+    } else {
+      writeTerms(terms, out.unsigned(ABOUT_SESSION).unsigned(tag))
+          .bytes(requestUnder(version).toByteString());
+    }
+    return out.finish();
+  }
+
+  /**
+   * Returns one of this program's messages with its terms {@linkplain RequestTiming#backdated
+   * backdated}.
+   */
+  public static byte[] backdate(ByteBuffer message, long lostMillis) {
+    int base = message.arrayOffset();
+    RowReader in =
+        new RowReader(message.array(), base + message.position(), base + message.limit());
+    RowWriter out = new RowWriter(message.remaining()).unsigned(in.unsigned());
+    int form = in.unsignedInt();
+    out.unsigned(form).unsigned(in.unsigned());
+    if (form == OPERATION || form == PROBING_OPERATION || form == ABOUT_SESSION) {
+      writeTerms(readTerms(LogVersion.CURRENT, in).backdated(lostMillis), out);
+    }
+    return out.raw(message.array(), base + message.limit() - in.remaining(), in.remaining())
+        .finish();
+  }
+
+  public static boolean isInKnownFormat(ByteBuffer message) {
+    return message.hasRemaining() && versionOf(message) != null;
+  }
+
+  /**
+   * Reads a message, and leaves the buffer as it is. A malformed one gives null, on every replica
+   * alike. One in another format must stop the replica, since others may be able to read it.
+   */
+  public static @Nullable Ordered decode(ByteBuffer message) {
+    LogVersion version = versionOf(message);
+    if (version == null) {
+      throw new IllegalArgumentException(
+          "a log message has format version %d, and this program reads only versions %d to %d"
+              .formatted(
+                  message.get(message.position()),
+                  VERSIONS.getFirst().number,
+                  LogVersion.CURRENT.number));
+    }
+    int base = message.arrayOffset();
+    try {
+      return read(
+          version,
+          new RowReader(message.array(), base + message.position() + 1, base + message.limit()));
+    } catch (Invariant.Violation _) {
+      return null;
+    }
+  }
+
+  private static @Nullable LogVersion versionOf(ByteBuffer message) {
+    for (LogVersion version : VERSIONS) {
+      if (version.number == message.get(message.position())) {
+        return version;
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable Ordered read(LogVersion version, RowReader in) {
+    int form = in.unsignedInt();
+    long tag = in.unsigned();
+    return switch (form) {
+      case OPERATION, PROBING_OPERATION ->
+          new Ordered.Operation(
+              version,
+              tag,
+              readTerms(version, in),
+              form == PROBING_OPERATION,
+              in.fixed(),
+              in.text(),
+              in.text(),
+              in.text(),
+              in.unsigned(),
+              in.unsigned(),
+              version.isAtLeast(LogVersion.V5) && in.flag(),
+              version.isAtLeast(LogVersion.V6) && in.flag() ? readBearer(version, in) : null,
+              Instructions.read(version, in));
+      case REVOCATIONS ->
+          version.isAtLeast(LogVersion.V6)
+              ? new Ordered.Revocations(version, tag, in.signed(), RevokedTokens.read(in))
+              : null;
+      case ZONES ->
+          version.isAtLeast(LogVersion.V6)
+              ? new Ordered.Zones(version, tag, in.unsigned(), ZoneSet.read(in))
+              : null;
+      case TIMER ->
+          version.isAtLeast(LogVersion.V5)
+              ? new Ordered.Timer(
+                  version,
+                  tag,
+                  in.unsigned(),
+                  in.unsigned(),
+                  in.unsignedInt(),
+                  RequeuesDue.read(version, in),
+                  version.isAtLeast(LogVersion.V6) ? in.unsigned() : 0,
+                  readWallOffset(version, in))
+              : new Ordered.Timer(
+                  version,
+                  tag,
+                  Long.MAX_VALUE,
+                  0,
+                  Integer.MAX_VALUE,
+                  RequeuesDue.by(Long.MAX_VALUE),
+                  0,
+                  WallClock.NO_OFFSET);
+      case LEVEL ->
+          version.isAtLeast(LogVersion.V6)
+              ? new Ordered.Level(version, tag, in.unsignedInt())
+              : null;
+      case LEASE_NOTICE ->
+          version == LogVersion.V5 || version.isAtLeast(LogVersion.V7)
+              ? new Ordered.LeaseNotice(version, tag, in.text(), new Hold(in.text(), in.unsigned()))
+              : null;
+      case ABOUT_SESSION -> {
+        RequestTiming terms = readTerms(version, in);
+        Request request = in.message(Request.parser());
+        yield request.hasResolve() || request.hasOpenSession()
+            ? new Ordered.AboutSession(version, tag, terms, request)
+            : null;
+      }
+      default -> null;
+    };
+  }
+
+  private void writeBearer(LogVersion version, RowWriter out) {
+    out.flag(request.hasBearer());
+    if (request.hasBearer()) {
+      out.fixed(request.getBearer().getToken());
+      if (version.isAtLeast(LogVersion.V7)) {
+        out.fixed(request.getBearer().getScope());
+      }
+    }
+  }
+
+  private Request requestUnder(LogVersion version) {
+    return version.isAtLeast(LogVersion.V7) || !request.hasBearer()
+        ? request
+        : request.toBuilder().setBearer(request.getBearer().toBuilder().clearScope()).build();
+  }
+
+  private static Bearer readBearer(LogVersion version, RowReader in) {
+    return Bearer.newBuilder()
+        .setToken(in.fixed())
+        .setScope(version.isAtLeast(LogVersion.V7) ? in.fixed() : 0)
+        .build();
+  }
+
+  private static RowWriter writeTerms(RequestTiming terms, RowWriter out) {
+    out.unsigned(terms.askedMillis()).unsigned(terms.expiresMillis()).unsigned(terms.follows());
+    return writeWallOffset(terms.wallOffsetMillis(), out);
+  }
+
+  private static RequestTiming readTerms(LogVersion version, RowReader in) {
+    return version.isAtLeast(LogVersion.V5)
+        ? new RequestTiming(
+            in.unsigned(), in.unsigned(), in.unsigned(), readWallOffset(version, in))
+        : RequestTiming.NONE;
+  }
+
+  private static RowWriter writeWallOffset(long millis, RowWriter out) {
+    return millis == WallClock.NO_OFFSET ? out.flag(false) : out.flag(true).signed(millis);
+  }
+
+  private static long readWallOffset(LogVersion version, RowReader in) {
+    return version.isAtLeast(LogVersion.V6) && in.flag() ? in.signed() : WallClock.NO_OFFSET;
+  }
+}

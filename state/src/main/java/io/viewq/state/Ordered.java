@@ -1,0 +1,82 @@
+package io.viewq.state;
+
+import io.viewq.protocol.wire.Bearer;
+import io.viewq.protocol.wire.Request;
+import io.viewq.state.access.RevokedTokens;
+import io.viewq.state.tasks.Instruction;
+import io.viewq.state.tasks.LogVersion;
+import io.viewq.state.tasks.RequeuesDue;
+import io.viewq.state.tasks.WallClock;
+import io.viewq.state.zones.ZoneSet;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link LogMessage} as it is read once it has its place in the order. */
+public sealed interface Ordered {
+  LogVersion version();
+
+  long tag();
+
+  /** Returns the sender's wall clock minus group time, or {@link WallClock#NO_OFFSET}. */
+  default long wallOffsetMillis() {
+    return switch (this) {
+      case Operation operation -> operation.terms().wallOffsetMillis();
+      case AboutSession about -> about.terms().wallOffsetMillis();
+      default -> WallClock.NO_OFFSET;
+    };
+  }
+
+  /** A write. */
+  record Operation(
+      LogVersion version,
+      long tag,
+      RequestTiming terms,
+      boolean isProbe,
+      long fingerprint,
+      String zone,
+      String actingAs,
+      String session,
+      long seq,
+      long after,
+      boolean afterApplied,
+      @Nullable Bearer bearer,
+      Instruction instruction)
+      implements Ordered {}
+
+  /** Adds to the {@link RevocationTable}, which is then complete in that era. */
+  record Revocations(LogVersion version, long tag, long completesEra, RevokedTokens change)
+      implements Ordered {}
+
+  /** Brings the {@link OwnedZones} up to a map, which is then confirmed in that era, unless 0. */
+  record Zones(LogVersion version, long tag, long confirmsEra, ZoneSet wanted) implements Ordered {}
+
+  /** Raises the {@link GroupLevel}. */
+  record Level(LogVersion version, long tag, int level) implements Ordered {}
+
+  /** A {@code resolve}, or the opening of a session. */
+  record AboutSession(LogVersion version, long tag, RequestTiming terms, Request request)
+      implements Ordered {}
+
+  /**
+   * Ends the delays that are due, and marks the time. Its own times are group times.
+   *
+   * @param leasesDueByMillis it ends no lease that is due later
+   * @param requeuesDue it requeues no task whose lease is due later
+   * @param graceEndMillis no lease may end before this
+   * @param mostRequeues it requeues no more tasks, and leaves the later leases due
+   * @param firstKeptEvent the number from which on the sender keeps events
+   */
+  record Timer(
+      LogVersion version,
+      long tag,
+      long leasesDueByMillis,
+      long graceEndMillis,
+      int mostRequeues,
+      RequeuesDue requeuesDue,
+      long firstKeptEvent,
+      long wallOffsetMillis)
+      implements Ordered {}
+
+  /** Keeps the lease of a holder whose command the disks had no room for. Not in version 6. */
+  record LeaseNotice(LogVersion version, long tag, String zone, Instruction.Hold hold)
+      implements Ordered {}
+}

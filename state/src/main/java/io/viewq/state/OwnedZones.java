@@ -1,0 +1,328 @@
+package io.viewq.state;
+
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Invariant;
+import io.viewq.group.KnownFault;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.rows.Changes;
+import io.viewq.rows.RowReader;
+import io.viewq.rows.RowWriter;
+import io.viewq.rows.Store;
+import io.viewq.rows.Table;
+import io.viewq.state.zones.SplitCounters;
+import io.viewq.state.zones.SplitHistory;
+import io.viewq.state.zones.ZoneHandover;
+import io.viewq.state.zones.ZoneSet;
+import io.viewq.state.zones.ZoneSource;
+import io.viewq.state.zones.ZoneSplit;
+import io.viewq.state.zones.ZonesRow;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which zones a group owns. It is a row of the group's state, so it goes with snapshots and
+ * backups, and no node with another idea of the sites can give a zone a second owner. A group
+ * without the row has the share with which it was founded.
+ *
+ * <p>A recovery may lose the entry in which the group gave zones up. So in each later era, the
+ * share is in doubt until the directory's map has been added to it.
+ *
+ * <p>Under release 0.3.0, a replica could give a new site zones that the others kept. So at that
+ * release's level a stored share is mended from the directory's list, and no digest covers it.
+ */
+public final class OwnedZones {
+
+  private final BooleanSupplier isAtFirstLevel;
+  private Supplier<ZoneSet> listed = () -> ZoneSet.ALL;
+  private ZoneSet first = ZoneSet.ALL;
+  private ZoneSet share = first;
+  private ObjLongConsumer<ZoneSet> listener = (_, _) -> {};
+  private SplitCounters lineage = SplitCounters.NONE;
+
+  /** The split that the present entry has asked for. It is made at the entry's end. */
+  private @Nullable ZoneSplit dueFork;
+
+  /** The rows of the children whose splits the present entry has repeated, by their numbers. */
+  private final Map<Integer, byte[]> dueBackups = new TreeMap<>();
+
+  /** The {@link SurrenderedZones} of the present entry, if it may have any. */
+  private @Nullable Predicate<String> surrendered;
+
+  /** Whether the tasks have yet to hear that a split has taken zones away. */
+  private boolean isPurgeDue;
+
+  private long confirmedEra;
+  private boolean isWritten = true;
+
+  /** The cessions of the last map that this process has seen logged. */
+  private Map<String, ZoneHandover> logged = Map.of();
+
+  private volatile KnownFault fault = KnownFault.NONE;
+
+  OwnedZones(BooleanSupplier isAtFirstLevel) {
+    this.isAtFirstLevel = isAtFirstLevel;
+  }
+
+  /** Must come before {@link #begin}. */
+  void mendFrom(Supplier<ZoneSet> map) {
+    listed = map;
+  }
+
+  /** Takes the share with which the group was founded. A stored one outranks it. */
+  void begin(ZoneSet founded, Store store, ObjLongConsumer<ZoneSet> onChange) {
+    first = founded;
+    listener = onChange;
+    load(store);
+  }
+
+  void load(Store store) {
+    byte[] row = store.get(Table.ROWS, ZonesRow.KEY.bytes());
+    RowReader in = row == null ? null : new RowReader(row);
+    share = in == null ? first : ZoneSet.read(in);
+    confirmedEra = in == null ? 0 : in.unsigned();
+    lineage = in == null ? SplitCounters.NONE : SplitCounters.read(in);
+    isPurgeDue = in != null && in.flag();
+    isWritten = row != null || !share.involvesSites();
+    fault = isAtFirstLevel.getAsBoolean() ? mend(listed.get()) : KnownFault.NONE;
+    listener.accept(share, store.checkpoint().position());
+  }
+
+  private KnownFault mend(ZoneSet wanted) {
+    ZoneSet stored = share;
+    share = stored.withZonesKeptIn(wanted);
+    if (!share.equals(stored)) {
+      isWritten = false;
+      return KnownFault.FOUND;
+    }
+    return share.hasLaterSites() || wanted.hasLaterSites() ? KnownFault.POSSIBLE : KnownFault.NONE;
+  }
+
+  /** Speaks of the state since it was last loaded. For any thread. */
+  KnownFault knownFault() {
+    return fault;
+  }
+
+  /** Whether other replicas may keep other zones than that map lists, until it is logged. */
+  public boolean mayDifferFrom(ZoneSet wanted) {
+    return isAtFirstLevel.getAsBoolean()
+        && wanted.hasLaterSites()
+        && !wanted.cessions().equals(logged);
+  }
+
+  /** The level may rise before a recovered group has logged the map, which aligns its replicas. */
+  long digestIn(long era) {
+    if (isAtFirstLevel.getAsBoolean() || !isConfirmedIn(era) || !share.involvesSites()) {
+      return 0;
+    }
+    CRC32C checksum = new CRC32C();
+    checksum.update(share.write(new RowWriter()).finish());
+    return checksum.getValue();
+  }
+
+  public ZoneSet share() {
+    return share;
+  }
+
+  SplitCounters lineage() {
+    return lineage;
+  }
+
+  /** Whether a request is for another group's zone. A search has none. */
+  public boolean excludes(String zone) {
+    return share.involvesSites() && !zone.isEmpty() && !share.owns(zone);
+  }
+
+  /** Returns the answer to a request for another group's zone, and null for any other. */
+  public @Nullable Reply refusalFor(String zone) {
+    if (!excludes(zone)) {
+      return null;
+    }
+    return share.isSplitOff(zone) ? Refusals.SPLIT_OFF_ZONE : Refusals.FOREIGN_ZONE;
+  }
+
+  SplitHistory splits() {
+    return new SplitHistory(share, lineage);
+  }
+
+  boolean isPurgeDue() {
+    return isPurgeDue;
+  }
+
+  void notePurgeBegun() {
+    isPurgeDue = false;
+    isWritten = false;
+  }
+
+  public boolean isConfirmedIn(long era) {
+    return confirmedEra == era;
+  }
+
+  /** See {@link ZoneSet#following}. */
+  void apply(
+      Ordered.Zones message,
+      long position,
+      long era,
+      SplitCounters.Point now,
+      Function<String, Stream<String>> zonesWithState) {
+    ZoneSet before = share;
+    logged = message.wanted().cessions();
+    noteRepeatedSplits(message.wanted(), now);
+    changeTo(share.following(message.wanted(), zonesWithState), now);
+    noteSurrender(before);
+    if (fault == KnownFault.NONE && isAtFirstLevel.getAsBoolean() && share.hasLaterSites()) {
+      fault = KnownFault.POSSIBLE;
+    }
+    dueFork = share.forkAskedBy(message.wanted()).orElse(dueFork);
+    confirmedEra = Math.max(confirmedEra, message.confirmsEra());
+    isWritten = false;
+    if (!share.equals(before)) {
+      listener.accept(share, position);
+    }
+  }
+
+  /**
+   * Without a recovery, a site takes only zones that have no tasks. And until a group has served
+   * after some recovery, all that it has of a moved zone is from before the move.
+   */
+  private void noteSurrender(ZoneSet before) {
+    boolean hasServed = confirmedEra > 0;
+    if (!share.equals(before)) {
+      Predicate<String> lost =
+          zone -> before.owns(zone) && !share.owns(zone) && (hasServed || !share.isSplitOff(zone));
+      surrendered = surrendered == null ? lost : surrendered.or(lost);
+    }
+  }
+
+  Optional<Predicate<String>> takeSurrendered() {
+    Optional<Predicate<String>> taken = Optional.ofNullable(surrendered);
+    surrendered = null;
+    return taken;
+  }
+
+  /** A recovery that has lost a split may hold the last copy of the tasks that it took. */
+  private void noteRepeatedSplits(ZoneSet wanted, SplitCounters.Point now) {
+    ZoneSet left = share;
+    for (ZoneSplit split : wanted.splits()) {
+      if (split.hasChildServed() && !left.has(split.version())) {
+        dueBackups.put(split.forkInto(), rowOfChild(left, split, now, /* era= */ 0));
+        left = left.with(split.made(/* isForChild= */ false));
+      }
+    }
+  }
+
+  private byte[] rowOfChild(ZoneSet parent, ZoneSplit split, SplitCounters.Point now, long era) {
+    return encode(
+        parent.with(split.made(/* isForChild= */ true)),
+        era,
+        lineage.ofChild(now),
+        /* isPurgeDue= */ true);
+  }
+
+  /**
+   * Makes the forks that the entry has asked for, if any, and returns whether it did. The state
+   * must then be written back at once.
+   */
+  boolean forkIfDue(ZoneSource source, Checkpoint at, SplitCounters.Point now) {
+    boolean hasBackups = !dueBackups.isEmpty();
+    dueBackups.forEach((child, row) -> source.forkBackup(child, at, putting(row)));
+    dueBackups.clear();
+    ZoneSplit split = dueFork;
+    dueFork = null;
+    if (split == null || share.has(split.version())) {
+      return hasBackups;
+    }
+    byte[] childRow = rowOfChild(share, split, now, confirmedEra);
+    changeTo(share.with(split.made(/* isForChild= */ false)), now);
+
+    isWritten = false;
+    source.fork(split.forkInto(), at, putting(childRow));
+    // A host that hears of the split without a fork starts the child empty.
+    listener.accept(share, at.position());
+    return true;
+  }
+
+  boolean isForkDue() {
+    return dueFork != null || !dueBackups.isEmpty();
+  }
+
+  private static Consumer<Changes> putting(byte[] row) {
+    return changes -> changes.put(Table.ROWS, ZonesRow.KEY.bytes(), row);
+  }
+
+  private void changeTo(ZoneSet next, SplitCounters.Point now) {
+    int later = share.splits().size();
+    for (ZoneSplit split : next.splits()) {
+      if (share.lists(split)) {
+        later--;
+      } else {
+        lineage = later == 0 ? lineage.withChild(now) : lineage.withChildBefore(later);
+        isPurgeDue = true;
+      }
+    }
+    share = next;
+  }
+
+  /**
+   * Fits a backup's share to the cluster that is made from it, in which all sites and splits are
+   * first ones. The zones of a site that was still being added come back. Any splits that had not
+   * ended are made now.
+   */
+  void revive(ZoneSet founded, int splitsMade, long eventsEnd) {
+    // A group without the row has begun with the founded share, and so with all its splits.
+    List<ZoneSplit> made =
+        share.splits().stream()
+            .limit(splitsMade)
+            .map(it -> new ZoneSplit(0, it.zones(), it.isChild(), 0))
+            .toList();
+    List<ZoneSplit> all = founded.splits();
+    Invariant.check(
+        made.equals(all.stream().limit(made.size()).toList()),
+        "a group's splits are not those of its backup");
+    // No session outlasts a restore, so none needs the parent's number.
+    SplitCounters.Point now =
+        new SplitCounters.Point(/* group= */ 0, /* lastSession= */ 0, eventsEnd);
+    for (ZoneSplit split : all.subList(made.size(), all.size())) {
+      lineage = split.isChild() ? lineage.ofChild(now) : lineage.withChild(now);
+      isPurgeDue = true;
+    }
+    Map<String, ZoneHandover> cessions = new HashMap<>(founded.cessions());
+    cessions.replaceAll(
+        (name, it) ->
+            new ZoneHandover(0, it.state(), share.cessions().getOrDefault(name, it).kept()));
+    share =
+        new ZoneSet(
+            founded.site(),
+            founded.index(),
+            founded.count(),
+            share.keptByOthers(),
+            cessions,
+            founded.splits());
+    isWritten = !share.involvesSites();
+  }
+
+  void writeBack(Changes changes) {
+    if (!isWritten) {
+      changes.put(
+          Table.ROWS, ZonesRow.KEY.bytes(), encode(share, confirmedEra, lineage, isPurgeDue));
+      isWritten = true;
+    }
+  }
+
+  private static byte[] encode(
+      ZoneSet zones, long confirmedEra, SplitCounters splits, boolean isPurgeDue) {
+    RowWriter out = zones.write(new RowWriter()).unsigned(confirmedEra);
+    return splits.write(out).flag(isPurgeDue).finish();
+  }
+}

@@ -1,0 +1,103 @@
+package io.viewq.state;
+
+import io.viewq.protocol.wire.QueueSet;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Where;
+import io.viewq.protocol.wire.Write;
+import io.viewq.state.sessions.SessionTable;
+import io.viewq.state.tasks.Instruction;
+import io.viewq.state.tasks.Instruction.Hold;
+import io.viewq.state.tasks.LogVersion;
+import io.viewq.state.tasks.TaskBoard;
+import org.jspecify.annotations.Nullable;
+
+/** Which workers a request may act as, and from which queues it may take tasks. */
+public final class Ownership {
+  /** Joins an owner's name to the rest of a worker's. No owner's name contains it. */
+  public static final char SEPARATOR = '/';
+
+  private Ownership() {}
+
+  /** Whether the worker is the owner, or one of those whose names go on from the owner's. */
+  public static boolean owns(String owner, String worker) {
+    return worker.startsWith(owner)
+        && (worker.length() == owner.length() || worker.charAt(owner.length()) == SEPARATOR);
+  }
+
+  public static boolean covers(QueueSet queues, String queue) {
+    return queues.getNamesList().contains(queue)
+        || queues.getPrefixesList().stream().anyMatch(queue::startsWith);
+  }
+
+  /**
+   * Whether, at level 1, a token's limit to some queues relies on the replica that logs this
+   * request.
+   */
+  public static boolean reliesOnItsSender(Request request) {
+    Write write = request.getWrite();
+    return MoveNotices.isLimited(write) || (request.hasBearer() && MoveNotices.isMove(write));
+  }
+
+  static boolean covers(QueueSet queues, Where where) {
+    return where.hasQueue() && covers(queues, where.getQueue());
+  }
+
+  /** Session names can be guessed, so this is asked before a result is looked up or an ID used. */
+  static boolean usesForeignSession(
+      String actingAs, String zone, String session, SessionTable sessions, long nowMillis) {
+    return !actingAs.isEmpty() && isForeign(actingAs, sessions.workerOf(zone, session, nowMillis));
+  }
+
+  /** So can a claim's token. One that is merely stale is left to get its usual answer. */
+  static boolean usesForeignClaim(String actingAs, String zone, Hold hold, TaskBoard board) {
+    return !actingAs.isEmpty()
+        && isForeign(actingAs, board.holderWith(zone, hold.task(), hold.token()));
+  }
+
+  /**
+   * Is asked as the write is applied, since the task may move to another queue until then. It goes
+   * by the group's version, as a write of level 1 can be ordered after the rise.
+   */
+  static boolean usesForeignQueue(
+      Ordered.Operation operation, LogVersion version, TaskBoard board) {
+    return operation.instruction() instanceof Instruction.Other(Write write)
+        && usesForeignQueue(operation.zone(), write, version, board);
+  }
+
+  /**
+   * Returns the request to log. Under {@link LogVersion#V6}, replicas overlook a move that a
+   * running update owes the task. So a sender that sees one takes all the request's queues away,
+   * and every release then refuses it.
+   */
+  static Request toLog(Request request, LogVersion version, TaskBoard board) {
+    Write write = request.getWrite();
+    if (version.isAtLeast(LogVersion.V7)
+        || usesForeignQueue(request.getZone(), write, version, board)
+        || !usesForeignQueue(request.getZone(), write, LogVersion.V7, board)) {
+      return request;
+    }
+    return request.toBuilder()
+        .setWrite(write.toBuilder().setOnlyFrom(QueueSet.getDefaultInstance()))
+        .build();
+  }
+
+  private static boolean usesForeignQueue(
+      String zone, Write write, LogVersion version, TaskBoard board) {
+    if (!write.hasOnlyFrom()) {
+      return false;
+    }
+    if (write.getUpdate().hasWhere()) {
+      return !covers(write.getOnlyFrom(), write.getUpdate().getWhere());
+    }
+    String task = write.hasUpdate() ? write.getUpdate().getTask() : write.getClaimTask().getTask();
+    String queue =
+        version.isAtLeast(LogVersion.V7)
+            ? board.comingQueueOf(zone, task)
+            : board.queueOf(zone, task);
+    return queue != null && !covers(write.getOnlyFrom(), queue);
+  }
+
+  private static boolean isForeign(String actingAs, @Nullable String worker) {
+    return worker != null && !owns(actingAs, worker);
+  }
+}

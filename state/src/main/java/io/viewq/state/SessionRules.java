@@ -1,0 +1,276 @@
+package io.viewq.state;
+
+import io.viewq.protocol.wire.OpenSession;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Resolve;
+import io.viewq.protocol.wire.Resolved;
+import io.viewq.protocol.wire.Write;
+import io.viewq.rows.RowWriter;
+import io.viewq.state.sessions.Opened;
+import io.viewq.state.sessions.OperationVerdict;
+import io.viewq.state.sessions.RunningOperation;
+import io.viewq.state.sessions.Session;
+import io.viewq.state.tasks.Instruction;
+import io.viewq.state.tasks.Instruction.Hold;
+import io.viewq.state.tasks.LogVersion;
+import io.viewq.state.tasks.Result;
+import io.viewq.state.tasks.StoredResult;
+import io.viewq.state.tasks.TaskBoard;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of the {@link StateMachine} that decides delivered writes, resolves and openings. It
+ * lets each operation take effect once at most, and in its session's order.
+ */
+final class SessionRules {
+  /** A replica's estimate of group time is about this good. */
+  private static final long CLOCK_ERROR_MILLIS = 100;
+
+  /**
+   * The same, less the time that word from the sequencer takes, which the answer to an earlier
+   * opening needs too. It must be well below any client's timeout, after which that opens another
+   * session.
+   */
+  private static final long PROMPT_ERROR_MILLIS = 25;
+
+  /** An opening that is ordered sooner than this has not been held up. */
+  private static final long PROMPT_MILLIS = 250;
+
+  private final StateMachine state;
+  private final StateReplies replies;
+  private final StateMachine.Listener listener;
+  private final RowWriter resultWriter = new RowWriter();
+
+  SessionRules(StateMachine state, StateReplies replies, StateMachine.Listener listener) {
+    this.state = state;
+    this.replies = replies;
+    this.listener = listener;
+  }
+
+  Outcome apply(Ordered.AboutSession about, long position) {
+    if (hasExpired(about.terms())) {
+      return new Outcome.Expired();
+    }
+    return about.request().hasResolve()
+        ? resolve(about.request(), position)
+        : open(about, position);
+  }
+
+  Outcome apply(Ordered.Operation operation, long position) {
+    String zone = operation.zone();
+    if (state.isForeign(operation.actingAs(), zone, operation.session())) {
+      return () -> Refusals.FOREIGN_SESSION;
+    }
+    return switch (state.check(zone, operation.session(), operation.seq())) {
+      case OperationVerdict.Undecided _ when hasExpired(operation.terms()) -> new Outcome.Expired();
+      case OperationVerdict.Undecided(Session session) -> execute(session, operation, position);
+      case RunningOperation running when running.fingerprint() != operation.fingerprint() ->
+          () -> Refusals.MISMATCH;
+      case RunningOperation _ ->
+          new Outcome.Running(operation.session(), operation.seq(), /* isFirst= */ false);
+      case OperationVerdict.Done done when done.fingerprint() != operation.fingerprint() ->
+          () -> Refusals.MISMATCH;
+      case OperationVerdict.Done _ -> {
+        Write write =
+            operation.instruction() instanceof Instruction.Other(Write other)
+                ? other
+                : Write.getDefaultInstance();
+        yield withResultOf(
+            zone,
+            operation.session(),
+            operation.seq(),
+            it -> replies.replay(zone, operation.session(), write, it));
+      }
+      case OperationVerdict.Barred barred -> () -> Refusals.of(barred);
+    };
+  }
+
+  private Outcome execute(Session session, Ordered.Operation operation, long position) {
+    List<Hold> holds = operation.instruction().holds();
+    for (int i = 0; i < holds.size(); i++) {
+      if (Ownership.usesForeignClaim(
+          operation.actingAs(), operation.zone(), holds.get(i), state.board())) {
+        return () -> Refusals.FOREIGN_CLAIM;
+      }
+    }
+    if (Ownership.usesForeignQueue(operation, state.level().logVersion(), state.board())) {
+      return () -> Refusals.FOREIGN_QUEUE;
+    }
+    boolean isInOrder = isInOrder(session, operation.after(), operation.afterApplied());
+    boolean followsRunning = state.sessions().isRunning(operation.session(), operation.after());
+    if (followsRunning || !isInOrder || !isInOrder(session, operation.terms().follows())) {
+      state
+          .board()
+          .putOff(operation.zone(), holds, operation.version(), state.checkpoint().timeMillis());
+      return isInOrder || followsRunning ? new Outcome.Deferred() : () -> Refusals.OUT_OF_ORDER;
+    }
+    Result result =
+        state
+            .board()
+            .apply(
+                operation.zone(),
+                session.worker(),
+                operation.instruction(),
+                operation.version(),
+                state.checkpoint().timeMillis());
+    if (result == null) {
+      return new Outcome.Deferred();
+    } else if (result instanceof Result.Running(long number)) {
+      state
+          .sessions()
+          .begin(
+              session,
+              new RunningOperation(
+                  number,
+                  operation.zone(),
+                  operation.session(),
+                  operation.seq(),
+                  operation.fingerprint()),
+              state.checkpoint().elapsedMillis());
+      return new Outcome.Running(operation.session(), operation.seq(), /* isFirst= */ true);
+    } else if (operation.isProbe() && result.isEmptyClaim()) {
+      return Outcome.NONE;
+    }
+    state
+        .sessions()
+        .remember(
+            session,
+            operation.seq(),
+            operation.fingerprint(),
+            StoredResult.encode(result, position, resultWriter),
+            state.checkpoint().elapsedMillis());
+    listener.decided(operation.session(), operation.seq());
+    state.spillResults();
+    return new Outcome.Applied(result, position);
+  }
+
+  /** An operation that takes several entries has the position and the retry window of its last. */
+  void rememberEnded(long position) {
+    TaskBoard.Ended ended = state.board().takeEnded();
+    if (ended == null) {
+      return;
+    }
+    RunningOperation operation =
+        state
+            .sessions()
+            .end(
+                ended.number(),
+                StoredResult.encode(ended.result(), position, resultWriter),
+                state.checkpoint().elapsedMillis());
+    if (operation != null) {
+      listener.ended(
+          operation.session(), operation.seq(), StoredResult.asReply(ended.result(), position));
+    }
+  }
+
+  private Outcome resolve(Request request, long position) {
+    Resolve resolve = request.getResolve();
+    if (state.isForeign(request.getActingAs(), request.getZone(), resolve.getSession())) {
+      return () -> Refusals.FOREIGN_SESSION;
+    }
+    return switch (state.check(request.getZone(), resolve.getSession(), resolve.getSeq())) {
+      case OperationVerdict.Undecided(Session session) -> {
+        state.sessions().abort(session, resolve.getSeq(), state.checkpoint().elapsedMillis());
+        listener.decided(resolve.getSession(), resolve.getSeq());
+        yield () -> StateReplies.resolved(Resolved.newBuilder(), position);
+      }
+      case RunningOperation _ ->
+          new Outcome.Running(resolve.getSession(), resolve.getSeq(), /* isFirst= */ false);
+      case OperationVerdict.Done _ ->
+          withResultOf(
+              request.getZone(),
+              resolve.getSession(),
+              resolve.getSeq(),
+              it -> replies.resolvedAsDone(request.getZone(), it, position));
+      case OperationVerdict.Barred.ABORTED, OperationVerdict.Barred.SUPERSEDED ->
+          () -> StateReplies.resolved(Resolved.newBuilder(), position);
+      case OperationVerdict.Barred barred -> () -> Refusals.of(barred);
+    };
+  }
+
+  /** Answers from a stored result, which may have expired by the time that the reply is built. */
+  private Outcome withResultOf(String zone, String session, long seq, UnaryOperator<Reply> answer) {
+    return new Outcome.Lookup(
+        () ->
+            switch (state.check(zone, session, seq)) {
+              case OperationVerdict.Done done ->
+                  answer.apply(StoredResult.decode(done.result().get()));
+              case OperationVerdict.Barred barred -> Refusals.of(barred);
+              // Only a recovery that has lost history forgets a result in this way.
+              case OperationVerdict.Undecided _, RunningOperation _ -> Refusals.OUTCOME_UNKNOWN;
+            });
+  }
+
+  /** A repeated opening tells what the worker holds now, so it has a position of its own. */
+  private Outcome open(Ordered.AboutSession opening, long position) {
+    String zone = opening.request().getZone();
+    OpenSession request = opening.request().getOpenSession();
+    Reply refusal = refusalOf(opening);
+    if (refusal != null) {
+      return () -> refusal;
+    }
+    Opened opened =
+        state
+            .sessions()
+            .open(
+                zone,
+                request,
+                opening.version(),
+                StateMachine.numbersPassedOverAt(state.checkpoint()) + position,
+                state.checkpoint().elapsedMillis());
+    if (!opened.replayed()) {
+      state.board().noteOpening(zone, opened.worker(), opening.version());
+    }
+    if (opened.superseded() != null) {
+      listener.superseded(opened.superseded());
+    }
+    return new Outcome.Lookup(() -> replies.describe(zone, opened, position));
+  }
+
+  /** Refuses an opening that its client may have given up before it opened the newest session. */
+  private @Nullable Reply refusalOf(Ordered.AboutSession opening) {
+    String zone = opening.request().getZone();
+    OpenSession request = opening.request().getOpenSession();
+    long nowMillis = state.checkpoint().elapsedMillis();
+    if (request.hasReplaces()) {
+      return state.sessions().replacesAnother(zone, request, nowMillis)
+          ? Refusals.generationMismatch(
+              state.sessions().generationOf(zone, request.getWorker(), nowMillis))
+          : null;
+    }
+    return opening.version().isAtLeast(LogVersion.V5)
+            && state.sessions().isOvertaken(zone, request, rivalsFromMillis(opening), nowMillis)
+        ? Refusals.OVERTAKEN
+        : null;
+  }
+
+  /**
+   * Returns after when another opening of the worker counts as the newer. Within the clocks' error,
+   * a prompt opening is taken to follow the other, and one that was held up to have been given up.
+   */
+  private long rivalsFromMillis(Ordered.AboutSession opening) {
+    RequestTiming terms = opening.terms();
+    long errorMillis =
+        opening.version().isAtLeast(LogVersion.V7) ? PROMPT_ERROR_MILLIS : CLOCK_ERROR_MILLIS;
+    boolean isPrompt = state.checkpoint().elapsedMillis() - terms.askedMillis() < PROMPT_MILLIS;
+    return terms.askedMillis() + (isPrompt ? errorMillis : -CLOCK_ERROR_MILLIS);
+  }
+
+  private boolean hasExpired(RequestTiming terms) {
+    return state.checkpoint().elapsedMillis() > terms.expiresMillis();
+  }
+
+  boolean isInOrder(Session session, long after, boolean afterApplied) {
+    return isInOrder(session, after)
+        && !(afterApplied
+            && state.sessions().isAborted(session, after, state.checkpoint().elapsedMillis()));
+  }
+
+  private boolean isInOrder(Session session, long after) {
+    return after == 0
+        || state.sessions().isDecided(session, after, state.checkpoint().elapsedMillis());
+  }
+}

@@ -1,0 +1,231 @@
+package io.viewq.state.events;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.viewq.group.Invariant;
+import io.viewq.rows.Changes;
+import io.viewq.rows.EncodedRows;
+import io.viewq.rows.Key;
+import io.viewq.rows.RowCache;
+import io.viewq.rows.RowReader;
+import io.viewq.rows.RowWriter;
+import io.viewq.rows.Rows;
+import io.viewq.rows.Table;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * A group's events, numbered in their order. Each full {@link Block} is written once, and one range
+ * deletion drops any number of them. The block that is being filled is kept in the head row, so
+ * blocks end at the same events on every replica, whenever each writes back.
+ *
+ * <p>How long events are kept changes no result and no number, so replicas may differ in it.
+ */
+public final class EventLog {
+  /** The number of a group's first event. */
+  static final long FIRST = Block.SLOTS;
+
+  /** The time of a drop, until the next {@link #dropExpired} gives it one. */
+  private static final long UNDATED = Long.MAX_VALUE;
+
+  /** With n, events are kept up to 1/n longer than they must be. */
+  private static final int SPANS_PER_WINDOW = 32;
+
+  /**
+   * The events from a number up to the next span, with the times of the first and the last. It has
+   * no deadline of its own, so a shorter {@code keepMillis} applies to it at once.
+   */
+  private static final class Span {
+    final long first;
+    final long fromMillis;
+    long toMillis;
+
+    Span(long first, long fromMillis, long toMillis) {
+      this.first = first;
+      this.fromMillis = fromMillis;
+      this.toMillis = toMillis;
+    }
+  }
+
+  private final Rows<byte[]> blocks;
+  private final int tag;
+  private final Key headKey;
+  private final long keepMillis;
+  private final EventRanges stretches = new EventRanges();
+  private final Deque<Span> spans = new ArrayDeque<>();
+  private final Block.Writer open = new Block.Writer();
+  private long mark = EventRanges.markOf(0, 0);
+  private long end = FIRST;
+  private int siteLength;
+  private long digestOfFullBlocks;
+
+  /** No event has been dropped after this time. */
+  private long lastDropMillis;
+
+  // What the store has.
+  private long writtenFirst;
+  private long writtenEnd;
+
+  /**
+   * Resumes from the store. All times that it is given are on one clock, which never goes back.
+   *
+   * @param tag begins all of its keys
+   * @param storedMillis when the store was last written
+   */
+  public EventLog(RowCache cache, int tag, long keepMillis, long storedMillis) {
+    this.lastDropMillis = storedMillis;
+    this.blocks = cache.rows(Table.ARCHIVE, new EncodedRows());
+    this.tag = tag;
+    this.headKey = Key.tagged(tag).build();
+    this.keepMillis = keepMillis;
+    byte[] head = cache.store().get(Table.ROWS, headKey.bytes());
+    if (head != null) {
+      readHead(new RowReader(head));
+    }
+    writtenFirst = first();
+    writtenEnd = end;
+  }
+
+  /** Takes the name of the site for which the group was founded. See {@link EventCursor#format}. */
+  public void noteSite(String site) {
+    siteLength = site.length();
+  }
+
+  int siteLength() {
+    return siteLength;
+  }
+
+  /** Takes the cluster and the group's era, to which the following events belong. */
+  public void noteEra(long clusterId, long era) {
+    mark = EventRanges.markOf(clusterId, era);
+  }
+
+  /** Appends an event, and returns its number. */
+  public long add(StoredEvent change, long nowMillis) {
+    long number = end++;
+    stretches.note(mark, number);
+    if (spans.isEmpty() || nowMillis > spans.getLast().fromMillis + keepMillis / SPANS_PER_WINDOW) {
+      spans.addLast(new Span(number, nowMillis, nowMillis));
+    }
+    spans.getLast().toMillis = nowMillis;
+    open.add(number, change);
+    if (end % Block.SLOTS == 0 || open.isLarge()) {
+      byte[] block = open.encode();
+      open.clear();
+      blocks.createAway(keyOf(number / Block.SLOTS), block);
+      digestOfFullBlocks = hash(digestOfFullBlocks, block);
+      end = Math.ceilDiv(end, Block.SLOTS) * Block.SLOTS;
+    }
+    return number;
+  }
+
+  /** Returns a hash of all events that the group has ever had, or 0 if there were none. */
+  public long digest() {
+    return end == FIRST ? 0 : hash(digestOfFullBlocks, open.encode());
+  }
+
+  /** Returns when {@link #dropExpired} will have work, or {@link Long#MAX_VALUE}. */
+  public long nextDropMillis() {
+    return spans.isEmpty() ? Long.MAX_VALUE : spans.getFirst().toMillis + keepMillis + 1;
+  }
+
+  public void dropExpired(long nowMillis) {
+    lastDropMillis = lastDropMillisAt(nowMillis);
+    while (nextDropMillis() <= nowMillis) {
+      spans.removeFirst();
+      lastDropMillis = nowMillis;
+    }
+  }
+
+  /** Drops the events before that one, which is at most the {@link #end}, ahead of their time. */
+  public void dropBefore(long number) {
+    while (first() < number) {
+      Span oldest = spans.removeFirst();
+      lastDropMillis = UNDATED;
+      if (first() > number) {
+        spans.addFirst(new Span(number, oldest.fromMillis, oldest.toMillis));
+      }
+    }
+  }
+
+  long lastDropMillisAt(long nowMillis) {
+    return lastDropMillis == UNDATED ? nowMillis : lastDropMillis;
+  }
+
+  /** Returns the time of the oldest event that is kept, or {@link Long#MAX_VALUE}. */
+  public long oldestMillis() {
+    return spans.isEmpty() ? Long.MAX_VALUE : spans.getFirst().fromMillis;
+  }
+
+  /** Returns how long ago the oldest span ended, at that time or else at the newest event. */
+  public long keptMillisAt(long nowMillis) {
+    return spans.isEmpty()
+        ? 0
+        : Math.max(nowMillis, spans.getLast().toMillis) - spans.getFirst().toMillis;
+  }
+
+  /** Must follow each write-back of the cache, which may hold blocks that have been dropped. */
+  public void writeBack(Changes changes) {
+    if (writtenFirst / Block.SLOTS < first() / Block.SLOTS) {
+      changes.deleteRange(
+          Table.ARCHIVE,
+          keyOf(writtenFirst / Block.SLOTS).bytes(),
+          keyOf(first() / Block.SLOTS).bytes());
+    }
+    if (writtenFirst != first() || writtenEnd != end) {
+      changes.put(Table.ROWS, headKey.bytes(), encodeHead());
+      writtenFirst = first();
+      writtenEnd = end;
+    }
+  }
+
+  /** Returns the number from which on events are kept. */
+  public long first() {
+    return spans.isEmpty() ? end : spans.getFirst().first;
+  }
+
+  /** Returns the number that the next event will get. */
+  public long end() {
+    return end;
+  }
+
+  EventRanges stretches() {
+    return stretches;
+  }
+
+  /**
+   * Reads the block of a number from {@link #first} to {@link #end}, and leaves the cache as it is.
+   */
+  Block.Reader blockOf(long number) {
+    long block = number / Block.SLOTS;
+    return block == end / Block.SLOTS
+        ? open.read(block)
+        : Block.Reader.of(block, new RowReader(Invariant.present(blocks.peek(keyOf(block)))));
+  }
+
+  private byte[] encodeHead() {
+    RowWriter out = new RowWriter().unsigned(end).fixed(digestOfFullBlocks).unsigned(spans.size());
+    spans.forEach(
+        span -> out.unsigned(span.first).unsigned(span.fromMillis).unsigned(span.toMillis));
+    stretches.write(out);
+    byte[] block = open.encode();
+    return out.raw(block, 0, block.length).finish();
+  }
+
+  private void readHead(RowReader in) {
+    end = in.unsigned();
+    digestOfFullBlocks = in.fixed();
+    spans.addAll(in.list(_ -> new Span(in.unsigned(), in.unsigned(), in.unsigned())));
+    stretches.read(in);
+    for (Block.Reader block = Block.Reader.of(end / Block.SLOTS, in); block.next(); ) {
+      open.add(block.number(), block.change());
+    }
+  }
+
+  private Key keyOf(long block) {
+    return Key.tagged(tag).number(block).build();
+  }
+
+  private static long hash(long seed, byte[] block) {
+    return Hashing.komihash5_0(seed).hashBytesToLong(block);
+  }
+}

@@ -1,0 +1,158 @@
+package io.viewq.state.events;
+
+import io.viewq.group.Invariant;
+import io.viewq.protocol.Limits;
+import io.viewq.protocol.wire.Event;
+import io.viewq.protocol.wire.EventPage;
+import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.History;
+import io.viewq.protocol.wire.ReadEvents;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.state.zones.SplitHistory;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a task's history, or one page of a feed. The work of each is bounded. */
+public record EventReads(EventLog log, StoredEvent.LargeResults largeResults) {
+  /** A page ends after this many blocks, which take a few milliseconds, whatever it has found. */
+  static final int BLOCKS_PER_PAGE = 128;
+
+  /** The event that takes a page to this size is its last. */
+  static final int PAGE_BYTES = 1 << 20;
+
+  /** Takes the number of a task's last event, or 0. */
+  public History history(long last) {
+    List<Event> events = new ArrayList<>();
+    for (long number = last; number >= log.first() && events.size() < Limits.HISTORY_EVENTS; ) {
+      Block.Reader block = log.blockOf(number);
+      while (block.number() < number) {
+        Invariant.check(block.next(), "a task's event is not in its block");
+      }
+      StoredEvent change = block.change();
+      events.add(change.message(largeResults));
+      number = change.previous();
+    }
+    return History.newBuilder().addAllEvents(events.reversed()).build();
+  }
+
+  /**
+   * Answers with this group's events after the request's cursor, which is of this group alone. Both
+   * sides of a split have the events before it. A zone's feed gets those from the zone's owner, and
+   * that of a prefix from the parent.
+   */
+  public Reply.Builder page(Scope scope, ReadEvents request, SplitHistory splits, long nowMillis) {
+    Place place = placeOf(scope, request);
+    if (place == null) {
+      // A node asks a zone's former owner about the zone's own cursor in this way.
+      return scope.isPrefix()
+          ? page(new Scope(scope.name(), /* isPrefix= */ false), request, splits, nowMillis)
+          : Reply.newBuilder().setFailure(EventRefusals.BAD_CURSOR);
+    }
+    if (!scope.isPrefix() && splits.zones().keptByOthers().contains(scope.name())) {
+      // This group is asked as a former owner, but the zone has passed its site by.
+      return Reply.newBuilder().setEvents(EventPage.newBuilder().setNext(request.getAfter()));
+    }
+    long unread =
+        place.equals(Place.OLDEST) ? log.first() : log.stretches().firstUnread(place, log.end());
+    long firstOwn = scope.isPrefix() ? splits.lineage().firstOwnEvent() : 0;
+    boolean isUndone = unread < place.next();
+    if (place.isBegun() && (isUndone ? unread <= firstOwn : unread < firstOwn)) {
+      // The place may be in an earlier child with this number, which a restore has undone. The
+      // reader has then yet to pass this one's split in the parent.
+      return Reply.newBuilder()
+          .setFailure(
+              EventRefusals.LOST.toBuilder().setNext(EventCursor.format(scope, Place.ORIGIN)));
+    }
+    boolean isLost = isUndone || (scope.isPrefix() && isUnawareOfLoss(place, splits));
+    unread = Math.max(unread, firstOwn);
+    if (isLost || unread < log.first()) {
+      Failure.Builder failure =
+          isLost ? EventRefusals.LOST.toBuilder() : EventRefusals.DROPPED.toBuilder();
+      return Reply.newBuilder()
+          .setFailure(failure.setNext(cursorAt(scope, splits, Math.max(unread, log.first()))));
+    }
+    EventPage.Builder page = EventPage.newBuilder();
+    if (scope.isPrefix() && place.equals(Place.OLDEST)) {
+      page.setStart(cursorAt(scope, splits, unread));
+      if (log.first() > Math.max(firstOwn, EventLog.FIRST) || splits.childrenBeforeLoss() > 0) {
+        page.setDroppedAgoMs(nowMillis - log.lastDropMillisAt(nowMillis));
+      }
+    }
+    long next =
+        fill(
+            page,
+            scope,
+            splits,
+            unread,
+            request.hasLimit() ? request.getLimit() : Limits.DEFAULT_EVENTS_PER_PAGE);
+    if (scope.isPrefix()) {
+      page.setChildren(splits.childrenBefore(next)).setClockMs(nowMillis);
+    }
+    return Reply.newBuilder()
+        .setEvents(page.setNext(cursorAt(scope, splits, next)).setMore(next < log.end()));
+  }
+
+  /**
+   * A group that was started empty concerns even a reader that had passed none of its events. In an
+   * empty child, tasks are gone that the reader saw in the parent. An empty parent has lost the
+   * events of tasks that its children still have.
+   */
+  private static boolean isUnawareOfLoss(Place place, SplitHistory splits) {
+    if (splits.childrenBeforeLoss() > 0) {
+      return place.next() == EventLog.FIRST && !place.equals(originIn(splits));
+    }
+    return place.equals(Place.ORIGIN) && splits.hasLostInheritance();
+  }
+
+  /** Returns the place before all events, for a reader that knows what the group has lost. */
+  private static Place originIn(SplitHistory splits) {
+    if (splits.childrenBeforeLoss() > 0) {
+      return Place.emptiedAfter(splits.childrenBeforeLoss());
+    }
+    return splits.hasLostInheritance() ? Place.BEGUN_EMPTY : Place.ORIGIN;
+  }
+
+  private @Nullable Place placeOf(Scope scope, ReadEvents request) {
+    if (!request.hasAfter()) {
+      return Place.OLDEST;
+    }
+    return request.getAfter().equals(EventCursor.NOW)
+        ? log.stretches().placeBefore(log.end())
+        : EventCursor.parseOne(scope, siteLength(scope), request.getAfter());
+  }
+
+  /** Returns the number of the first event that it has not looked at, or else the log's end. */
+  private long fill(
+      EventPage.Builder page, Scope scope, SplitHistory splits, long from, int limit) {
+    int bytes = 0;
+    long next = from;
+    for (int blocks = 0; next < log.end() && blocks < BLOCKS_PER_PAGE; blocks++) {
+      for (Block.Reader block = log.blockOf(next); block.next(); ) {
+        if (block.number() < from
+            || !scope.has(block.zone())
+            || splits.wasSplitOff(block.zone(), block.number())) {
+          continue;
+        } else if (page.getEventsCount() == limit || bytes >= PAGE_BYTES) {
+          return block.number();
+        }
+        Event event = block.change().message(largeResults);
+        page.addEvents(event);
+        bytes += event.getSerializedSize();
+      }
+      next = Math.min(log.end(), (next / Block.SLOTS + 1) * Block.SLOTS);
+    }
+    return next;
+  }
+
+  private String cursorAt(Scope scope, SplitHistory splits, long number) {
+    Place place = log.stretches().placeBefore(number);
+    return EventCursor.format(
+        scope, siteLength(scope), place.equals(Place.ORIGIN) ? originIn(splits) : place);
+  }
+
+  /** The cursor of a prefix names its groups. */
+  private int siteLength(Scope scope) {
+    return scope.isPrefix() ? 0 : log.siteLength();
+  }
+}

@@ -1,0 +1,70 @@
+package io.viewq.state.events;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a reader stands among one group's events. Numbers are alike on all replicas, and a copy of
+ * the group goes on from them. But after a recovery or a restore, lost events' numbers are given
+ * out again. So a place also names the {@link Stretches stretch} of the event before it.
+ *
+ * @param mark that stretch's, or 0 if there was no event before it
+ * @param start the number with which that stretch began
+ * @param next the reader has passed all events with lower numbers
+ * @param before the end of the stretch before that one, if there was any and the cursor has it
+ */
+public record Place(long mark, long start, long next, @Nullable Place before) {
+  /** A cursor names at most so many stretches before the last. */
+  static final int MOST_BEFORE = 8;
+
+  /** Before every event that the group has ever had. */
+  public static final Place ORIGIN = new Place(0, EventLog.FIRST, EventLog.FIRST);
+
+  /**
+   * The same, for a reader that has read the group. In a child it has passed the split, and has
+   * been told if the child was started empty.
+   */
+  public static final Place BEGUN_EMPTY = new Place(1, EventLog.FIRST, EventLog.FIRST);
+
+  /** The same, in a child that the reader has not read, but whose split it has passed. */
+  public static final Place PAST_SPLIT = new Place(2, EventLog.FIRST, EventLog.FIRST);
+
+  /** Stands for the oldest event that was kept when the reader began, until the group answers. */
+  public static final Place OLDEST = new Place(0, 0, 0);
+
+  /** The same, in a child whose split the reader has passed. */
+  public static final Place OLDEST_PAST_SPLIT = new Place(3, EventLog.FIRST, EventLog.FIRST);
+
+  /**
+   * No group has it, so a read from here is told that events are gone. It stands for a place in a
+   * history that a restore undid, or in a group that the reader's zones had left when it began.
+   */
+  public static final Place OF_LOST_GROUP = new Place(0, EventLog.FIRST, Long.MAX_VALUE);
+
+  public Place(long mark, long start, long next) {
+    this(mark, start, next, null);
+  }
+
+  /** Returns the ends of at most so many earlier stretches, oldest first, and then this place. */
+  List<Place> withEarlier(int most) {
+    List<Place> all = new ArrayList<>();
+    for (Place place = this; place != null && all.size() <= most; place = place.before) {
+      all.add(place);
+    }
+    return all.reversed();
+  }
+
+  /**
+   * Returns {@link #ORIGIN} for a reader that knows that the group was started empty after that
+   * many splits, which are at least one.
+   */
+  static Place emptiedAfter(int splits) {
+    return new Place(OLDEST_PAST_SPLIT.mark + splits, EventLog.FIRST, EventLog.FIRST);
+  }
+
+  /** If not, and the group is a child, the reader must first pass the split in the parent. */
+  public boolean isBegun() {
+    return !equals(ORIGIN) && !equals(OLDEST);
+  }
+}

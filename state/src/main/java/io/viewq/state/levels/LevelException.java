@@ -1,0 +1,22 @@
+package io.viewq.state.levels;
+
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** This program cannot work at the cluster's level, and must stop. The message is for operators. */
+public final class LevelException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  LevelException(String message) {
+    super(message);
+  }
+
+  /** Returns the one that a failure is, or has among its causes. */
+  public static Optional<LevelException> behind(Throwable failure) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+        .filter(LevelException.class::isInstance)
+        .map(LevelException.class::cast)
+        .findFirst();
+  }
+}

@@ -1,0 +1,5 @@
+/** The levels by which nodes of two releases agree on their formats. See docs/levels.md. */
+@NullMarked
+package io.viewq.state.levels;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,294 @@
+package io.viewq.state.tasks;
+
+import io.viewq.group.Invariant;
+import io.viewq.rows.Key;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the tasks that one claim takes. Ahead of them may stand any number of <em>stale</em> lanes:
+ * those whose lock is held, and those whose notice has come due.
+ *
+ * <p>The search tidies the stale lanes in its way, which no client can see and which may take many
+ * entries. It changes no task. Only once a search has got to its end does the claim take what was
+ * found, and all of it in that one entry.
+ *
+ * <p>The search {@linkplain HeapRoom#make makes room} as it goes, so its callers must keep no row
+ * across it.
+ */
+final class ClaimSearch {
+  /** An offer, and the task that a claim must look at first: its own, or that of a notice. */
+  private record Head(TaskQueue queue, Task task, Locks.@Nullable Lock lock, boolean isStale) {}
+
+  /** A task that is still in its run. It is valid until the next change. */
+  record InRun(TaskQueue queue, Runs.Slots slot) {}
+
+  /** How far the search has got in one queue. */
+  private static final class Walk {
+    final Key queueKey;
+
+    /** Those in which the search may yet meet the same locks. */
+    final List<String> otherQueues;
+
+    Rank from = Rank.LOWEST;
+
+    /** The offer that it has reached and not yet passed, and that task's lock. */
+    @Nullable IndexEntry offer;
+
+    @Nullable String lock;
+
+    Walk(TaskQueue queue, List<String> otherQueues) {
+      this.queueKey = queue.key;
+      this.otherQueues = otherQueues;
+    }
+
+    long priority() {
+      return Invariant.present(offer).rank().value();
+    }
+  }
+
+  private final Tables tables;
+
+  private final String zone;
+  private final Map<String, Rank> ends;
+  private final List<IndexEntry> found = new ArrayList<>(1);
+
+  /** Like the next, it is made only for a claim that goes on after a task with a lock. */
+  private Set<String> locksFound = Set.of();
+
+  /** The tickets of the other offers of those locks, which can then be passed without a read. */
+  private Set<Long> ticketsBehindLocks = Set.of();
+
+  // See afterCompletion.
+  private boolean mustEnd;
+  private Set<String> freedLocks = Set.of();
+
+  /** Takes the ranks behind which it need not look in some queues. */
+  ClaimSearch(Tables tables, String zone, Map<String, Rank> ends) {
+    this.ends = ends;
+    this.tables = tables;
+
+    this.zone = zone;
+  }
+
+  /**
+   * Spares the usual claim of a deep backlog the offer and the lane that {@link #find} would make,
+   * only for the claim to remove them. If it finds anything, that is what {@link #find} would have,
+   * for the same part of the budget.
+   */
+  @Nullable InRun findInRun(Instruction.Take claim) {
+    if (claim.max() != 1
+        || claim.queues().isEmpty()
+        || claim.isByPriority()
+        || !ends.isEmpty()
+        || tables.locks().hasLanesToReopen()) {
+      return null;
+    }
+    TaskQueue queue = tables.queues().find(zone, claim.queues().getFirst());
+    Runs.Slots lone = queue == null ? null : tables.offers().loneFirstInRun(queue, freedLocks);
+    if (queue == null || lone == null) {
+      return null;
+    }
+    tables.budget().spendOnTask();
+    return new InRun(queue, lone);
+  }
+
+  /**
+   * Returns the offers of the claim's tasks in order, or null if the entry's budget has run out.
+   */
+  @Nullable List<IndexEntry> find(Instruction.Take claim) {
+    boolean hasEnded = claim.isByPriority() ? findMostUrgent(claim) : findQueueByQueue(claim);
+    return hasEnded ? found : null;
+  }
+
+  /** Whether the entry's budget is enough for the claim's search. */
+  boolean canEnd(Instruction.Take claim) {
+    return findInRun(claim) != null || find(claim) != null;
+  }
+
+  /**
+   * Makes this the second search of a completion's {@code next}, which is too late to defer. The
+   * first got to its end, and freeing a lock or adding a reply can only shorten the way. So the
+   * only stale lanes left in it are those of the few tasks that the completion has unblocked.
+   *
+   * @param locks those that the completion has freed
+   */
+  ClaimSearch afterCompletion(Set<String> locks) {
+    mustEnd = true;
+    freedLocks = tables.budget().version().isAtLeast(LogVersion.V6) ? locks : Set.of();
+    return this;
+  }
+
+  /**
+   * Returns a queue's next task for an {@linkplain EntryBudget#isUnbounded unbounded} claim. Later
+   * entries' budgets depend on which lanes are parked, so this parks just those that its release
+   * did.
+   */
+  @Nullable Task firstUnbounded(String name) {
+    tables.room().make();
+    TaskQueue queue;
+    IndexEntry offer;
+    while ((queue = tables.queues().find(zone, name)) != null
+        && (offer = tables.offers().first(queue, Rank.LOWEST)) != null) {
+      Head head = head(queue, offer, tables.offers().noticeBefore(queue, offer));
+      if (!head.isStale()) {
+        return head.task();
+      }
+      tidy(head);
+      tables.room().make();
+    }
+    return null;
+  }
+
+  /** Like the next two, returns false if the budget has run out. */
+  private boolean findQueueByQueue(Instruction.Take claim) {
+    List<String> names = claim.queues();
+    for (int i = 0; i < names.size() && found.size() < claim.max(); i++) {
+      boolean isRepeated = names.indexOf(names.get(i)) < i;
+      Walk walk = isRepeated ? null : enter(names.get(i), names.subList(i + 1, names.size()));
+      while (walk != null && found.size() < claim.max()) {
+        if (!reachOffer(walk)) {
+          return false;
+        } else if (walk.offer == null) {
+          break;
+        }
+        consider(walk, claim.max());
+      }
+    }
+    return true;
+  }
+
+  private boolean findMostUrgent(Instruction.Take claim) {
+    List<String> names = claim.queues().stream().distinct().toList();
+    List<Walk> walks = new ArrayList<>(names.size());
+    for (String name : names) {
+      Walk walk = enter(name, names);
+      if (walk != null) {
+        walks.add(walk);
+      }
+    }
+    while (found.size() < claim.max()) {
+      for (Walk walk : walks) {
+        if (walk.offer == null && !reachOffer(walk)) {
+          return false;
+        }
+      }
+      walks.removeIf(walk -> walk.offer == null);
+      if (walks.isEmpty()) {
+        break;
+      }
+      consider(Collections.min(walks, Comparator.comparingLong(Walk::priority)), claim.max());
+    }
+    return true;
+  }
+
+  /** Moves on to the queue's next offer that is not stale, or to its end. */
+  private boolean reachOffer(Walk walk) {
+    while (true) {
+      tables.room().make();
+      TaskQueue queue = tables.queues().get(walk.queueKey);
+      IndexEntry offer = tables.offers().first(queue, walk.from);
+      if (offer == null) {
+        return true;
+      }
+      IndexEntry notice = tables.offers().noticeBefore(queue, offer);
+      if (notice == null && ends.getOrDefault(queue.name, offer.rank()).isBefore(offer.rank())) {
+        return true;
+      }
+      if (notice == null
+          && !locksFound.isEmpty()
+          && ticketsBehindLocks.contains(offer.rank().ticket())) {
+        walk.from = offer.rank().next();
+        continue;
+      }
+      queue.readAhead.reach(offer, queue, tables);
+      Head head = head(queue, offer, notice);
+      if (!head.isStale()) {
+        walk.offer = offer;
+        walk.lock = head.task().lock;
+        return true;
+      } else if (!tables.budget().hasLaneIn(queue)) {
+        if (!mustEnd) {
+          return false;
+        }
+        tables.budget().earnLane();
+      }
+      tidy(head);
+      parkIn(walk.otherQueues, Invariant.present(head.lock()));
+    }
+  }
+
+  private @Nullable Walk enter(String name, List<String> otherQueues) {
+    TaskQueue queue = tables.queues().find(zone, name);
+    if (queue == null) {
+      return null;
+    }
+    tables.locks().reopenLanesOf(queue);
+    return new Walk(queue, otherQueues);
+  }
+
+  private Head head(TaskQueue queue, IndexEntry offer, @Nullable IndexEntry notice) {
+    Task task = tables.live().get(notice == null ? offer : notice);
+    Locks.Lock lock = task.lock == null ? null : tables.locks().named(zone, task.lock);
+    return new Head(queue, task, lock, lock != null && (notice != null || lock.holder() != null));
+  }
+
+  /** Chooses the walk's offer unless its lock is needed elsewhere, and moves past it. */
+  private void consider(Walk walk, int max) {
+    IndexEntry offer = Invariant.present(walk.offer);
+    String lock = walk.lock;
+    tables.budget().spendOnTask();
+    if (lock == null || (!mustYield(lock, walk) && !locksFound.contains(lock))) {
+      found.add(offer);
+      if (lock != null && found.size() < max) {
+        if (locksFound.isEmpty()) {
+          locksFound = new HashSet<>();
+          ticketsBehindLocks = new HashSet<>();
+        }
+        locksFound.add(lock);
+        noteOffersOf(tables.locks().named(zone, lock), walk.otherQueues);
+      }
+    }
+    walk.from = offer.rank().next();
+    walk.offer = null;
+  }
+
+  /** No other claim comes between a completion and its {@code next}, so one could starve them. */
+  private boolean mustYield(String lock, Walk walk) {
+    return freedLocks.contains(lock)
+        && tables.locks().named(zone, lock).isNeededMoreUrgently(walk.priority());
+  }
+
+  private void noteOffersOf(Locks.Lock lock, List<String> queues) {
+    for (String name : queues) {
+      TaskQueue queue = tables.queues().find(zone, name);
+      IndexEntry other = queue == null ? null : lock.offerIn(queue);
+      if (other != null) {
+        tables.budget().spendOnTask();
+        ticketsBehindLocks.add(other.rank().ticket());
+      }
+    }
+  }
+
+  private void tidy(Head head) {
+    Invariant.present(head.lock()).tidy(head.queue());
+  }
+
+  /**
+   * Meeting a held lock again in each of the claim's later queues would read its rows each time.
+   */
+  private void parkIn(List<String> names, Locks.Lock lock) {
+    for (int i = 0; i < names.size() && lock.holder() != null && tables.budget().hasLane(); i++) {
+      TaskQueue queue = tables.queues().find(zone, names.get(i));
+      if (queue != null && lock.offerIn(queue) != null) {
+        lock.tidy(queue);
+      }
+    }
+  }
+}

@@ -1,0 +1,357 @@
+package io.viewq.state.tasks;
+
+import io.viewq.group.Invariant;
+import io.viewq.protocol.Requests;
+import io.viewq.protocol.wire.Cancel;
+import io.viewq.protocol.wire.Changed;
+import io.viewq.protocol.wire.ClaimTask;
+import io.viewq.protocol.wire.Completed;
+import io.viewq.protocol.wire.Completion;
+import io.viewq.protocol.wire.Configure;
+import io.viewq.protocol.wire.Configured;
+import io.viewq.protocol.wire.Expected;
+import io.viewq.protocol.wire.Extend;
+import io.viewq.protocol.wire.QueueSettings;
+import io.viewq.protocol.wire.Release;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Requeue;
+import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.Update;
+import io.viewq.protocol.wire.Write;
+import io.viewq.rows.Key;
+import io.viewq.state.tasks.Lifecycle.Attempt;
+import io.viewq.state.tasks.RecalledOffers.Cleared;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One worker's write, with the rules of each verb. Every check comes before the first change. */
+record Command(
+    Tables tables,
+    Lifecycle lifecycle,
+    String zone,
+    String worker,
+    LogVersion version,
+    long nowMillis) {
+
+  /** Returns null, having changed no task, if the command must be deferred. */
+  @Nullable Result apply(Instruction instruction) throws Refusal {
+    return switch (instruction) {
+      case Instruction.Add add -> new Enqueuing(tables, lifecycle, zone, add, nowMillis).apply();
+      case Instruction.Take take -> {
+        Cleared cleared = clearWayFor(take, List.of());
+        yield cleared == null ? null : claim(cleared.claim(), search(cleared));
+      }
+      case Instruction.Finish finish -> complete(finish);
+      case Instruction.FinishMany many -> complete(many);
+      case Instruction.Other(Write write) ->
+          Requests.whereOf(write).isPresent()
+              ? new BulkChanges(tables, lifecycle, nowMillis).begin(zone, worker, write)
+              : apply(write);
+    };
+  }
+
+  private @Nullable Result apply(Write write) throws Refusal {
+    return switch (write.getCommandCase()) {
+      case CLAIM_TASK -> claimTask(write.getClaimTask());
+
+      case REQUEUE -> changed(requeue(write.getRequeue()));
+      case EXTEND -> changed(extend(write.getExtend()));
+      case CANCEL -> changed(cancel(write.getCancel()));
+      case RELEASE -> changed(release(write.getRelease()));
+      case UPDATE -> changed(update(write.getUpdate()));
+      case CONFIGURE ->
+          new Result.Other(
+              Reply.newBuilder().setConfigured(configure(write.getConfigure())).build());
+      case ENQUEUE, CLAIM, COMPLETE, COMMAND_NOT_SET ->
+          throw new Invariant.Violation("an instruction has the wrong command");
+    };
+  }
+
+  private Result.@Nullable Claimed claim(Instruction.Take claim, ClaimSearch search) {
+    List<GrantedTask> granted = new ArrayList<>(1);
+    ReplyRoom room = new ReplyRoom(claim.max());
+    if (tables.budget().isUnbounded()) {
+      for (String queue : claim.queues()) {
+        for (Task task; !room.isFull() && (task = search.firstUnbounded(queue)) != null; ) {
+          granted.add(take(task, claim, room));
+        }
+      }
+      return new Result.Claimed(granted);
+    }
+    ClaimSearch.InRun lone = search.findInRun(claim);
+    if (lone != null) {
+      granted.add(take(tables.runs().takeOutUnlisted(lone.queue(), lone.slot()), claim, room));
+      return new Result.Claimed(granted);
+    }
+    List<IndexEntry> offers = search.find(claim);
+    if (offers == null) {
+      return null;
+    }
+    for (int i = 0; i < offers.size() && !room.isFull(); i++) {
+      tables.room().make();
+      granted.add(take(tables.live().get(offers.get(i)), claim, room));
+    }
+    return new Result.Claimed(granted);
+  }
+
+  private ClaimSearch search(Cleared cleared) {
+    return new ClaimSearch(tables, zone, cleared.ends());
+  }
+
+  private GrantedTask take(Task task, Instruction.Take claim, ReplyRoom room) {
+    boolean hasLease = claim.leaseMillis() != Instruction.QUEUES_LEASE;
+    GrantedTask grant =
+        take(task, hasLease ? claim.leaseMillis() : tables.queues().of(task).settings.getLeaseMs());
+    room.add(grant.payload());
+    return grant;
+  }
+
+  private @Nullable Result claimTask(ClaimTask claim) throws Refusal {
+
+    Task task = unfinished(claim.getTask());
+    if (task.state == TaskState.BLOCKED && lifecycle.dependants().haveOutcomesToCome(zone)) {
+      return null;
+    }
+    QueueSettings settings = tables.queues().of(task).settings;
+    boolean isReady = tables.states().of(task) == TaskState.READY;
+    if (!isReady || holderOfLock(task.lock) != null || settings.getPaused()) {
+      throw unavailable(task);
+    }
+    return new Result.Claimed(
+        List.of(take(task, claim.hasLeaseMs() ? claim.getLeaseMs() : settings.getLeaseMs())));
+  }
+
+  private GrantedTask take(Task task, long leaseMillis) {
+    lifecycle.claim(task, worker, leaseMillis, nowMillis);
+    GrantedTask grant = tables.live().asGrant(task, nowMillis);
+    tables.budget().spendOnBytes(grant.payload().size());
+    tables.budget().spendOnPagesOf(task.key);
+    return grant;
+  }
+
+  private @Nullable Result complete(Instruction.Finish complete) throws Refusal {
+    Cleared next = complete.next() == null ? null : new Cleared(complete.next(), Map.of());
+    if (next != null && !tables.budget().isUnbounded()) {
+      String lock = heldWith(complete.task(), complete.token()).lock;
+      // Once the task is completed, it is too late to defer.
+      next =
+          rehearse(next.claim(), List.of(complete.task()), lock == null ? Set.of() : Set.of(lock));
+      if (next == null) {
+        return null;
+      }
+    }
+    Task task = heldWith(complete.task(), complete.token());
+
+    lifecycle.complete(task, complete.result(), nowMillis);
+    lifecycle.dependants().settleAfterCommand(nowMillis); // So `next` can take the following step.
+    if (next == null) {
+      return new Result.Finished(null);
+    }
+    Set<String> freed = task.lock == null ? Set.of() : Set.of(task.lock);
+    return new Result.Finished(
+        Invariant.present(claim(next.claim(), search(next).afterCompletion(freed))));
+  }
+
+  private @Nullable Result complete(Instruction.FinishMany many) throws Refusal {
+    Set<String> locks = new LinkedHashSet<>();
+    for (Completion each : many.tasks()) {
+      Optional.ofNullable(heldWith(each).lock).ifPresent(locks::add);
+      tables.budget().spendOnTask();
+    }
+    Cleared next = null;
+    if (many.next() != null) {
+      next = rehearse(many.next(), many.tasks().stream().map(Completion::getTask).toList(), locks);
+      if (next == null) {
+        return null;
+      }
+    }
+    for (Completion each : many.tasks()) {
+      lifecycle.complete(heldWith(each), each.hasResult() ? each.getResult() : null, nowMillis);
+    }
+    lifecycle.dependants().settleAfterCommand(nowMillis);
+    Completed.Builder completed = Completed.newBuilder().setCount(many.tasks().size());
+    if (next != null) {
+      tables.locks().reopenLanesOf(zone, locks, next.claim().queues());
+      completed.setNext(
+          Invariant.present(claim(next.claim(), search(next).afterCompletion(locks)))
+              .reply()
+              .getClaims());
+    }
+    return new Result.Other(Reply.newBuilder().setCompleted(completed).build());
+  }
+
+  /** Returns a completion's {@code next} as it can surely be made after that, or else null. */
+  private @Nullable Cleared rehearse(
+      Instruction.Take next, List<String> completing, Set<String> freeing) {
+    Cleared cleared = clearWayFor(next, completing);
+    if (cleared == null || !search(cleared).canEnd(cleared.claim())) {
+      return null;
+    }
+    for (String lock : freeing) {
+      tables.room().make();
+      if (!tables.locks().named(zone, lock).prepareToCompare()) {
+        return null;
+      }
+    }
+    lifecycle.dependants().leaveNotedToJobs();
+    return cleared;
+  }
+
+  /** Returns null if this entry has no room for that. */
+  private @Nullable Cleared clearWayFor(Instruction.Take claim, List<String> completing) {
+    return tables.locks().reopenAllButFew(zone)
+        ? new RecalledOffers(tables, lifecycle, zone, nowMillis).clearWayFor(claim, completing)
+        : null;
+  }
+
+  private Changed.Builder requeue(Requeue requeue) throws Refusal {
+    Task task = heldWith(requeue.getTask(), requeue.getToken());
+    Lifecycle.Comeback comeback =
+        new Lifecycle.Comeback(
+            requeue.hasPriority() ? requeue.getPriority() : task.priority,
+            requeue.hasDelayMs() ? requeue.getDelayMs() : Lifecycle.Comeback.BACKOFF,
+            requeue.hasReason() ? requeue.getReason() : null,
+            requeue.getDead()
+                ? Attempt.LAST
+                : requeue.hasCountAttempt() && !requeue.getCountAttempt()
+                    ? Attempt.UNCOUNTED
+                    : Attempt.COUNTED);
+    lifecycle.requeue(task, comeback, nowMillis);
+    return stateOf(task);
+  }
+
+  private Changed.Builder extend(Extend extend) throws Refusal {
+    Task task = heldWith(extend.getTask(), extend.getToken());
+    long leaseMillis =
+        extend.hasLeaseMs() ? extend.getLeaseMs() : tables.queues().of(task).settings.getLeaseMs();
+    lifecycle.extend(task, leaseMillis, nowMillis);
+    return stateOf(task).setCancelRequested(task.cancelRequested);
+  }
+
+  private Changed.Builder cancel(Cancel cancel) throws Refusal {
+    Task task = unfinished(cancel.getTask());
+    lifecycle.cancel(task, nowMillis);
+    return stateOf(task).setCancelRequested(true);
+  }
+
+  private Changed.Builder release(Release release) throws Refusal {
+
+    Task task = unfinished(release.getTask());
+    Expected expected = release.getExpect();
+    boolean isReleasable =
+        switch (tables.states().of(task)) {
+          case OVERDUE, DEAD -> true;
+          // Its holder may be driving to the pallet, so the supervisor must have seen this claim.
+          case CLAIMED ->
+              expected.hasState()
+                  || expected.hasHolder()
+                  || expected.hasAttempt()
+                  || expected.hasEpisode()
+                  || !version.isAtLeast(LogVersion.V4);
+          default -> false;
+        };
+    if (!isReleasable || !meets(task, expected)) {
+      throw unavailable(task);
+    }
+    lifecycle.release(
+        task, release.hasReason() ? release.getReason() : null, /* mayJoinRun= */ true, nowMillis);
+    return stateOf(task);
+  }
+
+  private boolean meets(Task task, Expected expected) {
+    return (!expected.hasState() || expected.getState() == tables.states().of(task))
+        && (!expected.hasHolder() || expected.getHolder().equals(task.holder))
+        && (!expected.hasAttempt() || expected.getAttempt() == task.attempt)
+        && (!expected.hasCancelRequested() || expected.getCancelRequested() == task.cancelRequested)
+        && (!expected.hasEpisode() || expected.getEpisode() == task.episode());
+  }
+
+  private Changed.Builder update(Update update) throws Refusal {
+
+    Task task = unfinished(update.getTask());
+    if (!task.isWaiting() && task.state != TaskState.BLOCKED) {
+      throw unavailable(task);
+    }
+    lifecycle.update(
+        task,
+        update.hasQueue() ? update.getQueue() : task.queue,
+        update.hasPriority() ? update.getPriority() : task.priority,
+        nowMillis);
+    return stateOf(task);
+  }
+
+  private Configured.Builder configure(Configure configure) {
+    TaskQueue queue = tables.queues().findOrCreate(zone, configure.getQueue());
+    queue.configure(configure);
+    tables.leases().resume(queue); // It may no longer requeue, and then has nothing to wait for.
+    tables.queues().changed(queue);
+    tables.forgetting().noteIfIdle(queue, nowMillis);
+    tables.locks().noteConfigured(queue);
+    tables.offers().announce(queue);
+    QueueSettings.Builder shown = queue.settings.toBuilder();
+    return Configured.newBuilder()
+        .setQueue(queue.name)
+        .setSettings(
+            version.isAtLeast(LogVersion.V6) ? shown : shown.clearBackoffMs().clearMaxBackoffMs());
+  }
+
+  private static Result changed(Changed.Builder changed) {
+    return new Result.Other(Reply.newBuilder().setChanged(changed).build());
+  }
+
+  private Changed.Builder stateOf(Task task) {
+    return Changed.newBuilder().setState(tables.states().of(task));
+  }
+
+  private Task heldWith(String id, long token) throws Refusal {
+    Key key = tables.live().keyOf(zone, id);
+    Task task = tables.live().findHeld(key, token);
+    if (task != null) {
+      if (lifecycle.catchUp(task, nowMillis) && task.isHeld()) {
+        return task;
+      }
+    } else if (tables.live().find(key) == null && !tables.runs().has(key)) {
+      finished(id); // A task that is not remembered either is refused as unknown.
+    }
+    throw Refusal.staleToken();
+  }
+
+  private Task heldWith(Completion one) throws Refusal {
+    tables.room().make();
+    try {
+      return heldWith(one.getTask(), one.getToken());
+    } catch (Refusal refusal) {
+      throw refusal.about(one.getTask());
+    }
+  }
+
+  /** Returns the task, or refuses a finished one. */
+  private Task unfinished(String id) throws Refusal {
+    Task task = tables.find(zone, id);
+    if (task == null || !lifecycle.catchUp(task, nowMillis)) {
+      TaskInfo info = finished(id);
+      throw Refusal.unavailable(
+          info.getState(), holderOfLock(info.hasLock() ? info.getLock() : null));
+    }
+    return task;
+  }
+
+  private TaskInfo finished(String id) throws Refusal {
+    return tables.finished().require(zone, id, nowMillis, /* needsResult= */ false);
+  }
+
+  private Refusal unavailable(Task task) {
+    String holder = task.isHeld() ? task.holder : holderOfLock(task.lock);
+    return Refusal.unavailable(tables.states().of(task), holder);
+  }
+
+  private @Nullable String holderOfLock(@Nullable String lock) {
+    return lock == null ? null : tables.locks().named(zone, lock).holder();
+  }
+}

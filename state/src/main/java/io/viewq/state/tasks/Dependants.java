@@ -1,0 +1,148 @@
+package io.viewq.state.tasks;
+
+import io.viewq.group.Invariant;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.rows.Key;
+import io.viewq.state.tasks.Prerequisites.Awaited;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Links each blocked task to those that it waits for, and passes their outcomes on to it.
+ *
+ * <p>A link is an entry in the awaited task's index of dependants. That index has a number, and not
+ * the task's id, so it outlives the task and is not shared with a later one of that id.
+ *
+ * <p>Finishing a task only notes a {@link Cascade}, so a long chain takes no stack. The message
+ * then works those off as far as its steps go, and leaves the rest as jobs.
+ */
+final class Dependants {
+  private final Tables tables;
+  private final Lifecycle lifecycle;
+
+  /** Empty between messages. It gets at most one for each task that the message finishes. */
+  private final Deque<Cascade> noted = new ArrayDeque<>();
+
+  /** A job takes a step for each link that it removes, but a command only for each dependant. */
+  private boolean doLinksTakeSteps = true;
+
+  Dependants(Tables tables, Lifecycle lifecycle) {
+    this.tables = tables;
+    this.lifecycle = lifecycle;
+  }
+
+  static String reasonFor(String cancelledId) {
+    return "It waited for the task '" + cancelledId + "', which was cancelled.";
+  }
+
+  /**
+   * Whether a blocked task of the zone may be waiting for one that is already seen as finished. A
+   * command whose result depends on that must be deferred.
+   */
+  boolean haveOutcomesToCome(String zone) {
+    return tables.jobs().hasCascadeIn(zone) || tables.bulk().hasRecallIn(zone);
+  }
+
+  /** Takes a new task with its ticket, and unfinished ones. Any row may leave the cache. */
+  List<Awaited> link(Task task, List<String> ids) {
+    List<Awaited> links = new ArrayList<>(ids.size());
+    for (String id : ids) {
+      tables.room().make();
+      Task awaited = Invariant.present(tables.find(task.zone, id));
+      if (awaited.dependants == 0) {
+        awaited.dependants = tables.ledger().nextTicket();
+        tables.live().changed(awaited);
+        tables.indexes().noteEmpty(Keys.dependants(awaited.dependants));
+      }
+      tables
+          .indexes()
+          .add(Keys.dependants(awaited.dependants), Rank.ofTicket(task.ticket), task.key);
+      tables.budget().spendOnTask();
+      links.add(new Awaited(id, awaited.dependants));
+    }
+    return links;
+  }
+
+  /** Must hear of each task that is finishing. No row leaves the cache. */
+  void noteEnd(Task task, TaskState last) {
+    if (task.prerequisites != null) {
+      for (Awaited awaited : task.prerequisites.tasks()) {
+        tables.indexes().remove(Keys.dependants(awaited.dependants()), Rank.ofTicket(task.ticket));
+        if (doLinksTakeSteps) {
+          tables.budget().takeStep();
+        }
+        tables.budget().spendOnTask();
+      }
+    }
+    if (task.dependants != 0) {
+      String cancelledId = last == TaskState.CANCELLED ? task.id() : null;
+      noted.add(new Cascade(task.zone, task.dependants, cancelledId, tables.events().by()));
+    }
+  }
+
+  /**
+   * Must follow a command's changes, and gives it steps of its own. Any row may leave the cache.
+   */
+  void settleAfterCommand(long nowMillis) {
+    if (!noted.isEmpty()) {
+      tables.budget().allowSteps(Integer.MAX_VALUE);
+      doLinksTakeSteps = !tables.budget().version().isAtLeast(LogVersion.V7);
+      settle(nowMillis);
+      doLinksTakeSteps = true;
+    }
+  }
+
+  /** Keeps a completion's steps for its own dependants, after it has met recalled tasks. */
+  void leaveNotedToJobs() {
+    if (tables.budget().version().isAtLeast(LogVersion.V7)) {
+      noted.forEach(tables.jobs()::add);
+      noted.clear();
+    }
+  }
+
+  /** The same, with the steps that the message has left. */
+  void settle(long nowMillis) {
+    while (!noted.isEmpty()) {
+      Cascade cascade = noted.remove();
+      if (!passOn(cascade, nowMillis)) {
+        tables.jobs().add(cascade);
+      }
+    }
+  }
+
+  /** Goes on with a job, and with those that follow from it. */
+  void resume(Cascade cascade, long nowMillis) {
+    noted.add(cascade);
+    settle(nowMillis);
+  }
+
+  /** Returns whether the steps were enough for all its dependants, which come oldest first. */
+  private boolean passOn(Cascade cascade, long nowMillis) {
+    @Nullable String actor = tables.events().actAs(cascade.by());
+    Key index = Keys.dependants(cascade.dependants());
+    IndexEntry link = tables.indexes().first(index);
+    for (; link != null && tables.budget().takeStep(); link = tables.indexes().first(index)) {
+      tables.room().make();
+      tables.budget().spendOnTask();
+      Task task = tables.live().get(link);
+      if (!lifecycle.catchUp(task, nowMillis)) {
+        continue; // A recall had it first, and counts it.
+      }
+      tables.indexes().remove(index, link.rank());
+      Prerequisites left = Invariant.present(task.prerequisites).without(cascade.dependants());
+      task.prerequisites = left;
+      if (cascade.cancelledId() != null) {
+        lifecycle.cancelBlocked(task, reasonFor(cascade.cancelledId()), nowMillis);
+      } else if (left.tasks().isEmpty()) {
+        lifecycle.unblock(task, left.delayMillis(), nowMillis);
+      } else {
+        tables.live().changed(task);
+      }
+    }
+    tables.events().actAs(actor);
+    return link == null;
+  }
+}

@@ -1,0 +1,169 @@
+package io.viewq.state.tasks;
+
+import io.viewq.protocol.wire.Enqueued;
+import io.viewq.protocol.wire.Label;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.rows.Key;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** One {@code enqueue}, as it is applied. */
+record Enqueuing(
+    Tables tables, Lifecycle lifecycle, String zone, Instruction.Add enqueue, long nowMillis) {
+  /** An enqueue of this many tasks is taken for a load, which devices will not keep up with. */
+  private static final int BULK_TASKS = 500;
+
+  /** Returns null, having changed no task, if it must be deferred. */
+  @Nullable Result apply() throws Refusal {
+    if (hasLabelChanged()) {
+      return new Result.Other(
+          Reply.newBuilder().setEnqueued(Enqueued.newBuilder().setLabelChanged(true)).build());
+    }
+    return mayReopenBlocked() ? null : addTasks();
+  }
+
+  private boolean hasLabelChanged() {
+    Label label = enqueue.label();
+    if (label == null) {
+      return false;
+    }
+    TaskQueue queue = tables.queues().peek(zone, enqueue.queue());
+    return queue != null && tables.queues().labels.hasChanged(queue, label);
+  }
+
+  /** It would be told that a task exists which is about to be cancelled, and so lose that work. */
+  private boolean mayReopenBlocked() {
+    if (!enqueue.reopensCancelled() || !lifecycle.dependants().haveOutcomesToCome(zone)) {
+      return false;
+    }
+    for (Instruction.Add.Entry given : enqueue.tasks()) {
+      tables.room().make();
+      tables.budget().spendOnTask();
+      Task task = given.id() == null ? null : tables.live().peek(Keys.task(zone, given.id()));
+      if (task != null
+          && task.state == TaskState.BLOCKED
+          && !tables.states().isCancelledByRecall(task)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Result addTasks() throws Refusal {
+    List<Result.Added.Entry> added = new ArrayList<>(enqueue.tasks().size());
+    List<AwaitedIds.Verdict> plan = AwaitedIds.of(enqueue, tables, zone, nowMillis);
+    Set<String> reserved = reservedIds();
+    Label label = enqueue.label();
+    Set<Integer> ownIds = label == null ? Set.of() : Set.copyOf(label.getOwnIdsList());
+    int labelled = 0;
+    TaskQueue queue = null;
+    for (Instruction.Add.Entry given : enqueue.tasks()) {
+      tables.room().make(); // The queue is kept only for its names.
+      String id =
+          given.id() != null ? given.id() : TaskIds.madeUp(tables, zone, reserved, nowMillis);
+      Key key = Keys.task(zone, id);
+      tables.budget().spendOnTask();
+      IdUse use = given.id() == null ? null : IdUse.ofGiven(key, enqueue, tables, nowMillis);
+      Result.Added.Entry entry =
+          use == null ? Result.Added.Entry.created(key) : answerFor(key, use, given);
+      // A reopened task was counted when its id was new.
+      if (label != null && use != null && use.state() == null && !ownIds.contains(added.size())) {
+        labelled++;
+      }
+      if (entry.isCreated()) {
+        queue = queue != null ? queue : tables.queues().findOrCreate(zone, enqueue.queue());
+        create(
+            new Task(key, queue),
+            given,
+            plan.isEmpty() ? AwaitedIds.Verdict.FREE : corrected(plan.get(added.size())));
+      }
+      added.add(entry);
+    }
+    if (label != null) {
+      count(label, labelled);
+    }
+    return new Result.Added(added);
+  }
+
+  private void count(Label label, int tasks) {
+    TaskQueue queue = tables.queues().peek(zone, enqueue.queue());
+    if (queue != null) {
+      tables.queues().labels.add(queue, label, tasks);
+    }
+  }
+
+  /** Returns the request's own ids that look made up. No other task of it may get one of them. */
+  private Set<String> reservedIds() {
+    return version().isAtLeast(LogVersion.V7)
+        ? enqueue.tasks().stream()
+            .map(Instruction.Add.Entry::id)
+            .filter(id -> id != null && TaskIds.looksMadeUp(id))
+            .collect(Collectors.toSet())
+        : Set.of();
+  }
+
+  /**
+   * Without {@link #reservedIds}, an id can go to an earlier task than was foreseen. If that one is
+   * cancelled at once, so are those that await the id, and those that await them.
+   */
+  private AwaitedIds.Verdict corrected(AwaitedIds.Verdict foreseen) {
+    if (!version().isAtLeast(LogVersion.V7)) {
+      for (String id : foreseen.unfinished()) {
+        if (tables.peek(Keys.task(zone, id)) == null) {
+          return new AwaitedIds.Verdict(List.of(), id);
+        }
+      }
+    }
+    return foreseen;
+  }
+
+  /** Returns the answer for a task whose id may be taken. */
+  private Result.Added.Entry answerFor(Key key, IdUse use, Instruction.Add.Entry given) {
+    Task live = use.live();
+    if (!version().isAtLeast(LogVersion.V4)) {
+      return new Result.Added.Entry(key, use.state() == null, null, false);
+    } else if (live != null && use.state() == TaskState.CANCELLED) {
+      lifecycle.catchUp(Linked.row(tables.find(key), key), nowMillis);
+    } else if (live != null) {
+      tables.budget().spendOnBytes(PayloadComparison.usualBytes(given.payload()));
+      boolean isAlike =
+          Objects.equals(live.lock, given.lock())
+              && new PayloadComparison(tables, version()).isLike(live, given.payload());
+      return new Result.Added.Entry(key, false, use.state(), !isAlike);
+    }
+    return use.isFreeFor(enqueue)
+        ? Result.Added.Entry.created(key)
+        : new Result.Added.Entry(key, false, use.state(), false);
+  }
+
+  private void create(Task task, Instruction.Add.Entry given, AwaitedIds.Verdict after) {
+    if (given.id() != null) {
+      TaskIds.noteSupplied(tables.ledger(), given.id());
+    }
+    task.priority = given.priority();
+    task.lock = given.lock();
+    task.replyTo = given.replyTo();
+    task.tag = given.tag();
+    task.payloadHash = PayloadComparison.hashToStore(given.payload(), version());
+    Lifecycle.Arrival arrival =
+        new Lifecycle.Arrival(
+            given.payload(),
+            given.delayMillis(),
+            given.isLockUnused() ? enqueue.freeAtTicket() : 0,
+            enqueue.tasks().size() >= BULK_TASKS);
+    if (after.isFree()) {
+      lifecycle.create(task, arrival, nowMillis);
+    } else {
+      lifecycle.createBlocked(task, arrival, after, nowMillis);
+    }
+  }
+
+  private LogVersion version() {
+    return tables.budget().version();
+  }
+}

@@ -1,0 +1,274 @@
+package io.viewq.state.tasks;
+
+import io.viewq.group.Invariant;
+import io.viewq.rows.Key;
+import io.viewq.rows.RowCache;
+import io.viewq.rows.Rows;
+import io.viewq.rows.Table;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Any number of ordered indexes, each a B+ tree whose pages are cached rows. An index is named by
+ * the key of its root page, and an empty one takes no row.
+ *
+ * <p>With a store key for each entry, finding the first would mean a scan, which walks over the
+ * tombstones of all that was removed lately. Here each step is a look-up by key, one for each level
+ * of the tree at worst, and a run of additions or removals is written back as one row a page.
+ *
+ * <p>Branches count the entries below them and know the earliest {@link Rank#readyMillis}. So it
+ * takes one descent to count any number of entries, or to pass over any number that are not ready.
+ *
+ * <p>Pages are freed when they are empty and never merged: queues drain from the front, so sparse
+ * pages do not last.
+ */
+final class Indexes {
+  /** More would make trees shallower, and an addition to a cold page dearer. */
+  static final int PAGE_ENTRIES = 64;
+
+  private final Rows<IndexPage> pages;
+  private final Ledger ledger;
+
+  Indexes(RowCache cache, Ledger ledger) {
+    this.pages =
+        cache
+            .countedRows(Table.INDEXES, IndexPage.CODEC, Keys.PAGE_CENSUS)
+            .carriedUnder(Keys.CARRIED_PAGES);
+    this.ledger = ledger;
+  }
+
+  /** Adds an entry with a rank that the index does not have. */
+  void add(Key index, Rank rank, Key target) {
+    IndexEntry entry = new IndexEntry(rank, target);
+    IndexPage root = pages.get(index);
+    if (root == null) {
+      pages.create(index, new IndexPage(true, entry));
+      return;
+    }
+    IndexPage upper = addBelow(index, root, entry);
+    if (upper != null) {
+      IndexPage newRoot = new IndexPage(/* leaf= */ false, allocate(root));
+      newRoot.summarize(0, root);
+      adopt(newRoot, 1, upper);
+      pages.put(index, newRoot);
+    }
+  }
+
+  /** Removes the entry with a rank that the index has. */
+  void remove(Key index, Rank rank) {
+    IndexPage root = page(index);
+    removeBelow(index, root, rank);
+    while (!root.isLeaf() && root.size() == 1) {
+      Key onlyChild = root.target(0);
+      root = page(onlyChild);
+      pages.discard(onlyChild);
+      pages.put(index, root);
+    }
+    if (root.size() == 0) {
+      pages.delete(index);
+    }
+  }
+
+  @Nullable IndexEntry first(Key index) {
+    return first(index, Long.MAX_VALUE);
+  }
+
+  /** Returns the first entry that is ready by that time. */
+  @Nullable IndexEntry first(Key index, long millis) {
+    IndexPage page = pages.get(index);
+    while (page != null) {
+      int slot = page.firstReadyBy(millis, 0);
+      if (slot == page.size()) {
+        return null;
+      } else if (page.isLeaf()) {
+        return page.get(slot);
+      }
+      page = page(page.target(slot));
+    }
+    return null;
+  }
+
+  /** Returns the first entry at or above the rank. */
+  @Nullable IndexEntry ceiling(Key index, Rank rank) {
+    return ceiling(index, rank, Long.MAX_VALUE);
+  }
+
+  /** Returns the first entry at or above the rank that is ready by that time. */
+  @Nullable IndexEntry ceiling(Key index, Rank rank, long millis) {
+    List<IndexEntry> found = list(index, rank, millis, 1);
+    return found.isEmpty() ? null : found.getFirst();
+  }
+
+  /** Returns the last entry at or below the rank. */
+  @Nullable IndexEntry floor(Key index, Rank rank) {
+    IndexPage root = pages.get(index);
+    return root == null ? null : floor(root, rank);
+  }
+
+  /** The child for the rank may have lost all its entries up to there. */
+  private @Nullable IndexEntry floor(IndexPage page, Rank rank) {
+    int slot = page.slotFor(rank);
+    if (page.isLeaf()) {
+      int last = page.has(slot, rank) ? slot : slot - 1;
+      return last < 0 ? null : page.get(last);
+    }
+    IndexEntry found = floor(page(page.target(slot)), rank);
+    return found != null || slot == 0 ? found : floor(page(page.target(slot - 1)), rank);
+  }
+
+  /** Leaves the cache as it is. */
+  boolean isEmpty(Key index) {
+    return pages.peek(index) == null;
+  }
+
+  /** Spares the store the look-up of an index that the caller knows to be empty. */
+  void noteEmpty(Key index) {
+    pages.noteAbsent(index);
+  }
+
+  /** Makes room in the cache, if the index is empty. */
+  void forgetIfEmpty(Key index) {
+    pages.forgetAbsence(index);
+  }
+
+  /** Leaves the cache as it is. */
+  boolean areEmpty(List<Key> all) {
+    return pages.lacksAll(all);
+  }
+
+  boolean contains(Key index, Rank rank) {
+    IndexEntry entry = ceiling(index, rank);
+    return entry != null && entry.rank().equals(rank);
+  }
+
+  /** Returns up to {@code limit} entries at or above the rank, in order. */
+  List<IndexEntry> list(Key index, Rank from, int limit) {
+    return list(index, from, Long.MAX_VALUE, limit);
+  }
+
+  /** The same, of the entries that are ready by that time. */
+  List<IndexEntry> list(Key index, Rank from, long millis, int limit) {
+    List<IndexEntry> found = new ArrayList<>(1);
+    IndexPage root = pages.get(index);
+    if (root != null) {
+      collect(root, from, millis, limit, found);
+    }
+    return found;
+  }
+
+  long countBelow(Key index, Rank rank) {
+    long count = 0;
+    IndexPage page = pages.get(index);
+    while (page != null) {
+      int slot = page.slotFor(rank);
+      count += page.countBefore(slot);
+      page = page.isLeaf() ? null : page(page.target(slot));
+    }
+    return count;
+  }
+
+  /** Returns when the earliest entry in {@code [from, to)} is ready. There must be one. */
+  long earliestMillis(Key index, Rank from, Rank to) {
+    return earliestMillis(page(index), from, to);
+  }
+
+  private long earliestMillis(IndexPage page, Rank from, Rank to) {
+    int first = page.slotFor(from);
+    int last = page.isLeaf() ? page.slotFor(to) - 1 : page.slotFor(to);
+    long millis = Long.MAX_VALUE;
+    for (int slot = first; slot <= last; slot++) {
+      // Only the children at the ends can have entries outside the range.
+      boolean isWithin = page.isLeaf() || (first < slot && slot < last);
+      long earliest =
+          isWithin ? page.earliestMillis(slot) : earliestMillis(page(page.target(slot)), from, to);
+      millis = Math.min(millis, earliest);
+    }
+    return millis;
+  }
+
+  /** Returns a new page for the right of this one, if it had to be split. */
+  private @Nullable IndexPage addBelow(Key key, IndexPage page, IndexEntry entry) {
+    int slot = page.slotFor(entry.rank());
+    if (page.isLeaf()) {
+      Invariant.check(!page.has(slot, entry.rank()), "an index has a rank twice");
+      page.insert(slot, entry);
+    } else {
+      IndexPage newChild = addToChild(page, slot, entry);
+      if (newChild != null) {
+        adopt(page, ++slot, newChild);
+      }
+    }
+    IndexPage upper = page.size() > PAGE_ENTRIES ? page.split(slot == PAGE_ENTRIES) : null;
+    pages.put(key, page);
+    return upper;
+  }
+
+  /**
+   * In a deep backlog, a leaf in the middle will not be wanted again for long: one that a run of
+   * additions has just left behind, or one that had to be fetched for a task's random priority.
+   */
+  private @Nullable IndexPage addToChild(IndexPage branch, int slot, IndexEntry entry) {
+    Key key = branch.target(slot);
+    boolean isFetched = !pages.isCached(key);
+    IndexPage child = page(key);
+    IndexPage upper = addBelow(key, child, entry);
+    if (upper == null) {
+      branch.noteAddedBelow(slot, entry.rank());
+    } else {
+      branch.summarize(slot, child);
+    }
+    boolean isCold = slot > 0 && (upper != null || (isFetched && slot < branch.size() - 1));
+    if (isCold && child.isLeaf() && pages.wouldOverflow(pages.count(), key, child)) {
+      pages.pack(key, child);
+    }
+    return upper;
+  }
+
+  private void removeBelow(Key key, IndexPage page, Rank rank) {
+    int slot = page.slotFor(rank);
+    if (page.isLeaf()) {
+      Invariant.check(page.has(slot, rank), "an index lacks the rank to remove");
+    } else {
+      Key childKey = page.target(slot);
+      IndexPage child = page(childKey);
+      removeBelow(childKey, child, rank);
+      if (child.size() > 0) {
+        page.noteRemovedBelow(slot, rank, child);
+        pages.put(key, page);
+        return;
+      }
+      pages.discard(childKey);
+    }
+    page.remove(slot);
+    pages.put(key, page);
+  }
+
+  private void collect(IndexPage page, Rank from, long millis, int limit, List<IndexEntry> found) {
+    for (int slot = page.firstReadyBy(millis, page.slotFor(from));
+        slot < page.size() && found.size() < limit;
+        slot = page.firstReadyBy(millis, slot + 1)) {
+      if (page.isLeaf()) {
+        found.add(page.get(slot));
+      } else {
+        collect(page(page.target(slot)), from, millis, limit, found);
+      }
+    }
+  }
+
+  private void adopt(IndexPage branch, int slot, IndexPage child) {
+    branch.insert(slot, allocate(child));
+    branch.summarize(slot, child);
+  }
+
+  /** Gives the page a new key, and returns the entry for its parent. */
+  private IndexEntry allocate(IndexPage page) {
+    Key key = Keys.page(ledger.nextPageNumber());
+    pages.create(key, page);
+    return new IndexEntry(page.rank(0), key);
+  }
+
+  private IndexPage page(Key key) {
+    return Linked.row(pages.get(key), key);
+  }
+}

@@ -1,0 +1,466 @@
+package io.viewq.state.tasks;
+
+import io.viewq.group.Invariant;
+import io.viewq.rows.Key;
+import io.viewq.rows.RowCache;
+import io.viewq.rows.RowCodec;
+import io.viewq.rows.RowReader;
+import io.viewq.rows.RowWriter;
+import io.viewq.rows.Rows;
+import io.viewq.rows.Table;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who holds each lock, and which of its waiting tasks are offered to claims.
+ *
+ * <p>At most the front task of a {@link LockQueue} is offered, so a lane costs a claim the same
+ * however long it is. While the lock is held the lane is <em>parked</em>, and offers nothing.
+ *
+ * <p>Parking every lane would make taking a lock as slow as the lock is spread over queues. Parking
+ * only when a claim trips over a lane would leave one claim to park those of every held lock. So a
+ * few lanes are parked at once, which is all that nearly any lock has, and the rest by the claims
+ * that meet them.
+ *
+ * <p>Freeing a lock reopens the lanes that were parked, as far as the {@link EntryBudget} goes.
+ * Timer messages reopen the rest, and until then each claim reopens those of its own queues.
+ */
+final class Locks {
+  /**
+   * Knowing that no lane is parked spares the store a look-up when the lock is freed. Replicas may
+   * differ in whether they know it, as the rows of release 0.1.0 do not say.
+   */
+  private record Holder(String worker, String task, boolean mayHaveParked) {}
+
+  private final Rows<Holder> holders;
+
+  /** A lane with a notice shows the front that it had at this time, until it is next looked at. */
+  private final Rows<Long> noticeTimes;
+
+  private final ReopeningLocks reopening;
+  private final LockUrgency urgency;
+  private final HeapRoom room;
+  private final EntryBudget budget;
+  private final Ledger ledger;
+  private final Indexes indexes;
+  private final Queues queues;
+  private final Offers offers;
+
+  private String lastName = "";
+  private @Nullable Lock lastNamed;
+
+  Locks(
+      HeapRoom room,
+      Indexes indexes,
+      Queues queues,
+      Offers offers,
+      Ledger ledger,
+      EntryBudget budget) {
+    RowCache cache = room.cache();
+    this.room = room;
+    this.holders =
+        cache
+            .countedRows(Table.ROWS, new HolderCodec(), Keys.HOLDER_CENSUS)
+            .carriedUnder(Keys.CARRIED_HOLDERS);
+    this.noticeTimes = cache.countedRows(Table.ROWS, new NumberCodec(), Keys.NOTICE_CENSUS);
+    this.reopening = new ReopeningLocks(cache, indexes);
+    this.urgency = new LockUrgency(room, indexes, queues, budget);
+    this.budget = budget;
+    this.ledger = ledger;
+    this.indexes = indexes;
+    this.queues = queues;
+    this.offers = offers;
+  }
+
+  /** Returns a handle on the lock, which is valid for one operation. */
+  @SuppressWarnings("ReferenceEquality") // As in KeyMaker.
+  Lock named(String zone, String name) {
+    if (lastNamed == null || lastName != name || !lastNamed.zone.equals(zone)) {
+      lastName = name;
+      lastNamed = new Lock(zone, name);
+    }
+    return lastNamed;
+  }
+
+  /** Whether none of the locks {@linkplain Lock#hasRows has rows}. Many are cheaper at once. */
+  boolean haveNoRows(List<Lock> all) {
+    return indexes.areEmpty(all.stream().map(lock -> lock.lanes).toList())
+        && holders.lacksAll(all.stream().map(lock -> lock.holder).toList());
+  }
+
+  /** Must follow each change to a queue's settings. */
+  void noteConfigured(TaskQueue queue) {
+    urgency.noteConfigured(queue);
+  }
+
+  boolean hasLanesToReopen() {
+    return !reopening.isEmpty();
+  }
+
+  /** Reopens the lanes of free locks, as far as the budget goes. */
+  void reopenSome() {
+    ReopeningLocks.Name next = reopening.first();
+    while (next != null && named(next.zone(), next.lock()).goOnReopening()) {
+      next = reopening.first();
+    }
+  }
+
+  /** Returns whether so few of the zone's locks are left to reopen that a claim can check each. */
+  boolean reopenAllButFew(String zone) {
+    for (var some = firstReopening(zone);
+        some.size() > budget.lanesPerLock();
+        some = firstReopening(zone)) {
+      if (!named(zone, some.getFirst().lock()).goOnReopening()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Reopens one queue's lanes, after {@link #reopenAllButFew} and the freeing of one more lock. */
+  void reopenLanesOf(TaskQueue queue) {
+    for (ReopeningLocks.Name name : firstReopening(queue.zone)) {
+      named(name.zone(), name.lock()).reopenForClaim(queue);
+    }
+  }
+
+  /** The same for the locks that one completion of many tasks has freed, which are not few. */
+  void reopenLanesOf(String zone, Set<String> freed, List<String> queueNames) {
+    for (String lock : freed) {
+      for (int i = 0; i < queueNames.size() && reopening.contains(zone, lock); i++) {
+        room.make();
+        TaskQueue queue = queues.find(zone, queueNames.get(i));
+        if (queue != null) {
+          named(zone, lock).reopenForClaim(queue);
+        }
+      }
+    }
+  }
+
+  private List<ReopeningLocks.Name> firstReopening(String zone) {
+    return reopening.firstIn(zone, budget.lanesPerLock() + 1);
+  }
+
+  /** One lock. The entries that its methods take are ranked as in {@link Offers}. */
+  final class Lock {
+    /** Also stands for the lock in the index of runs. */
+    final Key lanes;
+
+    private final String zone;
+    private final String name;
+    private final Key holder;
+
+    private Lock(String zone, String name) {
+      this.zone = zone;
+      this.name = name;
+      this.holder = Keys.lockHolder(zone, name);
+      this.lanes = Keys.lanes(zone, name);
+    }
+
+    @Nullable String holder() {
+      Holder held = holders.get(holder);
+      return held == null ? null : held.worker();
+    }
+
+    /** Returns the id of the task with which the lock is held. For reading only. */
+    @Nullable String heldTask() {
+      Holder held = holders.peek(holder);
+      return held == null ? null : held.task();
+    }
+
+    /** Whether a task holds it or is in one of its lanes. If none, some may be in {@link Runs}. */
+    boolean hasRows() {
+      return !indexes.isEmpty(lanes) || holders.peek(holder) != null;
+    }
+
+    /** Returns all of a free lock's tasks, if they are so few and in that queue, or else none. */
+    List<IndexEntry> onlyLane(TaskQueue queue, int most) {
+      List<IndexEntry> all = indexes.list(lanes, Rank.LOWEST, most + 1);
+      if (all.size() > most
+          || all.stream().anyMatch(task -> task.rank().queue() != queue.number)
+          || holder() != null
+          || urgency.hasRanking(lanes)
+          || isParked(queue)) {
+        return List.of();
+      }
+      return all.stream()
+          .map(task -> new IndexEntry(task.rank().inQueue(0), task.target()))
+          .toList();
+    }
+
+    void take(String worker, String task) {
+      Invariant.check(holder() == null, "a lock is taken twice");
+      holders.create(holder, new Holder(worker, task, reopening.remove(zone, name)));
+      int most = budget.earnLanesOfLock();
+      IndexEntry front = indexes.first(lanes);
+      for (int seen = 0; front != null && seen < most; seen++) {
+        TaskQueue queue = queues.numbered(zone, front.rank().queue());
+        if (!isParked(queue)) {
+          tidy(queue);
+        }
+        front = indexes.ceiling(lanes, Rank.startOfQueue(queue.number + 1));
+      }
+    }
+
+    /** Takes the token with which it was held. It {@linkplain HeapRoom#make makes room}. */
+    void free(long token) {
+      Holder held = Linked.row(holders.get(holder), holder);
+      holders.delete(holder);
+      if (!held.mayHaveParked()) {
+        // Most locks serve one task, and would fill the cache with the absence of their rows.
+        holders.forgetAbsence(holder);
+        indexes.forgetIfEmpty(lanes);
+        return;
+      }
+      if (budget.version().isAtLeast(LogVersion.V5) && indexes.isEmpty(parkedLanes())) {
+        return; // It must earn no lanes, or the budget would depend on what this replica knew.
+      }
+      budget.earnLanesOfLock();
+      if (!reopenParked()) {
+        reopening.add(zone, name, token);
+      }
+    }
+
+    @Nullable IndexEntry offerIn(TaskQueue queue) {
+      LockQueue.Front front = frontIn(queue);
+      return front == null ? null : front.task();
+    }
+
+    /** Returns what claims see of its lane in the queue, or null if that is parked or empty. */
+    LockQueue.@Nullable Front frontIn(TaskQueue queue) {
+      LockQueue.Front shown = shown(queue);
+      return shown == null || isParked(queue) ? null : shown;
+    }
+
+    /** For {@link LockRepair}: puts a waiting task in its lane, and returns whether it was lost. */
+    boolean restoreToLane(TaskQueue queue, IndexEntry task) {
+      boolean isLost = !indexes.contains(lanes, task.rank().inQueue(queue.number));
+      if (isLost) {
+        lane(queue).add(task);
+      }
+      if (isLost || urgency.hasWholeRanking(lanes)) {
+        urgency.noteAdded(lanes, queue, task.rank(), /* isNewLane= */ false);
+      }
+      return isLost;
+    }
+
+    /** For the same: whether a lane is marked as parked, or as having a notice, and is not so. */
+    boolean hasStaleMarks(TaskQueue queue) {
+      LockQueue.Front front = frontIn(queue);
+      return isMarkedParked(queue) != isParked(queue)
+          || (noticeTimeOf(queue) != null && (front == null || front.notice() == null));
+    }
+
+    /** For the same: shows or parks a lane whose offers and notice have all been withdrawn. */
+    void showAfresh(TaskQueue queue) {
+      if (noticeTimeOf(queue) != null) {
+        noticeTimes.delete(noticeTime(queue));
+      }
+      if (isMarkedParked(queue)) {
+        indexes.remove(parkedLanes(), Rank.ofTicket(queue.number));
+      }
+      parkOrShow(queue);
+    }
+
+    /** Readies a held lock for the next two methods. Returns false if the budget runs out first. */
+    boolean prepareToCompare() {
+      return !budget.version().isAtLeast(LogVersion.V6) || urgency.prepare(lanes);
+    }
+
+    /** Whether a ready task of an unpaused queue needs it, and has a lower priority than that. */
+    boolean isNeededMoreUrgently(long priority) {
+      return urgency.isNeededBefore(lanes, priority);
+    }
+
+    @Nullable IndexEntry mostUrgent() {
+      return urgency.mostUrgent(lanes);
+    }
+
+    /** Parks a lane of a held lock, or else renews the offer of one whose notice has come due. */
+    void tidy(TaskQueue queue) {
+      budget.spendLane();
+      hide(queue, Linked.row(shown(queue), lanes));
+      parkOrShow(queue);
+    }
+
+    private void parkOrShow(TaskQueue queue) {
+      if (holder() != null) {
+        markParked(queue);
+      } else {
+        show(queue);
+      }
+    }
+
+    void addWaiting(TaskQueue queue, IndexEntry task) {
+      LockQueue.Front shown = shown(queue);
+      lane(queue).add(task);
+      urgency.noteAdded(lanes, queue, task.rank(), /* isNewLane= */ shown == null);
+      if (shown == null && holder() != null && hasFewParkedLanes()) {
+        markParked(queue);
+      }
+      if (isParked(queue)) {
+        offers.block(queue, task);
+      } else if (shown == null) {
+        offers.offer(queue, task);
+      } else {
+        offers.block(queue, task);
+        replace(queue, shown);
+        offers.announce(queue); // Claims may be waiting, if those ahead of it are being recalled.
+      }
+    }
+
+    void removeWaiting(TaskQueue queue, IndexEntry task) {
+      LockQueue.Front shown = isParked(queue) ? null : shown(queue);
+      lane(queue).remove(task);
+      urgency.noteRemoved(lanes, queue, task.rank());
+      if (shown == null) {
+        offers.unblock(queue, task);
+        if (lane(queue).isEmpty()) {
+          indexes.remove(parkedLanes(), Rank.ofTicket(queue.number));
+        }
+      } else if (task.equals(shown.task())) {
+        offers.withdraw(queue, task);
+        withdrawNotice(queue, shown);
+        show(queue);
+      } else {
+        offers.unblock(queue, task);
+        replace(queue, shown);
+      }
+    }
+
+    /**
+     * Returns whether the lock has left the {@link ReopeningLocks}. That takes a lane's worth of
+     * the budget, as there may be any number whose parked lanes have all been emptied.
+     */
+    private boolean goOnReopening() {
+      if (!reopenParked() || !budget.hasLane()) {
+        return false;
+      }
+      room.make();
+      budget.spendLane();
+      reopening.remove(zone, name);
+      return true;
+    }
+
+    /** Returns whether the budget was enough for all. */
+    private boolean reopenParked() {
+      IndexEntry lane = indexes.first(parkedLanes());
+      for (; lane != null && budget.hasLane(); lane = indexes.first(parkedLanes())) {
+        room.make();
+        reopen(queues.get(lane.target()));
+      }
+      return lane == null;
+    }
+
+    private void reopenForClaim(TaskQueue queue) {
+      if (isParked(queue)) {
+        budget.earnLane();
+        reopen(queue);
+      }
+    }
+
+    private void reopen(TaskQueue queue) {
+      budget.spendLane();
+      indexes.remove(parkedLanes(), Rank.ofTicket(queue.number));
+      show(queue);
+    }
+
+    /** Returns what the lane shows to claims, unless it is parked. */
+    private LockQueue.@Nullable Front shown(TaskQueue queue) {
+      Long millis = noticeTimeOf(queue);
+      return lane(queue).front(millis == null ? Long.MAX_VALUE : millis);
+    }
+
+    private @Nullable Long noticeTimeOf(TaskQueue queue) {
+      return noticeTimes.count() == 0 ? null : noticeTimes.get(noticeTime(queue));
+    }
+
+    /** Follows a change to the lane that has left the offered task in it. */
+    private void replace(TaskQueue queue, LockQueue.Front shown) {
+      if (shown.notice() != null || !shown.equals(lane(queue).front(ledger.delaysEndedMillis))) {
+        hide(queue, shown);
+        show(queue);
+      }
+    }
+
+    private void show(TaskQueue queue) {
+      LockQueue.Front front = lane(queue).front(ledger.delaysEndedMillis);
+      if (front == null) {
+        return;
+      }
+      offers.unblock(queue, front.task());
+      offers.offer(queue, front.task());
+      if (front.notice() != null) {
+        offers.giveNotice(queue, front.notice());
+        noticeTimes.create(noticeTime(queue), ledger.delaysEndedMillis);
+      }
+    }
+
+    private void hide(TaskQueue queue, LockQueue.Front shown) {
+      offers.withdraw(queue, shown.task());
+      offers.block(queue, shown.task());
+      withdrawNotice(queue, shown);
+    }
+
+    private void withdrawNotice(TaskQueue queue, LockQueue.Front shown) {
+      if (shown.notice() != null) {
+        offers.withdrawNotice(queue, shown.notice());
+        noticeTimes.delete(noticeTime(queue));
+      }
+    }
+
+    private Key parkedLanes() {
+      return Keys.parkedLanes(zone, name);
+    }
+
+    private LockQueue lane(TaskQueue queue) {
+      return new LockQueue(indexes, lanes, queue);
+    }
+
+    private Key noticeTime(TaskQueue queue) {
+      return Keys.noticeTime(queue.number, name);
+    }
+
+    private boolean isParked(TaskQueue queue) {
+      Holder held = holders.get(holder);
+      return (held != null ? held.mayHaveParked() : reopening.contains(zone, name))
+          && isMarkedParked(queue);
+    }
+
+    private boolean isMarkedParked(TaskQueue queue) {
+      return indexes.contains(parkedLanes(), Rank.ofTicket(queue.number));
+    }
+
+    private boolean hasFewParkedLanes() {
+      int few = budget.lanesPerLock();
+      return indexes.list(parkedLanes(), Rank.LOWEST, few).size() < few;
+    }
+
+    private void markParked(TaskQueue queue) {
+      Holder held = Linked.row(holders.get(holder), holder);
+      if (!held.mayHaveParked()) {
+        holders.put(holder, new Holder(held.worker(), held.task(), true));
+      }
+      indexes.add(parkedLanes(), Rank.ofTicket(queue.number), queue.key);
+    }
+  }
+
+  private static final class HolderCodec implements RowCodec<Holder> {
+    @Override
+    public void write(Holder holder, RowWriter out) {
+      out.text(holder.worker()).text(holder.task()).flag(holder.mayHaveParked());
+    }
+
+    @Override
+    public Holder read(Key key, RowReader in) {
+      // Release 0.1.0 wrote no flag.
+      return new Holder(in.text(), in.text(), !in.hasMore() || in.flag());
+    }
+
+    @Override
+    public int heapBytes(Holder holder) {
+      return 112 + holder.worker().length() + holder.task().length();
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package io.viewq.state.tasks;
+
+import io.viewq.protocol.wire.TaskState;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Each queue's waiting tasks in claim order, in two indexes: those <em>offered</em> to claims, and
+ * those <em>blocked</em> by a lock, which claims never see. {@link Locks} decides which is which.
+ *
+ * <p>Offered tasks may also be in {@link Runs}. A delayed task has its place from the start, and is
+ * passed over until its delay has ended.
+ */
+final class Offers {
+  /** Among delayed tasks, so many offers are counted one by one. */
+  private static final int MOST_COUNTED = 64;
+
+  private final Indexes indexes;
+  private final Runs runs;
+  private final Queues queues;
+  private final Timetable delays;
+  private final Ledger ledger;
+  private final TaskBoard.Listener listener;
+
+  Offers(
+      Indexes indexes,
+      Runs runs,
+      Queues queues,
+      Timetable delays,
+      Ledger ledger,
+      TaskBoard.Listener listener) {
+    this.indexes = indexes;
+    this.runs = runs;
+    this.queues = queues;
+    this.delays = delays;
+    this.ledger = ledger;
+    this.listener = listener;
+  }
+
+  void offer(TaskQueue queue, IndexEntry task) {
+    indexes.add(queue.offeredIndex, task.rank(), task.target());
+    count(queue, task.rank().readyMillis());
+  }
+
+  /** Offers the first of the tasks that {@link Runs#add} takes. */
+  void offerInRun(TaskQueue queue, List<Task> tasks) {
+    runs.add(queue, tasks);
+    count(queue, tasks.getFirst().dueMillis);
+  }
+
+  private void count(TaskQueue queue, long readyMillis) {
+    queue.offered++;
+    queues.changed(queue);
+    if (readyMillis <= ledger.delaysEndedMillis) {
+      announce(queue);
+    }
+  }
+
+  void withdraw(TaskQueue queue, IndexEntry task) {
+    indexes.remove(queue.offeredIndex, task.rank());
+    uncount(queue);
+  }
+
+  /** Withdraws an offer that is {@linkplain Task#isUnlisted in no index}. */
+  void uncount(TaskQueue queue) {
+    queue.offered--;
+    queues.changed(queue);
+  }
+
+  void block(TaskQueue queue, IndexEntry task) {
+    indexes.add(Keys.blocked(queue.number), task.rank(), task.target());
+  }
+
+  void unblock(TaskQueue queue, IndexEntry task) {
+    indexes.remove(Keys.blocked(queue.number), task.rank());
+  }
+
+  void giveNotice(TaskQueue queue, IndexEntry notice) {
+    indexes.add(Keys.notices(queue.number), notice.rank(), notice.target());
+  }
+
+  void withdrawNotice(TaskQueue queue, IndexEntry notice) {
+    indexes.remove(Keys.notices(queue.number), notice.rank());
+  }
+
+  /**
+   * Returns the first offer at or above the rank that a claim could take. It must have seen all
+   * those below the rank.
+   */
+  @Nullable IndexEntry first(TaskQueue queue, Rank from) {
+    if (!isOpen(queue)) {
+      return null;
+    }
+    long millis = ledger.delaysEndedMillis;
+    IndexEntry offer =
+        from.equals(Rank.LOWEST)
+            ? indexes.first(queue.offeredIndex, millis)
+            : indexes.ceiling(queue.offeredIndex, from, millis);
+    IndexEntry earlier = runs.takeOutFirstBefore(queue, offer);
+    return earlier != null ? earlier : offer;
+  }
+
+  /**
+   * Returns the queue's first task if a claim can take it straight from its run. See {@link
+   * Runs#loneFirstBefore}.
+   */
+  Runs.@Nullable Slots loneFirstInRun(TaskQueue queue, Set<String> locks) {
+    // A delayed task may have a notice that a claim must tidy first.
+    return runs.taskCount() > 0 && isOpen(queue) && queue.count(TaskState.DELAYED) == 0
+        ? runs.loneFirstBefore(
+            queue, indexes.first(queue.offeredIndex, ledger.delaysEndedMillis), locks)
+        : null;
+  }
+
+  /** Returns the first offers at or above the rank that are ready, in claim order. */
+  List<IndexEntry> head(TaskQueue queue, Rank from, int limit) {
+    return indexes.list(queue.offeredIndex, from, ledger.delaysEndedMillis, limit);
+  }
+
+  /** Returns the notice of a lane that may by now have a task to rank before the offer. */
+  @Nullable IndexEntry noticeBefore(TaskQueue queue, IndexEntry offer) {
+    if (queue.count(TaskState.DELAYED) == 0) {
+      return null;
+    }
+    IndexEntry notice = indexes.first(Keys.notices(queue.number), ledger.delaysEndedMillis);
+    return notice != null && notice.rank().isBefore(offer.rank()) ? notice : null;
+  }
+
+  /**
+   * Counts the offers that are ready. Beyond {@link #MOST_COUNTED}, it may count too few, and a
+   * lock in a run may count for each of its tasks.
+   */
+  long claimable(TaskQueue queue) {
+    if (!isOpen(queue)) {
+      return 0;
+    }
+    long millis = ledger.delaysEndedMillis;
+    long delayed = queue.count(TaskState.DELAYED) - delays.countDueBy(queue, millis);
+    long surely = queue.offered - delayed;
+    return delayed == 0 || surely >= MOST_COUNTED
+        ? surely
+        : indexes.list(queue.offeredIndex, Rank.LOWEST, millis, MOST_COUNTED).size()
+            + runs.list(queue, Rank.LOWEST, MOST_COUNTED).size();
+  }
+
+  /** Tells the listener if the queue may have anything for a claim. */
+  void announce(TaskQueue queue) {
+    if (isOpen(queue)) {
+      listener.mayHaveWork(queue.zone, queue.name);
+    }
+  }
+
+  /** Returns up to {@code limit} ready tasks at or above the rank, blocked ones included. */
+  List<IndexEntry> list(TaskQueue queue, Rank from, int limit) {
+    long millis = ledger.delaysEndedMillis;
+    return Stream.of(
+            indexes.list(queue.offeredIndex, from, millis, limit),
+            indexes.list(Keys.blocked(queue.number), from, millis, limit),
+            runs.list(queue, from, limit))
+        .flatMap(List::stream)
+        .sorted(Comparator.comparing(IndexEntry::rank))
+        .limit(limit)
+        .toList();
+  }
+
+  private static boolean isOpen(TaskQueue queue) {
+    return queue.offered > 0 && !queue.settings.getPaused();
+  }
+}

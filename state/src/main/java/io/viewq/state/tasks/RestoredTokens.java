@@ -1,0 +1,39 @@
+package io.viewq.state.tasks;
+
+import io.viewq.rows.RowReader;
+import io.viewq.rows.RowWriter;
+
+/**
+ * The tokens of the tasks that were held in a restored backup. They must be above all that any
+ * cluster has given out since, and only the group's first view has a date that late which all
+ * replicas share. So a {@link Quarantine} gives those tasks consecutive tickets, and that view adds
+ * one number to them all. It rewrites no task, however many are held.
+ *
+ * @param first the lowest of those tickets, or 0 if the group was not restored
+ * @param last the highest
+ * @param lift what their tokens are above them, or 0 until that view
+ */
+record RestoredTokens(long first, long last, long lift) {
+  static final RestoredTokens NONE = new RestoredTokens(0, 0, 0);
+
+  boolean awaitLift() {
+    return first != 0 && lift == 0;
+  }
+
+  /** Returns them with tokens above that number. */
+  RestoredTokens liftedAbove(long number) {
+    return new RestoredTokens(first, last, number + 1 - first);
+  }
+
+  long tokenOf(long ticket) {
+    return ticket >= first && ticket <= last ? ticket + lift : ticket;
+  }
+
+  RowWriter write(RowWriter out) {
+    return out.unsigned(first).unsigned(last).unsigned(lift);
+  }
+
+  static RestoredTokens read(RowReader in) {
+    return new RestoredTokens(in.unsigned(), in.unsigned(), in.unsigned());
+  }
+}

@@ -1,0 +1,285 @@
+package io.viewq.state.tasks;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.viewq.group.Invariant;
+import io.viewq.rows.Key;
+import io.viewq.rows.RowCodec;
+import io.viewq.rows.RowReader;
+import io.viewq.rows.RowWriter;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ready tasks of one queue and priority, in claim order, as one row. It grows until it is stored
+ * under its own key. It stays in its stored form, since most of the time only one of its tasks is
+ * wanted.
+ *
+ * <p>Each task has a <em>slot</em>, and a set of slots is a long with a bit for each.
+ */
+final class Run {
+  static final RowCodec<Run> CODEC = new Codec();
+
+  static final int MOST_TASKS = Long.SIZE;
+
+  /** The last slots are kept for the further tasks of a lock, so that most locks' tasks fit. */
+  private static final int KEPT_SLOTS = 4;
+
+  /** A run that {@linkplain #hasRoom has room} has slots for this many. */
+  static final int TASKS_THAT_FIT = 1 + KEPT_SLOTS;
+
+  /** A look-up by id reads the whole run, so the task that reaches this size fills it. */
+  private static final int FULL_BYTES = 16 << 10;
+
+  /** A run costs the store as much as carrying this many tasks, or bytes, for a minute. */
+  private static final int MOST_CARRIED_TASKS = 24;
+
+  private static final int MOST_CARRIED_BYTES = 4 << 10;
+
+  // Where a slot's numbers are.
+  private static final int READY = 0;
+  private static final int TICKET = 1;
+  private static final int ID_AT = 2;
+  private static final int FIELDS = 3;
+
+  private static final long[] NO_SLOTS = {};
+
+  final Key key;
+  final Key gapsKey;
+  final long number;
+  final String zone;
+  final String queue;
+
+  /** Where it stands among its queue's runs. None of its tasks ranks lower. */
+  final Rank start;
+
+  /** Not stored: whether the store has been told to fetch the run after it. */
+  boolean hasAskedForNext;
+
+  /** Not stored: whether it has got a task since the last write-back. */
+  boolean hasGrown;
+
+  /** Not stored: the {@link TaskQueue#openRuns} that it was put in, until it is closed. */
+  @Nullable Run @Nullable [] openAmong;
+
+  /**
+   * The header, and each task: its rank as a step from the last, its id, its lock and its details.
+   */
+  private byte[] bytes;
+
+  private int length;
+  private int size;
+
+  // Those of the last task, or else of the start.
+  private long lastReadyMillis;
+  private long lastTicket;
+
+  // The rest is about the tasks up to this offset. Adding a task leaves it alone, since most runs
+  // are written before anyone looks into them.
+  private int indexedLength;
+  private int indexedSize;
+  private long[] slots = NO_SLOTS;
+
+  /** The slots whose tasks have a lock. */
+  private long locked;
+
+  private Run(Key key, byte[] bytes) {
+    this.key = key;
+    this.gapsKey = Keys.gapsOf(key);
+    this.number = key.fields().number();
+    this.bytes = bytes;
+    RowReader in = new RowReader(bytes);
+    zone = in.text();
+    queue = in.text();
+    start = new Rank(0, in.signed(), in.unsigned(), in.unsigned());
+    length = bytes.length;
+    indexedLength = length - in.remaining();
+    index();
+    size = indexedSize;
+    lastReadyMillis = ofPrevious(size, READY, start.readyMillis());
+    lastTicket = ofPrevious(size, TICKET, start.ticket());
+  }
+
+  /** Makes an empty run for the queue of that task. */
+  static Run empty(Key key, Task like, Rank start) {
+    RowWriter out = new RowWriter().text(like.zone).text(like.queue).signed(start.value());
+    return new Run(key, out.unsigned(start.readyMillis()).unsigned(start.ticket()).finish());
+  }
+
+  /** Takes a task that ranks after the others, and two writers to use and leave empty. */
+  void append(Task task, RowWriter out, RowWriter details) {
+    hasGrown = true;
+    TaskCodec.writeDetails(task, details);
+    Invariant.check(++size <= MOST_TASKS, "a run has too many tasks");
+    out.unsigned(task.dueMillis - lastReadyMillis).unsigned(task.ticket - lastTicket);
+    lastReadyMillis = task.dueMillis;
+    lastTicket = task.ticket;
+    task.key.copySecondText(out).optionalText(task.lock).unsigned(details.size()).take(details);
+    int end = length + out.size();
+    if (end > bytes.length) {
+      bytes = Arrays.copyOf(bytes, 2 * end);
+    }
+    System.arraycopy(out.array(), 0, bytes, length, out.size());
+    out.clear();
+    length = end;
+  }
+
+  /** Makes room for about as much as another run has. */
+  void expectAsMuchAs(Run other) {
+    bytes = Arrays.copyOf(bytes, Math.max(length, other.length + other.length / 8));
+  }
+
+  /** Gives back the room for further tasks. */
+  void seal() {
+    bytes = length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
+  }
+
+  /** Whether it should go on growing across a write-back. */
+  boolean isWorthCarrying() {
+    return hasGrown && size < MOST_CARRIED_TASKS && length < MOST_CARRIED_BYTES;
+  }
+
+  boolean hasRoom() {
+    return size < MOST_TASKS - KEPT_SLOTS && length < FULL_BYTES;
+  }
+
+  boolean hasRoomForSameLock() {
+    return size < MOST_TASKS && length < 2 * FULL_BYTES;
+  }
+
+  int size() {
+    return size;
+  }
+
+  long all() {
+    return size == MOST_TASKS ? -1 : (1L << size) - 1;
+  }
+
+  Rank rank(int slot) {
+    index();
+    return new Rank(0, start.value(), slots[slot * FIELDS + READY], slots[slot * FIELDS + TICKET]);
+  }
+
+  String id(int slot) {
+    return reader(slot).text();
+  }
+
+  @Nullable String lock(int slot) {
+    index();
+    if ((locked >>> slot & 1) == 0) {
+      return null;
+    }
+    RowReader in = reader(slot);
+    in.skipText();
+    return in.text();
+  }
+
+  /** Returns a new object at each call. */
+  Task task(int slot) {
+    RowReader in = reader(slot);
+    Task task = new Task(Key.of(Keys.TASK, zone, in), zone, queue);
+    task.lock = in.optionalText();
+    TaskCodec.readDetails(task, in.part());
+    task.priority = start.value();
+    task.dueMillis = slots[slot * FIELDS + READY];
+    task.ticket = slots[slot * FIELDS + TICKET];
+    return task;
+  }
+
+  /** Returns those of the slots whose tasks have the ticket. */
+  long withTicket(long among, long ticket) {
+    index();
+    for (long left = among; left != 0; left &= left - 1) {
+      long own = slots[Long.numberOfTrailingZeros(left) * FIELDS + TICKET];
+      if (own >= ticket) {
+        return own == ticket ? Long.lowestOneBit(left) : 0;
+      }
+    }
+    return 0;
+  }
+
+  /** Returns those of the slots whose tasks have the id. */
+  long withId(long among, String id) {
+    return matching(among, id, false);
+  }
+
+  /** Returns those of the slots whose tasks have the lock. */
+  long withLock(long among, String lock) {
+    index();
+    return matching(among & locked, lock, true);
+  }
+
+  private long matching(long among, String name, boolean isLock) {
+    byte[] utf8 = name.getBytes(UTF_8);
+    long found = 0;
+    for (long left = among; left != 0; left &= left - 1) {
+      RowReader in = reader(Long.numberOfTrailingZeros(left));
+      if (isLock) {
+        in.skipText();
+      }
+      found |= in.isText(utf8) ? Long.lowestOneBit(left) : 0;
+    }
+    return found;
+  }
+
+  private RowReader reader(int slot) {
+    index();
+    return new RowReader(bytes, (int) slots[slot * FIELDS + ID_AT], length);
+  }
+
+  private long ofPrevious(int slot, int field, long atStart) {
+    return slot == 0 ? atStart : slots[(slot - 1) * FIELDS + field];
+  }
+
+  private void index() {
+    if (indexedLength < length) {
+      indexRest(new RowReader(bytes, indexedLength, length));
+    }
+  }
+
+  /** Notes where the tasks are. */
+  private void indexRest(RowReader in) {
+    for (; in.hasMore(); indexedSize++) {
+      int slot = indexedSize;
+      if (slot == MOST_TASKS) {
+        throw RowReader.malformed("a run has too many tasks");
+      } else if (slot * FIELDS == slots.length) {
+        slots = Arrays.copyOf(slots, Math.clamp(4L * slot, 4, MOST_TASKS) * FIELDS);
+      }
+      slots[slot * FIELDS + READY] = ofPrevious(slot, READY, start.readyMillis()) + in.unsigned();
+      slots[slot * FIELDS + TICKET] = ofPrevious(slot, TICKET, start.ticket()) + in.unsigned();
+      slots[slot * FIELDS + ID_AT] = (long) length - in.remaining();
+      in.skipText();
+      locked |= in.skipText() ? 1L << slot : 0;
+      in.skipPart();
+    }
+    indexedLength = length;
+  }
+
+  private static final class Codec implements RowCodec<Run> {
+    @Override
+    public void write(Run run, RowWriter out) {
+      out.raw(run.bytes, 0, run.length);
+    }
+
+    @Override
+    public byte[] encode(Run run, RowWriter out) {
+      run.seal();
+      return run.bytes;
+    }
+
+    @Override
+    public Run read(Key key, RowReader in) {
+      return new Run(key, in.rest());
+    }
+
+    @Override
+    public int heapBytes(Run run) {
+      return 320
+          + run.zone.length()
+          + run.queue.length()
+          + run.bytes.length
+          + Long.BYTES * FIELDS * Math.min(4 * run.size, MOST_TASKS);
+    }
+  }
+}

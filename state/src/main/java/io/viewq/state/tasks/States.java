@@ -1,0 +1,153 @@
+package io.viewq.state.tasks;
+
+import static io.viewq.protocol.wire.TaskState.CANCELLED;
+import static io.viewq.protocol.wire.TaskState.CLAIMED;
+import static io.viewq.protocol.wire.TaskState.COMPLETED;
+import static io.viewq.protocol.wire.TaskState.DEAD;
+import static io.viewq.protocol.wire.TaskState.DELAYED;
+import static io.viewq.protocol.wire.TaskState.OVERDUE;
+import static io.viewq.protocol.wire.TaskState.READY;
+
+import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.protocol.wire.TaskState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The states that users see. A row has the state that its task last entered, and stays {@code
+ * DELAYED} or {@code CLAIMED} when its {@linkplain Timetable timer} ends.
+ */
+record States(Tables tables) {
+  /** A queue's oldest ready task is looked for among this many of its most urgent priorities. */
+  static final int MOST_PRIORITIES = 100;
+
+  private static final Comparator<IndexEntry> BY_READINESS =
+      Comparator.comparing(
+          IndexEntry::rank,
+          Comparator.comparingLong(Rank::readyMillis).thenComparingLong(Rank::ticket));
+
+  TaskState of(Task task) {
+    return switch (task.state) {
+      case DELAYED -> task.dueMillis <= delaysEndedMillis() ? READY : DELAYED;
+      case CLAIMED -> tables.queues().peek(task.queueKey()).isOverdue(task) ? OVERDUE : CLAIMED;
+      default -> task.state;
+    };
+  }
+
+  /** Whether a running recall has cancelled the task, and has yet to reach its row. */
+  boolean isCancelledByRecall(Task task) {
+    return !task.isHeld() && isCancelRequested(task);
+  }
+
+  private boolean isCancelRequested(Task task) {
+    return task.cancelRequested
+        || (tables.bulk().hasRecallIn(task.zone) && comingFate(task).isCancelRequested());
+  }
+
+  /** Returns the task as the next bulk operation finds it. */
+  BulkRule presentFate(Task task) {
+    return new BulkRule(
+        task.tag,
+        task.queue,
+        task.state,
+        task.cancelRequested,
+        release -> of(task) == OVERDUE && release.foundOverdue(task));
+  }
+
+  /** Returns the task as it will be once all running operations have reached it. */
+  BulkRule comingFate(Task task) {
+    return presentFate(task).after(tables.bulk().newerThan(task));
+  }
+
+  /** Returns what users see of the task, but for its payload. */
+  TaskInfo.Builder describe(Task task) {
+    TaskInfo.Builder info = task.describe().setState(of(task));
+    if (isCancelledByRecall(task)) {
+      return info.setState(CANCELLED).setCancelRequested(true).clearWaitingFor();
+    }
+    info.setCancelRequested(isCancelRequested(task));
+    WallClock clock = tables.ledger().wallClock;
+    if (task.hasOverdueEvent) {
+      info.setDueAtMs(task.enteredAtMillis); // Unlike group time, this has missed no downtime.
+    } else if ((task.isHeld() || info.getState() == DELAYED) && clock.isSet()) {
+      info.setDueAtMs(Deadlines.endAt(task.dueMillis, clock));
+    }
+    return info;
+  }
+
+  /** The same for a search, whose finds a supervisor may release. */
+  TaskInfo.Builder describeAsFound(Task task) {
+    return describeWithEpisode(task).setZone(task.zone);
+  }
+
+  TaskInfo.Builder describeWithEpisode(Task task) {
+    TaskInfo.Builder info = describe(task);
+    return task.episode() == 0 ? info : info.setEpisode(task.episode());
+  }
+
+  QueueInfo.Builder describe(TaskQueue queue, long nowMillis) {
+    QueueInfo.Builder info = describeCounts(queue);
+    return info.getReady() == 0 ? info : info.setOldestReadyMs(oldestReadyMillis(queue, nowMillis));
+  }
+
+  /** Leaves out the oldest task's wait, which takes many times as long to find as all the rest. */
+  QueueInfo.Builder describeCounts(TaskQueue queue) {
+    Counts counts = tables.tallies().of(queue);
+    return queue
+        .describeSettings()
+        .setCrashLooping(queue.crashLooping)
+        .setBlocked(counts.of(TaskState.BLOCKED))
+        .setReady(counts.of(READY))
+        .setDelayed(counts.of(DELAYED))
+        .setClaimed(counts.of(CLAIMED))
+        .setOverdue(counts.of(OVERDUE))
+        .setDead(counts.of(DEAD))
+        .setCompleted(counts.of(COMPLETED))
+        .setCancelled(counts.of(CANCELLED));
+  }
+
+  /** Lists the queue's tasks in an unfinished state, from that rank on. */
+  List<IndexEntry> list(TaskQueue queue, TaskState state, Rank from, int limit) {
+    return switch (state) {
+      case READY -> tables.offers().list(queue, from, limit);
+      case DELAYED -> tables.delays().listDueAfter(queue, delaysEndedMillis(), from, limit);
+      case CLAIMED -> tables.leases().listDueAfter(queue, queue.passedMillis(CLAIMED), from, limit);
+      case OVERDUE -> tables.leases().listDueBy(queue, queue.passedMillis(CLAIMED), from, limit);
+      default -> tables.indexes().list(queue.indexOf(state), from, limit);
+    };
+  }
+
+  /**
+   * Within a priority, claim order is the order of becoming ready, and those two parts of a rank
+   * compare across priorities too. So only one task is read. A priority whose first task is being
+   * recalled is left out.
+   */
+  long oldestReadyMillis(TaskQueue queue, long nowMillis) {
+    List<IndexEntry> firsts = new ArrayList<>(1);
+    List<IndexEntry> next = tables.offers().list(queue, Rank.LOWEST, 1);
+    while (!next.isEmpty() && firsts.size() < MOST_PRIORITIES) {
+      firsts.add(next.getFirst());
+      next = tables.offers().list(queue, Rank.after(next.getFirst().rank().value()), 1);
+    }
+    firsts.sort(BY_READINESS);
+    for (IndexEntry first : firsts) {
+      Task task = Linked.row(tables.peek(first.target()), first.target());
+      if (!isCancelledByRecall(task)) {
+        return waitedMillis(task, nowMillis);
+      }
+    }
+    return 0;
+  }
+
+  private long waitedMillis(Task ready, long nowMillis) {
+    return ready.state == DELAYED
+        ? tables.ledger().wallClock.millisSinceDelay(ready.dueMillis, nowMillis)
+        : tables.ledger().wallClock.millisSince(ready.enteredAtMillis, nowMillis);
+  }
+
+  private long delaysEndedMillis() {
+    return tables.ledger().delaysEndedMillis;
+  }
+}

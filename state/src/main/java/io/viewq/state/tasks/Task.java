@@ -1,0 +1,204 @@
+package io.viewq.state.tasks;
+
+import com.google.protobuf.ByteString;
+import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.rows.Key;
+import io.viewq.rows.RowCodec;
+import org.jspecify.annotations.Nullable;
+
+/** An unfinished task's row. Once the task is on the board, only {@link Lifecycle} changes it. */
+final class Task {
+  static final RowCodec<Task> CODEC = new TaskCodec();
+
+  final Key key;
+
+  String zone;
+  String queue;
+
+  /** The one that it last entered. {@link States} knows whether a timer has ended it. */
+  TaskState state = TaskState.READY;
+
+  long priority;
+  int attempt;
+  boolean cancelRequested;
+
+  /** Those of its attempts that count towards neither {@code max_attempts} nor the backoff. */
+  int uncountedAttempts;
+
+  /** How many sessions its holder has opened while holding it. */
+  int resumed;
+
+  /** Whether that has passed its queue's {@code max_attempts}. */
+  boolean isCrashLooping;
+
+  @Nullable String tag;
+
+  /** The number of the index of the tasks that wait for it, or 0 if none ever has. */
+  long dependants;
+
+  /** Null unless it is blocked. */
+  @Nullable Prerequisites prerequisites;
+
+  /** Tells when the task entered its state. While it is held, see {@link Ledger#tokenOf}. */
+  long ticket;
+
+  /** When a waiting task became or will become ready, or a held one overdue; otherwise 0. */
+  long dueMillis;
+
+  @Nullable String lock;
+  @Nullable String replyTo;
+  @Nullable String holder;
+  @Nullable String reason;
+
+  /** Null if the payload has a row of its own. */
+  @Nullable ByteString inlinePayload;
+
+  /** The number and size of a payload that has a row of its own; 0 if release 0.1.0 stored that. */
+  long payloadNumber;
+
+  int separatePayloadBytes;
+
+  /** The hash of a large payload's meaning, or 0 if it was stored without: see {@link Likeness}. */
+  long payloadHash;
+
+  // By the WallClock. Each is 0 unless it applies and release 0.3.0 or a later one has seen it.
+  long enqueuedAtMillis;
+  long claimedAtMillis;
+
+  /** When it last began to wait, became overdue, died or finished. */
+  long enteredAtMillis;
+
+  /** The number of its last event, or 0. Each event leads to the one before. */
+  long lastEvent;
+
+  /** Whether {@link OverdueEvents} has recorded the end of its present lease. */
+  boolean hasOverdueEvent;
+
+  /** Not stored: where it is among the {@link FreshClaims}. */
+  int freshPlace = FreshClaims.NOWHERE;
+
+  /**
+   * Not stored: it has left a run only to be unfiled, so it is counted as offered, but in no index.
+   */
+  boolean isUnlisted;
+
+  /** The key of the queue that it is filed under, unless that has not been needed yet. */
+  private @Nullable Key queueKey;
+
+  /** Makes a new task in that queue. */
+  Task(Key key, TaskQueue home) {
+    this.key = key;
+    this.zone = home.zone;
+    this.queue = home.name;
+    this.queueKey = home.key;
+  }
+
+  /** Begins a task that is read from the store. */
+  Task(Key key, String queue) {
+    this(key, key.fields().text(), queue);
+  }
+
+  Task(Key key, String zone, String queue) {
+    this.key = key;
+    this.zone = zone;
+    this.queue = queue;
+  }
+
+  String id() {
+    return key.fields().skipText().text();
+  }
+
+  Key queueKey() {
+    if (queueKey == null) {
+      queueKey = Keys.queue(zone, queue);
+    }
+    return queueKey;
+  }
+
+  /** Takes the queue's own names and key, so that all its cached tasks share one copy of them. */
+  void join(TaskQueue home) {
+    zone = home.zone;
+    queue = home.name;
+    queueKey = home.key;
+  }
+
+  /** Whether it is ready or delayed. */
+  boolean isWaiting() {
+    return state == TaskState.READY || state == TaskState.DELAYED;
+  }
+
+  /** Returns its place in claim order while it is waiting. */
+  Rank claimRank() {
+    return new Rank(0, priority, dueMillis, ticket);
+  }
+
+  IndexEntry offer() {
+    return new IndexEntry(claimRank(), key);
+  }
+
+  /** Leaves only what is remembered of a finished task. */
+  void end(TaskState last) {
+    state = last;
+    inlinePayload = null;
+    payloadNumber = 0;
+    separatePayloadBytes = 0;
+    payloadHash = 0;
+    replyTo = null;
+    uncountedAttempts = 0;
+    dependants = 0;
+    prerequisites = null;
+  }
+
+  int countedAttempts() {
+    return attempt - uncountedAttempts;
+  }
+
+  boolean isHeld() {
+    return holder != null;
+  }
+
+  /** Returns what tells this claim, or this death, from all others of its id. Otherwise 0. */
+  long episode() {
+    return isWaiting() ? 0 : ticket;
+  }
+
+  /** Returns the row as users see tasks, without its payload. */
+  TaskInfo.Builder describe() {
+    TaskInfo.Builder info =
+        TaskInfo.newBuilder()
+            .setId(id())
+            .setQueue(queue)
+            .setState(state)
+            .setPriority(priority)
+            .setAttempt(attempt)
+            .setResumed(resumed)
+            .setCrashLooping(isCrashLooping)
+            .setCancelRequested(cancelRequested);
+    if (lock != null) {
+      info.setLock(lock);
+    }
+    if (tag != null) {
+      info.setTag(tag);
+    }
+    if (prerequisites != null) {
+      prerequisites.tasks().forEach(task -> info.addWaitingFor(task.id()));
+    }
+    if (holder != null) {
+      info.setHolder(holder);
+    }
+    if (reason != null) {
+      info.setReason(reason);
+    }
+    if (enqueuedAtMillis != 0) {
+      info.setEnqueuedAtMs(enqueuedAtMillis);
+    }
+    if (claimedAtMillis != 0) {
+      info.setClaimedAtMs(claimedAtMillis);
+    }
+    if (enteredAtMillis != 0 && (state == TaskState.COMPLETED || state == TaskState.CANCELLED)) {
+      info.setFinishedAtMs(enteredAtMillis);
+    }
+    return info;
+  }
+}

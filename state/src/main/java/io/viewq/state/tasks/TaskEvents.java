@@ -1,0 +1,109 @@
+package io.viewq.state.tasks;
+
+import com.google.protobuf.ByteString;
+import io.viewq.protocol.wire.Event;
+import io.viewq.state.events.EventLog;
+import io.viewq.state.events.StoredEvent;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each change of a task its event, and the task its times. Messages from before {@link
+ * LogVersion#V6} give neither, since replicas replay those from different checkpoints.
+ */
+final class TaskEvents {
+  private final EventLog log;
+  private final Ledger ledger;
+  private final FinishedTasks finished;
+  private final TaskBoard.Listener listener;
+
+  // These are about the present message.
+  private boolean isRecording;
+  private long position;
+  private @Nullable String by;
+
+  TaskEvents(EventLog log, Ledger ledger, FinishedTasks finished, TaskBoard.Listener listener) {
+    this.log = log;
+    this.ledger = ledger;
+    this.finished = finished;
+    this.listener = listener;
+  }
+
+  EventLog log() {
+    return log;
+  }
+
+  void notePosition(long position) {
+    this.position = position;
+  }
+
+  /** Takes the worker whose session sent the message. A timer has none. */
+  void begin(LogVersion version, @Nullable String by) {
+    this.isRecording = version.isAtLeast(LogVersion.V6);
+    this.by = by;
+  }
+
+  /** Puts the following events down to that worker, or to none, and returns the one before. */
+  @Nullable String actAs(@Nullable String worker) {
+    String before = by;
+    by = worker;
+    return before;
+  }
+
+  @Nullable String by() {
+    return by;
+  }
+
+  boolean isRecording() {
+    return isRecording;
+  }
+
+  /** The task must still have its holder, if the event is to name one. The caller saves it. */
+  void record(Task task, Event.Kind kind, long nowMillis) {
+    record(task, kind, null, null, nowMillis);
+  }
+
+  /** The same, with the reason or the result that this change was given. */
+  void record(
+      Task task,
+      Event.Kind kind,
+      @Nullable String reason,
+      @Nullable ByteString result,
+      long nowMillis) {
+    if (!isRecording) {
+      return;
+    }
+    long atMillis = ledger.wallClock.at(nowMillis);
+    stamp(task, kind, atMillis);
+    long resultPlace = finished.placeOfLarge(result, nowMillis);
+    StoredEvent change =
+        new StoredEvent(
+            kind,
+            atMillis,
+            position,
+            task.lastEvent,
+            task.zone,
+            task.queue,
+            task.key,
+            task.attempt,
+            task.holder,
+            kind == Event.Kind.OVERDUE ? null : by,
+            task.lock,
+            task.tag,
+            reason,
+            resultPlace == 0 ? result : null,
+            resultPlace);
+    task.lastEvent = log.add(change, ledger.keepingClockAt(nowMillis));
+    listener.hasNewEvent(task.zone);
+  }
+
+  private void stamp(Task task, Event.Kind kind, long atMillis) {
+    switch (kind) {
+      case ENQUEUED -> task.enqueuedAtMillis = task.enteredAtMillis = atMillis;
+      case CLAIMED -> task.claimedAtMillis = atMillis;
+      case OVERDUE -> task.enteredAtMillis = Deadlines.endAt(task.dueMillis, ledger.wallClock);
+      case UNBLOCKED, REQUEUED, RELEASED, DEAD, CANCELLED, COMPLETED ->
+          task.enteredAtMillis = atMillis;
+      case UPDATED, CANCEL_REQUESTED, KIND_UNSPECIFIED, UNRECOGNIZED -> {}
+    }
+  }
+}

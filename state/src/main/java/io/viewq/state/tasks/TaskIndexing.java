@@ -1,0 +1,240 @@
+package io.viewq.state.tasks;
+
+import io.viewq.group.Invariant;
+import io.viewq.rows.Key;
+import java.util.List;
+
+/**
+ * Keeps a task in the counts and indexes that its row calls for. A field that decides its place may
+ * change only between {@link #unfile} and {@link #file}.
+ */
+final class TaskIndexing {
+
+  private final Tables tables;
+
+  TaskIndexing(Tables tables) {
+    this.tables = tables;
+  }
+
+  /** Saves the task and enters it under its queue and state. */
+  void file(Task task, long nowMillis) {
+    tables.live().changed(task);
+    place(task, nowMillis);
+  }
+
+  /** Like {@link #file}, for a new task, which the caller then saves. */
+  void place(Task task, long nowMillis) {
+    TaskQueue queue = tables.queues().of(task);
+    enter(queue, task);
+    switch (task.state) {
+      case READY -> addWaiting(queue, task);
+      case DELAYED -> {
+        tables.delays().add(queue, task);
+        addWaiting(queue, task);
+      }
+      case CLAIMED -> tables.held().add(task, nowMillis);
+      case DEAD -> tables.indexes().add(queue.indexOf(task.state), byTicket(task), task.key);
+      case BLOCKED -> addBlocked(queue, task);
+      default -> throw misfiled(task);
+    }
+  }
+
+  /**
+   * Files a new task in a run, if that suits it, and returns whether it did. It must then have no
+   * row. Otherwise the other tasks of its lock now have rows, so it can join their lanes.
+   *
+   * @param lockUnusedAtTicket one at which no task held or waited for its lock, or 0
+   */
+  boolean tryRunForNew(Task task, long lockUnusedAtTicket, boolean isInBulk) {
+    if (task.lock == null) {
+      return offerInRun(task, isInBulk);
+    }
+    Key lanes = Keys.lanes(task.zone, task.lock);
+    boolean isSurelyUnused = tables.recentKeys().isNoneSince(lockUnusedAtTicket, lanes);
+    tables.recentKeys().note(lanes);
+    TaskQueue queue = tables.queues().of(task);
+    if (!isSurelyUnused && tables.runs().addBehindLock(queue, task, task.lock)) {
+      enter(queue, task);
+      tables.offers().announce(queue); // Those ahead of it may be being recalled.
+      return true;
+    }
+    long sinceTicket = tables.recentKeys().trusted(lockUnusedAtTicket);
+    if (!isSurelyUnused && giveRowsToLock(task.zone, task.lock, sinceTicket)) {
+      return false;
+    }
+    if (offerInRun(task, isInBulk)) {
+      return true;
+    }
+    tables.indexes().noteEmpty(lanes);
+    return false;
+  }
+
+  /**
+   * Files a task that waits again, or for the first time since it was blocked.
+   *
+   * @param wasHeld whether it has just let its lock go, which then has no tasks in a run
+   * @param mayJoinRun whether the caller is done with the task's row
+   */
+  void fileReturned(Task task, boolean wasHeld, boolean mayJoinRun, long nowMillis) {
+    boolean sharesLock = false;
+    if (task.lock != null && wasHeld) {
+      sharesLock = tables.locks().named(task.zone, task.lock).hasRows();
+    } else if (task.lock != null) {
+      tables.recentKeys().note(Keys.lanes(task.zone, task.lock));
+      sharesLock = giveRowsToLock(task.zone, task.lock, /* sinceTicket= */ 0);
+    }
+    if (mayJoinRun && !sharesLock && offerInRun(task, /* isInBulk= */ false)) {
+      tables.live().removeRow(task);
+    } else {
+      file(task, nowMillis);
+    }
+  }
+
+  /** Returns whether any task holds the lock or waits for it. All those have rows afterwards. */
+  private boolean giveRowsToLock(String zone, String lock, long sinceTicket) {
+    return tables.locks().named(zone, lock).hasRows()
+        || tables.runs().takeOutLock(zone, lock, sinceTicket);
+  }
+
+  /** Moves ready tasks that {@link Runs#add} would take out of their rows. */
+  void moveToRun(List<Task> tasks) {
+    TaskQueue queue = tables.queues().of(tasks.getFirst());
+    for (Task task : tasks.reversed()) {
+      removeWaiting(queue, task);
+      tables.live().removeRow(task);
+    }
+    tables.offers().offerInRun(queue, tasks);
+  }
+
+  /** Undoes {@link #file}. */
+  void unfile(Task task) {
+    TaskQueue queue = tables.queues().of(task);
+    leave(queue, task);
+    switch (task.state) {
+      case READY -> removeWaiting(queue, task);
+      case DELAYED -> {
+        tables.delays().remove(queue, task);
+        removeWaiting(queue, task);
+      }
+      case CLAIMED -> tables.held().remove(queue, task);
+      case DEAD -> tables.indexes().remove(queue.indexOf(task.state), byTicket(task));
+      case BLOCKED -> removeBlocked(queue, task);
+      default -> throw misfiled(task);
+    }
+  }
+
+  /** Only a ready task's place in claim order depends on its priority. This saves it. */
+  void reprioritizeReady(TaskQueue queue, Task task, long priority) {
+    removeWaiting(queue, task);
+    task.priority = priority;
+    tables.live().changed(task);
+    addWaiting(queue, task);
+  }
+
+  /** Gives an unfiled task, and its lock, to the worker, with a new token. */
+  void hold(Task task, String worker) {
+    task.holder = worker;
+    task.ticket = tables.ledger().nextTicket();
+    if (task.lock != null) {
+      tables.locks().named(task.zone, task.lock).take(worker, task.id());
+    }
+  }
+
+  /** Undoes {@link #hold}, if the unfiled task is held. Any other row may leave the cache. */
+  void letGo(Task task) {
+    if (task.holder == null) {
+      return;
+    }
+    task.holder = null;
+    task.hasOverdueEvent = false;
+    task.resumed = 0;
+    task.isCrashLooping = false;
+    if (task.lock != null) {
+      tables.locks().named(task.zone, task.lock).free(task.ticket);
+      tables.live().reinstate(task);
+    }
+  }
+
+  /** Gives a held task's lease another end. The caller must save the task. */
+  void moveLease(Task task, long dueMillis, long nowMillis) {
+    Tag tag = tables.tags().of(task);
+    if (tag != null) {
+      tables.tags().remove(tag, tables.queues().of(task), task);
+    }
+    tables.held().moveLease(task, dueMillis, nowMillis);
+    if (tag != null) {
+      tables.tags().add(tag, tables.queues().of(task), task);
+    }
+  }
+
+  /** Does what is alike for every state, and for rows and runs. */
+  private void enter(TaskQueue queue, Task task) {
+    tables.queues().addToCount(queue, task.state, 1);
+    Tag tag = tables.tags().of(task);
+    if (tag != null) {
+      tables.tags().add(tag, queue, task);
+    }
+    tables.bulk().noteFiled(queue, tag, task);
+  }
+
+  private void leave(TaskQueue queue, Task task) {
+    tables.queues().addToCount(queue, task.state, -1);
+    Tag tag = tables.tags().of(task);
+    if (tag != null) {
+      tables.tags().remove(tag, queue, task);
+    }
+    tables.bulk().noteUnfiled(queue, tag, task);
+  }
+
+  private boolean offerInRun(Task task, boolean isInBulk) {
+    TaskQueue queue = tables.queues().of(task);
+    boolean suits = tables.runs().suits(queue, task, isInBulk);
+    if (suits) {
+      enter(queue, task);
+      tables.offers().offerInRun(queue, List.of(task));
+    }
+    return suits;
+  }
+
+  private void addBlocked(TaskQueue queue, Task task) {
+    tables.indexes().add(queue.indexOf(task.state), byTicket(task), task.key);
+    if (task.lock != null && tables.ledger().hasLeftFirstLevel()) {
+      tables.indexes().add(Keys.blockedWith(task.zone, task.lock), byTicket(task), task.key);
+    }
+  }
+
+  private void removeBlocked(TaskQueue queue, Task task) {
+    tables.indexes().remove(queue.indexOf(task.state), byTicket(task));
+    Key withLock = task.lock == null ? null : Keys.blockedWith(task.zone, task.lock);
+    if (withLock != null && tables.indexes().contains(withLock, byTicket(task))) {
+      tables.indexes().remove(withLock, byTicket(task));
+    }
+  }
+
+  private void addWaiting(TaskQueue queue, Task task) {
+    if (task.lock == null) {
+      tables.offers().offer(queue, task.offer());
+    } else {
+      tables.locks().named(task.zone, task.lock).addWaiting(queue, task.offer());
+    }
+  }
+
+  private void removeWaiting(TaskQueue queue, Task task) {
+    if (task.isUnlisted) {
+      task.isUnlisted = false;
+      tables.offers().uncount(queue);
+    } else if (task.lock == null) {
+      tables.offers().withdraw(queue, task.offer());
+    } else {
+      tables.locks().named(task.zone, task.lock).removeWaiting(queue, task.offer());
+    }
+  }
+
+  private static Rank byTicket(Task task) {
+    return Rank.ofTicket(task.ticket);
+  }
+
+  private static Invariant.Violation misfiled(Task task) {
+    return new Invariant.Violation("no task is filed in state " + task.state.getNumber());
+  }
+}

@@ -1,0 +1,114 @@
+package io.viewq.state.validation;
+
+import static io.viewq.state.validation.InvalidRequestException.invalid;
+import static io.viewq.state.validation.InvalidRequestException.tooLarge;
+
+import com.google.protobuf.GeneratedMessageLite;
+import com.google.protobuf.UnknownFieldSetLite;
+import io.viewq.protocol.Limits;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.regex.Pattern;
+
+/** The rules for single fields. Each check returns the value that passed it. */
+public final class Fields {
+  /** Bounds free text: a reason, a session's key, a cursor. */
+  static final int TEXT_BYTES = 4 << 10;
+
+  /**
+   * Some ids that the server makes up have a control character, so that no client can take them.
+   */
+  private static final Pattern RESERVED_ID =
+      Pattern.compile("reply\\x01[0-9a-z]{1,13}|vq-[0-9a-z]{1,7}-[0-9a-z]{1,13}\\x01");
+
+  // Protobuf Lite keeps the fields that it does not know, but only in a protected member.
+  private static final VarHandle UNKNOWN_FIELDS = findUnknownFields();
+
+  private Fields() {}
+
+  /** Refuses a {@code complete} for many tasks that also has the fields for a single one. */
+  public static InvalidRequestException outsideTasks() {
+    return invalid("With `tasks`, give `task`, `token` and `result` only inside its entries.");
+  }
+
+  /** Checks the name of a zone, queue, worker, new task or lock. */
+  public static String name(String field, String name) throws InvalidRequestException {
+    if (name.isEmpty()) {
+      throw invalid("`" + field + "` is missing or empty. Give a name.");
+    }
+    sized(field, name, Limits.NAME_BYTES);
+    for (int i = 0; i < name.length(); i++) {
+      if (Character.isISOControl(name.charAt(i))) {
+        throw invalid(
+            "`%s` has the control character U+%04X, which no name may have. Remove it."
+                .formatted(field, (int) name.charAt(i)));
+      }
+    }
+    return name;
+  }
+
+  /** Checks an id that refers to a task, which a client or the server may have named. */
+  public static String taskReference(String field, String id) throws InvalidRequestException {
+    return id.indexOf('\1') >= 0 && RESERVED_ID.matcher(id).matches() ? id : name(field, id);
+  }
+
+  static String text(String field, String text) throws InvalidRequestException {
+    return sized(field, text, TEXT_BYTES);
+  }
+
+  static long range(String field, long value, long min, long max) throws InvalidRequestException {
+    if (value < min || value > max) {
+      throw invalid("`" + field + "` is " + value + ". Give one from " + min + " to " + max + ".");
+    }
+    return value;
+  }
+
+  public static int count(String field, int count, int max) throws InvalidRequestException {
+    if (count < 1 || count > max) {
+      throw invalid("`" + field + "` has " + count + " entries. Give from 1 to " + max + ".");
+    }
+    return count;
+  }
+
+  /** Ignoring a newer client's field would apply something other than what it asked for. */
+  static void allKnown(GeneratedMessageLite<?, ?> message) throws InvalidRequestException {
+    if (((UnknownFieldSetLite) UNKNOWN_FIELDS.get(message)).getSerializedSize() > 0) {
+      throw invalid(
+          "The %s message has a field that this node does not know. Leave it out, or upgrade the node."
+              .formatted(message.getClass().getSimpleName()));
+    }
+  }
+
+  private static String sized(String field, String text, int maxBytes)
+      throws InvalidRequestException {
+    int bytes = utf8Length(field, text);
+    if (bytes > maxBytes) {
+      throw tooLarge(
+          "`" + field + "` takes " + bytes + " bytes of UTF-8. Shorten it to " + maxBytes + ".");
+    }
+    return text;
+  }
+
+  /** Half a surrogate pair would be stored as "?", so that two names would become one. */
+  private static int utf8Length(String field, String text) throws InvalidRequestException {
+    int bytes = 0;
+    for (int i = 0; i < text.length(); ) {
+      int codePoint = text.codePointAt(i);
+      if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+        throw invalid("`" + field + "` has half of a surrogate pair. Send valid Unicode.");
+      }
+      bytes += codePoint < 0x80 ? 1 : codePoint < 0x800 ? 2 : codePoint < 0x10000 ? 3 : 4;
+      i += Character.charCount(codePoint);
+    }
+    return bytes;
+  }
+
+  private static VarHandle findUnknownFields() {
+    try {
+      return MethodHandles.privateLookupIn(GeneratedMessageLite.class, MethodHandles.lookup())
+          .findVarHandle(GeneratedMessageLite.class, "unknownFields", UnknownFieldSetLite.class);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("This version of Protobuf keeps unknown fields elsewhere", e);
+    }
+  }
+}

@@ -1,0 +1,239 @@
+package io.viewq.state.validation;
+
+import static io.viewq.state.validation.InvalidRequestException.invalid;
+
+import io.viewq.group.Invariant;
+import io.viewq.protocol.Limits;
+import io.viewq.protocol.Requests;
+import io.viewq.protocol.wire.GetOperation;
+import io.viewq.protocol.wire.ListOrder;
+import io.viewq.protocol.wire.ListTasks;
+import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.OpenSession;
+import io.viewq.protocol.wire.QueueSet;
+import io.viewq.protocol.wire.ReadEvents;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Search;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.Write;
+import io.viewq.state.validation.JsonText.RepeatedNames;
+import java.util.List;
+
+/**
+ * A request that is within every limit of the API, so that delivering it cannot fail.
+ *
+ * @param fingerprint for a write, a hash of its command's meaning; otherwise 0
+ */
+public record ValidRequest(Request request, long fingerprint) {
+  /** Checks a request. Any thread may call this. */
+  public static ValidRequest of(Request request) throws InvalidRequestException {
+    Fields.allKnown(request);
+    long fingerprint = 0;
+    switch (request.getKindCase()) {
+      case WRITE -> {
+        checkEnvelope(request.getWrite());
+        fingerprint = CommandCheck.fingerprintOf(request.getWrite(), RepeatedNames.ORDERED);
+      }
+      case OPEN_SESSION -> checkOpening(request.getOpenSession());
+      case RESOLVE -> {
+        Fields.allKnown(request.getResolve());
+        checkOperationId(request.getResolve().getSession(), request.getResolve().getSeq());
+      }
+      case GET_OPERATION -> {
+        GetOperation operation = request.getGetOperation();
+        Fields.allKnown(operation);
+        checkOperationId(operation.getSession(), operation.getSeq());
+      }
+      case GET_TASK -> {
+        Fields.allKnown(request.getGetTask());
+        Fields.taskReference("task", request.getGetTask().getTask());
+      }
+      case GET_QUEUE -> {
+        Fields.allKnown(request.getGetQueue());
+        Fields.name("queue", request.getGetQueue().getQueue());
+      }
+      case GET_WORKER -> {
+        Fields.allKnown(request.getGetWorker());
+        Fields.name("worker", request.getGetWorker().getWorker());
+      }
+      case GET_LOCK -> {
+        Fields.allKnown(request.getGetLock());
+        Fields.name("lock", request.getGetLock().getLock());
+      }
+      case GET_TAG -> {
+        Fields.allKnown(request.getGetTag());
+        Fields.name("tag", request.getGetTag().getTag());
+      }
+      case GET_HISTORY -> {
+        Fields.allKnown(request.getGetHistory());
+        Fields.taskReference("task", request.getGetHistory().getTask());
+      }
+      case READ_EVENTS -> checkFeed(request);
+      case SEARCH -> checkSearch(request.getSearch());
+      case LIST_QUEUES -> Fields.allKnown(request.getListQueues());
+      case LIST_TASKS -> checkListing(request.getListTasks());
+      case DESCRIBE_CLUSTER -> Fields.allKnown(request.getDescribeCluster());
+      case ABANDON -> Fields.allKnown(request.getAbandon());
+      case AUTHENTICATE -> Fields.allKnown(request.getAuthenticate());
+      case KIND_NOT_SET -> throw invalid("The request asks for nothing. Set one of its kinds.");
+    }
+    switch (request.getKindCase()) {
+      case DESCRIBE_CLUSTER, ABANDON, AUTHENTICATE, READ_EVENTS -> {}
+      case SEARCH -> {
+        if (!request.getZone().isEmpty()) {
+          throw invalid("A search has no `zone`. Give a `zone_prefix` instead.");
+        }
+      }
+      default -> Fields.name("zone", request.getZone());
+    }
+    if (!request.getActingAs().isEmpty()) {
+      Fields.name("acting_as", request.getActingAs());
+    }
+    return new ValidRequest(request, fingerprint);
+  }
+
+  /** Returns the fingerprint that the releases before 0.2.0 gave this write. It is slow. */
+  public long formerFingerprint() {
+    try {
+      return CommandCheck.fingerprintOf(request.getWrite(), RepeatedNames.UNORDERED);
+    } catch (InvalidRequestException e) {
+      throw new Invariant.Violation("a request that was accepted is invalid: " + e.getMessage());
+    }
+  }
+
+  /** Checks one task as an enqueue would. */
+  public static void check(NewTask task) throws InvalidRequestException {
+    CommandCheck.check(task);
+  }
+
+  private static void checkEnvelope(Write write) throws InvalidRequestException {
+    Fields.allKnown(write);
+    checkOperationId(write.getSession(), write.getSeq());
+    if (Long.compareUnsigned(write.getAfter(), write.getSeq()) >= 0) {
+      throw invalid("`after` must be 0 or an earlier `seq` than this operation's own.");
+    }
+    Fields.range("wait_ms", write.getWaitMs(), 0, Limits.WAIT_MILLIS);
+    if (write.getWaitMs() != 0 && !write.hasClaim()) {
+      throw invalid("Only a claim on `queues` can wait. Leave out `wait_ms`.");
+    }
+    if (write.hasOnlyFrom()) {
+      checkOnlyFrom(write);
+    }
+  }
+
+  private static void checkOnlyFrom(Write write) throws InvalidRequestException {
+    QueueSet queues = write.getOnlyFrom();
+    Fields.allKnown(queues);
+    if (!write.hasClaimTask() && !write.hasUpdate()) {
+      throw invalid("Only `claim_task` and `update` take `only_from`. Leave it out.");
+    }
+    int count = queues.getNamesCount() + queues.getPrefixesCount();
+    Fields.count("only_from", count, Limits.QUEUES_PER_TOKEN);
+    for (List<String> texts : List.of(queues.getNamesList(), queues.getPrefixesList())) {
+      for (String text : texts) {
+        Fields.text("only_from", text);
+      }
+    }
+  }
+
+  /** The session's form is not checked: one that the group never issued counts as expired. */
+  private static void checkOperationId(String session, long seq) throws InvalidRequestException {
+    if (session.isEmpty() || session.length() > Limits.NAME_BYTES) {
+      throw invalid("The operation ID has no valid session. Use the one that opening returned.");
+    }
+    Fields.text("session", session);
+    if (seq < 1) {
+      throw invalid("The operation ID's `seq` must be from 1 to 2^63 - 1. Count it up from 1.");
+    }
+  }
+
+  private static void checkOpening(OpenSession opening) throws InvalidRequestException {
+    Fields.allKnown(opening);
+    if (!opening.getWorker().isEmpty()) {
+      Fields.name("worker", opening.getWorker());
+    }
+    Fields.text("key", opening.getKey());
+    Fields.range("replaces", opening.getReplaces(), 0, Long.MAX_VALUE);
+  }
+
+  private static void checkSearch(Search search) throws InvalidRequestException {
+    Fields.allKnown(search);
+    switch (search.getSought()) {
+      case ALL_QUEUES, OVERDUE_TASKS, DEAD_TASKS, CRASH_LOOPING_TASKS -> {
+        if (search.hasName()) {
+          throw invalid("A search by `name` looks in every state. Leave out one or the other.");
+        }
+      }
+      case NAMED_TASKS -> {
+        if (Fields.text("name", search.getName()).isEmpty()) {
+          throw invalid("`name` is missing or empty. Give that of a task, a worker or a lock.");
+        }
+      }
+      case SOUGHT_UNSPECIFIED, UNRECOGNIZED ->
+          throw invalid(
+              "Across zones, `state` must be overdue, dead or crash_looping. List others by queue.");
+    }
+    if (!search.getZonePrefix().isEmpty()) {
+      Fields.name("zone_prefix", search.getZonePrefix());
+    }
+    if (search.hasLimit()) {
+      Fields.range("limit", search.getLimit(), 1, Limits.TASKS_PER_REQUEST);
+    }
+    Fields.text("after", search.getAfter());
+  }
+
+  /** The group that reads the cursor checks it. That of all groups can be long. */
+  private static void checkFeed(Request request) throws InvalidRequestException {
+    ReadEvents feed = request.getReadEvents();
+    Fields.allKnown(feed);
+    if (!request.getZone().isEmpty()) {
+      Fields.name("zone", request.getZone());
+      if (!feed.getZonePrefix().isEmpty()) {
+        throw invalid("Give a `zone` or a `zone_prefix`, not both.");
+      }
+    } else if (!feed.getZonePrefix().isEmpty()) {
+      Fields.name("zone_prefix", feed.getZonePrefix());
+    }
+    if (feed.hasLimit()) {
+      Fields.range("limit", feed.getLimit(), 1, Limits.EVENTS_PER_PAGE);
+    }
+    Fields.range("wait_ms", feed.getWaitMs(), 0, Limits.WAIT_MILLIS);
+  }
+
+  private static void checkListing(ListTasks listing) throws InvalidRequestException {
+    Fields.allKnown(listing);
+    Fields.name("queue", listing.getQueue());
+    switch (listing.getState()) {
+      case READY, DELAYED, BLOCKED, CLAIMED, OVERDUE, DEAD -> {}
+      case COMPLETED, CANCELLED, TASK_STATE_UNSPECIFIED, UNRECOGNIZED ->
+          throw invalid(
+              "`state` must be ready, delayed, blocked, claimed, overdue or dead."
+                  + " Finished tasks can only be looked up by id.");
+    }
+    boolean isTimed =
+        listing.getState() != TaskState.READY
+            && listing.getState() != TaskState.DEAD
+            && listing.getState() != TaskState.BLOCKED;
+    if (listing.getOrder() != ListOrder.LIST_ORDER_UNSPECIFIED
+        && (listing.getOrder() != ListOrder.DUE || !isTimed)) {
+      throw invalid("`order` can only be due, for delayed, claimed or overdue tasks.");
+    }
+    if (listing.hasLimit()) {
+      Fields.range("limit", listing.getLimit(), 1, Limits.TASKS_PER_REQUEST);
+    }
+    Fields.text("after", listing.getAfter());
+  }
+
+  /** Returns this waiting request as it should be passed on: its wait does not start again. */
+  public ValidRequest waitingUntil(long endMillis, long nowMillis) {
+    return waitingAtMost(endMillis - nowMillis + 1);
+  }
+
+  /** Returns this request with its wait, if it has one, cut to that length. */
+  public ValidRequest waitingAtMost(long millis) {
+    int waitMillis = Math.clamp(millis, 0, Requests.waitMillis(request));
+    return waitMillis == Requests.waitMillis(request)
+        ? this
+        : new ValidRequest(Requests.withWait(request, waitMillis), fingerprint);
+  }
+}

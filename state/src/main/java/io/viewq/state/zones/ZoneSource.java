@@ -1,0 +1,48 @@
+package io.viewq.state.zones;
+
+import io.viewq.group.Checkpoint;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.rows.Changes;
+import java.util.function.Consumer;
+
+/** What a node's map says of one group's zones. It is for that group's dispatcher. */
+public interface ZoneSource {
+  /** Returns the share with which the group was founded, which no later map changes. */
+  ZoneSet first();
+
+  /** Returns the share that the map asks for: the same object until there is a newer map. */
+  ZoneSet wanted();
+
+  /** Has the node ask the directory, and returns a ticket for {@link #isAnswered}. */
+  long ask();
+
+  /** Whether {@link #wanted} now has all that the directory had when the ticket was drawn. */
+  boolean isAnswered(long ticket);
+
+  /**
+   * Tries once to tell the directory what the group has done with that site's zones, and the
+   * highest position or token that it has given out.
+   */
+  void report(String site, ZoneHandover cession, long lastNumber);
+
+  /**
+   * Clones the group at a checkpoint, to which the store is brought by its very next write.
+   *
+   * @param childRows turn the copy of that store into the child's. Run them within this call
+   */
+  void fork(int child, Checkpoint at, Consumer<Changes> childRows);
+
+  /** Like {@link #fork}, for a child that has served. Only a recovery goes on from this clone. */
+  void forkBackup(int child, Checkpoint at, Consumer<Changes> childRows);
+
+  /**
+   * Makes a durable copy of tasks that the group gives up at a position. It blocks, and throws if
+   * it cannot, so that the replica does not get past that entry.
+   *
+   * @param tasks gives each of them in turn to its argument
+   */
+  void saveTasks(long position, TaskState state, Consumer<Consumer<SurrenderedTask>> tasks);
+
+  /** Hears what this replica owns at a position, when it starts and whenever that changes. */
+  void owned(long position, ZoneSet share);
+}

@@ -1,0 +1,22 @@
+package io.viewq.state.zones;
+
+import io.viewq.rows.Key;
+import io.viewq.rows.RowReader;
+import java.util.List;
+import java.util.Map;
+
+/** The row in which a group stores which zones it owns. It begins with a {@link ZoneSet}. */
+public final class ZonesRow {
+  /** Its tag is clear of those of tasks and of sessions. */
+  public static final Key KEY = Key.tagged(0xF1).build();
+
+  private ZonesRow() {}
+
+  /** Returns the sites to which the group with that row has given zones. */
+  public static List<String> cededSites(byte[] row) {
+    return ZoneSet.read(new RowReader(row)).cessions().entrySet().stream()
+        .filter(it -> it.getValue().state() == ZoneHandover.State.MADE)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+}

@@ -1,0 +1,114 @@
+package io.viewq.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.viewq.protocol.wire.Request;
+import io.viewq.rows.RowWriter;
+import io.viewq.state.tasks.Instruction;
+import io.viewq.state.tasks.LogVersion;
+import io.viewq.state.tasks.RequeuesDue;
+import io.viewq.state.tasks.UnusedIdsHint;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class LogMessageTest {
+  @Test
+  void keepsItsFormat() {
+    Request claim = new Device("s").claim();
+    RequestTiming terms = new RequestTiming(4, 5, 6, -7);
+    String hex =
+        "060203"
+            + "040506010d"
+            + "feffffffffffffff"
+            + "08667265657a6572"
+            + "01"
+            + "0273"
+            + "01000000"
+            + "0201057069636b010000";
+
+    assertThat(
+            HexFormat.of()
+                .formatHex(
+                    new LogMessage(LogMessage.Kind.PROBE, 3, terms, -2, claim)
+                        .encode(LogVersion.V6, UnusedIdsHint.UNKNOWN, new RowWriter())))
+        .isEqualTo(hex);
+    Instruction take = new Instruction.Take(List.of("pick"), 1, Instruction.QUEUES_LEASE, false);
+    assertThat(LogMessage.decode(ByteBuffer.wrap(HexFormat.of().parseHex("ff" + hex)).position(1)))
+        .isEqualTo(
+            new Ordered.Operation(
+                LogVersion.V6, 3, terms, true, -2, "freezer", "", "s", 1, 0, false, null, take));
+  }
+
+  static List<Request> requests() {
+    return List.of(
+        Device.open("w"), new Device("s").enqueue("x", "y"), new Device("s").release("x"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("requests")
+  void aMangledMessageIsReadOrSkippedButNeverStopsAReplica(Request request) {
+    byte[] valid =
+        new LogMessage(LogMessage.Kind.REQUEST, 3, RequestTiming.NONE, -2, request).encode();
+    Random random = new Random(1);
+    int attempts = 20_000;
+    int skipped = 0;
+    for (int i = 0; i < attempts; i++) {
+      byte[] bytes = Arrays.copyOf(valid, i % 2 == 0 ? valid.length : random.nextInt(2, 40));
+      bytes[random.nextInt(1, bytes.length)] = (byte) random.nextInt();
+      skipped += LogMessage.decode(ByteBuffer.wrap(bytes)) == null ? 1 : 0;
+    }
+    assertThat(skipped).isStrictlyBetween(attempts / 10, attempts);
+  }
+
+  @ParameterizedTest
+  @MethodSource("requests")
+  void backdatingChangesOnlyItsTimes(Request request) {
+    for (LogVersion version : List.of(LogVersion.V6, LogVersion.V7)) {
+      for (LogMessage.Kind kind : LogMessage.Kind.values()) {
+        Function<RequestTiming, byte[]> encode =
+            terms ->
+                new LogMessage(kind, 300, terms, -2, request)
+                    .encode(version, UnusedIdsHint.UNKNOWN, new RowWriter());
+        ByteBuffer sent = ByteBuffer.wrap(encode.apply(new RequestTiming(16_000, 20_000, 6, -7)));
+
+        assertThat(LogMessage.backdate(sent, 7_000))
+            .isEqualTo(encode.apply(new RequestTiming(9_000, 13_000, 6, -7)));
+      }
+    }
+  }
+
+  @Test
+  void backdatingLeavesAMessageWithoutTermsAsItIs() {
+    byte[] rise = LogMessage.encode(new Ordered.Level(LogVersion.V6, 1, 2));
+
+    assertThat(LogMessage.backdate(ByteBuffer.wrap(rise), 7_000)).isEqualTo(rise);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1, 1", "4000, 2"})
+  void backdatingNeitherMakesNorChangesTheNoticeOfAMove(long expiry, long backdated) {
+    assertThat(new RequestTiming(100, expiry, 0, 0).backdated(7_000))
+        .isEqualTo(new RequestTiming(0, backdated, 0, 0));
+  }
+
+  @Test
+  void refusesAnotherVersion() {
+    byte[] bytes =
+        LogMessage.encode(
+            new Ordered.Timer(LogVersion.CURRENT, 1, 0, 0, 1, RequeuesDue.by(0), 0, 8));
+    bytes[0] = 99;
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> LogMessage.decode(ByteBuffer.wrap(bytes)))
+        .withMessageContaining("version 99");
+  }
+}

@@ -1,0 +1,187 @@
+package io.viewq.state.tasks;
+
+import static io.viewq.state.tasks.BoardAudit.expect;
+
+import com.google.protobuf.MessageLite;
+import io.viewq.protocol.wire.EventPage;
+import io.viewq.protocol.wire.ReadEvents;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.WorkerInfo;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+
+/**
+ * One seed's {@link MixedCommands} on two replicas. The calm one caches everything. The harried one
+ * has little or no cache, and is spilled, written back and restarted at random. After each message
+ * they must agree, and both must pass a {@link BoardAudit}.
+ */
+final class MixedRun {
+  static final long KEEP_MILLIS = 1_000_000;
+
+  private static final List<String> WORKERS = List.of("robot-1", "robot-2", "robot-3");
+  private static final int MOST_TIMER_MESSAGES = 100_000;
+
+  /** A command, with what its sender saw of its ids and locks. */
+  private record Sent(MessageLite.Builder command, byte[] bytes) {}
+
+  final TestBoard calm;
+  final TestBoard harried;
+  final long keepMillis;
+
+  private final Dice dice;
+  private final VerbTally tally;
+  private final MixedCommands commands;
+  private final List<TestBoard> both;
+  private final AnswerChecks answers;
+  private final int percentTimers;
+  private final boolean doesLevelRise;
+  private final Queue<Sent> inFlight = new ArrayDeque<>();
+  private final Map<Long, MessageLite.Builder> running = new HashMap<>();
+  private final ReadEvents.Builder feed = ReadEvents.newBuilder().setLimit(1_000);
+
+  MixedRun(long seed, VerbTally tally) {
+    this.dice = new Dice(seed);
+    this.tally = tally;
+    EntryLimits limits =
+        dice.chance(15)
+            ? EntryLimits.DEFAULT
+            : new EntryLimits(dice.below(3), dice.below(6), 1 + dice.below(dice.oneOf(12, 60)));
+    keepMillis = dice.chance(25) ? dice.below(300) : KEEP_MILLIS;
+    calm = new TestBoard(keepMillis, limits, Long.MAX_VALUE);
+    harried = new TestBoard(keepMillis, limits, dice.chance(50) ? 0 : dice.below(60_000));
+    harried.overrunBytes = dice.chance(30) ? 0 : harried.overrunBytes;
+    both = List.of(calm, harried);
+    LogVersion version = dice.chance(60) ? LogVersion.V6 : LogVersion.CURRENT;
+    for (TestBoard board : both) {
+      board.version = version;
+      board.keepEventsMillis = KEEP_MILLIS;
+      board.restart();
+    }
+    doesLevelRise = dice.chance(50);
+    percentTimers = dice.oneOf(5, 15, 30);
+    commands = new MixedCommands(dice, limits);
+    answers = new AnswerChecks(calm);
+  }
+
+  /** Leaves jobs and timers running. */
+  void takeSteps(int steps) {
+    for (int step = 0; step < steps; step++) {
+      if (doesLevelRise && calm.board.hasJobs() && dice.chance(3)) {
+        calm.version = harried.version = LogVersion.CURRENT;
+      }
+      calm.worker = harried.worker = dice.oneOf(WORKERS);
+      dice.sometimes(80, this::beginEntry);
+      takeStep();
+    }
+  }
+
+  void finishJobs() {
+    for (int sent = 0; calm.board.nextTimerMillis() == 0; sent++) {
+      expect(sent < MOST_TIMER_MESSAGES, "jobs do not end", running);
+      runTimers(0);
+    }
+    expect(running.isEmpty(), "an operation has no result", running);
+  }
+
+  private void takeStep() {
+    if (dice.chance(percentTimers)) {
+      runTimers(dice.below(50));
+    } else if (!inFlight.isEmpty() && dice.chance(15)) {
+      apply(inFlight.remove());
+    } else if (dice.chance(2)) {
+      both.forEach(it -> it.board.noteOpening(it.zone, it.worker, it.version));
+      checkBoards();
+    } else if (dice.chance(2)) {
+      for (int left = dice.oneOf(2, 3); left > 0; left--) {
+        beginEntry();
+        apply(send(commands.bulkOperation()));
+      }
+    } else if (dice.below(1_500) == 0) {
+      restore();
+    } else if (dice.chance(10)) {
+      inFlight.add(send(commands.next()));
+    } else {
+      apply(send(commands.next()));
+    }
+  }
+
+  private void beginEntry() {
+    switch (dice.below(20)) {
+      case 0, 1 -> harried.restart();
+      case 2, 3 -> harried.writeBack();
+      case 4 -> {
+        harried.draft(dice.below(20_000));
+        harried.endWriteBack();
+        dice.sometimes(50, harried::open);
+      }
+      default -> {}
+    }
+    both.forEach(it -> it.board.beginEntry());
+  }
+
+  private Sent send(MessageLite.Builder command) {
+    return new Sent(command, dice.oneOf(both).send(command));
+  }
+
+  private void apply(Sent sent) {
+    answers.before(sent.command());
+    Reply reply = calm.applyInThisEntry(sent.bytes());
+    expect(Objects.equals(harried.applyInThisEntry(sent.bytes()), reply), "replies differ", reply);
+    checkBoards();
+    if (reply == null) {
+      dice.sometimes(70, () -> inFlight.add(sent));
+    } else if (reply.equals(TestBoard.RUNNING)) {
+      running.put(calm.lastBegun, sent.command());
+    } else {
+      noteResult(sent.command(), reply);
+    }
+  }
+
+  private void noteResult(MessageLite.Builder command, Reply reply) {
+    answers.check(command, reply);
+    commands.learn(reply);
+    tally.note(command, reply);
+  }
+
+  private void runTimers(long millis) {
+    for (TestBoard board : both) {
+      board.ended.clear();
+      board.nowMillis += millis;
+      board.runTimers();
+    }
+    expect(harried.ended.equals(calm.ended), "results differ", calm.ended);
+    calm.ended.forEach(reply -> noteResult(running.remove(calm.lastEnded), reply));
+    checkBoards();
+  }
+
+  private void restore() {
+    for (TestBoard board : both) {
+      board.board.quarantine(() -> {});
+      board.board.dateRestoredTokens(0);
+      board.restart();
+    }
+    checkBoards();
+    for (String worker : WORKERS) {
+      WorkerInfo info = calm.board.worker(calm.zone, worker, 0);
+      expect(harried.board.worker(calm.zone, worker, 0).equals(info), "tokens differ", info);
+      info.getHeldList().forEach(commands::learn);
+    }
+  }
+
+  private void checkBoards() {
+    expect(harried.board.eventDigest() == calm.board.eventDigest(), "events differ", calm.zone);
+    EventPage page;
+    do {
+      page = calm.read(feed).getEvents();
+      page.getEventsList().forEach(commands::learn);
+      page.getEventsList().forEach(answers::follow);
+      feed.setAfter(page.getNext());
+    } while (page.getMore());
+    answers.checkTasks(BoardAudit.check(calm));
+    BoardAudit.check(harried);
+  }
+}

@@ -1,0 +1,215 @@
+package io.viewq.state.tasks;
+
+import com.google.protobuf.MessageLite;
+import io.viewq.protocol.wire.Cancel;
+import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ClaimOrder;
+import io.viewq.protocol.wire.ClaimTask;
+import io.viewq.protocol.wire.Complete;
+import io.viewq.protocol.wire.Configure;
+import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.Extend;
+import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.OnOverdue;
+import io.viewq.protocol.wire.Release;
+import io.viewq.protocol.wire.Requeue;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.Update;
+import io.viewq.state.tasks.ReferenceZone.Item;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Draws valid commands, most of which succeed. The seed also picks the shape of the zone. */
+final class RandomCommands {
+  private final Random random;
+  private final ReferenceZone zone;
+  private final int queues;
+  private final int locks;
+  private final int percentLocked;
+  private final int percentDelayed;
+  private final int priorities;
+  private final int batchTasks;
+  private final boolean imitatesIds;
+  private int lastLock;
+
+  /** Whether it gives tasks an {@code after}. */
+  boolean hasSteps;
+
+  RandomCommands(Random random, ReferenceZone zone) {
+    this.random = random;
+    this.zone = zone;
+    int manyQueues = 3 * EntryLimits.DEFAULT.lanesPerLock();
+    queues = oneOf(1, 3, 6, manyQueues, manyQueues);
+    locks = oneOf(1, 3, 10, 100, 1_000);
+    percentLocked = oneOf(10, 60, 100);
+    percentDelayed = oneOf(15, 15, 80);
+    priorities = oneOf(1, 3, 1_000_000);
+    batchTasks = oneOf(2, 8);
+    imitatesIds = random.nextBoolean();
+  }
+
+  int oneOf(int... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+
+  boolean chance(int percent) {
+    return random.nextInt(100) < percent;
+  }
+
+  String queue() {
+    return "queue-" + random.nextInt(queues);
+  }
+
+  String worker() {
+    return "worker-" + random.nextInt(3);
+  }
+
+  String anyId() {
+    return pick(_ -> true).info.getId();
+  }
+
+  MessageLite.Builder next() {
+    Item held = pick(item -> item.info.hasHolder());
+    String heldId = held.info.getId();
+    long token = chance(95) ? held.ticket : held.ticket - 1;
+    return switch (random.nextInt(16)) {
+      case 0, 1, 2 -> enqueue();
+      case 3, 4, 5 -> claim();
+      case 6 -> maybe(ClaimTask.newBuilder().setTask(anyId()), it -> it.setLeaseMs(millis()));
+      case 7, 8 ->
+          maybe(
+              Complete.newBuilder().setTask(heldId).setToken(token),
+              it ->
+                  it.setResult(
+                      chance(10)
+                          ? TestBoard.jsonOfBytes(LiveTasks.INLINE_PAYLOAD_BYTES + 1)
+                          : TestBoard.json("[1.10]")),
+              it -> it.setNext(claim()));
+      case 9, 10 ->
+          maybe(
+              requeue().setTask(heldId).setToken(token),
+              it -> it.setPriority(priority()),
+              it -> it.setReason("aisle blocked"));
+      case 11 ->
+          maybe(Extend.newBuilder().setTask(heldId).setToken(token), it -> it.setLeaseMs(millis()));
+      case 12 -> Cancel.newBuilder().setTask(chance(30) ? heldId : anyId());
+      case 13 ->
+          maybe(
+              Release.newBuilder().setTask(chance(30) ? heldId : anyId()),
+              it -> it.setReason("flat battery"),
+              it ->
+                  it.setExpect(
+                      maybe(
+                          ReferenceZone.sight(held),
+                          seen -> seen.setHolder(worker()),
+                          seen -> seen.setAttempt(oneOf(1, 2)),
+                          seen -> seen.setState(TaskState.OVERDUE))));
+      case 14 ->
+          maybe(
+              Update.newBuilder().setTask(anyId()),
+              it -> it.setPriority(priority()),
+              it -> it.setQueue(queue()));
+      default -> configure();
+    };
+  }
+
+  private Enqueue.Builder enqueue() {
+    Enqueue.Builder enqueue = Enqueue.newBuilder().setQueue(queue()).setReopenCancelled(chance(50));
+    for (int left = random.nextInt(batchTasks); left >= 0; left--) {
+      NewTask.Builder task = NewTask.newBuilder().setPriority(priority());
+      int size = chance(5) ? LiveTasks.INLINE_PAYLOAD_BYTES : 1;
+      task.setPayload(TestBoard.jsonOfBytes(size + random.nextInt(2)));
+      task.setDelayMs(chance(percentDelayed) ? millis() : 0);
+      if (chance(70)) {
+        task.setId(imitatesIds && chance(10) ? zone.comingId(random.nextInt(9)) : someId());
+      }
+      String earlier = anyId();
+      if (chance(10) && earlier.startsWith("task-")) {
+        task.setId(earlier);
+      }
+      if (chance(percentLocked)) {
+        lastLock = chance(20) ? lastLock : random.nextInt(locks);
+        task.setLock("lock-" + lastLock);
+      }
+      if (chance(15)) {
+        task.setReplyTo(queue());
+      }
+      while (hasSteps && chance(35)) {
+        String previous =
+            enqueue.getTasksCount() == 0 ? "" : enqueue.getTasksList().getLast().getId();
+        task.addAfter(
+            !previous.isEmpty() && chance(50)
+                ? previous
+                : pick(chance(50) ? it -> it.info.hasHolder() : it -> !it.isFinished())
+                    .info
+                    .getId());
+      }
+      enqueue.addTasks(task);
+    }
+    return enqueue;
+  }
+
+  private Requeue.Builder requeue() {
+    return chance(10)
+        ? Requeue.newBuilder().setDead(true)
+        : maybe(
+            Requeue.newBuilder(),
+            it -> it.setDelayMs(chance(10) ? 0 : millis()),
+            it -> it.setCountAttempt(chance(50)));
+  }
+
+  private Claim.Builder claim() {
+    return maybe(
+        TestBoard.claimOf(queue(), queue(), queue()),
+        it -> it.setMax(1 + random.nextInt(4)),
+        it -> it.setOrder(ClaimOrder.PRIORITY),
+        it -> it.setLeaseMs(millis()));
+  }
+
+  private Configure.Builder configure() {
+    return maybe(
+        Configure.newBuilder().setQueue(queue()),
+        it -> it.setPaused(chance(20)),
+        it -> it.setLeaseMs(millis()),
+        it -> it.setMaxAttempts(1 + random.nextInt(3)),
+        it -> it.setBackoffMs(chance(50) ? 0 : millis()),
+        it -> it.setMaxBackoffMs(millis()),
+        it -> it.setOnOverdue(chance(50) ? OnOverdue.HOLD : OnOverdue.REQUEUE));
+  }
+
+  /** Sets each option with even odds. */
+  @SafeVarargs
+  private <B> B maybe(B command, Consumer<B>... options) {
+    for (Consumer<B> option : options) {
+      if (chance(50)) {
+        option.accept(command);
+      }
+    }
+    return command;
+  }
+
+  /** Returns a task that fits, mostly; otherwise any, or one that need not exist. */
+  private Item pick(Predicate<Item> wanted) {
+    List<Item> items = zone.all().filter(chance(90) ? wanted : _ -> true).toList();
+    if (!items.isEmpty() && chance(95)) {
+      return items.get(random.nextInt(items.size()));
+    }
+    Item unknown = new Item();
+    unknown.info.setId(someId());
+    return unknown;
+  }
+
+  private String someId() {
+    return "task-" + random.nextInt(500);
+  }
+
+  private long priority() {
+    return random.nextInt(priorities) - priorities / 2L;
+  }
+
+  private long millis() {
+    return 1L + random.nextInt(oneOf(5, 100, 2_000));
+  }
+}

@@ -1,0 +1,760 @@
+package io.viewq.state.tasks;
+
+import static io.viewq.protocol.wire.TaskState.BLOCKED;
+import static io.viewq.protocol.wire.TaskState.CANCELLED;
+import static io.viewq.protocol.wire.TaskState.CLAIMED;
+import static io.viewq.protocol.wire.TaskState.COMPLETED;
+import static io.viewq.protocol.wire.TaskState.DEAD;
+import static io.viewq.protocol.wire.TaskState.DELAYED;
+import static io.viewq.protocol.wire.TaskState.OVERDUE;
+import static io.viewq.protocol.wire.TaskState.READY;
+import static io.viewq.state.tasks.TestBoard.WALL_MILLIS;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.viewq.protocol.wire.Cancel;
+import io.viewq.protocol.wire.Changed;
+import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ClaimOrder;
+import io.viewq.protocol.wire.ClaimTask;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Claims;
+import io.viewq.protocol.wire.Complete;
+import io.viewq.protocol.wire.Completed;
+import io.viewq.protocol.wire.Configure;
+import io.viewq.protocol.wire.Configured;
+import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.Enqueued;
+import io.viewq.protocol.wire.EnqueuedTask;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Event;
+import io.viewq.protocol.wire.Event.Kind;
+import io.viewq.protocol.wire.Expected;
+import io.viewq.protocol.wire.Extend;
+import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.OnOverdue;
+import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.protocol.wire.QueueSettings;
+import io.viewq.protocol.wire.Release;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Requeue;
+import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.Update;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * One zone as the API describes it, with no index: it searches all tasks for every answer. It draws
+ * tickets at the same moments as the board, so that tokens and made-up ids can be compared as they
+ * are. Its refusals have no message.
+ */
+final class ReferenceZone {
+  private static final String LAPSE = "Its lease ran out";
+
+  static final class Item {
+    final TaskInfo.Builder info = TaskInfo.newBuilder();
+    String replyTo = "";
+    long ticket;
+    long dueMillis;
+    long turn;
+    long readyMillis;
+    int uncounted;
+    long delayMillis;
+    final List<Item> dependants = new ArrayList<>();
+    final List<Event> history = new ArrayList<>();
+
+    boolean is(TaskState state) {
+      return info.getState() == state;
+    }
+
+    boolean isFinished() {
+      return is(COMPLETED) || is(CANCELLED);
+    }
+  }
+
+  private static final Comparator<Item> BY_DUE_TIME =
+      Comparator.<Item>comparingLong(item -> item.dueMillis).thenComparingLong(item -> item.ticket);
+
+  final Map<String, Item> items = new LinkedHashMap<>();
+  final List<Event> events = new ArrayList<>();
+  long leasesHeldUntilMillis;
+
+  /** The finished tasks whose dependants have yet to hear of it. */
+  private final List<Item> ended = new ArrayList<>();
+
+  private final Map<String, QueueInfo.Builder> queues = new TreeMap<>();
+
+  /** When each queue last lost a task or was configured. */
+  private final Map<String, Long> usedMillis = new TreeMap<>();
+
+  private final String zone;
+  private final long keepFinishedMillis;
+  private long nowMillis;
+  private long ticket;
+
+  /** The worker whose command is being applied, or null for a timer. */
+  private String by;
+
+  /** Counts the times that a task has become ready. */
+  private long turn;
+
+  ReferenceZone(String zone, long keepFinishedMillis) {
+    this.zone = zone;
+    this.keepFinishedMillis = keepFinishedMillis;
+  }
+
+  void pass(long millis) {
+    nowMillis += millis;
+    items.values().removeIf(item -> item.isFinished() && item.dueMillis <= nowMillis);
+  }
+
+  void runTimers() {
+    by = null;
+    for (Item item : due(DELAYED)) {
+      item.info.setState(READY).clearDueAtMs();
+      item.turn = ++turn;
+    }
+    for (Item item : nowMillis < leasesHeldUntilMillis ? List.<Item>of() : due(CLAIMED)) {
+      if (settings(item).getOnOverdue() == OnOverdue.REQUEUE) {
+        giveBack(item, Requeue.getDefaultInstance(), LAPSE);
+      } else {
+        item.info.setState(OVERDUE);
+        record(item, Kind.OVERDUE);
+      }
+    }
+    passOutcomesOn();
+    queues.keySet().removeIf(this::isForgotten);
+  }
+
+  private boolean isForgotten(String queue) {
+    return queues.get(queue).getSettings().equals(TaskQueue.DEFAULT_SETTINGS)
+        && all().allMatch(item -> item.isFinished() || !item.info.getQueue().equals(queue))
+        && isLongAgo(usedMillis.get(queue));
+  }
+
+  /** Forgetting may be a sixteenth late. */
+  private boolean isLongAgo(long millis) {
+    long unit = Math.max(1, keepFinishedMillis / 16);
+    return millis + keepFinishedMillis < nowMillis / unit * unit;
+  }
+
+  boolean hasDueTimer() {
+    return !due(DELAYED).isEmpty()
+        || (nowMillis >= leasesHeldUntilMillis && !due(CLAIMED).isEmpty());
+  }
+
+  private List<Item> due(TaskState state) {
+    return all()
+        .filter(item -> item.is(state) && item.dueMillis <= nowMillis)
+        .sorted(BY_DUE_TIME)
+        .toList();
+  }
+
+  Reply apply(String worker, MessageLite command) {
+    by = worker;
+    Reply.Builder reply = Reply.newBuilder();
+    try {
+      switch (command) {
+        case Enqueue it -> reply.setEnqueued(enqueue(it));
+        case Claim it -> reply.setClaims(claim(worker, it, Set.of()));
+        case ClaimTask it -> reply.setClaims(claimTask(worker, it));
+        case Complete it -> reply.setCompleted(complete(worker, it));
+        case Requeue it -> reply.setChanged(requeue(it));
+        case Extend it -> reply.setChanged(extend(it));
+        case Cancel it -> reply.setChanged(cancel(it));
+        case Release it -> reply.setChanged(release(it));
+        case Update it -> reply.setChanged(update(it));
+        case Configure it -> reply.setConfigured(configure(it));
+        default -> throw new IllegalArgumentException("not a command: " + command.getClass());
+      }
+    } catch (Refused refused) {
+      reply.setFailure(refused.failure);
+    }
+    passOutcomesOn();
+    return reply.build();
+  }
+
+  void open(String worker) {
+    for (Item item : all().filter(it -> it.info.getHolder().equals(worker)).toList()) {
+      item.info.setResumed(item.info.getResumed() + 1);
+      setIf(
+          item.info.getResumed() > settings(item).getMaxAttempts(),
+          item.info::setCrashLooping,
+          true);
+    }
+  }
+
+  /** Takes a command that was deferred. */
+  void defer(MessageLite command) {
+    switch (command) {
+      case Complete it when it.getTasksCount() > 0 ->
+          it.getTasksList().forEach(each -> keepLease(each.getTask(), each.getToken()));
+      case Complete it -> keepLease(it.getTask(), it.getToken());
+      case Requeue it -> keepLease(it.getTask(), it.getToken());
+      case Extend it -> keepLease(it.getTask(), it.getToken());
+      default -> {}
+    }
+  }
+
+  private void keepLease(String id, long token) {
+    Item item = items.get(id);
+    if (item != null
+        && item.info.getState() == CLAIMED
+        && item.ticket == token
+        && item.dueMillis <= nowMillis + 10_000) {
+      lease(item, 10_000);
+    }
+  }
+
+  private static final class Refused extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    final transient Failure.Builder failure = Failure.newBuilder();
+
+    Refused(ErrorCode code) {
+      failure.setCode(code);
+    }
+  }
+
+  private Item known(String id) {
+    if (!items.containsKey(id)) {
+      throw new Refused(ErrorCode.TASK_NOT_FOUND);
+    }
+    return items.get(id);
+  }
+
+  private Item heldWith(String id, long token) {
+    Item item = known(id);
+    if (!item.info.hasHolder() || item.ticket != token) {
+      throw new Refused(ErrorCode.STALE_TOKEN);
+    }
+    return item;
+  }
+
+  private Item available(String id, Predicate<Item> allowed) {
+    Item item = known(id);
+    if (allowed.test(item)) {
+      return item;
+    }
+    Refused refused = new Refused(ErrorCode.TASK_UNAVAILABLE);
+    refused.failure.setState(item.info.getState());
+    all()
+        .filter(other -> other.info.hasHolder() && (other.equals(item) || sharesLock(other, item)))
+        .forEach(other -> refused.failure.setHolder(other.info.getHolder()));
+    throw refused;
+  }
+
+  private Claims.Builder claimTask(String worker, ClaimTask claim) {
+    Item item = available(claim.getTask(), it -> isClaimable(it, heldLocks()));
+    return Claims.newBuilder().addTasks(take(worker, item, claim.getLeaseMs()));
+  }
+
+  private Completed.Builder complete(String worker, Complete complete) {
+    if (complete.getTasksCount() > 0) {
+      return completeMany(worker, complete);
+    }
+    Item item = heldWith(complete.getTask(), complete.getToken());
+    setIf(complete.hasResult(), item.info::setResult, complete.getResult());
+    record(item, Kind.COMPLETED);
+    end(item, COMPLETED);
+    passOutcomesOn();
+    Completed.Builder completed = Completed.newBuilder();
+    return complete.hasNext()
+        ? completed.setNext(claim(worker, complete.getNext(), Set.of(item.info.getLock())))
+        : completed;
+  }
+
+  private Completed.Builder completeMany(String worker, Complete complete) {
+    Set<String> locks = new HashSet<>();
+    complete
+        .getTasksList()
+        .forEach(it -> locks.add(heldWith(it.getTask(), it.getToken()).info.getLock()));
+    complete
+        .getTasksList()
+        .forEach(
+            it ->
+                complete(
+                    worker,
+                    Complete.newBuilder().setTask(it.getTask()).setToken(it.getToken()).build()));
+    passOutcomesOn();
+    Completed.Builder completed = Completed.newBuilder().setCount(complete.getTasksCount());
+    return complete.hasNext()
+        ? completed.setNext(claim(worker, complete.getNext(), locks))
+        : completed;
+  }
+
+  private Changed.Builder requeue(Requeue requeue) {
+    Item item = heldWith(requeue.getTask(), requeue.getToken());
+    setIf(requeue.hasPriority(), item.info::setPriority, requeue.getPriority());
+    giveBack(item, requeue, "It was requeued");
+    return changed(item);
+  }
+
+  private Changed.Builder extend(Extend extend) {
+    Item item = heldWith(extend.getTask(), extend.getToken());
+    lease(item, extend.getLeaseMs());
+    return changed(item).setCancelRequested(item.info.getCancelRequested());
+  }
+
+  private Changed.Builder cancel(Cancel cancel) {
+    Item item = available(cancel.getTask(), it -> !it.isFinished());
+    boolean wasRequested = item.info.getCancelRequested();
+    if (!item.info.setCancelRequested(true).hasHolder()) {
+      record(item, Kind.CANCELLED);
+      end(item, CANCELLED);
+    } else if (!wasRequested) {
+      record(item, Kind.CANCEL_REQUESTED);
+    }
+    return changed(item).setCancelRequested(true);
+  }
+
+  /** Returns all that a release could expect of the item as it is. */
+  static Expected.Builder sight(Item item) {
+    Expected.Builder sight =
+        Expected.newBuilder().setState(item.info.getState()).setAttempt(item.info.getAttempt());
+    return item.info.hasHolder() ? sight.setHolder(item.info.getHolder()) : sight;
+  }
+
+  private Changed.Builder release(Release release) {
+    available(release.getTask(), it -> it.info.hasHolder() || it.is(DEAD));
+    Expected seen = release.getExpect();
+    available(
+        release.getTask(), it -> !it.is(CLAIMED) || !seen.equals(Expected.getDefaultInstance()));
+    Item item =
+        available(
+            release.getTask(), it -> sight(it).mergeFrom(seen).build().equals(sight(it).build()));
+    setIf(release.hasReason(), item.info.clearReason()::setReason, release.getReason());
+    if (item.info.getCancelRequested()) {
+      recordWithReason(item, Kind.CANCELLED);
+      end(item, CANCELLED);
+    } else {
+      setIf(item.is(DEAD), item.info::setAttempt, 0);
+      item.uncounted = item.is(DEAD) ? 0 : item.uncounted;
+      recordWithReason(item, Kind.RELEASED);
+      becomeReady(item, 0);
+    }
+    return changed(item);
+  }
+
+  private Changed.Builder update(Update update) {
+    Item item = available(update.getTask(), it -> it.is(READY) || it.is(DELAYED) || it.is(BLOCKED));
+    usedMillis.put(item.info.getQueue(), nowMillis);
+    setIf(update.hasPriority(), item.info::setPriority, update.getPriority());
+    setIf(update.hasQueue(), item.info::setQueue, update.getQueue());
+    queue(item.info.getQueue());
+    record(item, Kind.UPDATED);
+    return changed(item);
+  }
+
+  private static Changed.Builder changed(Item item) {
+    return Changed.newBuilder().setState(item.info.getState());
+  }
+
+  private Enqueued.Builder enqueue(Enqueue enqueue) {
+    requireAwaitedIds(enqueue);
+    List<String> given = enqueue.getTasksList().stream().map(NewTask::getId).toList();
+    Enqueued.Builder enqueued = Enqueued.newBuilder();
+    for (NewTask task : enqueue.getTasksList()) {
+      String id = task.hasId() ? task.getId() : madeUpId(++ticket);
+      if (!task.hasId() && (items.containsKey(id) || given.contains(id))) {
+        id += "-" + Long.toString(nowMillis, 36);
+      }
+      Item earlier = items.get(id);
+      if (earlier != null && !(earlier.is(CANCELLED) && enqueue.getReopenCancelled())) {
+        boolean differs =
+            !earlier.info.getPayload().equals(task.getPayload())
+                || !earlier.info.getLock().equals(task.getLock());
+        enqueued.addTasks(
+            EnqueuedTask.newBuilder()
+                .setId(id)
+                .setState(earlier.info.getState())
+                .setConflict(differs && !earlier.isFinished()));
+      } else {
+        enqueued.addTasks(EnqueuedTask.newBuilder().setId(id).setCreated(true));
+        List<Item> awaited =
+            task.getAfterList().stream()
+                .distinct()
+                .map(items::get)
+                .filter(it -> !it.is(COMPLETED))
+                .toList();
+        Item item = add(id, enqueue.getQueue(), task.getPayload(), task.getDelayMs());
+        setIf(task.hasLock(), item.info.setPriority(task.getPriority())::setLock, task.getLock());
+        item.replyTo = task.getReplyTo();
+        record(item, Kind.ENQUEUED);
+        if (!awaited.isEmpty()) {
+          block(item, awaited, task.getDelayMs());
+        }
+      }
+    }
+    return enqueued;
+  }
+
+  private void requireAwaitedIds(Enqueue enqueue) {
+    Map<String, Boolean> isCancelled = new TreeMap<>();
+    items.forEach((id, item) -> isCancelled.put(id, item.is(CANCELLED)));
+    for (NewTask task : enqueue.getTasksList()) {
+      Boolean earlier = task.hasId() ? isCancelled.get(task.getId()) : null;
+      if (earlier == null || (earlier && enqueue.getReopenCancelled())) {
+        for (String id : task.getAfterList()) {
+          if (!isCancelled.containsKey(id)) {
+            Refused refused = new Refused(ErrorCode.TASK_NOT_FOUND);
+            refused.failure.setTask(id);
+            throw refused;
+          }
+        }
+        isCancelled.put(task.getId(), task.getAfterList().stream().anyMatch(isCancelled::get));
+      }
+    }
+  }
+
+  private void block(Item item, List<Item> awaited, long delayMillis) {
+    item.info.setState(BLOCKED).clearDueAtMs();
+    item.delayMillis = delayMillis;
+    Optional<Item> cancelled = awaited.stream().filter(it -> it.is(CANCELLED)).findFirst();
+    if (cancelled.isPresent()) {
+      cancelAfter(cancelled.get(), item);
+      return;
+    }
+    for (Item each : awaited) {
+      ticket += each.dependants.isEmpty() ? 1 : 0;
+      each.dependants.add(item);
+      item.info.addWaitingFor(each.info.getId());
+    }
+  }
+
+  private void cancelAfter(Item cause, Item item) {
+    item.info
+        .setCancelRequested(true)
+        .setReason("It waited for the task '" + cause.info.getId() + "', which was cancelled.");
+    recordWithReason(item, Kind.CANCELLED);
+    end(item, CANCELLED);
+  }
+
+  private void passOutcomesOn() {
+    while (!ended.isEmpty()) {
+      Item cause = ended.removeFirst();
+      for (Item item : cause.dependants.stream().filter(it -> it.is(BLOCKED)).toList()) {
+        List<String> left = new ArrayList<>(item.info.getWaitingForList());
+        left.remove(cause.info.getId());
+        item.info.clearWaitingFor().addAllWaitingFor(left);
+        if (cause.is(CANCELLED)) {
+          cancelAfter(cause, item);
+        } else if (left.isEmpty()) {
+          record(item, Kind.UNBLOCKED);
+          becomeReady(item, item.delayMillis);
+        }
+      }
+    }
+  }
+
+  /** Returns an id that may be made up soon. */
+  String comingId(int ticketsAhead) {
+    return madeUpId(ticket + ticketsAhead);
+  }
+
+  private String madeUpId(long number) {
+    return "vq-" + Integer.toUnsignedString(zone.hashCode(), 36) + "-" + Long.toString(number, 36);
+  }
+
+  private Item add(String id, String queue, ByteString payload, long delayMillis) {
+    Item item = new Item();
+    item.info
+        .setId(id)
+        .setQueue(queue(queue).getQueue())
+        .setPayload(payload)
+        .setEnqueuedAtMs(WALL_MILLIS + nowMillis);
+    items.put(id, item);
+    becomeReady(item, delayMillis);
+    return item;
+  }
+
+  private Claims.Builder claim(String worker, Claim claim, Set<String> freedLocks) {
+    Claims.Builder claims = Claims.newBuilder();
+    while (claims.getTasksCount() < Math.max(1, claim.getMax())) {
+      Set<String> heldLocks = heldLocks();
+      Optional<Item> first =
+          claim.getQueuesList().stream()
+              .flatMap(queue -> in(queue, READY))
+              .sorted(
+                  Comparator.comparingLong(
+                      it -> claim.getOrder() == ClaimOrder.PRIORITY ? it.info.getPriority() : 0))
+              .filter(it -> isClaimable(it, heldLocks))
+              .filter(it -> !(freedLocks.contains(it.info.getLock()) && isOutranked(it, heldLocks)))
+              .findFirst();
+      if (first.isEmpty()) {
+        break;
+      }
+      claims.addTasks(take(worker, first.get(), claim.getLeaseMs()));
+    }
+    return claims;
+  }
+
+  private boolean isOutranked(Item item, Set<String> heldLocks) {
+    return all()
+        .anyMatch(
+            other ->
+                sharesLock(other, item)
+                    && isClaimable(other, heldLocks)
+                    && !other.info.getQueue().equals(item.info.getQueue())
+                    && other.info.getPriority() < item.info.getPriority());
+  }
+
+  Optional<Item> next(String queue) {
+    Set<String> heldLocks = heldLocks();
+    return in(queue, READY).filter(item -> isClaimable(item, heldLocks)).findFirst();
+  }
+
+  private boolean isClaimable(Item item, Set<String> heldLocks) {
+    return item.is(READY)
+        && !settings(item).getPaused()
+        && !heldLocks.contains(item.info.getLock());
+  }
+
+  private Set<String> heldLocks() {
+    Set<String> locks = new HashSet<>();
+    all()
+        .filter(item -> item.info.hasHolder() && item.info.hasLock())
+        .forEach(item -> locks.add(item.info.getLock()));
+    return locks;
+  }
+
+  private ClaimedTask take(String worker, Item item, long leaseMillis) {
+    item.info.setHolder(worker).setAttempt(item.info.getAttempt() + 1);
+    item.ticket = ++ticket;
+    item.info.setClaimedAtMs(WALL_MILLIS + nowMillis);
+    record(item, Kind.CLAIMED);
+    lease(item, leaseMillis);
+    return asClaim(item);
+  }
+
+  /** A lease of 0 stands for the queue's. */
+  private void lease(Item item, long millis) {
+    item.info.setState(CLAIMED);
+    item.dueMillis = nowMillis + (millis == 0 ? settings(item).getLeaseMs() : millis) + 1;
+    item.info.setDueAtMs(WALL_MILLIS + item.dueMillis - 1);
+  }
+
+  private void giveBack(Item item, Requeue requeue, String cause) {
+    String reason = requeue.hasReason() ? requeue.getReason() : null;
+    boolean counts = requeue.getCountAttempt() || !requeue.hasCountAttempt();
+    item.uncounted += counts ? 0 : 1;
+    int counted = item.info.getAttempt() - item.uncounted;
+    String earlier = item.info.getReason();
+    if (!cause.equals(LAPSE)) {
+      setIf(reason != null, item.info.clearReason()::setReason, reason);
+    }
+    if (item.info.getCancelRequested()) {
+      record(item, Kind.CANCELLED, reason);
+      end(item, CANCELLED);
+    } else if (requeue.getDead() || (counts && counted >= settings(item).getMaxAttempts())) {
+      if (reason == null || reason.isEmpty()) {
+        item.info.setReason(
+            (requeue.getDead() ? "Its holder gave it up." : cause + " on its last attempt.")
+                + (earlier.isEmpty() ? "" : " Before that: " + earlier));
+      }
+      recordWithReason(item, Kind.DEAD);
+      end(item, DEAD);
+    } else {
+      record(item, Kind.REQUEUED, reason);
+      double doubled = counts ? Math.scalb((double) settings(item).getBackoffMs(), counted - 1) : 0;
+      long backoff = Math.min((long) doubled, settings(item).getMaxBackoffMs());
+      becomeReady(item, requeue.hasDelayMs() ? requeue.getDelayMs() : backoff);
+    }
+  }
+
+  private void becomeReady(Item item, long delayMillis) {
+    item.info
+        .clearHolder()
+        .clearResumed()
+        .clearCrashLooping()
+        .setState(delayMillis == 0 ? READY : DELAYED);
+    item.ticket = ++ticket;
+    item.turn = ++turn;
+    item.dueMillis = nowMillis + delayMillis + 1;
+    item.readyMillis = delayMillis == 0 ? nowMillis : item.dueMillis;
+    setIf(delayMillis > 0, item.info.clearDueAtMs()::setDueAtMs, WALL_MILLIS + item.dueMillis - 1);
+  }
+
+  private void end(Item item, TaskState state) {
+    item.info.setState(state).clearDueAtMs();
+    if (!item.replyTo.isEmpty()) {
+      String id = "reply\u0001" + Long.toString(++ticket, 36);
+      record(add(id, item.replyTo, outcome(item.info), 0), Kind.ENQUEUED);
+    }
+    item.info.clearHolder().clearResumed().clearCrashLooping();
+    if (state == DEAD) {
+      item.ticket = ++ticket;
+      return;
+    }
+    ended.add(item);
+    item.info.clearWaitingFor().clearPayload().setFinishedAtMs(WALL_MILLIS + nowMillis);
+    item.dueMillis = nowMillis + keepFinishedMillis + 1;
+    usedMillis.put(item.info.getQueue(), nowMillis);
+    QueueInfo.Builder totals = queue(item.info.getQueue());
+    totals.setCompleted(totals.getCompleted() + (state == COMPLETED ? 1 : 0));
+    totals.setCancelled(totals.getCancelled() + (state == CANCELLED ? 1 : 0));
+  }
+
+  private void record(Item item, Kind kind) {
+    record(item, kind, null);
+  }
+
+  private void recordWithReason(Item item, Kind kind) {
+    record(item, kind, item.info.hasReason() ? item.info.getReason() : null);
+  }
+
+  private void record(Item item, Kind kind, String reason) {
+    Event.Builder event =
+        Event.newBuilder()
+            .setZone(zone)
+            .setTask(item.info.getId())
+            .setQueue(item.info.getQueue())
+            .setKind(kind)
+            .setAtMs(WALL_MILLIS + nowMillis)
+            .setAttempt(item.info.getAttempt());
+    setIf(item.info.hasHolder(), event::setWorker, item.info.getHolder());
+    setIf(by != null, event::setBy, by);
+    setIf(item.info.hasLock(), event::setLock, item.info.getLock());
+    setIf(reason != null, event::setReason, reason);
+    setIf(item.info.hasResult(), event::setResult, item.info.getResult());
+    item.history.add(event.build());
+    events.add(event.build());
+  }
+
+  private static ByteString outcome(TaskInfo.Builder info) {
+    return ByteString.copyFromUtf8(
+        "{\"task\":\"%s\",\"state\":\"%s\"%s%s}"
+            .formatted(
+                info.getId(),
+                info.getState().name().toLowerCase(Locale.ROOT),
+                info.hasHolder() ? ",\"worker\":\"" + info.getHolder() + "\"" : "",
+                info.hasResult() ? ",\"result\":" + info.getResult().toStringUtf8() : ""));
+  }
+
+  private Configured.Builder configure(Configure given) {
+    QueueSettings.Builder settings = queue(given.getQueue()).getSettings().toBuilder();
+    setIf(given.hasPaused(), settings::setPaused, given.getPaused());
+    setIf(given.hasLeaseMs(), settings::setLeaseMs, given.getLeaseMs());
+    setIf(given.hasMaxAttempts(), settings::setMaxAttempts, given.getMaxAttempts());
+    setIf(given.hasBackoffMs(), settings::setBackoffMs, given.getBackoffMs());
+    setIf(given.hasMaxBackoffMs(), settings::setMaxBackoffMs, given.getMaxBackoffMs());
+    setIf(given.hasOnOverdue(), settings::setOnOverdue, given.getOnOverdue());
+    queue(given.getQueue()).setSettings(settings);
+    usedMillis.put(given.getQueue(), nowMillis);
+    return Configured.newBuilder().setQueue(given.getQueue()).setSettings(settings);
+  }
+
+  List<QueueInfo> queues() {
+    return queues.values().stream()
+        .map(
+            queue ->
+                withOldestReady(queue)
+                    .setReady(in(queue.getQueue(), READY).count())
+                    .setDelayed(in(queue.getQueue(), DELAYED).count())
+                    .setClaimed(in(queue.getQueue(), CLAIMED).count())
+                    .setOverdue(in(queue.getQueue(), OVERDUE).count())
+                    .setCrashLooping(
+                        all()
+                            .filter(
+                                it ->
+                                    it.info.getCrashLooping()
+                                        && it.info.getQueue().equals(queue.getQueue()))
+                            .count())
+                    .setDead(in(queue.getQueue(), DEAD).count())
+                    .setBlocked(in(queue.getQueue(), BLOCKED).count())
+                    .build())
+        .toList();
+  }
+
+  private QueueInfo.Builder withOldestReady(QueueInfo.Builder queue) {
+    queue.clearOldestReadyMs();
+    List<Long> urgent =
+        in(queue.getQueue(), READY).map(it -> it.info.getPriority()).distinct().limit(100).toList();
+    in(queue.getQueue(), READY)
+        .filter(item -> urgent.contains(item.info.getPriority()))
+        .min(Comparator.comparingLong(item -> item.turn))
+        .ifPresent(item -> queue.setOldestReadyMs(nowMillis - item.readyMillis));
+    return queue;
+  }
+
+  /** Returns the tasks in the order of a listing. */
+  Stream<Item> in(String queue, TaskState state) {
+    return all()
+        .filter(item -> item.is(state) && item.info.getQueue().equals(queue))
+        .sorted(
+            switch (state) {
+              case READY ->
+                  Comparator.<Item>comparingLong(item -> item.info.getPriority())
+                      .thenComparingLong(item -> item.turn);
+              case DEAD, BLOCKED, CLAIMED -> Comparator.comparingLong(item -> item.ticket);
+              default -> BY_DUE_TIME;
+            });
+  }
+
+  List<ClaimedTask> held(String worker) {
+    return all()
+        .filter(item -> item.info.getHolder().equals(worker))
+        .sorted(Comparator.comparingLong(item -> item.ticket))
+        .map(item -> asClaim(item).toBuilder().setResumed(item.info.getResumed()).build())
+        .toList();
+  }
+
+  private ClaimedTask asClaim(Item item) {
+    ClaimedTask.Builder claim =
+        ClaimedTask.newBuilder()
+            .setId(item.info.getId())
+            .setQueue(item.info.getQueue())
+            .setPayload(item.info.getPayload())
+            .setPriority(item.info.getPriority())
+            .setAttempt(item.info.getAttempt())
+            .setEnqueuedAtMs(item.info.getEnqueuedAtMs())
+            .setToken(item.ticket);
+    setIf(item.info.hasLock(), claim::setLock, item.info.getLock());
+    return claim.setLeaseMs(Math.max(0, item.dueMillis - 1 - nowMillis)).build();
+  }
+
+  Stream<Item> all() {
+    return items.values().stream();
+  }
+
+  private QueueSettings settings(Item item) {
+    return queue(item.info.getQueue()).getSettings();
+  }
+
+  private QueueInfo.Builder queue(String name) {
+    return queues.computeIfAbsent(
+        name,
+        _ ->
+            QueueInfo.newBuilder()
+                .setQueue(name)
+                .setSettings(
+                    QueueSettings.newBuilder()
+                        .setLeaseMs(300_000)
+                        .setMaxAttempts(25)
+                        .setBackoffMs(0)
+                        .setMaxBackoffMs(3_600_000)));
+  }
+
+  private static boolean sharesLock(Item one, Item other) {
+    return one.info.hasLock() && one.info.getLock().equals(other.info.getLock());
+  }
+
+  private static <T> void setIf(boolean given, Consumer<T> setter, T value) {
+    if (given) {
+      setter.accept(value);
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package io.viewq.state.tasks;
+
+import static io.viewq.rows.RowFuzzer.fuzz;
+import static io.viewq.state.tasks.TestBoard.task;
+
+import com.google.protobuf.ByteString;
+import io.viewq.group.Checkpoint;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.rows.Key;
+import io.viewq.rows.RowCodec;
+import io.viewq.rows.RowReader;
+import io.viewq.rows.RowWriter;
+import io.viewq.rows.Table;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class TaskRowsFuzzTest {
+  private final TestBoard board = new TestBoard(60_000, 1 << 20);
+
+  @BeforeEach
+  void storeEachKindOfRow() {
+    board.enqueue("q", task("a").setLock("pallet"), task("b"), task("c"), task("d"));
+    board.take("q");
+    board.cancel("d");
+    board.writeBack();
+  }
+
+  @Test
+  void tasksQueuesAndIndexPages() {
+    fuzzStored(Table.ROWS, Keys.task(board.zone, "a"), Task.CODEC);
+    fuzzStored(Table.ROWS, Keys.queue(board.zone, "q"), TaskQueue.CODEC);
+    fuzzStored(Table.INDEXES, Keys.offered(1), IndexPage.CODEC);
+  }
+
+  @Test
+  void finishedTasks() {
+    byte[] key = Keys.archived(1).bytes();
+    fuzz(
+        board.store.get(Table.ARCHIVE, key),
+        row -> {
+          board.store.write(Checkpoint.ORIGIN, changes -> changes.put(Table.ARCHIVE, key, row));
+          board.restart();
+          board.lookUp("d");
+        });
+  }
+
+  @Test
+  void runs() {
+    TestBoard deep = new TestBoard(60_000, 0);
+    deep.enqueue("q", task(), task(), task(), task("a").setLock("pallet"), task("b"));
+    deep.writeBack();
+    fuzz(
+        deep.store.get(Table.RUNS, Keys.run(1).bytes()),
+        row -> {
+          Run run = Run.CODEC.read(Keys.run(1), new RowReader(row));
+          IntStream.range(0, run.size()).forEach(run::task);
+        });
+  }
+
+  @Test
+  void rememberedResults() {
+    GrantedTask grant =
+        new GrantedTask(
+            Keys.task("z", "a"),
+            "q",
+            TestBoard.json("{}"),
+            -1,
+            1,
+            7,
+            1_000,
+            "pallet",
+            1L << 40,
+            "wave");
+    List<Result> results =
+        List.of(
+            new Result.Added(
+                List.of(
+                    Result.Added.Entry.created(Keys.task("z", "a")),
+                    new Result.Added.Entry(Keys.task("z", "b"), false, TaskState.DEAD, true))),
+            new Result.Finished(new Result.Claimed(List.of(grant, grant))),
+            new Result.Other(Reply.newBuilder().setPosition(300).setReplayed(true).build()));
+    for (Result result : results) {
+      byte[] stored = StoredResult.encode(result, 9, new RowWriter()).finish();
+      fuzz(stored, row -> StoredResult.decode(ByteString.copyFrom(row)));
+    }
+  }
+
+  private void fuzzStored(Table table, Key key, RowCodec<?> codec) {
+    fuzz(board.store.get(table, key.bytes()), row -> codec.read(key, new RowReader(row)));
+  }
+}

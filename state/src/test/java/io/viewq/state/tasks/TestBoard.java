@@ -1,0 +1,358 @@
+package io.viewq.state.tasks;
+
+import static io.viewq.state.tasks.TestBoard.WALL_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.viewq.group.Checkpoint;
+import io.viewq.protocol.wire.Cancel;
+import io.viewq.protocol.wire.Claim;
+import io.viewq.protocol.wire.ClaimTask;
+import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Complete;
+import io.viewq.protocol.wire.Configure;
+import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.EnqueuedTask;
+import io.viewq.protocol.wire.Event;
+import io.viewq.protocol.wire.Extend;
+import io.viewq.protocol.wire.Found;
+import io.viewq.protocol.wire.GetHistory;
+import io.viewq.protocol.wire.GetLock;
+import io.viewq.protocol.wire.GetQueue;
+import io.viewq.protocol.wire.GetTag;
+import io.viewq.protocol.wire.GetTask;
+import io.viewq.protocol.wire.ListQueues;
+import io.viewq.protocol.wire.ListTasks;
+import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.protocol.wire.ReadEvents;
+import io.viewq.protocol.wire.Release;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Requeue;
+import io.viewq.protocol.wire.Search;
+import io.viewq.protocol.wire.Sought;
+import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.protocol.wire.TaskPage;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.Update;
+import io.viewq.protocol.wire.Write;
+import io.viewq.rows.CountingStore;
+import io.viewq.rows.RowReader;
+import io.viewq.rows.RowWriter;
+import io.viewq.state.DispatchConfig;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+
+/** A board with its store and its time, and short ways to call it. */
+final class TestBoard {
+  /** The wall clock at group time 0. */
+  static final long WALL_MILLIS = 1_800_000_000_000L;
+
+  /** Stands for the reply of an operation that goes on in later entries. */
+  static final Reply RUNNING = Reply.getDefaultInstance();
+
+  /** The replies of those that have ended. */
+  final List<Reply> ended = new ArrayList<>();
+
+  // The numbers of the last such operations that began, and that ended.
+  long lastBegun;
+  long lastEnded;
+
+  final CountingStore store = new CountingStore();
+
+  /** The queues that the listener has heard of, as {@code zone/queue}. */
+  final Set<String> announced = new HashSet<>();
+
+  TaskBoard board;
+  String zone = "zone";
+  String worker = "robot";
+  long nowMillis;
+  LogVersion version = LogVersion.CURRENT;
+
+  /** Holds from the next restart on. */
+  long overrunBytes = DispatchConfig.OVERRUN_BYTES;
+
+  /** So does this. It begins as long as finished tasks are kept. */
+  long keepEventsMillis;
+
+  private final long keepFinishedMillis;
+  private final EntryLimits limits;
+  private final long cacheBytes;
+  private long position;
+  private boolean isDrafting;
+
+  TestBoard(long keepFinishedMillis, long cacheBytes) {
+    this(keepFinishedMillis, EntryLimits.DEFAULT, cacheBytes);
+  }
+
+  TestBoard(long keepFinishedMillis, EntryLimits limits, long cacheBytes) {
+    this.limits = limits;
+    this.keepFinishedMillis = keepFinishedMillis;
+    this.keepEventsMillis = keepFinishedMillis;
+    this.cacheBytes = cacheBytes;
+    open();
+  }
+
+  /** Goes on from what the store has, as after a crash. */
+  void open() {
+    board =
+        new TaskBoard(
+            store,
+            keepFinishedMillis,
+            keepEventsMillis,
+            limits,
+            cacheBytes,
+            overrunBytes,
+            /* hashSalt= */ position,
+            (inZone, queue) -> announced.add(inZone + "/" + queue));
+    board.wallClock().set(WALL_MILLIS, nowMillis);
+  }
+
+  void writeBack() {
+    board.stopCarrying();
+    endWriteBack();
+  }
+
+  void endWriteBack() {
+    isDrafting = false;
+    board.settleClaims();
+    store.write(Checkpoint.ORIGIN, board::writeBack);
+  }
+
+  /** Takes a slice of a write-back that may carry rows. */
+  void draft(long bytes) {
+    if (!isDrafting) {
+      board.beginCarrying();
+    }
+    isDrafting = true;
+    board.draft(bytes);
+  }
+
+  /** Goes on with an empty cache. */
+  void restart() {
+    writeBack();
+    open();
+  }
+
+  /** Has the store pass for one that release 0.1.0 left. It must have no runs. */
+  void markForConversion() {
+    writeBack();
+    Ledger ledger = new Ledger(store, keepFinishedMillis);
+    ledger.conversion = Conversion.Progress.start(ledger.lastTicket());
+    store.write(Checkpoint.ORIGIN, ledger::writeBack);
+    open();
+  }
+
+  /** Takes up to so many steps between two restarts, and returns how many tasks they passed. */
+  long convert(int steps) {
+    LongAdder passed = new LongAdder();
+    restart();
+    for (int step = 0; step < steps && board.convertSome(passed::add); step++) {
+      if (board.needsWriteBack()) {
+        writeBack();
+      }
+    }
+    restart();
+    return passed.sum();
+  }
+
+  void runTimers() {
+    board.beginEntry();
+    board.runTimers(version, nowMillis, nowMillis, RequeuesDue.by(nowMillis), Integer.MAX_VALUE);
+    board.dropFormerZones(board.firstKeptEvent());
+    TaskBoard.Ended last = board.takeEnded();
+    if (last != null) {
+      lastEnded = last.number();
+      ended.add(last.result().reply().build());
+    }
+  }
+
+  /** Moves time on and runs the timers until none is due. */
+  void pass(long millis) {
+    nowMillis += millis;
+    while (board.nextTimerMillis() <= nowMillis) {
+      runTimers();
+    }
+  }
+
+  private static Write writeOf(MessageLite.Builder command) {
+    Write.Builder write = Write.newBuilder();
+    switch (command) {
+      case Enqueue.Builder it -> write.setEnqueue(it);
+      case Claim.Builder it -> write.setClaim(it);
+      case ClaimTask.Builder it -> write.setClaimTask(it);
+      case Complete.Builder it -> write.setComplete(it);
+      case Requeue.Builder it -> write.setRequeue(it);
+      case Extend.Builder it -> write.setExtend(it);
+      case Cancel.Builder it -> write.setCancel(it);
+      case Release.Builder it -> write.setRelease(it);
+      case Update.Builder it -> write.setUpdate(it);
+      case Configure.Builder it -> write.setConfigure(it);
+      default -> throw new IllegalArgumentException("not a command: " + command.getClass());
+    }
+    return write.build();
+  }
+
+  Reply apply(MessageLite.Builder command) {
+    return apply(send(command));
+  }
+
+  /** Returns the command as a replica with this board would put it in the log. */
+  byte[] send(MessageLite.Builder command) {
+    Write write = writeOf(command);
+    RowWriter out = new RowWriter();
+    Instructions.write(write, board.checkNovelty(zone, write.getEnqueue(), nowMillis), out);
+    return out.finish();
+  }
+
+  /** Puts the command in one entry after another, until it is applied. */
+  Reply apply(byte[] sent) {
+    while (true) {
+      board.beginEntry();
+      Reply reply = applyInThisEntry(sent);
+      if (reply != null) {
+        return reply;
+      }
+    }
+  }
+
+  /** Returns null if the command is deferred. */
+  Reply applyInThisEntry(byte[] sent) {
+    Instruction instruction = Instructions.read(LogVersion.CURRENT, new RowReader(sent));
+    Result result = board.apply(zone, worker, instruction, version, nowMillis);
+    if (result == null) {
+      return null;
+    } else if (result instanceof Result.Running(long number)) {
+      lastBegun = number;
+      return RUNNING;
+    }
+    byte[] stored = StoredResult.encode(result, ++position, new RowWriter()).finish();
+    assertThat(StoredResult.decode(ByteString.copyFrom(stored)))
+        .isEqualTo(StoredResult.asReply(result, position));
+    return result.reply().build();
+  }
+
+  Reply read(MessageLite.Builder query) {
+    Request.Builder request = Request.newBuilder().setZone(zone);
+    switch (query) {
+      case GetTask.Builder it -> request.setGetTask(it);
+      case GetQueue.Builder it -> request.setGetQueue(it);
+      case ListQueues.Builder it -> request.setListQueues(it);
+      case ListTasks.Builder it -> request.setListTasks(it);
+      case GetTag.Builder it -> request.setGetTag(it);
+      case GetLock.Builder it -> request.setGetLock(it);
+      case GetHistory.Builder it -> request.setGetHistory(it);
+      case ReadEvents.Builder it -> request.setReadEvents(it);
+      case Search.Builder it -> request.setSearch(it);
+      default -> throw new IllegalArgumentException("not a read: " + query.getClass());
+    }
+    return board.read(request.build(), nowMillis).build();
+  }
+
+  List<EnqueuedTask> enqueue(String queue, NewTask.Builder... tasks) {
+    Enqueue.Builder enqueue = Enqueue.newBuilder().setQueue(queue);
+    for (NewTask.Builder task : tasks) {
+      enqueue.addTasks(task);
+    }
+    return apply(enqueue).getEnqueued().getTasksList();
+  }
+
+  List<ClaimedTask> claim(int max, String... queues) {
+    return apply(claimOf(queues).setMax(max)).getClaims().getTasksList();
+  }
+
+  ClaimedTask take(String queue) {
+    return claim(1, queue).getFirst();
+  }
+
+  Reply cancel(String id) {
+    return apply(Cancel.newBuilder().setTask(id));
+  }
+
+  Reply lookUp(String id) {
+    return read(GetTask.newBuilder().setTask(id));
+  }
+
+  /** Returns the part of the store's {@code bytesPut} that is events. */
+  long eventBytesPut() {
+    return store.bytesPutByTag[Keys.EVENTS];
+  }
+
+  List<Event> history(String id) {
+    return read(GetHistory.newBuilder().setTask(id)).getHistory().getEventsList();
+  }
+
+  TaskState state(String id) {
+    return lookUp(id).getTask().getState();
+  }
+
+  QueueInfo queue(String name) {
+    return read(GetQueue.newBuilder().setQueue(name)).getQueue();
+  }
+
+  /** Follows the cursors to the end. */
+  List<TaskInfo> list(String queue, TaskState state, int pageTasks) {
+    List<TaskInfo> tasks = new ArrayList<>();
+    ListTasks.Builder request = listing(queue, state).setLimit(pageTasks);
+    while (true) {
+      TaskPage page = read(request).getTasks();
+      tasks.addAll(page.getTasksList());
+      if (!page.hasNext()) {
+        return tasks;
+      }
+      request.setAfter(page.getNext());
+    }
+  }
+
+  /** Returns all pages of a search. */
+  List<Found> search(Sought sought, String zonePrefix, int limit) {
+    Search.Builder search =
+        Search.newBuilder().setSought(sought).setZonePrefix(zonePrefix).setLimit(limit);
+    List<Found> pages = new ArrayList<>(List.of(read(search).getFound()));
+    while (pages.getLast().hasNext()) {
+      pages.add(read(search.setAfter(pages.getLast().getNext())).getFound());
+    }
+    return pages;
+  }
+
+  static NewTask.Builder task() {
+    return NewTask.newBuilder().setPayload(json("null"));
+  }
+
+  static NewTask.Builder task(String id) {
+    return task().setId(id);
+  }
+
+  static Claim.Builder claimOf(String... queues) {
+    return Claim.newBuilder().addAllQueues(List.of(queues));
+  }
+
+  static Complete.Builder completion(ClaimedTask claim) {
+    return Complete.newBuilder().setTask(claim.getId()).setToken(claim.getToken());
+  }
+
+  static Requeue.Builder requeueOf(ClaimedTask claim) {
+    return Requeue.newBuilder().setTask(claim.getId()).setToken(claim.getToken());
+  }
+
+  static ListTasks.Builder listing(String queue, TaskState state) {
+    return ListTasks.newBuilder().setQueue(queue).setState(state);
+  }
+
+  static ByteString json(String text) {
+    return ByteString.copyFromUtf8(text);
+  }
+
+  static ByteString jsonOfBytes(int size) {
+    return json("1".repeat(size));
+  }
+
+  static List<String> ids(List<ClaimedTask> claims) {
+    return claims.stream().map(ClaimedTask::getId).toList();
+  }
+}
