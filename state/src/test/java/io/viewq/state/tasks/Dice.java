@@ -4,32 +4,32 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /** The draws of one seed. */
-final class Dice {
+public final class Dice {
   private final SplittableRandom random;
 
-  Dice(long seed) {
+  public Dice(long seed) {
     random = new SplittableRandom(seed);
   }
 
-  int below(int bound) {
+  public int below(int bound) {
     return random.nextInt(bound);
   }
 
-  boolean chance(int percent) {
+  public boolean chance(int percent) {
     return below(100) < percent;
   }
 
-  void sometimes(int percent, Runnable action) {
+  public void sometimes(int percent, Runnable action) {
     if (chance(percent)) {
       action.run();
     }
   }
 
-  int oneOf(int... choices) {
+  public int oneOf(int... choices) {
     return choices[below(choices.length)];
   }
 
-  <T> T oneOf(List<T> choices) {
+  public <T> T oneOf(List<T> choices) {
     return choices.get(below(choices.size()));
   }
 }

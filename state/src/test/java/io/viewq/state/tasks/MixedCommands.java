@@ -25,6 +25,7 @@ import io.viewq.protocol.wire.Requeue;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Where;
+import io.viewq.protocol.wire.Write;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -37,11 +38,12 @@ import java.util.stream.Stream;
  * seed also picks the zone's shape and the verbs' weights. It leaves some verbs out, since the
  * others then reach states that those would have cleared away.
  */
-final class MixedCommands {
+public final class MixedCommands {
   /** An enqueue of this many puts its tasks in runs, however large the cache is. */
   private static final int BULK_TASKS = 500;
 
   private final Dice dice;
+  private final String padding;
   private final int queues;
   private final int locks;
   private final int tags;
@@ -66,8 +68,10 @@ final class MixedCommands {
 
   private int names;
 
-  MixedCommands(Dice dice, EntryLimits limits) {
+  /** The padding ends the name of each task, queue, lock and tag. */
+  public MixedCommands(Dice dice, EntryLimits limits, String padding) {
     this.dice = dice;
+    this.padding = padding;
     // Under tiny limits, each task of a wave takes a message, and so an audit.
     mostInBulk = limits.equals(EntryLimits.DEFAULT) && dice.chance(15) ? BULK_TASKS : 20;
     queues = dice.oneOf(1, 2, 3, 12);
@@ -100,11 +104,29 @@ final class MixedCommands {
     }
   }
 
-  MessageLite.Builder next() {
+  public static Write writeOf(MessageLite.Builder command) {
+    Write.Builder write = Write.newBuilder();
+    switch (command) {
+      case Enqueue.Builder it -> write.setEnqueue(it);
+      case Claim.Builder it -> write.setClaim(it);
+      case ClaimTask.Builder it -> write.setClaimTask(it);
+      case Complete.Builder it -> write.setComplete(it);
+      case Requeue.Builder it -> write.setRequeue(it);
+      case Extend.Builder it -> write.setExtend(it);
+      case Cancel.Builder it -> write.setCancel(it);
+      case Release.Builder it -> write.setRelease(it);
+      case Update.Builder it -> write.setUpdate(it);
+      case Configure.Builder it -> write.setConfigure(it);
+      default -> throw new IllegalArgumentException("not a command: " + command.getClass());
+    }
+    return write.build();
+  }
+
+  public MessageLite.Builder next() {
     return dice.oneOf(verbs).get();
   }
 
-  MessageLite.Builder bulkOperation() {
+  public MessageLite.Builder bulkOperation() {
     return switch (dice.below(5)) {
       case 0 -> Cancel.newBuilder().setWhere(where());
       case 1, 2 -> change().setWhere(where());
@@ -112,7 +134,7 @@ final class MixedCommands {
     };
   }
 
-  void learn(Reply reply) {
+  public void learn(Reply reply) {
     for (EnqueuedTask task : reply.getEnqueued().getTasksList()) {
       if (task.getCreated() && task.getId().matches("vq-\\w+-\\w+")) {
         lastMadeUp = task.getId();
@@ -125,13 +147,13 @@ final class MixedCommands {
     granted.getTasksList().forEach(this::learn);
   }
 
-  void learn(ClaimedTask claim) {
+  public void learn(ClaimedTask claim) {
     claims.removeIf(earlier -> earlier.getId().equals(claim.getId()));
     claims.add(claim);
     highestNumber = claim.getToken();
   }
 
-  void learn(Event event) {
+  public void learn(Event event) {
     String id = event.getTask();
     switch (event.getKind()) {
       case ENQUEUED -> ids.add(id);
@@ -302,21 +324,21 @@ final class MixedCommands {
   }
 
   private String newId() {
-    return "task-" + names++;
+    return "task-" + names++ + padding;
   }
 
   private String queue() {
-    return "queue-" + dice.below(queues);
+    return "queue-" + dice.below(queues) + padding;
   }
 
   private String lock() {
     return locksOfDead.isEmpty() || dice.chance(80)
-        ? "lock-" + dice.below(locks)
+        ? "lock-" + dice.below(locks) + padding
         : recent(locksOfDead);
   }
 
   private String tag() {
-    return "wave-" + dice.below(tags);
+    return "wave-" + dice.below(tags) + padding;
   }
 
   private long millis() {

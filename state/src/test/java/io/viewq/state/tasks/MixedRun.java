@@ -63,7 +63,7 @@ final class MixedRun {
     }
     doesLevelRise = dice.chance(50);
     percentTimers = dice.oneOf(5, 15, 30);
-    commands = new MixedCommands(dice, limits);
+    commands = new MixedCommands(dice, limits, /* padding= */ "");
     answers = new AnswerChecks(calm);
   }
 

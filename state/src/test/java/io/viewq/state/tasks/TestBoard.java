@@ -8,14 +8,11 @@ import com.google.protobuf.MessageLite;
 import io.viewq.group.Checkpoint;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claim;
-import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Complete;
-import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.Event;
-import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.GetHistory;
 import io.viewq.protocol.wire.GetLock;
@@ -27,7 +24,6 @@ import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.ReadEvents;
-import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Requeue;
@@ -36,7 +32,6 @@ import io.viewq.protocol.wire.Sought;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskPage;
 import io.viewq.protocol.wire.TaskState;
-import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Write;
 import io.viewq.rows.CountingStore;
 import io.viewq.rows.RowReader;
@@ -180,31 +175,13 @@ final class TestBoard {
     }
   }
 
-  private static Write writeOf(MessageLite.Builder command) {
-    Write.Builder write = Write.newBuilder();
-    switch (command) {
-      case Enqueue.Builder it -> write.setEnqueue(it);
-      case Claim.Builder it -> write.setClaim(it);
-      case ClaimTask.Builder it -> write.setClaimTask(it);
-      case Complete.Builder it -> write.setComplete(it);
-      case Requeue.Builder it -> write.setRequeue(it);
-      case Extend.Builder it -> write.setExtend(it);
-      case Cancel.Builder it -> write.setCancel(it);
-      case Release.Builder it -> write.setRelease(it);
-      case Update.Builder it -> write.setUpdate(it);
-      case Configure.Builder it -> write.setConfigure(it);
-      default -> throw new IllegalArgumentException("not a command: " + command.getClass());
-    }
-    return write.build();
-  }
-
   Reply apply(MessageLite.Builder command) {
     return apply(send(command));
   }
 
   /** Returns the command as a replica with this board would put it in the log. */
   byte[] send(MessageLite.Builder command) {
-    Write write = writeOf(command);
+    Write write = MixedCommands.writeOf(command);
     RowWriter out = new RowWriter();
     Instructions.write(write, board.checkNovelty(zone, write.getEnqueue(), nowMillis), out);
     return out.finish();

@@ -17,8 +17,8 @@ import java.util.concurrent.ConcurrentHashMap;
  * Counts the commands of a random test that succeed. A test whose commands are all refused passes
  * every comparison, and checks nothing.
  */
-final class VerbTally {
-  static final List<String> OF_ONE_TASK =
+public final class VerbTally {
+  public static final List<String> OF_ONE_TASK =
       List.of(
           "Enqueue",
           "Claim",
@@ -31,7 +31,7 @@ final class VerbTally {
           "Release",
           "Update",
           "Configure");
-  static final List<String> OF_MANY_TASKS =
+  public static final List<String> OF_MANY_TASKS =
       List.of(
           "Complete many",
           "Cancel where",
@@ -42,7 +42,7 @@ final class VerbTally {
   private final Set<String> successful = ConcurrentHashMap.newKeySet();
 
   /** A claim or a bulk operation succeeds only if it finds a task. */
-  void note(MessageLite.Builder command, Reply reply) {
+  public void note(MessageLite.Builder command, Reply reply) {
     if (reply.hasFailure() || reply.equals(TestBoard.RUNNING)) {
       return;
     }
@@ -67,7 +67,7 @@ final class VerbTally {
     }
   }
 
-  void assertSuccessOf(List<String> verbs) {
+  public void assertSuccessOf(List<String> verbs) {
     assertThat(successful).as("the verbs that ever succeeded").containsAll(verbs);
   }
 }

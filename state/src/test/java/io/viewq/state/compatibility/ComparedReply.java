@@ -1,0 +1,36 @@
+package io.viewq.state.compatibility;
+
+import io.viewq.protocol.wire.EventPage;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Resolved;
+
+/**
+ * Lists all the ways in which a reply at level 2 may differ from that of release 0.4.0. Only what
+ * is never stored may be listed: the digests are compared whole.
+ */
+final class ComparedReply {
+  private ComparedReply() {}
+
+  /** Returns the part of the reply that must be the same. */
+  static Reply of(Reply reply) {
+    Reply.Builder part = reply.toBuilder();
+    switch (reply.getKindCase()) {
+      case FAILURE -> part.setFailure(reply.getFailure().toBuilder().clearMessage());
+      case RESOLVED -> part.setResolved(of(reply.getResolved()));
+      // Clients cannot look into a cursor, so a release may write its own.
+      case EVENTS ->
+          part.setEvents(
+              EventPage.newBuilder()
+                  .addAllEvents(reply.getEvents().getEventsList())
+                  .setMore(reply.getEvents().getMore()));
+      default -> {}
+    }
+    return part.build();
+  }
+
+  private static Resolved of(Resolved resolved) {
+    return resolved.hasOriginal()
+        ? resolved.toBuilder().setOriginal(of(resolved.getOriginal())).build()
+        : resolved;
+  }
+}

@@ -1,0 +1,205 @@
+package io.viewq.state.compatibility;
+
+import io.viewq.group.View;
+import io.viewq.protocol.Limits;
+import io.viewq.protocol.wire.Event;
+import io.viewq.protocol.wire.ReadEvents;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Write;
+import io.viewq.state.compatibility.Machine.Verdict;
+import io.viewq.state.tasks.Dice;
+import io.viewq.state.tasks.EntryLimits;
+import io.viewq.state.tasks.VerbTally;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+
+/** One seed's log, delivered to a {@link MachinePair}. */
+final class MixedGroupRun {
+  private static final long LONG_MILLIS = 1_000_000;
+  private static final int MOST_CHEAP_WRITES = 60;
+
+  /** A message, with its request, or the default instance if it is the group's own. */
+  private record Sent(Request request, byte[] message) {
+    Sent(byte[] message) {
+      this(Request.getDefaultInstance(), message);
+    }
+  }
+
+  private record OperationId(String session, long seq) {}
+
+  private final Dice dice;
+  private final Set<String> seen;
+  private final EntryLimits limits;
+  private final ControlLog log;
+  private final MachinePair pair;
+  private final Map<String, ZoneClients> zones = new LinkedHashMap<>();
+  private final int percentTimers;
+  private final int percentRestarts;
+
+  /** Messages that are late, were deferred, or will be repeated. */
+  private final Queue<Sent> toCome = new ArrayDeque<>();
+
+  private final Map<OperationId, Request> running = new HashMap<>();
+  private final ReadEvents.Builder feed = ReadEvents.newBuilder();
+
+  /** Takes where to note the verbs that succeed, and all else that the run comes to see. */
+  MixedGroupRun(long seed, Machine.Release released, VerbTally tally, Set<String> seen) {
+    this.dice = new Dice(seed);
+    this.seen = seen;
+    limits =
+        dice.chance(10)
+            ? EntryLimits.DEFAULT
+            : new EntryLimits(dice.below(3), dice.below(6), 1 + dice.below(dice.oneOf(12, 60)));
+    Machine.Settings settings =
+        new Machine.Settings(
+            /* retryWindowMillis= */ dice.chance(25) ? 1_000 + dice.below(2_000) : LONG_MILLIS,
+            /* keepFinishedMillis= */ dice.chance(25) ? dice.below(300) : LONG_MILLIS,
+            limits.lanesPerLock(),
+            limits.lanesPerEntry(),
+            limits.workPerZone());
+    pair = new MachinePair(dice, settings, released);
+    String longZone = "wh01-" + "z".repeat(Limits.NAME_BYTES - 5);
+    List<String> names =
+        List.of(dice.chance(20) ? longZone : "wh01-a", ControlLog.SITE + "-a", "wh01-b")
+            .subList(0, dice.oneOf(1, 2, 3));
+    names.forEach(name -> zones.put(name, new ZoneClients(name, dice, limits, tally)));
+    log = new ControlLog(dice, names);
+    percentRestarts = dice.oneOf(0, 1, 1, 5);
+    percentTimers = dice.oneOf(3, 10, 25);
+  }
+
+  void run(int entries) {
+    pair.deliverView(log.nextView(View.Cause.FOUNDED));
+    deliver(List.of(new Sent(log.riseToLevel2())));
+    for (int entry = 0; entry < entries; entry++) {
+      dice.sometimes(percentRestarts, pair::restart);
+      switch (dice.below(400)) {
+        case 0, 1 -> pair.deliverView(log.nextView(View.Cause.FAILOVER));
+        case 2 -> pair.deliverView(log.nextView(View.Cause.RESUMED));
+        case 3 -> recoverOrRestore();
+        case 4, 5, 6 -> deliver(List.of(new Sent(log.map())));
+        case 7 -> deliver(List.of(new Sent(log.split())));
+        default -> deliver(ordinaryEntry());
+      }
+      dice.sometimes(30, () -> pair.read(someZone().read(), log.nowMillis() + dice.below(3)));
+    }
+  }
+
+  private void recoverOrRestore() {
+    if (!log.involvesSites() && dice.chance(30)) {
+      pair.restore(log.nextView(View.Cause.RESTORED));
+      pair.deliverView(log.nextView(View.Cause.FOUNDED));
+      seen.add("restore");
+    } else {
+      pair.deliverView(log.nextView(View.Cause.RECOVERED));
+    }
+  }
+
+  private List<Sent> ordinaryEntry() {
+    List<Sent> entry = new ArrayList<>();
+    for (int left = dice.oneOf(1, 1, 2, 4, 10); left > 0; left--) {
+      entry.add(nextMessage());
+    }
+    // Where these begin to be deferred shows how much work the entry was charged.
+    if (limits.workPerZone() <= MOST_CHEAP_WRITES && dice.chance(20)) {
+      ZoneClients zone = zones.getOrDefault(entry.getLast().request().getZone(), someZone());
+      for (int left = limits.workPerZone(); left > 0; left--) {
+        entry.add(send(zone.cheapWrite(), /* isProbe= */ false));
+      }
+    }
+    return entry;
+  }
+
+  private Sent nextMessage() {
+    ZoneClients zone = someZone();
+    if (dice.chance(percentTimers)) {
+      return new Sent(log.timer());
+    } else if (!toCome.isEmpty() && dice.chance(25)) {
+      return toCome.remove();
+    } else if (dice.chance(1)) {
+      return new Sent(
+          dice.chance(50) ? log.revocations() : log.leaseNotice(zone.zone, zone.recentClaim()));
+    }
+    Request.Builder request = zone.next();
+    dice.sometimes(3, () -> request.setBearer(log.bearer()));
+    Sent sent = send(request, request.getWrite().hasClaim() && dice.chance(30));
+    if (dice.chance(10)) {
+      toCome.add(sent);
+      return dice.chance(50) ? sent : nextMessage();
+    }
+    return sent;
+  }
+
+  private Sent send(Request.Builder request, boolean isProbe) {
+    long nowMillis = log.elapsedMillis();
+    long seq = request.getWrite().getSeq();
+    Machine.Timing timing =
+        new Machine.Timing(
+            /* askedMillis= */ Math.max(0, nowMillis - dice.oneOf(0, 0, 50, 400)),
+            /* expiresMillis= */ nowMillis + (dice.chance(3) ? 20 : 4_000),
+            /* follows= */ seq > 1 && dice.chance(3) ? seq - 1 : 0,
+            log.wallOffsetMillis());
+    return new Sent(request.build(), pair.messageFor(request.build(), isProbe, timing));
+  }
+
+  /** The first zone, which the group always keeps, gets most of the requests. */
+  private ZoneClients someZone() {
+    List<ZoneClients> all = List.copyOf(zones.values());
+    ZoneClients zone = dice.oneOf(all);
+    return dice.chance(log.isSplitOff(zone.zone) ? 95 : 40) ? all.getFirst() : zone;
+  }
+
+  private void deliver(List<Sent> sent) {
+    MachinePair.Entry entry =
+        pair.deliver(
+            sent.stream().map(Sent::message).toList(),
+            log.nextEntry(sent.size()),
+            log::followsChild);
+    for (int i = 0; i < sent.size(); i++) {
+      learn(sent.get(i), entry.answers().get(i));
+    }
+    for (MachinePair.Ended ended : entry.ended()) {
+      learn(running.remove(new OperationId(ended.session(), ended.seq())), ended.reply());
+    }
+    entry.children().forEach(it -> seen.add(log.followsChild(it) ? "child" : "parent"));
+    entry.surrendered().forEach(_ -> seen.add("surrender"));
+    readEvents();
+  }
+
+  private void learn(Sent sent, MachinePair.Answer answer) {
+    seen.add(answer.verdict().name());
+    Write write = sent.request().getWrite();
+    if (answer.verdict() == Verdict.BEGUN) {
+      running.put(new OperationId(write.getSession(), write.getSeq()), sent.request());
+    } else if (answer.verdict() == Verdict.DEFERRED && !ZoneClients.isCheap(write)) {
+      dice.sometimes(70, () -> toCome.add(sent));
+    } else if (answer.verdict() == Verdict.DONE && zones.containsKey(sent.request().getZone())) {
+      learn(sent.request(), answer.reply());
+    }
+  }
+
+  private void learn(Request request, Reply reply) {
+    seen.add(reply.getReplayed() ? "replay" : reply.getFailure().getCode().name());
+    zones.get(request.getZone()).learn(request, reply);
+  }
+
+  private void readEvents() {
+    Reply reply;
+    do {
+      reply = pair.read(Request.newBuilder().setReadEvents(feed).build(), log.nowMillis());
+      for (Event event : reply.getEvents().getEventsList()) {
+        seen.add("event " + event.getKind().name());
+        zones.get(event.getZone()).learn(event);
+      }
+      // A split, a recovery or a new site can void the cursor.
+      var _ = reply.hasEvents() ? feed.setAfter(reply.getEvents().getNext()) : feed.clearAfter();
+    } while (reply.getEvents().getMore());
+  }
+}
