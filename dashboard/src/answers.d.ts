@@ -76,6 +76,8 @@ interface Counts {
   cancelled: number;
   arrivals?: number;
   deaths?: number;
+  /** Only a queue's counts have it. */
+  paused?: boolean;
 }
 
 interface Queue extends Counts {
@@ -83,6 +85,7 @@ interface Queue extends Counts {
   queue: string;
   paused: boolean;
   oldest_ready_ms?: number;
+  oldest_ready_is_bound?: boolean;
   crash_looping?: number;
   /** Set by the page, on a row that it could not read again. */
   isOld?: boolean;

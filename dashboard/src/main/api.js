@@ -10,6 +10,14 @@ const REFUSALS = [
 ];
 const DOUBTS = ["outcome_unknown", "operation_expired", "session_expired"];
 
+/** The node's own messages for these tell a program how to retry, which a supervisor cannot use.
+ * @type {Record<string, string>} */
+const OUTAGES = {
+  no_quorum: "The servers that have this zone cannot be reached just now.",
+  overloaded: "The servers are too busy just now.",
+  outcome_unknown: "The servers have not answered yet.",
+};
+
 export class ApiError extends Error {
   /** @param {number} status 0 if there was no answer @param {string} message
    * @param {string} code the API's own; empty if the answer is a proxy's */
@@ -110,7 +118,7 @@ async function send(path, request, reviver) {
   // A gateway's error may be JSON too, but has none of the API's codes.
   const { message, code } = body?.error ?? {};
   throw [...REFUSALS, ...DOUBTS].includes(code)
-    ? new ApiError(response.status, message, code)
+    ? new ApiError(response.status, OUTAGES[code] ?? message, code)
     : new ApiError(response.status, `The answer was ${response.status}, and may be a proxy's.`);
 }
 

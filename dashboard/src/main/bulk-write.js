@@ -16,9 +16,7 @@ export const MORE_HAVE_COME = {
 
 export class BulkWrite {
   #write;
-  #tasks;
-  /** @type {object | undefined} */
-  #expected;
+  #where;
 
   /**
    * @param {import("./task-set.js").TaskSet} set @param {string} verb
@@ -26,28 +24,25 @@ export class BulkWrite {
    */
   constructor(set, verb, expected) {
     this.#write = new WriteOnce(set.zone, verb);
-    this.#tasks = { [set.kind]: set.name };
-    this.#expected = expected;
+    this.#where = { [set.kind]: set.name, ...expected };
   }
 
   /**
    * Repeats it until it has ended. A large one outlasts its request, and goes on.
    * @param {object} body @param {keyof Result} field @param {(result: Result) => string} describe
-   * @returns {Promise<Outcome>}
+   * @param {import("./write-once.js").Check} check @returns {Promise<Outcome>}
    */
-  async finish(body, field, describe) {
+  async finish(body, field, describe, check) {
     for (;;) {
       try {
-        const where = { ...this.#tasks, ...this.#expected };
-        return { kind: "done", text: describe(await this.#write.send({ ...body, where }, field)) };
+        const result = await this.#write.send({ ...body, where: this.#where }, field, check);
+        return { kind: "done", text: describe(result) };
       } catch (error) {
         const code = error instanceof ApiError ? error.code : "";
         if (code === "task_unavailable") {
           return MORE_HAVE_COME;
         }
-        if (code === "invalid_request" && this.#expected) {
-          this.#expected = undefined; // Below level 2, only the page's own second count guards it.
-        } else if (code === "outcome_unknown") {
+        if (code === "outcome_unknown") {
           await new Promise((rested) => setTimeout(rested, RETRY_MS));
         } else {
           return this.#write.failed(

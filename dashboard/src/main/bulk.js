@@ -4,13 +4,13 @@ import { guarded } from "./aim.js";
 import { ApiError, messageOf } from "./api.js";
 import { BulkWrite, MORE_HAVE_COME } from "./bulk-write.js";
 import { announce, confirm } from "./confirm.js";
-import { countDependants } from "./dependants.js";
-import { byId, el } from "./dom.js";
+import { describeDependants, exceeds, findDependants } from "./dependants.js";
+import { byId, el, note, userText } from "./dom.js";
 import { counted, number } from "./format.js";
+import { pausedQueuesOf } from "./release.js";
 import { planTakeBack } from "./take-back.js";
 import { nameOf, readCounts } from "./task-set.js";
 
-/** @typedef {import("./dependants.js").Dependants} Dependants */
 /** @typedef {import("./task-set.js").TaskSet} TaskSet */
 /** @typedef {import("./write-once.js").Outcome} Outcome */
 
@@ -19,7 +19,7 @@ import { nameOf, readCounts } from "./task-set.js";
  * @property {number} size
  * @property {import("./dom.js").Child[]} consequences
  * @property {(now: Counts) => Promise<boolean>} [reachesFurther] than its consequences said
- * @property {(reason: string) => Promise<Outcome>} write never rejects
+ * @property {(reason: string, check: import("./write-once.js").Check, report: (progress: string) => void) => Promise<Outcome>} write never rejects
  */
 
 /**
@@ -35,7 +35,6 @@ import { nameOf, readCounts } from "./task-set.js";
 
 const unheld = (/** @type {Counts} */ it) => it.ready + it.delayed + (it.blocked ?? 0) + it.dead;
 const held = (/** @type {Counts} */ it) => it.claimed + it.overdue;
-const mostOf = (/** @type {Dependants} */ it) => it.certain + it.possible;
 
 /** @type {Action[]} */
 const ACTIONS = [
@@ -98,22 +97,17 @@ async function ask(action, set, failure, reason = "") {
   if (dialog.firstChild !== shown) {
     return; // The user has opened another meanwhile.
   }
-  let hasBegun = false;
   const countAgain = () =>
     readCounts(set)
       .then((now) => action.size(now) > action.size(counts) || plan.reachesFurther?.(now))
-      .then((hasGrown) => hasGrown && MORE_HAVE_COME, unread);
+      .then((hasGrown) => (hasGrown ? MORE_HAVE_COME : undefined), unread);
   confirm({
     verb: action.title,
     subject: () => nameOf(set),
     consequences: plan.consequences,
     button: `${action.verb} ${counted(plan.size, "task")}`,
     progress: "Under way",
-    write: async (typed) => {
-      const obstacle = !hasBegun && (await countAgain());
-      hasBegun = !obstacle;
-      return obstacle || plan.write(typed);
-    },
+    write: (typed, report) => plan.write(typed, countAgain, report),
     reason: action.takesReason ? reason : undefined,
     failure,
     askAgain: (refusal, typed) => ask(action, set, refusal, typed),
@@ -128,7 +122,15 @@ function unread(error) {
 
 /** @param {TaskSet} set @param {Counts} counts @param {boolean} isRepeated @returns {Promise<Plan>} */
 async function planRecall(set, counts, isRepeated) {
-  const shown = await countDependants(set, counts);
+  const dependantsAt = (/** @type {Counts} */ { blocked = 0 }) =>
+    findDependants({
+      zone: set.zone,
+      covers: (task) => task[set.kind] === set.name,
+      isCertain: ({ state }) => state !== "claimed" && state !== "overdue",
+      blocked,
+    });
+  const shown = await dependantsAt(counts);
+  const others = describeDependants("The recall", shown);
   // A busy zone's bound may rise all the time, which must not stand in a recall's way for ever.
   const isOpenEnded = isRepeated && !shown.isExact;
   let latest = shown;
@@ -148,38 +150,22 @@ async function planRecall(set, counts, isRepeated) {
           {},
           `Devices hold ${counted(held(counts), "more task")}. They are asked to stop, and may still finish.`,
         ),
-      mostOf(shown) > 0 && el("p", {}, el("b", {}, describeDependants(shown))),
+      others && el("p", {}, el("b", {}, others)),
       isOpenEnded && el("p", {}, "Any that are added meanwhile are cancelled too."),
     ],
     reachesFurther: async (now) => {
-      latest = await countDependants(set, now);
-      if (isOpenEnded) {
-        return false;
-      }
-      return latest.isExact ? mostOf(latest) > mostOf(shown) : latest.candidates > shown.candidates;
+      latest = await dependantsAt(now);
+      return !isOpenEnded && exceeds(latest, shown);
     },
-    write: () =>
-      write.finish({}, "cancelled", (result) =>
-        `${counted(result.cancelled, "task")} cancelled, and ${number(result.cancel_requested)} held and asked to stop. ${describeDependants(latest)}`.trim(),
+    write: (_, check) =>
+      write.finish(
+        {},
+        "cancelled",
+        (result) =>
+          `${counted(result.cancelled, "task")} cancelled, and ${number(result.cancel_requested)} held and asked to stop. ${describeDependants("The recall", latest)}`.trim(),
+        check,
       ),
   };
-}
-
-/** @param {Dependants} dependants */
-function describeDependants({ certain, possible, isExact }) {
-  const others = (/** @type {number} */ count) => counted(count, "other task");
-  if (!isExact) {
-    const bound = Number.isFinite(possible)
-      ? `up to ${others(possible)}`
-      : "they could not be counted";
-    return `The recall also cancels all that wait for its tasks: ${bound}.`;
-  }
-  return [
-    certain > 0 && `The recall also cancels ${others(certain)} waiting for its own.`,
-    possible > 0 && `If the holders stop, it also cancels ${others(possible)} waiting for theirs.`,
-  ]
-    .filter(Boolean)
-    .join(" ");
 }
 
 /** @param {TaskSet} set @param {Counts} counts @returns {Plan} */
@@ -194,12 +180,32 @@ function planRedrive(set, counts) {
         el("b", {}, `${counted(counts.dead, "dead task")} will become ready again,`),
         " with attempts reset.",
       ),
+      pauseNote(set, counts),
     ],
-    write: (reason) =>
+    write: (reason, check) =>
       write.finish(
         { state: "dead", reason: reason || null },
         "released",
         (result) => `${counted(result.released, "dead task")} made ready.`,
+        check,
       ),
   };
+}
+
+/** @param {TaskSet} set @param {Counts} counts */
+function pauseNote({ zone, kind }, { paused }) {
+  if (kind === "queue") {
+    return (
+      paused && note("problem", "The queue is paused, so no device gets them until it is resumed.")
+    );
+  }
+  const queues = pausedQueuesOf(zone);
+  return (
+    queues.length > 0 &&
+    note(
+      "problem",
+      "No device gets those that are in a paused queue:",
+      ...queues.flatMap((name) => [" ", userText(name)]),
+    )
+  );
 }

@@ -13,7 +13,7 @@ import { byId, el, fill, note } from "./dom.js";
  * @property {Child[]} consequences
  * @property {string} button
  * @property {string} progress what is said while it is under way
- * @property {(reason: string) => Promise<Outcome>} write never rejects
+ * @property {(reason: string, report: (progress: string) => void) => Promise<Outcome>} write never rejects
  * @property {string} [reason] what the field for one begins with; without it, there is no field
  * @property {Outcome} [failure] the last, which a second tap may close unseen
  * @property {(failure: Outcome, reason: string) => void} [askAgain]
@@ -50,8 +50,10 @@ export function confirm(question) {
   go.onclick = async () => {
     failure = undefined;
     go.disabled = reason.disabled = true;
-    fill(status, note("quiet", `${question.progress}… Closing this does not stop it.`));
-    const outcome = await question.write(reason.value);
+    const report = (/** @type {string} */ progress) =>
+      fill(status, note("quiet", `${progress}… Closing this does not stop it.`));
+    report(question.progress);
+    const outcome = await question.write(reason.value, report);
     for (const refresh of refreshes) {
       refresh();
     }

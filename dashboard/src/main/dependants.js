@@ -1,16 +1,22 @@
-// Counts the tasks that a recall cancels besides its own, because they wait for one of those.
+// Finds the tasks that are cancelled along with others, because they wait for one of those.
 
 import { get, zonePath } from "./api.js";
-
-/** @typedef {import("./task-set.js").TaskSet} TaskSet */
+import { counted } from "./format.js";
 
 /**
  * @typedef {object} Dependants
- * @property {number} certain
- * @property {number} possible those that wait only for held tasks, which may still be completed.
- *   If they could not be followed, all `candidates`.
+ * @property {Set<string>} certain their ids
+ * @property {Set<string>} possible those that wait only for tasks which may still be completed
  * @property {number} candidates the zone's other blocked tasks, or Infinity if that is not known
- * @property {boolean} isExact
+ * @property {boolean} isExact if not, the sets are empty, and any of the candidates may be one
+ */
+
+/**
+ * @typedef {object} Cancellation
+ * @property {string} zone
+ * @property {(task: Task) => boolean} covers
+ * @property {(task: Task) => boolean} isCertain whether a task that it covers is sure to be cancelled
+ * @property {number} blocked how many of the tasks that it covers are
  */
 
 const MOST_FOLLOWED = 2_000;
@@ -20,32 +26,71 @@ const READS_AT_ONCE = 4;
 
 /**
  * It never rejects, since no count may stand in a recall's way.
- * @param {TaskSet} set @param {Counts} counts @returns {Promise<Dependants>}
+ * @param {Cancellation} cancellation @returns {Promise<Dependants>}
  */
-export async function countDependants(set, counts) {
+export async function findDependants(cancellation) {
   const signal = AbortSignal.timeout(PATIENCE_MS);
   let candidates = Number.POSITIVE_INFINITY;
   try {
     /** @type {{queues: Queue[]}} */
-    const { queues } = await get(zonePath(set.zone, "queues"), {}, signal);
+    const { queues } = await get(zonePath(cancellation.zone, "queues"), {}, signal);
     const all = queues.reduce((sum, queue) => sum + (queue.blocked ?? 0), 0);
-    candidates = Math.max(0, all - (counts.blocked ?? 0));
+    candidates = Math.max(0, all - cancellation.blocked);
     if (candidates === 0) {
-      return { certain: 0, possible: 0, candidates, isExact: true };
+      return NONE;
     }
     if (all <= MOST_FOLLOWED) {
-      return { ...(await follow(set, queues, signal)), candidates, isExact: true };
+      return { ...(await follow(cancellation, queues, signal)), candidates, isExact: true };
     }
   } catch {
     // The bound is still true.
   }
-  return { certain: 0, possible: candidates, candidates, isExact: false };
+  return { ...NONE, candidates, isExact: false };
 }
 
-/** @param {TaskSet} set @param {Queue[]} queues @param {AbortSignal} signal */
-async function follow({ zone, kind, name }, queues, signal) {
+/** @type {Dependants} */
+export const NONE = { certain: new Set(), possible: new Set(), candidates: 0, isExact: true };
+
+/**
+ * Whether a task would now be cancelled that the user was not told of, or only as a possibility.
+ * @param {Dependants} now @param {Dependants} shown
+ */
+export function exceeds(now, shown) {
+  if (!shown.isExact) {
+    return (now.isExact ? now.certain.size + now.possible.size : now.candidates) > shown.candidates;
+  }
+  return (
+    !now.isExact ||
+    [...now.certain].some((id) => !shown.certain.has(id)) ||
+    [...now.possible].some((id) => !shown.certain.has(id) && !shown.possible.has(id))
+  );
+}
+
+/**
+ * Returns nothing if there are none.
+ * @param {string} action begins the sentence @param {Dependants} dependants
+ */
+export function describeDependants(action, { certain, possible, candidates, isExact }) {
+  const others = (/** @type {number} */ count) => counted(count, "other task");
+  if (!isExact) {
+    const bound = Number.isFinite(candidates)
+      ? `up to ${others(candidates)}`
+      : "they could not be counted";
+    return `${action} also cancels all that wait for its tasks: ${bound}.`;
+  }
+  return [
+    certain.size > 0 && `${action} also cancels ${others(certain.size)} waiting for its own.`,
+    possible.size > 0 &&
+      `If the holders stop, it also cancels ${others(possible.size)} waiting for theirs.`,
+  ]
+    .filter(Boolean)
+    .join(" ");
+}
+
+/** @param {Cancellation} cancellation @param {Queue[]} queues @param {AbortSignal} signal */
+async function follow({ zone, covers, isCertain }, queues, signal) {
   const tasks = await readBlocked(zone, queues, signal);
-  const waiters = waitersById([...tasks.values()].filter((task) => task[kind] !== name));
+  const waiters = waitersById([...tasks.values()].filter((task) => !covers(task)));
   const unread = [...waiters.keys()].filter((id) => !tasks.has(id));
   const readOn = async () => {
     for (let id = unread.pop(); id !== undefined; id = unread.pop()) {
@@ -55,12 +100,12 @@ async function follow({ zone, kind, name }, queues, signal) {
     }
   };
   await Promise.all(Array.from({ length: READS_AT_ONCE }, readOn));
-  const recalled = [...tasks.values()].filter(
-    (task) => task[kind] === name && task.finished_at === undefined,
+  const covered = [...tasks.values()].filter(
+    (task) => covers(task) && task.finished_at === undefined,
   );
-  const unheld = recalled.filter(({ state }) => state !== "claimed" && state !== "overdue");
-  const certain = countBehind(unheld, waiters);
-  return { certain, possible: countBehind(recalled, waiters) - certain };
+  const certain = behind(covered.filter(isCertain), waiters);
+  const possible = [...behind(covered, waiters)].filter((id) => !certain.has(id));
+  return { certain, possible: new Set(possible) };
 }
 
 /** @param {string} zone @param {Queue[]} queues @param {AbortSignal} signal */
@@ -95,12 +140,12 @@ function waitersById(blocked) {
 }
 
 /** @param {Task[]} first @param {Map<string, Set<string>>} waiters */
-function countBehind(first, waiters) {
+function behind(first, waiters) {
   const reached = new Set(first.map(({ id }) => id));
   for (const id of reached) {
     for (const waiter of waiters.get(id) ?? []) {
       reached.add(waiter);
     }
   }
-  return reached.size - first.length;
+  return new Set([...reached].slice(first.length));
 }

@@ -52,8 +52,21 @@ export function show(id, facts, render) {
   const key = JSON.stringify(facts);
   if (shown.get(id) !== key) {
     shown.set(id, key);
-    refit(byId(id), () => fill(byId(id), ...render()));
+    const panel = byId(id);
+    const focused = panel.contains(document.activeElement) && identityOf(document.activeElement);
+    refit(panel, () => fill(panel, ...render()));
+    if (focused) {
+      /** @type {HTMLElement[]} */
+      const controls = Array.from(panel.querySelectorAll("a, button"));
+      controls.find((it) => identityOf(it) === focused)?.focus({ preventScroll: true });
+    }
   }
+}
+
+/** Tells a link or a button from the others of its panel, whichever row it is in. @param {Element | null} control */
+function identityOf(control) {
+  const subject = control?.getAttribute("data-subject") ?? control?.getAttribute("href");
+  return JSON.stringify([subject, control?.firstChild?.textContent]);
 }
 
 addEventListener("resize", () => {

@@ -33,6 +33,11 @@ export function duration(millis) {
   return hours < 48 ? `${hours} h` : `${Math.floor(hours / 24)} days`;
 }
 
+/** @param {number} millis @param {boolean} [isBound] whether some task may have waited longer */
+export function oldestWait(millis, isBound) {
+  return `${isBound ? "at least " : ""}${duration(millis)}`;
+}
+
 /** @param {number} bytes */
 export function size(bytes) {
   return bytes < 1e9 ? `${number(bytes / 1e6)} MB` : `${number(bytes / 1e9)} GB`;

@@ -1,7 +1,7 @@
 // The tiles that say whether any work needs a supervisor. Each leads to its list.
 
 import { byId, el, inputById, show } from "./dom.js";
-import { duration, number } from "./format.js";
+import { number, oldestWait } from "./format.js";
 
 /** @param {Queue[]} queues @param {string} caveat why the figures may be wrong, if they may */
 export function showGlance(queues, caveat) {
@@ -48,7 +48,10 @@ export function showGlance(queues, caveat) {
     ),
     {
       title: "Longest wait",
-      value: duration(longestMs),
+      value: oldestWait(
+        longestMs,
+        queues.some((it) => it.oldest_ready_is_bound),
+      ),
       tone: "",
       list: "queue-order",
       choice: "oldest_ready_ms",
@@ -68,7 +71,12 @@ export function showGlance(queues, caveat) {
 
 /** @param {string} id that of a list's selector @param {string} choice */
 function choose(id, choice) {
+  const list = /** @type {HTMLElement} */ (byId(id).closest("section"));
+  // The tile counts all rows, so a filter that was left in the list must hide none.
+  for (const filter of list.querySelectorAll("input")) {
+    filter.value = "";
+  }
   inputById(id).value = choice;
   inputById(id).dispatchEvent(new Event("change"));
-  byId(id).closest("section")?.scrollIntoView();
+  list.scrollIntoView();
 }

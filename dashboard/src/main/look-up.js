@@ -8,13 +8,15 @@ import { sweep } from "./sweep.js";
 const MAX_TASKS = 1_000;
 const MAX_SWEEP_MS = 30_000;
 const MAX_CONTENTS = 10;
+/** A search lists no more of the tasks that wait for one lock in one zone. */
+const MOST_WAITING = 10;
 
 /**
  * @typedef {object} Findings
  * @property {Task[]} tasks
  * @property {string} gap what failed, so that tasks may be missing; empty if nothing did
  * @property {string} none what it means if there are no tasks and no gap
- * @property {string} [limit] what the token may not look up
+ * @property {string} [limit] what this search or this token cannot show
  */
 
 /**
@@ -42,13 +44,30 @@ async function inAllZones(name, prefix, abandoned) {
   const isCut = sweeps.some((swept) => swept.isCut);
   const cut = isCut ? "The search stopped before its end. The command viewq search goes on." : "";
   const where = prefix ? `the zones that begin with "${printable(prefix)}"` : "any zone";
+  const tasks = distinct(sweeps.flatMap((swept) => swept.items));
   return {
-    tasks: distinct(sweeps.flatMap((swept) => swept.items)),
+    tasks,
+    limit: hasFullLock(tasks)
+      ? `More tasks may be waiting for this lock: a search lists only ${MOST_WAITING} of them.`
+      : "",
     gap: unavailable > 0 ? `${counted(unavailable, "group")} could not answer.` : cut,
     none:
       `Nothing is held or dead under this name in ${where}. ` +
       "A waiting task is found only by its exact id or lock, and a finished one by its exact id.",
   };
+}
+
+/** @param {Task[]} tasks */
+function hasFullLock(tasks) {
+  /** @type {Map<string, number>} */
+  const waiting = new Map();
+  for (const { zone, lock, state = "" } of tasks) {
+    if (lock !== undefined && ["ready", "delayed", "blocked"].includes(state)) {
+      const key = JSON.stringify([zone, lock]);
+      waiting.set(key, (waiting.get(key) ?? 0) + 1);
+    }
+  }
+  return [...waiting.values()].some((count) => count >= MOST_WAITING);
 }
 
 /** Serves a token that may not search. @param {string} name @param {string} zone */

@@ -1,10 +1,8 @@
 import { badge, byId, el, inputById, note, oldMark, show, table, userText } from "./dom.js";
-import { duration, folded, number } from "./format.js";
+import { duration, folded, number, oldestWait } from "./format.js";
 import { Pages } from "./pages.js";
 import { setLink } from "./task-set.js";
 import { trendOf } from "./trends.js";
-
-const ARROWS = { rising: "↗", falling: "↘", steady: "→" };
 
 let redraw = () => {};
 const pages = new Pages("queues-pages", () => {
@@ -31,7 +29,8 @@ export function showQueues(queues, gaps) {
   // Waits are compared as they are shown, or each refresh would redraw the table.
   const listed = pages.select(matching).map(({ oldest_ready_ms, ...queue }) => ({
     ...queue,
-    waited: oldest_ready_ms === undefined ? "" : duration(oldest_ready_ms),
+    waited:
+      oldest_ready_ms === undefined ? "" : oldestWait(oldest_ready_ms, queue.oldest_ready_is_bound),
     trend: trendOf(queue),
   }));
   const doubt =
@@ -62,16 +61,17 @@ function columns(deepest) {
     {
       title: "Ready",
       isNumber: true,
-      cell: ({ ready }) => [number(ready), el("meter", { max: deepest || 1, value: ready })],
+      cell: ({ ready, trend }) => [
+        trend && trendBadge(trend),
+        trend && " ",
+        number(ready),
+        el("meter", { max: deepest || 1, value: ready }),
+      ],
     },
     {
       title: "Oldest ready",
       isNumber: true,
-      cell: ({ waited, trend }) => [
-        waited,
-        trend && " ",
-        trend && badge(trend === "rising" ? "fair" : "", `${ARROWS[trend]} ${trend}`),
-      ],
+      cell: ({ waited }) => waited,
     },
     { title: "Delayed", isNumber: true, cell: ({ delayed }) => number(delayed) },
     { title: "Blocked", isNumber: true, cell: ({ blocked = 0 }) => number(blocked) },
@@ -79,4 +79,10 @@ function columns(deepest) {
     { title: "Overdue", isNumber: true, cell: ({ overdue }) => alarm("poor", overdue) },
     { title: "Dead", isNumber: true, cell: ({ dead }) => alarm("bad", dead) },
   ];
+}
+
+/** @param {NonNullable<ReturnType<typeof trendOf>>} trend */
+function trendBadge({ gain, spanMs }) {
+  const change = `${number(Math.abs(gain))} in ${duration(spanMs)}`;
+  return gain > 0 ? badge("fair", `↗ +${change}`) : badge("", `↘ −${change}`);
 }

@@ -22,6 +22,11 @@ export function notePaused(queues) {
   pausedQueues = queues.filter(({ paused }) => paused);
 }
 
+/** @param {string} zone */
+export function pausedQueuesOf(zone) {
+  return pausedQueues.filter((each) => each.zone === zone).map(({ queue }) => queue);
+}
+
 /** @param {Task} task */
 export function releaseButton(task) {
   return (
@@ -33,6 +38,7 @@ export function releaseButton(task) {
 
 /** @param {Task} task @param {import("./write-once.js").Outcome} [failure] */
 function ask(task, failure, reason = "") {
+  const release = releaser(task);
   confirm({
     verb: "Release",
     subject: () => [userText(task.id), " in ", userText(task.zone)],
@@ -42,7 +48,7 @@ function ask(task, failure, reason = "") {
     ],
     button: task.cancel_requested ? "Release and cancel" : "Release",
     progress: "Releasing",
-    write: releaser(task),
+    write: (typed) => release(typed),
     reason,
     failure,
     askAgain: (refusal, typed) => ask({ ...task, cancel_requested: true }, refusal, typed),
@@ -51,7 +57,7 @@ function ask(task, failure, reason = "") {
 
 /** @param {Task} task */
 function consequences({ zone, queue, state, holder, lock, attempt, cancel_requested }) {
-  const isPaused = pausedQueues.some((each) => each.zone === zone && each.queue === queue);
+  const isPaused = pausedQueuesOf(zone).includes(queue);
   const pause = isPaused && " Its queue is paused, so no device gets it until that is resumed.";
   if (holder === undefined) {
     const revival = `It was given up at attempt ${attempt}. It becomes ready again, with its attempts reset.`;

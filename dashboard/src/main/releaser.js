@@ -6,16 +6,17 @@ import { WriteOnce } from "./write-once.js";
 /**
  * Returns a function that releases the task at most once, however often it is called, and only if
  * it is still what the supervisor saw.
- * @param {Task} task @returns {(reason: string) => Promise<Outcome>} never rejects
+ * @param {Task} task
+ * @returns {(reason: string, check?: import("./write-once.js").Check) => Promise<Outcome>} never rejects
  */
 export function releaser(task) {
   const { zone, id, state, holder, attempt, episode, cancel_requested = false } = task;
   const expect = { state, holder, attempt, episode, cancel_requested };
   const write = new WriteOnce(zone, "release");
-  return async (reason) => {
+  return async (reason, check) => {
     try {
       /** @type {{state: string}} */
-      const result = await write.send({ task: id, reason: reason || null, expect }, "state");
+      const result = await write.send({ task: id, reason: reason || null, expect }, "state", check);
       return done(result.state);
     } catch (error) {
       // These two are the operation's own result, which every earlier copy has had too.

@@ -9,7 +9,7 @@ import { lookUp, withContents } from "./look-up.js";
 import { poll } from "./poll.js";
 import { arrange, forgetRows, keyOf } from "./steady-rows.js";
 import { withOld } from "./sweep.js";
-import { taskTable } from "./tasks.js";
+import { QUEUE_COLUMN, taskTable } from "./tasks.js";
 
 const MAX_ROWS = 100;
 const MIN_REST_MS = 5_000;
@@ -18,7 +18,7 @@ const REST_PER_SEARCH_TIME = 10;
 
 /** @type {import("./dom.js").Column<Task>[]} */
 const COLUMNS = [
-  { title: "Queue", cell: ({ queue }) => userText(queue) },
+  QUEUE_COLUMN,
   { title: "Attempt", cell: ({ attempt }) => number(attempt) },
   { title: "Payload or result", cell: contents },
 ];
@@ -66,6 +66,7 @@ function begin(bearer, name, zone) {
   /** @type {Task[]} */
   let known = [];
   show("found-tasks", "looking", () => [note("empty", "Looking…")]);
+  let isFirst = true;
   hurry = poll(async () => {
     const beganAtMs = Date.now();
     const findings = await lookUp(bearer, name, zone, abandoned);
@@ -75,6 +76,10 @@ function begin(bearer, name, zone) {
       known = withOld(content.rows, findings.gap ? known : [], keyOf).slice(0, MAX_ROWS);
       const rows = arrange("found-tasks", known);
       show("found-tasks", [content, rows], () => render(content, rows));
+      if (isFirst) {
+        isFirst = false;
+        byId("found").scrollIntoView({ block: "nearest" });
+      }
       byId("found-age").hidden = false;
       noteReading("found-age", beganAtMs, restMs);
     }
@@ -121,8 +126,8 @@ function render({ rows: fresh, unlisted, elsewhere, gap, none, limit }, rows) {
   return [
     gap && note("problem", `${fresh.length > 0 ? "Incomplete" : "Not known"}. ${printable(gap)}`),
     elsewhere > 0 && note("problem", `Found ${number(elsewhere)} outside the zone that you named.`),
-    taskTable(rows, gap !== "", COLUMNS),
     limit && note("quiet", limit),
+    taskTable(rows, gap !== "", COLUMNS),
     unlisted > 0 && note("quiet", `And ${number(unlisted)} more.`),
   ];
 }

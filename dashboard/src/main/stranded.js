@@ -4,7 +4,7 @@ import { byId, inputById, note, show } from "./dom.js";
 import { folded } from "./format.js";
 import { Pages } from "./pages.js";
 import { arrange, forgetRows } from "./steady-rows.js";
-import { taskTable } from "./tasks.js";
+import { QUEUE_COLUMN, taskTable } from "./tasks.js";
 
 let redraw = () => {};
 const pages = new Pages("stranded-pages", () => {
@@ -32,7 +32,7 @@ export function showStranded(tasks, gaps) {
   show("stranded", [rows, gaps, tasks.length > 0], () => [
     gaps && note("problem", gaps),
     rows.length > 0
-      ? taskTable(rows, gaps !== "")
+      ? taskTable(rows, gaps !== "", [QUEUE_COLUMN])
       : !gaps &&
         note(
           "empty",

@@ -2,22 +2,31 @@
 // refuses unless the task is as it was shown. So no device that the dialog did not name loses one.
 
 import { get, zonePath } from "./api.js";
-import { el, note, userText } from "./dom.js";
+import { MORE_HAVE_COME } from "./bulk-write.js";
+import { describeDependants, exceeds, findDependants, NONE } from "./dependants.js";
+import { badge, el, note, userText } from "./dom.js";
 import { counted, number } from "./format.js";
 import { releaser } from "./releaser.js";
 import { distinct } from "./steady-rows.js";
 import { sweep } from "./sweep.js";
 
 /** @typedef {import("./task-set.js").TaskSet} TaskSet */
-/** @typedef {import("./write-once.js").Outcome} Outcome */
 
 const MOST_SHOWN = 1_000;
 const MOST_SEARCHED = 100_000;
 
-/** @param {TaskSet} set @param {Counts} counts @returns {Promise<import("./bulk.js").Plan>} */
-export async function planTakeBack(set, counts) {
-  const tasks = await readOverdue(set);
+/**
+ * @param {TaskSet} set @param {Counts} counts @param {boolean} isRepeated
+ * @returns {Promise<import("./bulk.js").Plan>}
+ */
+export async function planTakeBack(set, counts, isRepeated) {
+  const overdue = await readOverdue(set);
+  // Those that it cancels go first, while the count of their dependants is fresh.
+  const cancelling = overdue.filter((task) => task.cancel_requested);
+  const tasks = [...cancelling, ...overdue.filter((task) => !task.cancel_requested)];
   const unlisted = counts.overdue - tasks.length;
+  const shown = await dependantsOf(set.zone, cancelling);
+  const isOpenEnded = isRepeated && !shown.isExact;
   return {
     size: tasks.length,
     consequences: [
@@ -27,22 +36,45 @@ export async function planTakeBack(set, counts) {
         el("b", {}, `Devices may still be carrying out ${counted(tasks.length, "overdue task")}.`),
         " Make sure that they have all stopped.",
       ),
-      el(
-        "ul",
-        { className: "wrapped" },
-        ...tasks.map(({ holder, id }) => el("li", {}, userText(holder), " holds ", userText(id))),
-      ),
+      el("ul", { className: "wrapped" }, ...tasks.map(lineOf)),
       unlisted > 0 && note("problem", `${number(unlisted)} more are not listed, and stay held.`),
+      cancelling.length > 0 &&
+        el(
+          "p",
+          {},
+          el(
+            "b",
+            {},
+            `${counted(cancelling.length, "task")} will be cancelled, because that was requested. ${describeDependants("That", shown)}`.trim(),
+          ),
+          isOpenEnded && " Any that are added meanwhile are cancelled too.",
+        ),
       el(
         "p",
         {},
-        "Each task becomes ready for another device, and its lock becomes free at once.",
-        tasks.some((task) => task.cancel_requested) &&
-          " One whose cancellation was requested is cancelled, with all that wait for it.",
+        cancelling.length < tasks.length &&
+          `${cancelling.length > 0 ? "Each other" : "Each"} task becomes ready for another device. `,
+        "Their locks become free at once.",
       ),
     ],
-    write: releaserOfAll(tasks),
+    reachesFurther: async () =>
+      !isOpenEnded && exceeds(await dependantsOf(set.zone, cancelling), shown),
+    write: releaserOfAll(tasks, cancelling.length, shown),
   };
+}
+
+/** @param {Task} task */
+function lineOf({ holder, id, cancel_requested }) {
+  const mark = cancel_requested ? [" ", badge("fair", "will be cancelled")] : [];
+  return el("li", {}, userText(holder), " holds ", userText(id), ...mark);
+}
+
+/** @param {string} zone @param {Task[]} cancelling */
+async function dependantsOf(zone, cancelling) {
+  const ids = new Set(cancelling.map(({ id }) => id));
+  return ids.size === 0
+    ? NONE
+    : findDependants({ zone, covers: ({ id }) => ids.has(id), isCertain: () => true, blocked: 0 });
 }
 
 /** @param {TaskSet} set @returns {Promise<Task[]>} */
@@ -63,29 +95,63 @@ async function readOverdue({ zone, kind, name }) {
 
 /**
  * Returns a function that stops at a failure, and goes on from that task if it is called again.
- * @param {Task[]} tasks @returns {(reason: string) => Promise<Outcome>}
+ * @param {Task[]} tasks @param {number} cancelling how many of the first a release cancels
+ * @param {import("./dependants.js").Dependants} dependants @returns {import("./bulk.js").Plan["write"]}
  */
-function releaserOfAll(tasks) {
+function releaserOfAll(tasks, cancelling, dependants) {
   const releases = tasks.map(releaser);
-  let released = 0;
-  let changed = 0;
-  return async (reason) => {
-    for (const release of releases.slice(released + changed)) {
-      const outcome = await release(reason);
+  const tally = { released: 0, cancelled: 0, changed: 0 };
+  let next = 0;
+  const summary = () => summaryOf(tally, cancelling, dependants);
+  return async (reason, check, report) => {
+    /** @type {{obstacle?: import("./write-once.js").Outcome} | undefined} */
+    let checked;
+    const checkOnce = async () => {
+      checked = { obstacle: await check() };
+      return checked.obstacle;
+    };
+    for (const release of releases.slice(next)) {
+      report(`Releasing task ${number(next + 1)} of ${number(tasks.length)}`);
+      const outcome = await release(reason, checked ? undefined : checkOnce);
+      if (outcome === checked?.obstacle) {
+        const cause =
+          outcome === MORE_HAVE_COME
+            ? "more such tasks have come"
+            : "the rest could not be counted";
+        return next === 0
+          ? outcome
+          : { ...outcome, text: `${summary()} It stopped, because ${cause}.` };
+      }
       if (outcome.kind === "done") {
-        released++;
+        tally[next < cancelling ? "cancelled" : "released"]++;
       } else if (outcome.kind === "changed" || outcome.kind === "outdated") {
-        changed++;
+        tally.changed++;
       } else {
-        const place = `It stopped at task ${released + changed + 1} of the list, with ${number(released)} released.`;
+        const place = `${summary()} It stopped at task ${number(next + 1)} of the list.`;
         return { ...outcome, text: `${place} ${outcome.text}` };
       }
+      next++;
     }
-    const spared =
-      changed > 0 ? ` ${number(changed)} had changed meanwhile, and stayed as they were.` : "";
-    return {
-      kind: changed > 0 ? "partial" : "done",
-      text: `${counted(released, "overdue task")} released.${spared}`,
-    };
+    return { kind: tally.changed > 0 ? "partial" : "done", text: summary() };
   };
+}
+
+/**
+ * @param {{released: number, cancelled: number, changed: number}} tally @param {number} cancelling
+ * @param {import("./dependants.js").Dependants} dependants those of all that were to be cancelled
+ */
+function summaryOf({ released, cancelled, changed }, cancelling, dependants) {
+  const most = dependants.isExact ? dependants.certain.size : dependants.candidates;
+  const isExact = dependants.isExact && cancelled === cancelling;
+  const others = Number.isFinite(most)
+    ? `${isExact ? "" : "up to "}${counted(most, "other task")}`
+    : "all tasks";
+  return [
+    `${counted(released, "overdue task")} released.`,
+    cancelled > 0 &&
+      `${number(cancelled)} cancelled as requested${most > 0 ? `, with ${others} waiting for that` : ""}.`,
+    changed > 0 && `${number(changed)} had changed meanwhile, and stayed as they were.`,
+  ]
+    .filter(Boolean)
+    .join(" ");
 }

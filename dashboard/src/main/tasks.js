@@ -8,6 +8,9 @@ import { setLink } from "./task-set.js";
 
 const TICK_MS = 1_000;
 
+/** @type {import("./dom.js").Column<Task>} */
+export const QUEUE_COLUMN = { title: "Queue", cell: ({ queue }) => userText(queue) };
+
 // The text changes in place, so that a row need not be drawn anew under a finger.
 setInterval(() => {
   /** @type {NodeListOf<HTMLElement>} */

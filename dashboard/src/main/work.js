@@ -9,7 +9,7 @@ import { offerZones } from "./search.js";
 import { distinct, keyOf } from "./steady-rows.js";
 import { showStranded } from "./stranded.js";
 import { sweep, withOld } from "./sweep.js";
-import { keyOfQueue, noteWaits } from "./trends.js";
+import { keyOfQueue, noteDepths } from "./trends.js";
 
 const MAX_QUEUES = 5_000;
 const MAX_TASKS_IN_A_STATE = 1_000;
@@ -30,7 +30,7 @@ export async function refreshWork() {
   try {
     /** @type {Swept<Queue>} */
     const counts = await briefSweep("queues", {}, MAX_QUEUES);
-    noteWaits(counts.items);
+    noteDepths(counts.items);
     queues = withOld(counts.items, counts.unavailable > 0 ? queues : [], keyOfQueue);
     showQueues(queues, gapsIn([counts], "queues"));
     showGlance(queues, counts.isCut || counts.unavailable > 0 ? "incomplete" : "");

@@ -10,6 +10,19 @@ import { ApiError, messageOf, post, zonePath } from "./api.js";
  * @property {boolean} [mayRetry]
  */
 
+/** @typedef {() => Promise<Outcome | undefined>} Check says why a write must not be made, if so */
+
+/** A check has stopped a write, and no earlier try of it has been applied or ever will be. */
+class Obstacle extends Error {
+  /** @param {Outcome} outcome */
+  constructor(outcome) {
+    super(outcome.text);
+    this.outcome = outcome;
+  }
+}
+
+const NOT_A_NODE = "The answer was not a node's.";
+
 let owner = "";
 
 /** Makes a task's history say whose dashboard changed it. @param {Bearer} bearer */
@@ -31,15 +44,28 @@ export class WriteOnce {
 
   /**
    * @template {object} T
-   * @param {object} body @param {keyof T} field one that every result has @returns {Promise<T>}
+   * @param {object} body @param {keyof T} field one that every result has
+   * @param {Check} [check] is made before the write, unless an earlier try has been applied
+   * @returns {Promise<T>}
    */
-  async send(body, field) {
+  async send(body, field, check) {
+    if (check) {
+      /** @type {T | undefined} */
+      const earlier = await this.#resolve();
+      if (earlier) {
+        return earlier;
+      }
+      const outcome = await check();
+      if (outcome) {
+        throw new Obstacle(outcome);
+      }
+    }
     this.#operationId ??= await newOperationId(this.zone);
     try {
       /** @type {T} */
       const result = await post(zonePath(this.zone, this.verb), this.#operationId, body);
       if (result[field] === undefined) {
-        throw new ApiError(0, "The answer was not a node's.");
+        throw new ApiError(0, NOT_A_NODE);
       }
       return result;
     } catch (error) {
@@ -50,10 +76,41 @@ export class WriteOnce {
   }
 
   /**
+   * Returns the result of an earlier try, or makes sure that none is ever applied.
+   * @template T @returns {Promise<T | undefined>}
+   */
+  async #resolve() {
+    if (!this.#mayBeApplied || !this.#operationId) {
+      return undefined;
+    }
+    /** @type {{outcome?: string, status: number, result: T & {error?: {message: string, code: string}}}} */
+    const { outcome, status, result } = await post(
+      zonePath(this.zone, "resolve"),
+      this.#operationId,
+      {},
+    );
+    if (outcome === "aborted") {
+      this.#operationId = undefined;
+      this.#mayBeApplied = false;
+      return undefined;
+    }
+    if (outcome !== "done") {
+      throw new ApiError(0, NOT_A_NODE);
+    }
+    if (result.error) {
+      throw new ApiError(status, result.error.message, result.error.code);
+    }
+    return result;
+  }
+
+  /**
    * Describes an error that is not the operation's own result.
    * @param {unknown} error @param {string} doubt @param {string} denial @returns {Outcome}
    */
   failed(error, doubt, denial) {
+    if (error instanceof Obstacle) {
+      return error.outcome;
+    }
     const mayRetry = error instanceof ApiError && error.isPassing;
     return this.#mayBeApplied
       ? { kind: "unsure", text: `${messageOf(error)} ${doubt}`, mayRetry }

@@ -326,7 +326,7 @@ test("a release that the browser has repeated by itself is not denied", async (t
 
   await press(page, "Release");
 
-  await sees(page, "dialog", "No majority. It may have been released.");
+  await sees(page, "dialog", "cannot be reached just now. It may have been released.");
 });
 
 test("a node that is briefly away asks for no token", async (t) => {

@@ -92,11 +92,11 @@ test("a recall whose answer is lost spares the tasks that came after it", async 
   await press(page, "Recall 4 tasks");
   await sees(page, "dialog", "It may have begun");
 
-  enqueue("lost", 2, "--tag", "w");
+  enqueue("lost", 5, "--tag", "w");
   await press(page, "Try again");
 
   await sees(page, "#notices", "4 tasks cancelled");
-  assert.equal(cluster.run("tag", "lost", "w").ready, 2);
+  assert.equal(cluster.run("tag", "lost", "w").ready, 5);
 });
 
 test("dead work shows at a glance, has pages and a filter, and is redriven", async (t) => {
@@ -242,25 +242,6 @@ test("a task that dies at the last moment is asked about", async (t) => {
   await sees(page, "#notices", "2 dead tasks made ready");
 });
 
-test("below level 2, a recall is still counted twice, and works", async (t) => {
-  enqueue("first-level", 1);
-  const page = await open(t, "#zone=first-level&queue=pick");
-  const json = { error: { code: "invalid_request", message: "It needs level 2." } };
-  await page.route("**/cancel", (route) =>
-    "arrivals" in route.request().postDataJSON().where
-      ? route.fulfill({ status: 400, json })
-      : route.continue(),
-  );
-  await tap(page, "Recall all");
-  await sees(page, "dialog", "1 task will be cancelled");
-  enqueue("first-level", 1);
-
-  await press(page, "Recall 1 task");
-  await press(page, "Recall 2 tasks");
-
-  await sees(page, "#notices", "2 tasks cancelled");
-});
-
 test("a recall counts the tasks that wait for its own", async (t) => {
   enqueue("chain", 1, "--id", "held", "--tag", "M");
   cluster.run("claim", "chain", "pick");
@@ -358,35 +339,12 @@ test("a failed refresh keeps the rows, marked as old", async (t) => {
   await page.locator(".old").first().waitFor({ state: "detached" });
 });
 
-test("a wait's trend and a task's time overdue do not go by the browser's date", async (t) => {
-  enqueue("trend", 1);
+test("a task's time overdue does not go by the browser's date", async (t) => {
   cluster.strand("trend", "order-t");
   const time = Date.now() + 30 * 86_400_000;
   const page = await open(t, "", DEVICES.tablet, (tab) => tab.clock.install({ time }));
 
   await sees(page, "#stranded tr", /order-t.*\d (s|min) since/);
-  await sees(page, "#queues tr", /trendpick.*rising/);
-});
-
-test("a queue that grows as its oldest task is taken is rising", async (t) => {
-  enqueue("grows", 1);
-  let reading = { ready: 1, oldest_ready_ms: 600_000 };
-  const page = await open(t, "", DEVICES.tablet, (tab) =>
-    tab.route("**/v1/queues?*", async (route) => {
-      const answer = await (await route.fetch()).json();
-      for (const queue of answer.queues) {
-        Object.assign(queue, reading);
-      }
-      await route.fulfill({ json: answer });
-    }),
-  );
-  await sees(page, "#queues tr", "growspick");
-
-  reading = { ready: 500, oldest_ready_ms: 1_000 };
-
-  await sees(page, "#queues tr", /growspick 500.*(rising|falling)/);
-  assert.match(await page.locator("#queues tr", { hasText: "growspick" }).innerText(), /rising/);
-  await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
 test("a task that crashes its device is listed though its lease runs", async (t) => {
