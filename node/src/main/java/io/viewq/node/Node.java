@@ -30,6 +30,7 @@ import io.viewq.node.directory.FoundingRecord;
 import io.viewq.node.directory.MapCache;
 import io.viewq.node.directory.MapSeed;
 import io.viewq.node.directory.ReportedFoundings;
+import io.viewq.node.directory.SocketDirectoryLinks;
 import io.viewq.node.host.Host;
 import io.viewq.node.host.HostContext;
 import io.viewq.node.host.HostTuning;
@@ -57,7 +58,6 @@ import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -77,6 +77,7 @@ public final class Node implements AutoCloseable {
   private final NodeConfig config;
   private final Deque<Runnable> closers;
   private final Consumer<Throwable> failed;
+  private final SocketDirectoryLinks directoryLinks;
   private final Directory directory;
   private final HostRuntime runtime;
   private final Host host;
@@ -163,9 +164,19 @@ public final class Node implements AutoCloseable {
             config, new SecureRandom().nextLong(), security == null ? null : security.tls(), cache);
     FoundingPermit permit =
         new FoundingPermit(config.cluster(), Staging.createdMillis(data), clock);
-    directory = new Directory(identity, cache, permit, storage, clock, failed);
-
-    closers.push(directory::close);
+    IoLoop directoryLoop = new IoLoop("directory", failed);
+    closers.push(directoryLoop::close);
+    directoryLinks = new SocketDirectoryLinks(identity, directoryLoop);
+    directory =
+        new Directory(
+            config,
+            cache,
+            permit,
+            storage,
+            clock,
+            directoryLoop,
+            directoryLinks,
+            identity.process());
     RevocationCheck revocations = security == null ? null : followRevocations(security.tokens());
     SavedAddresses addresses = new SavedAddresses(AddressBook.SHARED, storage.addressFile(), cache);
     directory.every(SavedAddresses.PERIOD_MILLIS, addresses::update);
@@ -232,7 +243,8 @@ public final class Node implements AutoCloseable {
 
     runtime.start();
     relay.start();
-    directory.start(host::follow, this::groupsWithData);
+    directory.start(host::follow, host::groupsWithData);
+    directoryLoop.start();
     LOG.info(
         "{} serves {} on {}, the native protocol on port {} and its peers on port {}",
         config.self(),
@@ -336,16 +348,6 @@ public final class Node implements AutoCloseable {
     NodeMetrics.addCertificate(metrics, security.renewal());
   }
 
-  private CompletableFuture<List<Integer>> groupsWithData() {
-    return host.replicas()
-        .thenApply(
-            replicas ->
-                replicas.stream()
-                    .filter(replica -> replica.logEnd().isPresent())
-                    .map(Backend.ReplicaState::group)
-                    .toList());
-  }
-
   private GroupProbe newScout() {
     return new GroupProbe(router::zones, new HostedReplicas(host)::serves, router::submit);
   }
@@ -362,7 +364,7 @@ public final class Node implements AutoCloseable {
       case HEARTBEAT -> runtime.peers().heartbeatAcceptor();
       case LIFELINE -> runtime.peers().lifelineAcceptor();
       case RELAY -> relayLinks.acceptor();
-      case DIRECTORY -> directory.acceptor();
+      case DIRECTORY -> directoryLinks.acceptor(directory::accept);
     };
   }
 

@@ -12,6 +12,7 @@ import io.viewq.simulator.cluster.Setup;
 import io.viewq.simulator.core.Dice;
 import io.viewq.simulator.core.Trace;
 import io.viewq.simulator.core.World;
+import io.viewq.simulator.directory.DirectoryRun;
 import io.viewq.simulator.faults.Nemesis;
 import java.util.SortedMap;
 import java.util.stream.Stream;
@@ -35,6 +36,9 @@ public record Outcome(
   /** The seeds from this one on split groups. */
   public static final long FIRST_SEED_WITH_SPLITS = 2_000_000_000;
 
+  /** The seeds from this one on run the real directory, and lose it. */
+  public static final long FIRST_SEED_WITH_DIRECTORY = 3_000_000_000L;
+
   private static final int TRACE_LEAD_MILLIS = 3_000;
 
   /** Runs the cluster, clients and faults that the seed draws. */
@@ -42,7 +46,11 @@ public record Outcome(
     World world = new World(seed, printing);
     Throwable failure = null;
     try {
-      run(world, seed);
+      if (seed >= FIRST_SEED_WITH_DIRECTORY) {
+        new DirectoryRun(world).run();
+      } else {
+        run(world, seed);
+      }
     } catch (RuntimeException | Error e) {
       failure = e;
     }

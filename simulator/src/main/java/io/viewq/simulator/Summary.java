@@ -27,12 +27,14 @@ final class Summary {
   private final SortedMap<String, Kind> failures = new TreeMap<>();
   private final SortedMap<String, LongSummaryStatistics> reached = new TreeMap<>();
   private long seeds;
+  private long seedsWithDevices;
   private long failed;
   private long simulatedMillis;
 
   /** Returns whether the outcome is the first failure of its kind. */
   synchronized boolean add(Outcome outcome) {
     seeds++;
+    seedsWithDevices += outcome.seed() < Outcome.FIRST_SEED_WITH_DIRECTORY ? 1 : 0;
     simulatedMillis += outcome.simulatedMillis();
     outcome
         .reached()
@@ -57,7 +59,9 @@ final class Summary {
 
   /** Returns what no request has achieved, in so many seeds that some should have. */
   synchronized List<Effect> missingEffects() {
-    return seeds < SEEDS_FOR_EVERY_EFFECT ? List.of() : Effect.missingFrom(reached.keySet());
+    return seedsWithDevices < SEEDS_FOR_EVERY_EFFECT
+        ? List.of()
+        : Effect.missingFrom(reached.keySet());
   }
 
   synchronized void printCoverage(PrintStream out) {

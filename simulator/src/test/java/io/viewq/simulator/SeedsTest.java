@@ -21,10 +21,12 @@ final class SeedsTest {
   static LongStream seeds() {
     long withSites = Outcome.FIRST_SEED_WITH_SITES;
     long withSplits = Outcome.FIRST_SEED_WITH_SPLITS;
+    long withDirectory = Outcome.FIRST_SEED_WITH_DIRECTORY;
     return Stream.of(
             LongStream.rangeClosed(1, 100),
             LongStream.range(withSites, withSites + 12),
-            LongStream.range(withSplits, withSplits + 16))
+            LongStream.range(withSplits, withSplits + 16),
+            LongStream.range(withDirectory, withDirectory + 24))
         .flatMapToLong(range -> range);
   }
 
@@ -61,7 +63,7 @@ final class SeedsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5})
+  @ValueSource(longs = {1, 2, 3, 4, 5, Outcome.FIRST_SEED_WITH_DIRECTORY})
   void aSeedRunsTheSameWayAgainAlsoWhenTraced(long seed) {
     List<String> lines = new ArrayList<>();
     Outcome silent = Outcome.of(seed, Trace.Printing.NONE);

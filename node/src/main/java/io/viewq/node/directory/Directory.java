@@ -1,6 +1,7 @@
 package io.viewq.node.directory;
 
 import io.viewq.cluster.config.ClusterConfig;
+import io.viewq.cluster.config.NodeConfig;
 import io.viewq.cluster.config.Origin;
 import io.viewq.cluster.topology.Editor;
 import io.viewq.cluster.topology.MapChange;
@@ -12,14 +13,10 @@ import io.viewq.cluster.topology.Topology;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.group.Status;
-import io.viewq.loop.IoLoop;
 import io.viewq.loop.Pauses;
 import io.viewq.loop.Scheduler;
-import io.viewq.node.peer.PeerConnection;
-import io.viewq.node.peer.PeerIdentity;
-import io.viewq.node.peer.PeerPort;
 import io.viewq.state.access.RevocationSource;
-import io.viewq.storage.NodeStorage;
+import io.viewq.storage.NodeDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -41,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * current, passes it on, and gets proposals to a replica. No request for a zone waits for any of
  * that. Any thread may use the public methods.
  */
-public final class Directory implements MapSource, AutoCloseable {
+public final class Directory implements MapSource {
   static final int TICK_MILLIS = 50;
   private static final int REPORT_MILLIS = 500;
   private static final int PATIENCE_MILLIS = ProposalHandler.PATIENCE_MILLIS;
@@ -61,10 +58,10 @@ public final class Directory implements MapSource, AutoCloseable {
   private final NodeId self;
   private final ClusterConfig cluster;
   private final MapCache cache;
-  private final NodeStorage storage;
+  private final NodeDisk storage;
   private final Clock clock;
   private final Pauses pauses;
-  private final IoLoop loop;
+  private final Scheduler loop;
   private final Uplink uplink;
   private final MapComparer comparer;
   private final FoundingPermit permit;
@@ -85,33 +82,39 @@ public final class Directory implements MapSource, AutoCloseable {
   private volatile boolean isInTouch;
   private volatile boolean isReady;
 
+  /**
+   * @param loop its thread, which {@code links} also use. Start it after {@link #start}
+   * @param randomSeed differs for each process
+   */
   public Directory(
-      PeerIdentity identity,
+      NodeConfig node,
       MapCache cache,
       FoundingPermit permit,
-      NodeStorage storage,
+      NodeDisk storage,
       Clock clock,
-      Consumer<Throwable> failed) {
-    this.self = identity.self();
-    this.cluster = identity.config().cluster();
+      Scheduler loop,
+      DirectoryLinks links,
+      long randomSeed) {
+    this.self = node.self();
+    this.cluster = node.cluster();
     this.cache = cache;
     this.storage = storage;
     this.clock = clock;
     this.pauses = new Pauses(clock);
-    this.loop = new IoLoop("directory", failed);
-    this.uplink = new Uplink(identity, loop, clock, this::open);
+    this.loop = loop;
+    this.uplink = new Uplink(self, links, clock, randomSeed, this::open);
     this.tree = treeOf(cache, cluster);
-    this.comparer = new MapComparer(identity, loop, this::open);
-    this.programs = new ProgramPoll(identity, loop);
+    this.comparer = new MapComparer(links, loop, this::open);
+    this.programs = new ProgramPoll(node, links);
     this.relearningSender = new RelearningSender(cache, this::pass);
     this.permit = permit;
-    this.founding = new FoundingGuard(identity.config(), cache, permit);
+    this.founding = new FoundingGuard(node, cache, permit);
     this.inquiries = new RecoveryInquiries(self, clock, cache.get());
     loop.every(
         MapComparer.PERIOD_MILLIS, () -> comparer.visitAbsent(tree.childrenOf(self), branches));
     if (cluster.origin() instanceof Origin.Added added && added.founder().isPresent()) {
       FounderCaller founderCaller =
-          new FounderCaller(identity, loop, added.founder().get(), this::open);
+          new FounderCaller(self, links, added.founder().get(), this::open);
       loop.every(FounderCaller.PERIOD_MILLIS, () -> founderCaller.tick(map(), branches));
     }
   }
@@ -161,11 +164,11 @@ public final class Directory implements MapSource, AutoCloseable {
     loop.every(TICK_MILLIS / 2, this::askIfDue);
     loop.every(REPORT_MILLIS, relearningSender::tick);
     loop.every(MapCache.RETRY_MILLIS, cache::renewSeed);
-    loop.start();
   }
 
-  public PeerPort.Acceptor acceptor() {
-    return new PeerPort.Acceptor(loop, this::open);
+  /** Takes a link that another node has dialled. For its thread. */
+  public void accept(DirectoryLinks.Link link) {
+    var _ = open(link);
   }
 
   @Override
@@ -276,18 +279,13 @@ public final class Directory implements MapSource, AutoCloseable {
         });
   }
 
-  @Override
-  public void close() {
-    loop.close();
-  }
-
   private CompletableFuture<ProposalResult> pass(Proposal proposal) {
     return end.pass(proposal, 0);
   }
 
-  private MapTreeLink open(PeerConnection connection) {
-    founding.linkedTo(connection.peer());
-    MapTreeLink branch = new MapTreeLink(connection, end);
+  private MapTreeLink open(DirectoryLinks.Link link) {
+    founding.linkedTo(link.peer());
+    MapTreeLink branch = new MapTreeLink(link, end);
     branches.add(branch);
     return branch;
   }

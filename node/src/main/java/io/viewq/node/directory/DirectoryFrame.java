@@ -6,7 +6,6 @@ import io.viewq.cluster.topology.TopologyJson;
 import io.viewq.group.Decoder;
 import io.viewq.group.Encoder;
 import io.viewq.node.peer.BadFrameException;
-import io.viewq.node.peer.PeerLink;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -38,7 +37,7 @@ sealed interface DirectoryFrame {
 
   record Holds(long id, BitSet groups) implements DirectoryFrame {}
 
-  default void sendOn(PeerLink link) {
+  default void sendOn(DirectoryLinks.Link link) {
     Encoder out = new Encoder(64);
     ByteBuffer frame =
         (switch (this) {
@@ -55,7 +54,7 @@ sealed interface DirectoryFrame {
                   out.number(9).number(id).bytes(groups.toByteArray());
             })
             .toBuffer();
-    link.send(frame.remaining()).writeBytes(frame);
+    link.send(frame);
   }
 
   static DirectoryFrame decode(ByteBuffer frame) {

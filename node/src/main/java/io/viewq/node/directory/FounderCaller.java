@@ -4,11 +4,6 @@ import io.viewq.cluster.config.Origin;
 import io.viewq.cluster.topology.Member;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
-import io.viewq.loop.IoLoop;
-import io.viewq.node.peer.Dialer;
-import io.viewq.node.peer.PeerConnection;
-import io.viewq.node.peer.PeerIdentity;
-import io.viewq.node.peer.Purpose;
 import java.util.Collection;
 import java.util.function.Function;
 
@@ -16,7 +11,7 @@ import java.util.function.Function;
  * Keeps an added node calling at a founder's first address. If the first nodes are installed anew
  * from their first files, nothing else can tell them that the cluster lives on elsewhere.
  */
-final class FounderCaller implements Dialer.Outcome {
+final class FounderCaller implements DirectoryLinks.Outcome {
   static final int PERIOD_MILLIS = 250;
 
   /** So many of the newest nodes call, whatever the size of the cluster. */
@@ -24,19 +19,19 @@ final class FounderCaller implements Dialer.Outcome {
 
   private final NodeId self;
   private final Origin.Founder founder;
-  private final Dialer dialer;
-  private final Function<PeerConnection, MapTreeLink> open;
+  private final DirectoryLinks links;
+  private final Function<DirectoryLinks.Link, MapTreeLink> open;
   private boolean isDialling;
   private boolean callsSuccessor;
 
   FounderCaller(
-      PeerIdentity identity,
-      IoLoop loop,
+      NodeId self,
+      DirectoryLinks links,
       Origin.Founder founder,
-      Function<PeerConnection, MapTreeLink> open) {
-    this.self = identity.self();
+      Function<DirectoryLinks.Link, MapTreeLink> open) {
+    this.self = self;
     this.founder = founder;
-    this.dialer = Dialer.silent(identity, Purpose.DIRECTORY, loop);
+    this.links = links;
     this.open = open;
   }
 
@@ -59,22 +54,22 @@ final class FounderCaller implements Dialer.Outcome {
     isDialling = true;
     callsSuccessor = present != null && !callsSuccessor;
     if (present != null && callsSuccessor) {
-      dialer.dial(present.node(), this);
+      links.dialSilently(present.node(), present.address(), this);
     } else {
-      dialer.dial(founder.node(), founder.address(), this);
+      links.dialSilently(founder.node(), founder.address(), this);
     }
   }
 
   @Override
-  public void connected(PeerConnection connection) {
+  public void connected(DirectoryLinks.Link link) {
     isDialling = false;
     callsSuccessor = false;
-    var _ = open.apply(connection);
+    var _ = open.apply(link);
   }
 
   /** A founder that has been removed is refused here, but it has had the call by then. */
   @Override
-  public void failed(boolean refused) {
+  public void failed() {
     isDialling = false;
   }
 

@@ -42,7 +42,7 @@ public final class MapCache implements Supplier<Topology> {
 
   private final NodeId self;
   private final Program program;
-  private final MapSeed seed;
+  private final SeedFile seed;
   private final WholeFile file;
 
   /** What an older map had revoked and the newest has not, since a recovery lost it. */
@@ -62,7 +62,7 @@ public final class MapCache implements Supplier<Topology> {
   private volatile boolean isFromData;
 
   /** Begins with the newest of the copy, the seed, and what the configuration implies. */
-  public MapCache(NodeConfig node, MapSeed seed, WholeFile file) throws IOException {
+  public MapCache(NodeConfig node, SeedFile seed, WholeFile file) throws IOException {
     this.self = node.self();
     this.program = node.program();
     this.seed = seed;

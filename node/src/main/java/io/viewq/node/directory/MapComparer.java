@@ -3,11 +3,7 @@ package io.viewq.node.directory;
 import static java.util.stream.Collectors.toSet;
 
 import io.viewq.group.NodeId;
-import io.viewq.loop.IoLoop;
-import io.viewq.node.peer.Dialer;
-import io.viewq.node.peer.PeerConnection;
-import io.viewq.node.peer.PeerIdentity;
-import io.viewq.node.peer.Purpose;
+import io.viewq.loop.Scheduler;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -23,14 +19,15 @@ final class MapComparer {
 
   private static final int STAY_MILLIS = 2_000;
 
-  private final IoLoop loop;
-  private final Dialer dialer;
-  private final Function<PeerConnection, MapTreeLink> open;
+  private final Scheduler loop;
+  private final DirectoryLinks links;
+  private final Function<DirectoryLinks.Link, MapTreeLink> open;
   private final Set<NodeId> dialling = new HashSet<>();
 
-  MapComparer(PeerIdentity identity, IoLoop loop, Function<PeerConnection, MapTreeLink> open) {
+  MapComparer(
+      DirectoryLinks links, Scheduler loop, Function<DirectoryLinks.Link, MapTreeLink> open) {
     this.loop = loop;
-    this.dialer = new Dialer(identity, Purpose.DIRECTORY, loop);
+    this.links = links;
     this.open = open;
   }
 
@@ -38,7 +35,7 @@ final class MapComparer {
     Set<NodeId> present = branches.stream().map(MapTreeLink::peer).collect(toSet());
     for (NodeId node : nodes) {
       if (!present.contains(node) && dialling.add(node)) {
-        dialer.dial(node, new Visit(node));
+        links.dial(node, new Visit(node));
       }
     }
   }
@@ -55,7 +52,7 @@ final class MapComparer {
         });
   }
 
-  private final class Visit implements Dialer.Outcome {
+  private final class Visit implements DirectoryLinks.Outcome {
     private final NodeId node;
 
     Visit(NodeId node) {
@@ -63,13 +60,13 @@ final class MapComparer {
     }
 
     @Override
-    public void connected(PeerConnection connection) {
+    public void connected(DirectoryLinks.Link link) {
       dialling.remove(node);
-      stayWith(open.apply(connection));
+      stayWith(open.apply(link));
     }
 
     @Override
-    public void failed(boolean refused) {
+    public void failed() {
       dialling.remove(node);
     }
   }

@@ -18,7 +18,7 @@ import java.util.UUID;
  * that has lost its data where to find the cluster, that this is not new, and which tokens are
  * revoked. It may be a copy of any age, so it never lets a group begin.
  */
-public final class MapSeed {
+public final class MapSeed implements SeedFile {
   public static final String NAME = "cluster.map";
 
   private record Contents(String cluster, Topology map) {}
@@ -47,6 +47,7 @@ public final class MapSeed {
   }
 
   /** Replaces the seed, atomically and durably. A node and an operator may do so at once. */
+  @Override
   public void write(Topology map) throws IOException {
     String draft = NAME + "." + UUID.randomUUID();
     try (RealDisk disk = new RealDisk(home)) {
@@ -63,6 +64,7 @@ public final class MapSeed {
    *
    * @throws ConfigException if it cannot be read, since to go on without it is not safe
    */
+  @Override
   public Optional<Topology> read() {
     byte[] packed = readPacked().orElse(null);
     if (packed == null) {

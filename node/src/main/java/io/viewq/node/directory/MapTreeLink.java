@@ -5,8 +5,6 @@ import io.viewq.cluster.topology.Proposal;
 import io.viewq.cluster.topology.ProposalResult;
 import io.viewq.group.NodeId;
 import io.viewq.node.peer.BadFrameException;
-import io.viewq.node.peer.PeerConnection;
-import io.viewq.node.peer.PeerLink;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -20,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
  * One link of the {@link Tree}, at either end. Whichever end has the newer map gives it to the
  * other, and proposals pass along it to the directory.
  */
-final class MapTreeLink implements PeerLink.Listener {
+final class MapTreeLink implements DirectoryLinks.Listener {
   /** The node at this end. */
   interface End {
     /** Returns the newest map here. */
@@ -57,7 +55,7 @@ final class MapTreeLink implements PeerLink.Listener {
   private static final long UNKNOWN = Long.MAX_VALUE;
 
   private final End end;
-  private final PeerLink link;
+  private final DirectoryLinks.Link link;
   private final int theirLevel;
   // Bounded by the directory, which gives up on each after a few seconds.
   private final Map<Long, CompletableFuture<ProposalResult>> asked = new HashMap<>();
@@ -68,10 +66,11 @@ final class MapTreeLink implements PeerLink.Listener {
   private boolean isCompared;
   private boolean isClosed;
 
-  MapTreeLink(PeerConnection connection, End end) {
+  MapTreeLink(DirectoryLinks.Link link, End end) {
     this.end = end;
-    this.theirLevel = connection.program().highestLevel();
-    this.link = connection.open(this);
+    this.theirLevel = link.program().highestLevel();
+    this.link = link;
+    link.open(this);
     new DirectoryFrame.Has(end.newest().version()).sendOn(link);
   }
 
@@ -140,7 +139,7 @@ final class MapTreeLink implements PeerLink.Listener {
   }
 
   @Override
-  public void received(PeerLink from, ByteBuffer frame) {
+  public void received(ByteBuffer frame) {
     switch (DirectoryFrame.decode(frame)) {
       case DirectoryFrame.Has(long version) -> {
         theirVersion = version;
@@ -168,12 +167,12 @@ final class MapTreeLink implements PeerLink.Listener {
   }
 
   @Override
-  public void hasRoomAgain(PeerLink from) {
+  public void hasRoomAgain() {
     update();
   }
 
   @Override
-  public void closed(PeerLink ended) {
+  public void closed() {
     isClosed = true;
     end.closed(this);
     List.copyOf(asked.values())

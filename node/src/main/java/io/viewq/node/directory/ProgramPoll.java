@@ -1,13 +1,9 @@
 package io.viewq.node.directory;
 
+import io.viewq.cluster.config.NodeConfig;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
-import io.viewq.loop.IoLoop;
-import io.viewq.node.peer.Dialer;
-import io.viewq.node.peer.PeerConnection;
-import io.viewq.node.peer.PeerIdentity;
-import io.viewq.node.peer.Purpose;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -22,17 +18,17 @@ final class ProgramPoll {
   /** With more, the TLS handshakes would queue for longer than a hello may take. */
   private static final int AT_ONCE = 256;
 
-  private final PeerIdentity identity;
-  private final Dialer dialer;
+  private final NodeConfig node;
+  private final DirectoryLinks links;
   private final Deque<NodeId> unasked = new ArrayDeque<>();
   private final List<MapChange.NodeProgram> answers = new ArrayList<>();
   private CompletableFuture<List<MapChange.NodeProgram>> result =
       CompletableFuture.completedFuture(List.of());
   private int dialling;
 
-  ProgramPoll(PeerIdentity identity, IoLoop loop) {
-    this.identity = identity;
-    this.dialer = new Dialer(identity, Purpose.DIRECTORY, loop);
+  ProgramPoll(NodeConfig node, DirectoryLinks links) {
+    this.node = node;
+    this.links = links;
   }
 
   /** Leaves out the nodes that do not answer. Calls that overlap share one poll. For the loop. */
@@ -40,9 +36,9 @@ final class ProgramPoll {
     if (result.isDone()) {
       result = new CompletableFuture<>();
       answers.clear();
-      answers.add(new MapChange.NodeProgram(identity.self(), identity.config().program()));
+      answers.add(new MapChange.NodeProgram(node.self(), node.program()));
       map.nodes().forEach(member -> unasked.add(member.node()));
-      unasked.remove(identity.self());
+      unasked.remove(node.self());
       goOn();
     }
     return result;
@@ -51,23 +47,23 @@ final class ProgramPoll {
   private void goOn() {
     while (dialling < AT_ONCE && !unasked.isEmpty()) {
       dialling++;
-      dialer.dial(unasked.remove(), new Call());
+      links.dial(unasked.remove(), new Call());
     }
     if (dialling == 0) {
       result.complete(List.copyOf(answers));
     }
   }
 
-  private final class Call implements Dialer.Outcome {
+  private final class Call implements DirectoryLinks.Outcome {
     @Override
-    public void connected(PeerConnection connection) {
-      answers.add(new MapChange.NodeProgram(connection.peer(), connection.program()));
-      connection.close();
+    public void connected(DirectoryLinks.Link link) {
+      answers.add(new MapChange.NodeProgram(link.peer(), link.program()));
+      link.close();
       end();
     }
 
     @Override
-    public void failed(boolean refused) {
+    public void failed() {
       end();
     }
 

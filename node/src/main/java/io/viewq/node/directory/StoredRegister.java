@@ -3,13 +3,13 @@ package io.viewq.node.directory;
 import io.viewq.group.Checkpoint;
 import io.viewq.rows.Store;
 import io.viewq.rows.Table;
-import io.viewq.storage.NodeStorage;
+import io.viewq.storage.NodeDisk;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** Keeps the {@link Register} as the one row of its group's store, which it uses on one thread. */
-record StoredRegister(NodeStorage storage, int group, Executor thread) implements Register.Vault {
+record StoredRegister(NodeDisk storage, int group, Executor thread) implements Register.Vault {
   private static final byte[] KEY = {0};
 
   Checkpoint checkpoint() {

@@ -4,11 +4,6 @@ import io.viewq.cluster.topology.Proposal;
 import io.viewq.cluster.topology.ProposalResult;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
-import io.viewq.loop.IoLoop;
-import io.viewq.node.peer.Dialer;
-import io.viewq.node.peer.PeerConnection;
-import io.viewq.node.peer.PeerIdentity;
-import io.viewq.node.peer.Purpose;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps this node's one link towards the directory: to its parent, or while that fails, another.
  */
-final class Uplink implements Dialer.Outcome {
+final class Uplink implements DirectoryLinks.Outcome {
   private static final int FIRST_REDIAL_MILLIS = 50;
   private static final int LAST_REDIAL_MILLIS = 1_000;
 
@@ -30,10 +25,10 @@ final class Uplink implements Dialer.Outcome {
   private static final int SETTLED_MILLIS = 1_000;
 
   private final NodeId self;
-  private final Dialer dialer;
+  private final DirectoryLinks links;
   private final Clock clock;
   private final RandomGenerator random;
-  private final Function<PeerConnection, MapTreeLink> open;
+  private final Function<DirectoryLinks.Link, MapTreeLink> open;
   private @Nullable MapTreeLink branch;
   private boolean isDialling;
   private int failures;
@@ -41,11 +36,15 @@ final class Uplink implements Dialer.Outcome {
   private long redialMillis = Long.MIN_VALUE;
 
   Uplink(
-      PeerIdentity identity, IoLoop loop, Clock clock, Function<PeerConnection, MapTreeLink> open) {
-    this.self = identity.self();
-    this.dialer = new Dialer(identity, Purpose.DIRECTORY, loop);
+      NodeId self,
+      DirectoryLinks links,
+      Clock clock,
+      long seed,
+      Function<DirectoryLinks.Link, MapTreeLink> open) {
+    this.self = self;
+    this.links = links;
     this.clock = clock;
-    this.random = new SplittableRandom(identity.process());
+    this.random = new SplittableRandom(seed);
     this.open = open;
   }
 
@@ -79,7 +78,7 @@ final class Uplink implements Dialer.Outcome {
     } else if (!isDialling && clock.monotonicMillis() >= redialMillis) {
       Optional<NodeId> source = tree.sourceFor(self, failures, random);
       isDialling = source.isPresent();
-      source.ifPresent(node -> dialer.dial(node, this));
+      source.ifPresent(node -> links.dial(node, this));
     }
   }
 
@@ -92,14 +91,14 @@ final class Uplink implements Dialer.Outcome {
   }
 
   @Override
-  public void connected(PeerConnection connection) {
+  public void connected(DirectoryLinks.Link link) {
     isDialling = false;
     linkedMillis = clock.monotonicMillis();
-    branch = open.apply(connection);
+    branch = open.apply(link);
   }
 
   @Override
-  public void failed(boolean refused) {
+  public void failed() {
     isDialling = false;
     backOff();
   }

@@ -212,6 +212,17 @@ public final class Host {
     return ask(() -> groups.stream().map(Host::stateOf).map(this::asPartOfNode).toList());
   }
 
+  /** Returns the data groups of which this node has anything. */
+  public CompletableFuture<List<Integer>> groupsWithData() {
+    return replicas()
+        .thenApply(
+            all ->
+                all.stream()
+                    .filter(it -> it.logEnd().isPresent())
+                    .map(ReplicaState::group)
+                    .toList());
+  }
+
   public CompletableFuture<Optional<ReplicaState>> directoryReplica() {
     return ask(() -> running.directory().map(HostedDirectory::state).map(this::asPartOfNode));
   }

@@ -18,7 +18,7 @@ import java.util.Arrays;
  * @param process drawn at random when the sender started
  * @param level the cluster's, as far as the sender knows
  */
-record Hello(
+public record Hello(
     long cluster,
     long settings,
     long founders,

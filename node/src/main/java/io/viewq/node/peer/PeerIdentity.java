@@ -60,7 +60,7 @@ public record PeerIdentity(
     return map.get().find(node).map(Member::address);
   }
 
-  Hello hello(NodeId to, Purpose purpose) {
+  public Hello hello(NodeId to, Purpose purpose) {
     return new Hello(
         config.cluster().id(),
         settings(),
@@ -74,7 +74,7 @@ public record PeerIdentity(
   }
 
   /** A node that was dead when it was removed gets no map again, so only this can tell it. */
-  Hello answerTo(Hello hello) {
+  public Hello answerTo(Hello hello) {
     return hello(isRemoved(hello.from()) ? Hello.OUTCAST : hello.from(), hello.purpose());
   }
 
@@ -92,17 +92,13 @@ public record PeerIdentity(
 
   /** Throws unless the hello is acceptable, and the channel's certificate is its sender's. */
   void check(Channel channel, Hello hello) {
-    check(hello);
+    admit(hello);
     Optional<Address> address = addressOf(hello.from());
-    if (address.isEmpty()) {
-      requireNewcomer(hello);
-    }
     String objection =
         tls == null ? null : tls.objectionTo(channel, hello.from(), address.orElse(null));
     if (objection != null) {
       throw new BadFrameException(objection);
     }
-    checkLevels(hello);
     if (processes.isRival(hello)
         && !processes.yieldsTo(
             hello,
@@ -112,6 +108,15 @@ public record PeerIdentity(
           "another process is running as %s; if this one is a copy of it, stop the copy"
               .formatted(hello.from()));
     }
+  }
+
+  /** Makes those checks that need no socket. */
+  public void admit(Hello hello) {
+    check(hello);
+    if (addressOf(hello.from()).isEmpty()) {
+      requireNewcomer(hello);
+    }
+    checkLevels(hello);
   }
 
   /** Throws unless the hello is from another node of this cluster, and meant for this one. */

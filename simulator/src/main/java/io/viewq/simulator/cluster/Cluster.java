@@ -1,5 +1,6 @@
 package io.viewq.simulator.cluster;
 
+import io.viewq.cluster.config.Address;
 import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.group.NodeId;
 import io.viewq.group.Status;
@@ -62,6 +63,10 @@ public final class Cluster {
 
   public Node node(NodeId id) {
     return nodes.get(id.number() - 1);
+  }
+
+  Node nodeAt(Address address) {
+    return nodes.stream().filter(node -> node.address().equals(address)).findFirst().orElseThrow();
   }
 
   /** Returns the running node that calls itself the group's sequencer in the newest view. */

@@ -37,6 +37,8 @@ public final class Network {
   /** A real link is replaced after this much silence. */
   private static final int STUCK_MICROS = 2_000_000;
 
+  private static final int REDIAL_MILLIS = 500;
+
   /** Sees each packet as it is sent. */
   public interface Interceptor {
     /** Returns whether it has taken the packet off the network. */
@@ -411,12 +413,23 @@ public final class Network {
           from,
           to,
           () -> {
-            if (one.process.isAlive() && other.process.isAlive()) {
+            if (!one.process.isAlive() || !other.process.isAlive()) {
+              return;
+            }
+            if (one.mayLinkTo(other)) {
               Connection connection = new Connection(one, other);
               one.adopt(connection);
               other.adopt(connection);
+            } else {
+              scheduler.afterMillis(REDIAL_MILLIS, () -> dialUnlessConnected(from, to));
             }
           });
+    }
+  }
+
+  private void dialUnlessConnected(NodeId from, NodeId to) {
+    if (!areConnected(from, to)) {
+      dial(from, to);
     }
   }
 

@@ -1,6 +1,10 @@
 package io.viewq.simulator.cluster;
 
+import static java.util.Objects.requireNonNull;
+
+import io.viewq.cluster.config.Address;
 import io.viewq.cluster.config.ClusterConfig;
+import io.viewq.cluster.config.NodeConfig;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.Assignment;
 import io.viewq.group.Checkpoint;
@@ -65,6 +69,8 @@ public final class Node {
   /** What is on the data path that the node is not using, if it has ever used two. */
   private @Nullable Image otherPath;
 
+  private @Nullable NodeConfig settings;
+  private Optional<Topology> seed = Optional.empty();
   private @Nullable SimulatedProcess process;
   private Program installed;
   private Runnable onExit = () -> {};
@@ -90,13 +96,53 @@ public final class Node {
     dice = world.newDice();
     clock = new NodeClock(world.scheduler(), dice);
     disk = new SimulatedDisk(dice.fork().generator());
-    stores = new Stores(cluster.setup().groupLimit());
+    stores = new Stores();
     config = cluster.setup().configOf(id, cluster.config);
     map = cluster.registry().firstMap(config);
   }
 
   public NodeId id() {
     return id;
+  }
+
+  public Address address() {
+    return Setup.addressOf(id);
+  }
+
+  /** Returns what it calls itself, which is its {@link #id} unless it has {@link NodeFiles}. */
+  public NodeId name() {
+    return settings == null ? id : settings.self();
+  }
+
+  public boolean hasFiles() {
+    return settings != null;
+  }
+
+  public NodeFiles files() {
+    return new NodeFiles(requireNonNull(settings), seed, founded);
+  }
+
+  /** Kills the process, and replaces the node's directory. Its data stays. */
+  public void install(NodeFiles files) {
+    crash();
+    world.trace().print(id, () -> "is installed as " + files.config().self());
+    settings = files.config();
+    seed = files.seed();
+    founded.clear();
+    founded.addAll(files.founded());
+  }
+
+  void saveSeed(Topology newer) {
+    seed = Optional.of(newer);
+  }
+
+  /** Returns its process, if it runs and has {@link NodeFiles}. */
+  public Optional<RunningNode> running() {
+    return Optional.ofNullable(process).filter(_ -> hasFiles()).map(RunningNode::new);
+  }
+
+  @Nullable SimulatedProcess process() {
+    return process;
   }
 
   public boolean isRunning() {

@@ -236,13 +236,12 @@ public record Setup(
     return nodes().subList(first, first + size);
   }
 
-  /** Nothing dials it. */
-  static Address addressOf(NodeId node) {
+  public static Address addressOf(NodeId node) {
     return new Address(node.toString(), 7400);
   }
 
   /** Returns the settings of the first nodes. */
-  ClusterConfig config() {
+  public ClusterConfig config() {
     List<String> ofNodes =
         sites.first().stream()
             .flatMap(
@@ -280,13 +279,6 @@ public record Setup(
         ClusterConfig.impliedKeepEvents(KEEP_FINISHED),
         Protection.INSECURE,
         origin);
-  }
-
-  /** Returns a number above that of every group that the run can come to have. */
-  int groupLimit() {
-    return sites.isEmpty()
-        ? groups
-        : groups + 1 + sites.all().size() * config().groupsOfASite() + sites.splits();
   }
 
   boolean isPlaced() {

@@ -102,6 +102,11 @@ final class SimulatedPeers implements Peers {
     return highestLevels.getOrDefault(peer, Program.FIRST_LEVEL);
   }
 
+  /** Whether both ends would accept the other's hello. Only a process with files says one. */
+  boolean mayLinkTo(SimulatedPeers other) {
+    return process.named == null || process.named.mayLinkTo(requireNonNull(other.process.named));
+  }
+
   boolean wants(NodeId peer) {
     return wanted.contains(peer);
   }

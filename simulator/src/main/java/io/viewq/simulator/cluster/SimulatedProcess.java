@@ -1,5 +1,7 @@
 package io.viewq.simulator.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.cluster.config.MemoryPlan;
 import io.viewq.cluster.config.NodeConfig;
@@ -42,6 +44,7 @@ final class SimulatedProcess {
   final Lane clients;
   final SimulatedStorage storage;
   final SimulatedPeers peers;
+  final @Nullable NamedPeers named;
   final ObservedReplicas replicas;
   final Host host;
   final SimulatedRelayLinks relayLinks;
@@ -50,6 +53,7 @@ final class SimulatedProcess {
   private final @Nullable Rerouter rerouter;
   private final List<Lane> lanes = new ArrayList<>();
   private final HolderCommands intake;
+  private final @Nullable ProcessDirectory directory;
   private boolean alive;
   private boolean retiring;
   private boolean isApplyBlocked;
@@ -68,26 +72,29 @@ final class SimulatedProcess {
     peers = new SimulatedPeers(this);
     replicas = new ObservedReplicas(this);
     RegistryClient maps = new RegistryClient(this);
-    NodeConfig config = new NodeConfig(node.id(), node.config, program);
+    ClusterConfig settings = node.hasFiles() ? node.files().config().cluster() : node.config;
+    NodeConfig config = new NodeConfig(node.name(), settings, program);
+    directory = node.hasFiles() ? new ProcessDirectory(this, config) : null;
+    named = node.hasFiles() ? new NamedPeers(this, peers) : null;
     HostContext surroundings =
         new HostContext(
             config,
             drawTuning(),
             new HostThreads(
                 ordering, detecting, appliers, new SimulatedDeadlines(this, newCpuLane())),
-            peers,
+            named == null ? peers : named,
             storage,
-            maps,
-            new SimulatedFoundings(this),
+            directory == null ? maps : directory.directory,
+            directory == null ? new SimulatedFoundings(this) : directory.founded,
             node.clock,
             () -> node.dice.fork().generator(),
             node.dice.generator().nextLong(),
-            replicas,
+            directory == null ? replicas : directory.tap(),
             node::fail);
     host = new Host(surroundings);
     own = new ObservedAnswers(node, new HostedReplicas(host));
     relayLinks = new SimulatedRelayLinks(node, newCpuLane());
-    router = node.cluster.setup().isRelayed() ? startRouter(config) : null;
+    router = node.cluster.setup().isRelayed() && directory == null ? startRouter(config) : null;
     rerouter =
         router == null || node.cluster.setup().sites().isEmpty()
             ? null
@@ -97,7 +104,11 @@ final class SimulatedProcess {
     }
     intake = host.holderWaits().newIntake();
     clients.every(HolderCommands.PERIOD_MILLIS, this::noteAllRead);
-    maps.start();
+    if (directory == null) {
+      maps.start();
+    } else {
+      directory.start(host);
+    }
     alive = true;
     wake();
   }
@@ -139,6 +150,10 @@ final class SimulatedProcess {
         /* hashSalt= */ node.dice.generator().nextLong(),
         /* keepEventsMillis= */ cluster.keepFinished().toMillis(),
         program);
+  }
+
+  ProcessDirectory directory() {
+    return requireNonNull(directory);
   }
 
   Lane newCpuLane() {

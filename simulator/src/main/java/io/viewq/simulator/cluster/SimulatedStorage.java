@@ -1,8 +1,11 @@
 package io.viewq.simulator.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.viewq.rows.DiskRoom;
 import io.viewq.rows.Store;
 import io.viewq.simulator.observe.Observation.Erased;
+import io.viewq.simulator.observe.Observation.TaskSetAside;
 import io.viewq.simulator.observe.ReplicaId;
 import io.viewq.storage.DataDirectory;
 import io.viewq.storage.DiskSpace;
@@ -46,7 +49,7 @@ final class SimulatedStorage implements NodeDisk, DiskSpace {
     directory =
         DataDirectory.open(
             new DataDirectory.Setup(
-                new Owner("simulated", node.id()),
+                new Owner("simulated", node.name()),
                 node.disk,
                 node.witness,
                 node.stores,
@@ -127,10 +130,10 @@ final class SimulatedStorage implements NodeDisk, DiskSpace {
     return copied;
   }
 
-  /** Nor is one of these. */
+  /** These go to the checkers instead. */
   @Override
   public boolean setTasksAside(String name, Consumer<Consumer<byte[]>> lines) {
-    lines.accept(_ -> {});
+    lines.accept(line -> node.world.report(new TaskSetAside(node.id(), new String(line, UTF_8))));
     return false;
   }
 

@@ -8,11 +8,10 @@ import io.viewq.storage.store.LogStarts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** A node's stores, each with the last durable state to which a crash takes it back. */
 final class Stores implements SavedState {
-  private final int groups;
+
   private List<MemoryStore> live = new ArrayList<>();
 
   /** Empty while no store has been created. Its elements are never changed, only replaced. */
@@ -23,22 +22,19 @@ final class Stores implements SavedState {
 
   private record Fork(int parent, long position, Runnable makeDurable) {}
 
-  Stores(int groups) {
-    this.groups = groups;
-  }
-
   @Override
   public void open(LogStarts log) throws DamageException {
     if (durable.isEmpty()) {
       throw new DamageException("the store is missing");
     }
-    log.requireReached(group -> durable.get(group).checkpoint().index());
+    log.requireReached(
+        group -> group < durable.size() ? durable.get(group).checkpoint().index() : 0);
     live = new ArrayList<>(durable.stream().map(MemoryStore::copy).toList());
   }
 
   @Override
   public void create() throws DamageException {
-    putBack(Stream.generate(MemoryStore::new).limit(groups).toList());
+    putBack(List.of(new MemoryStore()));
     open(LogStarts.NONE);
   }
 
@@ -47,7 +43,7 @@ final class Stores implements SavedState {
   }
 
   List<Integer> savedGroups() {
-    return IntStream.range(0, groups).filter(group -> savedIndex(group) > 0).boxed().toList();
+    return IntStream.range(0, live.size()).filter(group -> savedIndex(group) > 0).boxed().toList();
   }
 
   @Override
@@ -57,6 +53,7 @@ final class Stores implements SavedState {
   }
 
   MemoryStore of(int group) {
+    makeRoomFor(group);
     return live.get(group);
   }
 
@@ -76,6 +73,7 @@ final class Stores implements SavedState {
 
   /** The child is durable as soon as the parent is, from that position on. */
   void fork(int parent, int child, MemoryStore rows) {
+    makeRoomFor(child);
     live.set(child, rows);
     forks.add(new Fork(parent, rows.checkpoint().position(), beginFlush(child)));
   }
@@ -87,7 +85,15 @@ final class Stores implements SavedState {
     due.forEach(fork -> fork.makeDurable.run());
   }
 
+  private void makeRoomFor(int group) {
+    while (live.size() <= group) {
+      live.add(new MemoryStore());
+      durable.add(new MemoryStore());
+    }
+  }
+
   void erase(int group) {
+    makeRoomFor(group);
     flushForksOf(group, Long.MAX_VALUE);
     live.set(group, new MemoryStore());
     durable.set(group, new MemoryStore());

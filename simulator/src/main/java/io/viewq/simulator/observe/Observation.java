@@ -26,6 +26,12 @@ public sealed interface Observation {
   /** A replica that has just started has found, or drawn, its tenure. */
   record Tenured(ReplicaId replica, long tenure) implements Observation {}
 
+  /** A message of a group passed between two machines that run the real directory. */
+  record Carried(NodeId from, NodeId to, int group) implements Observation {}
+
+  /** A machine has saved a task for {@code viewq import}, as that line. */
+  record TaskSetAside(NodeId machine, String line) implements Observation {}
+
   /** An operator wished a group elsewhere. */
   record Wished(int group, Wish wish) implements Observation {}
 

@@ -1,0 +1,100 @@
+package io.viewq.simulator.cluster;
+
+import io.viewq.cluster.config.NodeConfig;
+import io.viewq.cluster.topology.Topology;
+import io.viewq.group.NodeId;
+import io.viewq.node.directory.Directory;
+import io.viewq.node.directory.FoundingPermit;
+import io.viewq.node.directory.MapCache;
+import io.viewq.node.directory.ReportedFoundings;
+import io.viewq.node.directory.SeedFile;
+import io.viewq.node.host.Host;
+import io.viewq.node.host.ReplicaTap;
+import io.viewq.node.peer.BadFrameException;
+import io.viewq.node.peer.Hello;
+import io.viewq.node.peer.PeerIdentity;
+import io.viewq.node.peer.Purpose;
+import io.viewq.service.ApplyFailure;
+import io.viewq.storage.WholeFile;
+import java.io.IOException;
+import java.util.Optional;
+
+/** A process's real {@link Directory}, with all that a node puts around it. */
+final class ProcessDirectory {
+  /** What each end of a link has said. */
+  record Hellos(Hello caller, Hello answer) {}
+
+  final NodeConfig config;
+  final MapCache cache;
+  final Directory directory;
+  final ReportedFoundings founded;
+  final Lane lane;
+
+  private final Node node;
+  private final PeerIdentity identity;
+
+  ProcessDirectory(SimulatedProcess process, NodeConfig config) throws IOException {
+    this.config = config;
+    node = process.node;
+    lane = process.newCpuLane();
+    cache = new MapCache(config, new Seed(), WholeFile.map(node.disk));
+    identity = new PeerIdentity(config, node.dice.generator().nextLong(), null, cache);
+    directory =
+        new Directory(
+            config,
+            cache,
+            new FoundingPermit(config.cluster(), Optional.empty(), node.clock),
+            process.storage,
+            node.clock,
+            lane,
+            new SimulatedDirectoryLinks(process, this),
+            identity.process());
+    founded = new ReportedFoundings(config.self(), new SimulatedFoundings(process), cache);
+    directory.watch(_ -> founded.check());
+  }
+
+  void start(Host host) {
+    directory.start(host::follow, host::groupsWithData);
+  }
+
+  /** The checkers of a group's history count on one machine for each name, and so stay out. */
+  ReplicaTap tap() {
+    return new ReplicaTap() {
+      @Override
+      public void failed(int group, ApplyFailure failure) {
+        throw new IllegalStateException(failure.thrown());
+      }
+    };
+  }
+
+  /** Whether its map has that name at the machine's address. */
+  boolean finds(NodeId name, Node machine) {
+    return cache.get().find(name).filter(it -> it.address().equals(machine.address())).isPresent();
+  }
+
+  /** Calls the other by that name, and returns the hellos unless either end refuses. */
+  Optional<Hellos> greet(ProcessDirectory other, NodeId name, Purpose purpose) {
+    Hello hello = identity.hello(name, purpose);
+    Hello answer = other.identity.answerTo(hello);
+    try {
+      other.identity.admit(hello);
+      identity.admit(answer);
+      return Optional.of(new Hellos(hello, answer));
+    } catch (BadFrameException _) {
+      node.world.trace().reach("hello refused");
+      return Optional.empty();
+    }
+  }
+
+  private final class Seed implements SeedFile {
+    @Override
+    public Optional<Topology> read() {
+      return node.files().seed();
+    }
+
+    @Override
+    public void write(Topology map) {
+      node.saveSeed(map);
+    }
+  }
+}

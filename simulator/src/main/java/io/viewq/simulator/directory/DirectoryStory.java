@@ -1,0 +1,167 @@
+package io.viewq.simulator.directory;
+
+import io.viewq.cluster.topology.Topology;
+import io.viewq.simulator.check.CheckFailure;
+import io.viewq.simulator.cluster.Cluster;
+import io.viewq.simulator.cluster.Node;
+import io.viewq.simulator.cluster.NodeFiles;
+import io.viewq.simulator.cluster.RunningNode;
+import io.viewq.simulator.cluster.Setup;
+import io.viewq.simulator.cluster.Sites;
+import io.viewq.simulator.core.World;
+import io.viewq.simulator.directory.SingleOwnerChecker.Written;
+import io.viewq.simulator.observe.Narrator;
+import io.viewq.state.levels.Program;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * A cluster with the real directory, under probes: what seeded and scripted runs have in common.
+ */
+final class DirectoryStory {
+  static final String FIRST_SITE = "east";
+
+  static final List<String> ZONES =
+      List.of("dock", "yard", "east-dock", "west-dock", "west-yard", "north-dock");
+
+  /** A node that can reach the directory again has heard its map by then. */
+  private static final int CONTACT_MILLIS = 15_000;
+
+  private static final int SPARE_MACHINES = 14;
+
+  /**
+   * What the directory's machines are brought back from.
+   *
+   * @param keeper the one whose disk was copied
+   */
+  record OldCopies(Map<Node, NodeFiles> files, Node keeper, Node.Image disk) {}
+
+  final Machines machines;
+  final Operator operator;
+  final SingleOwnerChecker owners;
+
+  private final ZoneProbes probes;
+  private final List<Written> lastOfEachSide = new ArrayList<>();
+
+  /** Founds a cluster with one group in each of the sites, and one that they share. */
+  DirectoryStory(World world, int replicas, List<String> sites, int level) {
+    Setup setup =
+        Setup.plain(replicas)
+            .with(new Sites(sites, 1, ""))
+            .withSpares(replicas * (sites.size() - 1) + SPARE_MACHINES)
+            .beginningOn(new Program("first", level, level));
+    Cluster cluster = new Cluster(world, setup);
+    cluster.nodes().forEach(machine -> machine.install(Program.CURRENT));
+    machines = new Machines(world, cluster);
+    operator = new Operator(machines, setup.config());
+    owners = new SingleOwnerChecker(machines);
+    probes = new ZoneProbes(machines, ZONES, owners);
+    world.watch(new Narrator(world.trace()));
+    world.watch(owners);
+    world.watch(new NumbersChecker(cluster));
+    probes.start();
+    operator.found();
+  }
+
+  /** Copies the files of the directory's machines, and the disk of the first. */
+  OldCopies copy() {
+    machines.runFor(1_000);
+    Topology map = operator.map();
+    Map<Node, NodeFiles> files = new LinkedHashMap<>();
+    machines.inReach().stream()
+        .filter(node -> Operator.isIn(map, node))
+        .filter(node -> map.directoryReplicas().contains(node.config().self()))
+        .forEach(node -> files.put(node.machine(), node.machine().files()));
+    Node keeper = files.keySet().iterator().next();
+    return new OldCopies(files, keeper, keeper.image());
+  }
+
+  /**
+   * Brings the directory's machines back from the copies, and recovers it. All other machines are
+   * cut off, and go on serving.
+   *
+   * @param spared those of the directory's that are cut off instead
+   */
+  void forget(OldCopies old, Set<Node> spared) {
+    var _ = owners.suspend();
+    List<Node> lost = old.files().keySet().stream().filter(it -> !spared.contains(it)).toList();
+    machines.cutOff(
+        machines.installed().stream()
+            .filter(it -> machines.sideOf(it) == 0 && !lost.contains(it))
+            .toList());
+    lost.forEach(Node::crash);
+    old.files()
+        .forEach(
+            (machine, files) -> {
+              if (lost.contains(machine)) {
+                machine.install(files);
+                machine.wipe();
+              }
+            });
+
+    old.keeper().rollBack(old.disk());
+    lost.forEach(Node::reboot);
+    lost.forEach(Node::start);
+    machines.runFor(2_000);
+    owners.resume();
+    operator.recoverDirectory();
+  }
+
+  /** Recovers the groups that wait, with the word that others may serve their zones. */
+  void recoverGroups() {
+    owners.allowSidesToDiffer(true);
+    operator.recoverGroups();
+  }
+
+  /** Mends the cuts, and starts every machine. From soon after, nothing excuses a second owner. */
+  void reunite() {
+    lastOfEachSide.addAll(owners.suspend());
+    machines.reunite();
+    machines.installed().forEach(Node::start);
+    machines.runFor(CONTACT_MILLIS);
+    owners.allowSidesToDiffer(false);
+    owners.resume();
+    machines.runFor(10_000);
+  }
+
+  /** Demands that every zone serves, and that no side's last tasks have vanished. */
+  void finish() {
+    operator.recoverGroups();
+    owners.resume();
+    machines.await(
+        "every zone serves",
+        120_000,
+        () -> owners.lastTasks().stream().map(Written::zone).distinct().count() == ZONES.size());
+    Topology map = operator.map();
+    for (Written task : lastOfEachSide) {
+      if (!owners.isSetAside(task) && !wasGivenUp(task, map) && !isServed(task)) {
+        throw new CheckFailure("a task has vanished", task.toString());
+      }
+    }
+  }
+
+  /** Whether an operator has recovered its group without it. */
+  private static boolean wasGivenUp(Written task, Topology map) {
+    return map.hasGroup(task.group())
+        && map.group(task.group()).assignment().lineup().era() > task.era();
+  }
+
+  boolean isServed(Written task) {
+    Set<Boolean> answers = new TreeSet<>();
+    machines.await(
+        "a zone answers",
+        30_000,
+        () -> {
+          for (RunningNode node : machines.running()) {
+            node.groups().forEach(group -> probes.find(node, group, task, answers::add));
+          }
+          machines.runFor(100);
+          return !answers.isEmpty();
+        });
+    return answers.equals(Set.of(true));
+  }
+}

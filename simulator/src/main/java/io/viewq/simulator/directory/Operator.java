@@ -1,0 +1,205 @@
+package io.viewq.simulator.directory;
+
+import static java.util.Comparator.comparingLong;
+
+import io.viewq.api.backend.Backend.ReplicaState;
+import io.viewq.cluster.config.Address;
+import io.viewq.cluster.config.ClusterConfig;
+import io.viewq.cluster.config.NodeConfig;
+import io.viewq.cluster.topology.MapChange;
+import io.viewq.cluster.topology.MapPage;
+import io.viewq.cluster.topology.Proposal;
+import io.viewq.cluster.topology.ProposalResult;
+import io.viewq.cluster.topology.SplitLineage;
+import io.viewq.cluster.topology.Topology;
+import io.viewq.group.NodeId;
+import io.viewq.group.flush.Consent;
+import io.viewq.group.log.Mark;
+import io.viewq.node.directory.Founders;
+import io.viewq.simulator.cluster.Node;
+import io.viewq.simulator.cluster.NodeFiles;
+import io.viewq.simulator.cluster.RunningNode;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** Does what the {@code viewq} command does, with the machines that are in reach. */
+final class Operator {
+  private static final int PROPOSAL_MILLIS = 15_000;
+  private static final int RECOVERY_MILLIS = 20_000;
+
+  private final Machines machines;
+  private final ClusterConfig cluster;
+
+  Operator(Machines machines, ClusterConfig cluster) {
+    this.machines = machines;
+    this.cluster = cluster;
+  }
+
+  /** Returns the newest map that a node in reach goes by. */
+  Topology map() {
+    return contact().map();
+  }
+
+  /** Installs and starts the first nodes, and gives the word that the cluster is new. */
+  void found() {
+    for (Node machine : machines.unused().subList(0, cluster.nodes().size())) {
+      machine.install(new NodeFiles(new NodeConfig(machine.id(), cluster)));
+      machine.start();
+    }
+    contact().directory().permitFounding();
+    machines.await(
+        "the groups are founded",
+        30_000,
+        () -> map().isPublished() && map().dataGroups().allMatch(map()::showsFounded));
+  }
+
+  /** Adds that many unused machines to a site, which may be new. Returns whether it could. */
+  boolean add(String site, int count) {
+    List<Node> added = machines.unused().stream().limit(count).toList();
+    MapChange change =
+        new MapChange.Add(
+            added.stream().map(it -> new MapChange.Newcomer(it.address(), "", site)).toList());
+    return added.size() == count && changeAndStart(change, added);
+  }
+
+  boolean replace(NodeId node) {
+    List<Node> heir = machines.unused().stream().limit(1).toList();
+    return !heir.isEmpty()
+        && changeAndStart(new MapChange.Replace(node, heir.getFirst().address()), heir);
+  }
+
+  boolean move(String zone, String site) {
+    return change(new MapChange.MoveZones(List.of(zone), site)).isPresent();
+  }
+
+  boolean halve(int group, int salt) {
+    int earlier = SplitLineage.of(map(), group).halvings().size();
+    return change(new MapChange.Halve(group, earlier, salt)).isPresent();
+  }
+
+  /** Returns the map that has the change, unless the directory refuses or never answers. */
+  Optional<Topology> change(MapChange change) {
+    AtomicReference<ProposalResult> result = new AtomicReference<>();
+    Proposal proposal = new Proposal(change, /* dryRun= */ false, /* force= */ true);
+    machines.poll(
+        PROPOSAL_MILLIS,
+        () -> {
+          result.set(
+              machines
+                  .answer(contact().directory().propose(proposal))
+                  .orElse(new ProposalResult.Unavailable()));
+          return !(result.get() instanceof ProposalResult.Unavailable);
+        });
+    String name = change.getClass().getSimpleName();
+    Optional<Topology> made =
+        result.get() instanceof ProposalResult.Accepted(Topology map)
+            ? Optional.of(map)
+            : Optional.empty();
+    machines.world.trace().reach(name + (made.isPresent() ? " made" : " not made"));
+    machines
+        .world
+        .trace()
+        .print(
+            "all",
+            () ->
+                "OPERATOR %s: %s"
+                    .formatted(
+                        change instanceof MapChange.Remind ? name : change,
+                        made.<Object>map(Topology::version).orElse(result.get())));
+    made.ifPresent(it -> machines.poll(PROPOSAL_MILLIS, () -> map().version() >= it.version()));
+    return made;
+  }
+
+  /** Whether no move, split or new site is left after that time. */
+  boolean awaitSettled(long limitMillis) {
+    return machines.poll(limitMillis, () -> map().isSettled());
+  }
+
+  /** Recovers the directory, and waits for the first map that it makes. */
+  void recoverDirectory() {
+    long before = map().version();
+    machines.await(
+        "the directory is recovered",
+        2 * RECOVERY_MILLIS,
+        () -> recover(cluster.directory()) && map().version() > before);
+    machines.world.trace().reach("directory recovered");
+  }
+
+  /** Recovers the waiting groups that have a majority of their seats in reach. */
+  void recoverGroups() {
+    Topology map = map();
+    List<Integer> waiting =
+        map.dataGroups()
+            .filter(group -> map.showsFounded(group) && !serves(replicasOf(group)))
+            .filter(group -> 2 * seatsInReach(group).size() > map.replicasOf(group).size())
+            .boxed()
+            .toList();
+    for (int group : waiting) {
+      machines.world.trace().print("all", () -> "OPERATOR recovers group " + group);
+      if (machines.poll(RECOVERY_MILLIS, () -> recover(group))) {
+        machines.world.trace().reach("group recovered");
+      }
+    }
+  }
+
+  /** Gives the word once, unless the group serves. Returns whether it does. */
+  private boolean recover(int group) {
+    List<ReplicaState> replicas = replicasOf(group);
+    if (serves(replicas)) {
+      return true;
+    }
+    Mark newest =
+        replicas.stream()
+            .flatMap(it -> it.logEnd().stream())
+            .reduce(Mark.ORIGIN, (one, other) -> other.isAfter(one) ? other : one);
+    Consent consent = new Consent(newest, /* mayStartEmpty= */ true);
+    for (RunningNode node : seatsInReach(group)) {
+      var _ = node.host().recover(it -> Optional.of(consent).filter(_ -> it == group));
+    }
+    machines.runFor(1_000);
+    return false;
+  }
+
+  private static boolean serves(List<ReplicaState> replicas) {
+    return replicas.stream().anyMatch(it -> it.status().serving());
+  }
+
+  private List<ReplicaState> replicasOf(int group) {
+    return seatsInReach(group).stream()
+        .flatMap(node -> machines.answer(node.replicas()).orElse(List.of()).stream())
+        .filter(replica -> replica.group() == group)
+        .toList();
+  }
+
+  private List<RunningNode> seatsInReach(int group) {
+    Topology map = map();
+    return machines.inReach().stream()
+        .filter(node -> isIn(map, node) && map.replicasOf(group).contains(node.config().self()))
+        .toList();
+  }
+
+  static boolean isIn(Topology map, RunningNode node) {
+    return map.find(node.config().self())
+        .filter(member -> member.address().equals(node.machine().address()))
+        .isPresent();
+  }
+
+  private boolean changeAndStart(MapChange change, List<Node> added) {
+    Optional<Topology> made = change(change);
+    for (Node machine : made.isPresent() ? added : List.<Node>of()) {
+      Address address = machine.address();
+      MapPage page = MapPage.of(cluster, made.orElseThrow());
+      machine.install(new NodeFiles(page.configAt(address, Founders.of(cluster))));
+      machine.start();
+    }
+    return made.isPresent();
+  }
+
+  private RunningNode contact() {
+    return machines.inReach().stream()
+        .filter(node -> isIn(node.map(), node))
+        .max(comparingLong(node -> node.map().version()))
+        .orElseThrow();
+  }
+}
