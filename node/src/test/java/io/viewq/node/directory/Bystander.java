@@ -29,6 +29,7 @@ final class Bystander implements AutoCloseable {
   final NodeId name;
   final Directory directory;
   private final RealDisk disk;
+  private final IoLoop loop;
   private final PeerPort port;
   private volatile CompletableFuture<Void> silence = CompletableFuture.completedFuture(null);
 
@@ -39,22 +40,25 @@ final class Bystander implements AutoCloseable {
     MapCache cache =
         new MapCache(config, new MapSeed(home, config.cluster().name()), WholeFile.map(disk));
     PeerIdentity identity = new PeerIdentity(config, name.number(), null, cache);
+    loop = new IoLoop("directory", failed);
+    SocketDirectoryLinks links = new SocketDirectoryLinks(identity, loop);
     directory =
         new Directory(
-            identity,
+            config,
             cache,
             new FoundingPermit(identity.config().cluster(), Optional.empty(), new SystemClock()),
             null,
             new SystemClock(),
-            failed);
+            loop,
+            links,
+            identity.process());
     directory.every(REPORT_MILLIS, () -> groups.forEach(this::report));
     directory.every(REPORT_MILLIS, () -> silence.join());
-    IoLoop loop = directory.acceptor().loop();
+    PeerPort.Acceptor accept = links.acceptor(directory::accept);
     PeerPort.Acceptor hangUp = new PeerPort.Acceptor(loop, PeerConnection::close);
-    port =
-        PeerPort.open(
-            identity, use -> use == Purpose.DIRECTORY ? directory.acceptor() : hangUp, failed);
+    port = PeerPort.open(identity, use -> use == Purpose.DIRECTORY ? accept : hangUp, failed);
     directory.start(_ -> {}, CompletableFuture::new);
+    loop.start();
   }
 
   /** Stops its thread, with its connections open, until the future is complete. */
@@ -66,7 +70,7 @@ final class Bystander implements AutoCloseable {
   public void close() throws IOException {
     silence.complete(null);
     port.close();
-    directory.close();
+    loop.close();
     disk.close();
   }
 
