@@ -70,7 +70,8 @@ final class SeedsTest {
     Outcome traced = Outcome.of(seed, new Trace.Printing(0, lines::add));
 
     assertThat(traced).isEqualTo(silent);
-    assertThat(lines).anyMatch(line -> line.contains("VIEW"));
+    String told = seed < Outcome.FIRST_SEED_WITH_DIRECTORY ? "VIEW" : "OPERATOR";
+    assertThat(lines).anyMatch(line -> line.contains(told));
   }
 
   @ParameterizedTest
