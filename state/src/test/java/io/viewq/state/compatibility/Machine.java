@@ -77,6 +77,9 @@ public interface Machine {
 
   /** What only the release does, since it is the one to be matched. */
   interface Release extends Machine {
+    /** Delivers requests and timers as if an earlier release had logged them in that version. */
+    Effects deliverAs(int version, List<byte[]> messages, byte[] checkpointAfter);
+
     /** Returns what restoring a backup of a group without sites or splits would store. */
     Image restore(byte[] seedCheckpoint);
   }

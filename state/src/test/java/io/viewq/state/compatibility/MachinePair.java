@@ -38,6 +38,9 @@ final class MachinePair {
   private final Machine.Release released;
   private final Machine current = new CurrentMachine();
 
+  /** While it is not 0, the release is alone, and takes messages to have this version. */
+  private int earlierVersion;
+
   MachinePair(Dice dice, Machine.Settings settings, Machine.Release released) {
     this.dice = dice;
     this.settings = settings;
@@ -47,9 +50,26 @@ final class MachinePair {
     open(current, empty);
   }
 
+  /** Has the release make the history that a group may have from before level 2. */
+  void leaveToRelease(int version) {
+    earlierVersion = version;
+  }
+
+  /** Has today's code take over, once the release has raised the level. */
+  void join() {
+    earlierVersion = 0;
+    Image image = released.image();
+    open(released, image);
+    open(current, image);
+    expectSameDigests();
+  }
+
   /** Has either replica be the sender. */
   byte[] messageFor(Request request, boolean isProbe, Machine.Timing timing) {
     byte[] former = released.messageFor(request.toByteArray(), isProbe, timing);
+    if (earlierVersion != 0) {
+      return former;
+    }
     byte[] present = current.messageFor(request.toByteArray(), isProbe, timing);
     // What an enqueue's sender can say of its ids and locks depends on its cache.
     if (!request.getWrite().hasEnqueue()) {
@@ -60,6 +80,9 @@ final class MachinePair {
 
   /** Both replicas go on as a child of this entry, if the predicate takes its number. */
   Entry deliver(List<byte[]> messages, Checkpoint after, IntPredicate followsChild) {
+    if (earlierVersion != 0) {
+      return entryOf(released.deliverAs(earlierVersion, messages, after.encode()));
+    }
     Effects former = released.deliver(messages, after.encode());
     Effects present = current.deliver(messages, after.encode());
     Entry entry = entryOf(former);
@@ -88,8 +111,10 @@ final class MachinePair {
   /** Returns the release's reply, so today's code is also given the release's cursors. */
   Reply read(Request request, long nowMillis) {
     Reply former = parse(Reply.parser(), released.read(request.toByteArray(), nowMillis));
-    Reply present = replyIn(current.read(request.toByteArray(), nowMillis));
-    expectSame(request, ComparedReply.of(former), present);
+    if (earlierVersion == 0) {
+      Reply present = replyIn(current.read(request.toByteArray(), nowMillis));
+      expectSame(request, ComparedReply.of(former), present);
+    }
     return former;
   }
 

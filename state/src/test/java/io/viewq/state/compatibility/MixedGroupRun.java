@@ -23,6 +23,7 @@ import java.util.Set;
 /** One seed's log, delivered to a {@link MachinePair}. */
 final class MixedGroupRun {
   private static final long LONG_MILLIS = 1_000_000;
+  private static final int ANCIENT_WRITES = 100;
   private static final int MOST_CHEAP_WRITES = 60;
 
   /** A message, with its request, or the default instance if it is the group's own. */
@@ -77,7 +78,11 @@ final class MixedGroupRun {
 
   void run(int entries) {
     pair.deliverView(log.nextView(View.Cause.FOUNDED));
-    deliver(List.of(new Sent(log.riseToLevel2())));
+    if (dice.chance(25)) {
+      inheritHistory();
+    } else {
+      deliver(List.of(new Sent(log.riseToLevel2())));
+    }
     for (int entry = 0; entry < entries; entry++) {
       dice.sometimes(percentRestarts, pair::restart);
       switch (dice.below(400)) {
@@ -90,6 +95,27 @@ final class MixedGroupRun {
       }
       dice.sometimes(30, () -> pair.read(someZone().read(), log.nowMillis() + dice.below(3)));
     }
+  }
+
+  /** The rise converts nothing, so level 2 goes on from the rows and jobs of earlier releases. */
+  private void inheritHistory() {
+    boolean isAncient = dice.chance(50);
+    if (isAncient) {
+      pair.leaveToRelease(4);
+      seen.add("version 4");
+      for (int i = 0; i < ANCIENT_WRITES; i++) {
+        deliver(List.of(send(someZone().ancientWrite(i), /* isProbe= */ false)));
+      }
+    }
+    if (!isAncient || dice.chance(25)) {
+      pair.leaveToRelease(6);
+      seen.add("version 6");
+      for (int left = dice.below(100); left > 0; left--) {
+        deliver(ordinaryEntry());
+      }
+    }
+    deliver(List.of(new Sent(log.riseToLevel2())));
+    pair.join();
   }
 
   private void recoverOrRestore() {

@@ -26,7 +26,7 @@ class SameAsLastReleaseTest {
       for (long seed = first; seed < first + Long.getLong("viewq.modelSeeds", SEEDS); seed++) {
         try {
           new MixedGroupRun(seed, release.newMachine(), tally, seen).run(ENTRIES);
-        } catch (RuntimeException | AssertionError e) {
+        } catch (RuntimeException | Error e) {
           throw new AssertionError("seed " + seed, e);
         }
       }
@@ -35,7 +35,7 @@ class SameAsLastReleaseTest {
     tally.assertSuccessOf(VerbTally.OF_MANY_TASKS);
     assertThat(seen)
         .contains("DEFERRED", "EXPIRED", "BEGUN", "RUNNING", "REQUEUES_USED_UP", "replay")
-        .contains("parent", "child", "surrender", "restore")
+        .contains("parent", "child", "surrender", "restore", "version 4", "version 6")
         .contains("event OVERDUE", "event UNBLOCKED", "event DEAD", "event CANCEL_REQUESTED")
         .contains("OPERATION_MISMATCH", "OPERATION_ABORTED", "OPERATION_EXPIRED", "OUT_OF_ORDER")
         .contains("SESSION_SUPERSEDED", "GENERATION_MISMATCH", "FORBIDDEN", "UNAUTHENTICATED")

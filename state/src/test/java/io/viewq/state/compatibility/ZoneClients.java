@@ -2,7 +2,10 @@ package io.viewq.state.compatibility;
 
 import com.google.protobuf.MessageLite;
 import io.viewq.protocol.Limits;
+import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimedTask;
+import io.viewq.protocol.wire.Complete;
+import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Event;
@@ -29,10 +32,13 @@ import io.viewq.state.tasks.Dice;
 import io.viewq.state.tasks.EntryLimits;
 import io.viewq.state.tasks.MixedCommands;
 import io.viewq.state.tasks.VerbTally;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
 
 /** The workers of one zone. They draw requests from what replies and events have told them. */
 final class ZoneClients {
@@ -52,6 +58,14 @@ final class ZoneClients {
       List.of(
           Sought.ALL_QUEUES, Sought.OVERDUE_TASKS, Sought.DEAD_TASKS, Sought.CRASH_LOOPING_TASKS);
 
+  private static final Set<Event.Kind> ENDS_OF_CLAIMS =
+      Set.of(
+          Event.Kind.COMPLETED,
+          Event.Kind.REQUEUED,
+          Event.Kind.RELEASED,
+          Event.Kind.DEAD,
+          Event.Kind.CANCELLED);
+
   private static final class Worker {
     final String name;
     String session = "";
@@ -65,19 +79,21 @@ final class ZoneClients {
   final String zone;
 
   private final Dice dice;
+  private final String padding;
   private final VerbTally tally;
   private final MixedCommands commands;
   private final Map<Write, MessageLite.Builder> commandsOfWrites = new HashMap<>();
   private final RareFields rareFields;
   private final List<Worker> workers = new ArrayList<>();
   private final List<ClaimedTask> claims = new ArrayList<>();
+  private final Queue<MessageLite.Builder> planned = new ArrayDeque<>();
   private final List<Event> events = new ArrayList<>();
 
   ZoneClients(String zone, Dice dice, EntryLimits limits, VerbTally tally) {
     this.tally = tally;
     this.zone = zone;
     this.dice = dice;
-    String padding = "~".repeat(dice.oneOf(0, 0, 0, 80, Limits.NAME_BYTES - LONGEST_SHORT_NAME));
+    padding = "~".repeat(dice.oneOf(0, 0, 0, 80, Limits.NAME_BYTES - LONGEST_SHORT_NAME));
     commands = new MixedCommands(dice, limits, padding);
     rareFields = new RareFields(dice);
     for (int i = 0; i < WORKERS; i++) {
@@ -93,7 +109,13 @@ final class ZoneClients {
       return request()
           .setResolve(Resolve.newBuilder().setSession(worker.session).setSeq(nearbySeq(worker)));
     }
-    MessageLite.Builder command = dice.chance(3) ? commands.bulkOperation() : commands.next();
+    if (planned.isEmpty() && dice.chance(2)) {
+      planToUnblockTasksOfHeldLocks();
+    }
+    MessageLite.Builder command =
+        !planned.isEmpty()
+            ? planned.remove()
+            : dice.chance(3) ? commands.bulkOperation() : commands.next();
     rareFields.addTo(command);
     Write.Builder write = write(worker, command);
     if (write.getSeq() > 1) {
@@ -119,6 +141,26 @@ final class ZoneClients {
         ? opening(worker)
         : request()
             .setWrite(write(worker, Enqueue.newBuilder().setQueue(CHEAP_QUEUE).addTasks(task)));
+  }
+
+  /**
+   * Returns one of a series that the first releases could have logged. It leaves idle queues, and
+   * tasks with large payloads whose ids later enqueues repeat.
+   */
+  Request.Builder ancientWrite(int number) {
+    Worker worker = workers.getFirst();
+    if (worker.session.isEmpty()) {
+      return request().setOpenSession(OpenSession.newBuilder().setWorker(worker.name));
+    }
+    NewTask.Builder task =
+        NewTask.newBuilder().setId("task-" + number + padding).setPayload(RareFields.json(9_000));
+    return request()
+        .setWrite(
+            write(
+                worker,
+                dice.chance(25)
+                    ? Enqueue.newBuilder().setQueue("queue-0" + padding).addTasks(task)
+                    : Configure.newBuilder().setQueue("idle-" + number)));
   }
 
   static boolean isCheap(Write write) {
@@ -167,6 +209,7 @@ final class ZoneClients {
     }
     commands.learn(reply);
     claims.addAll(reply.getClaims().getTasksList());
+    claims.addAll(reply.getCompleted().getNext().getTasksList());
     reply.getSessionOpened().getHeldList().forEach(commands::learn);
     ErrorCode code = reply.getFailure().getCode();
     for (Worker worker : workers) {
@@ -184,7 +227,30 @@ final class ZoneClients {
     if (!event.getQueue().equals(CHEAP_QUEUE)) {
       commands.learn(event);
       events.add(event);
+      if (ENDS_OF_CLAIMS.contains(event.getKind())) {
+        claims.removeIf(claim -> claim.getId().equals(event.getTask()));
+      }
     }
+  }
+
+  /** The claim that follows such a completion meets lanes that it could not tidy beforehand. */
+  private void planToUnblockTasksOfHeldLocks() {
+    List<ClaimedTask> recent = claims.reversed().stream().limit(5).toList();
+    if (recent.size() < 2) {
+      return;
+    }
+    ClaimedTask awaited = recent.getFirst();
+    Enqueue.Builder enqueue = Enqueue.newBuilder().setQueue(awaited.getQueue());
+    for (ClaimedTask other : recent.subList(1, recent.size())) {
+      NewTask.Builder task = NewTask.newBuilder().addAfter(awaited.getId()).setPriority(-1);
+      enqueue.addTasks(other.hasLock() ? task.setLock(other.getLock()) : task);
+    }
+    planned.add(enqueue);
+    planned.add(
+        Complete.newBuilder()
+            .setTask(awaited.getId())
+            .setToken(awaited.getToken())
+            .setNext(Claim.newBuilder().addQueues(awaited.getQueue())));
   }
 
   private Request.Builder opening(Worker worker) {
