@@ -14,7 +14,7 @@ ADDED_BY_PROMETHEUS = {"job", "instance"}
 
 class AlertsTest(unittest.TestCase):
     def test_rules_use_only_metrics_and_labels_that_a_node_exports(self) -> None:
-        with Cluster(1, "--secure") as cluster:
+        with Cluster(1, "--secure", "--sites", "z", "--replicas", "1") as cluster:
             cluster.get("/v1/zones/z/queues")  # The histogram appears with the first request.
             nodes = ("--nodes", cluster.nodes, "--ca", str(cluster.ca))
             access = (*nodes, "--token-file", str(cluster.directory / "admin.token"))
@@ -25,10 +25,11 @@ class AlertsTest(unittest.TestCase):
             samples = re.findall(r"^(\w+)(\{.*\})? ", cluster.text("/metrics"), re.MULTILINE)
         exported = {name: set(re.findall(r'(\w+)="', labels)) for name, labels in samples}
         exported["up"] = set()
+        exported.update({rule["record"]: {"site"} for rule in RULES if "record" in rule})
 
         for rule in RULES:
-            with self.subTest(rule["alert"]):
-                metrics = set(re.findall(r'(?<!")\b(up\b|(?:viewq|jvm|process)_\w+)', rule["expr"]))
+            with self.subTest(rule.get("alert") or rule["record"]):
+                metrics = set(re.findall(r'(?<!")\b(up\b|(?:viewq|jvm|process)[_:]\w+)', rule["expr"]))
                 self.assertTrue(metrics)
                 self.assertLessEqual(metrics, exported.keys())
                 grouped = " ".join(re.findall(r"by \((.*?)\)", rule["expr"]))
@@ -45,6 +46,6 @@ class AlertsTest(unittest.TestCase):
             self.assertLessEqual(set(named.split("|")), values)
 
     def test_each_alert_has_a_unit_test_and_a_remedy(self) -> None:
-        alerts = {rule["alert"] for rule in RULES}
+        alerts = {rule["alert"] for rule in RULES if "alert" in rule}
         for file in ("monitoring/alerts.test.yml", "docs/monitoring.md"):
             self.assertEqual(set(re.findall(r"Viewq[A-Z]\w+", (ROOT / file).read_text())), alerts)

@@ -265,9 +265,9 @@ tests:
   - name: one disk fills fast and one slowly
     interval: 1m
     input_series:
-      - series: 'viewq_disk_free_bytes{job="viewq", instance="n1"}'
+      - series: 'viewq_disk_spare_bytes{job="viewq", instance="n1"}'
         values: 4000-10x120
-      - series: 'viewq_disk_free_bytes{job="viewq", instance="n2"}'
+      - series: 'viewq_disk_spare_bytes{job="viewq", instance="n2"}'
         values: 4000-1x120
     alert_rule_test:
       - { alertname: ViewqDiskFilling, eval_time: 20m }
@@ -276,7 +276,7 @@ tests:
         exp_alerts:
           - exp_labels: { job: viewq, instance: n1, severity: warning }
             exp_annotations:
-              summary: "At this rate the disk of n1 is full within 8 hours."
+              summary: "At this rate n1 refuses enqueues within 8 hours."
 
   - name: one heap stays full, and one is collected
     interval: 1m
@@ -459,3 +459,82 @@ tests:
           - exp_labels: { job: viewq, severity: info }
             exp_annotations:
               summary: "1 task(s) have used up their attempts."
+
+  - name: of three sites, one is cut off from Prometheus, and later a group of another stops
+    interval: 1m
+    input_series:
+      - { series: 'viewq_node_info{job="viewq", instance="n1", node="n1", site="a"}', values: 1x30 }
+      - { series: 'viewq_groups{job="viewq", instance="n1"}', values: 4x30 }
+      - { series: 'viewq_site_groups{job="viewq", instance="n1", site="a"}', values: 1x30 }
+      - { series: 'viewq_site_groups{job="viewq", instance="n1", site="b"}', values: 1x30 }
+      - { series: 'viewq_site_groups{job="viewq", instance="n1", site="c"}', values: 1x30 }
+      - { series: 'viewq_group_ready{job="viewq", instance="n1", group="0"}', values: 1x30 }
+      - { series: 'viewq_group_ready{job="viewq", instance="n1", group="1", site="a"}', values: 1x19 0x10 }
+      - { series: 'viewq_node_info{job="viewq", instance="n2", node="n2", site="b"}', values: 1x30 }
+      - { series: 'viewq_groups{job="viewq", instance="n2"}', values: 4x30 }
+      - { series: 'viewq_site_groups{job="viewq", instance="n2", site="a"}', values: 1x30 }
+      - { series: 'viewq_site_groups{job="viewq", instance="n2", site="b"}', values: 1x30 }
+      - { series: 'viewq_site_groups{job="viewq", instance="n2", site="c"}', values: 1x30 }
+      - { series: 'viewq_group_ready{job="viewq", instance="n2", group="0"}', values: 1x30 }
+      - { series: 'viewq_group_ready{job="viewq", instance="n2", group="2", site="b"}', values: 1x30 }
+      - { series: 'viewq_node_info{job="viewq", instance="n3", node="n3", site="c"}', values: 1x4 stale }
+      - { series: 'viewq_groups{job="viewq", instance="n3"}', values: 4x4 stale }
+      - { series: 'viewq_site_groups{job="viewq", instance="n3", site="a"}', values: 1x4 stale }
+      - { series: 'viewq_site_groups{job="viewq", instance="n3", site="b"}', values: 1x4 stale }
+      - { series: 'viewq_site_groups{job="viewq", instance="n3", site="c"}', values: 1x4 stale }
+      - { series: 'viewq_group_ready{job="viewq", instance="n3", group="0"}', values: 1x4 stale }
+      - { series: 'viewq_group_ready{job="viewq", instance="n3", group="3", site="c"}', values: 1x4 stale }
+    alert_rule_test:
+      - { alertname: ViewqSiteUnreachable, eval_time: 4m }
+      - { alertname: ViewqGroupsNotServing, eval_time: 15m }
+      - alertname: ViewqSiteUnreachable
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { job: viewq, site: c, severity: warning }
+            exp_annotations:
+              summary: "No node of c can be scraped. It may be cut off and working, or down."
+      - alertname: ViewqGroupsNotServing
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { job: viewq, site: a, severity: critical }
+            exp_annotations:
+              summary: "1 group(s) of a do not serve, so their zones are at a standstill."
+
+  - name: only one site is scraped, and it loses its uplink
+    interval: 1m
+    input_series:
+      - { series: 'viewq_node_info{job="viewq", instance="n1", node="n1", site="a"}', values: 1x30 }
+      - { series: 'viewq_groups{job="viewq", instance="n1"}', values: 4x30 }
+      - { series: 'viewq_site_groups{job="viewq", instance="n1", site="a"}', values: 1x30 }
+      - { series: 'viewq_site_groups{job="viewq", instance="n1", site="b"}', values: 1x30 }
+      - { series: 'viewq_site_groups{job="viewq", instance="n1", site="c"}', values: 1x30 }
+      - { series: 'viewq_group_ready{job="viewq", instance="n1", group="0"}', values: 1x9 0x20 }
+      - { series: 'viewq_group_ready{job="viewq", instance="n1", group="1", site="a"}', values: 1x30 }
+      - { series: 'viewq_directory_ready{job="viewq", instance="n1"}', values: 1x9 0x20 }
+      - { series: 'viewq_directory_replicas{job="viewq", instance="n1"}', values: 3x30 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 8m }
+      - { expr: ALERTS, eval_time: 25m }
+
+  - name: two nodes die, and only one stays a target; a link breaks between two others
+    interval: 1m
+    input_series:
+      - { series: 'viewq_peer_suspected{job="viewq", instance="n1", peer="n4"}', values: 0x4 1x20 }
+      - { series: 'viewq_peer_suspected{job="viewq", instance="n1", peer="n5"}', values: 0x4 1x20 }
+      - { series: 'viewq_peer_suspected{job="viewq", instance="n1", peer="n2"}', values: 1x25 }
+      - { series: 'viewq_peer_suspected{job="viewq", instance="n2", peer="n4"}', values: 0x4 1x20 }
+      - { series: 'viewq_peer_suspected{job="viewq", instance="n2", peer="n5"}', values: 0x4 1x20 }
+      - { series: 'viewq_peer_suspected{job="viewq", instance="n2", peer="n2"}', values: 0x25 }
+      - { series: 'viewq_peer_suspected{job="viewq", instance="n3", peer="n4"}', values: 0x4 1x20 }
+      - { series: 'viewq_peer_suspected{job="viewq", instance="n3", peer="n5"}', values: 0x4 1x20 }
+      - { series: 'viewq_peer_suspected{job="viewq", instance="n3", peer="n2"}', values: 0x25 }
+      - { series: 'viewq_node_info{job="viewq", instance="n4", node="n4"}', values: 1x4 stale }
+      - { series: 'up{job="viewq", instance="n4"}', values: 1x4 0x20 }
+    alert_rule_test:
+      - { alertname: ViewqNodeMissing, eval_time: 8m }
+      - alertname: ViewqNodeMissing
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { job: viewq, peer: n5, severity: warning }
+            exp_annotations:
+              summary: "Most nodes that work with n5 cannot reach it."

@@ -3,44 +3,60 @@
 groups:
   - name: viewq
     rules:
-      - alert: ViewqGroupsNotServing
-        # A group whose nodes are all down exports nothing. It is known from the recent past, or
-        # else is missing from the number that any node gives. With no node at all, the value is 0.
+      # How many groups each site has. The series without a site counts the shared ones.
+      - record: viewq:groups
         expr: |
-          count by (job) (
+          max by (job, site) (viewq_site_groups)
+          or max by (job) (viewq_groups)
+          - (sum by (job) (max by (job, site) (viewq_site_groups)) or 0 * max by (job) (viewq_groups))
+
+      # A site works while it is cut off, so nothing is concluded about one that is not scraped. Nor
+      # about the shared groups and the directory, which have no site, unless most sites are scraped.
+      - record: viewq:unobserved
+        expr: |
+          group by (job, site) (viewq_site_groups) unless on (job, site) viewq_node_info
+          or count by (job) (group by (job, site) (viewq_node_info{site!=""}))
+          <= count by (job) (group by (job, site) (viewq_site_groups)) / 2
+
+      - alert: ViewqGroupsNotServing
+        # A group whose nodes are all down exports nothing, so it is missing from the number that any
+        # node gives. With no node left, it is known from the recent past, or else the value is 0.
+        expr: |
+          viewq:groups - (
+            sum by (job, site) (max by (job, site, group) (viewq_group_ready)) or 0 * viewq:groups
+          ) > 0 unless on (job, site) viewq:unobserved
+          or count by (job) (
             count by (job, group) (last_over_time(viewq_group_ready[6h]))
             unless max by (job, group) (viewq_group_ready) == 1
-          )
-          or max by (job) (viewq_groups) - (
-            sum by (job) (max by (job, group) (viewq_group_ready)) or 0 * max by (job) (viewq_groups)
-          ) > 0
+          ) unless on (job) viewq_groups
           or max by (job) (up{job=~"viewq.*"}) == 0
         for: 30s
         labels: { severity: critical }
         annotations:
           summary: >-
-            {{ if $value }}{{ $value }} group(s) do not serve, so their zones are at a standstill.
+            {{ if $value }}{{ $value }} group(s) {{ with $labels.site }}of {{ . }} {{ end -}}
+            do not serve, so their zones are at a standstill.
             {{- else }}No node can be scraped, so all zones may be at a standstill.{{ end }}
 
       - alert: ViewqGroupsAtRisk
         # Only one end of a broken link counts, as in `viewq status`. Both ends report it, and the
         # links divided by the most at one replica are the fewest replicas that must be left out.
         expr: |
-          count by (job) (
-            (sum by (job, group) (viewq_group_ready) < max by (job, group) (viewq_group_replicas))
-            == floor(max by (job, group) (viewq_group_replicas) / 2) + 1
+          count by (job, site) (
+            (sum by (job, site, group) (viewq_group_ready) < max by (job, site, group) (viewq_group_replicas))
+            == floor(max by (job, site, group) (viewq_group_replicas) / 2) + 1
             or
-            (sum by (job, group) (viewq_group_ready) > max by (job, group) (viewq_group_replicas) / 2)
+            (sum by (job, site, group) (viewq_group_ready) > max by (job, site, group) (viewq_group_replicas) / 2)
             - ceil(
-              sum by (job, group) (viewq_group_suspected_members and viewq_group_ready == 1) / 2
-              / max by (job, group) (viewq_group_suspected_members > 0 and viewq_group_ready == 1)
+              sum by (job, site, group) (viewq_group_suspected_members and viewq_group_ready == 1) / 2
+              / max by (job, site, group) (viewq_group_suspected_members > 0 and viewq_group_ready == 1)
             )
-            <= floor(max by (job, group) (viewq_group_replicas) / 2) + 1
-          )
+            <= floor(max by (job, site, group) (viewq_group_replicas) / 2) + 1
+          ) unless on (job, site) viewq:unobserved
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $value }} group(s) would stop at one more failure."
+          summary: "{{ $value }} group(s) {{ with $labels.site }}of {{ . }} {{ end }}would stop at one more failure."
 
       - alert: ViewqReplicaStopped
         expr: viewq_group_stopped == 1
@@ -56,6 +72,28 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} cannot be scraped."
+
+      - alert: ViewqNodeMissing
+        # Service discovery drops a dead node, so only its peers can tell. If it is still a target,
+        # the alert above names it.
+        expr: |
+          avg by (job, peer) (viewq_peer_suspected) > 0.5
+          unless on (job, peer) label_replace(
+            last_over_time(viewq_node_info[1d]) and on (job, instance) up == 0, "peer", "$1", "node", "(.*)"
+          )
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Most nodes that work with {{ $labels.peer }} cannot reach it."
+
+      - alert: ViewqSiteUnreachable
+        expr: |
+          group by (job, site) (last_over_time(viewq_node_info{site!=""}[1d]))
+          and on (job, site) viewq:unobserved
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "No node of {{ $labels.site }} can be scraped. It may be cut off and working, or down."
 
       - alert: ViewqNodeNotReady
         expr: viewq_ready == 0
@@ -102,11 +140,11 @@ groups:
           summary: "{{ $labels.instance }} is short of disk space, and refuses enqueues."
 
       - alert: ViewqDiskFilling
-        expr: predict_linear(viewq_disk_free_bytes[2h], 8 * 3600) < 0
+        expr: predict_linear(viewq_disk_spare_bytes[2h], 8 * 3600) < 0
         for: 30m
         labels: { severity: warning }
         annotations:
-          summary: "At this rate the disk of {{ $labels.instance }} is full within 8 hours."
+          summary: "At this rate {{ $labels.instance }} refuses enqueues within 8 hours."
 
       - alert: ViewqHeapFull
         # The lowest reading, since garbage fills a healthy heap too.
@@ -144,7 +182,9 @@ groups:
           summary: "The certificate of {{ $labels.instance }} ends within 30 days."
 
       - alert: ViewqDirectoryDown
-        expr: sum by (job) (viewq_directory_ready) <= max by (job) (viewq_directory_replicas) / 2
+        expr: |
+          sum by (job) (viewq_directory_ready) <= max by (job) (viewq_directory_replicas) / 2
+          unless on (job, site) viewq:unobserved
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -163,7 +203,7 @@ groups:
       - alert: ViewqTasksOverdue
         # A replica that is catching up has old counts.
         expr: |
-          sum by (job) (max by (job, group) (viewq_group_overdue_tasks and viewq_group_ready == 1)) > 0
+          sum by (job, site) (max by (job, site, group) (viewq_group_overdue_tasks and viewq_group_ready == 1)) > 0
         for: 15m
         labels: { severity: info }
         annotations:
@@ -171,14 +211,14 @@ groups:
 
       - alert: ViewqRequeuesDelayed
         expr: |
-          max by (job, group) (viewq_group_requeue_delay_seconds and viewq_group_ready == 1) > 60
+          max by (job, site, group) (viewq_group_requeue_delay_seconds and viewq_group_ready == 1) > 60
         labels: { severity: warning }
         annotations:
           summary: "Group {{ $labels.group }} requeues no task, since a node refuses or delays holders."
 
       - alert: ViewqTasksCrashLooping
         expr: |
-          sum by (job) (max by (job, zone, queue) (viewq_queue_crash_looping_tasks)) > 0
+          sum by (job, site) (max by (job, site, zone, queue) (viewq_queue_crash_looping_tasks)) > 0
         for: 1m
         labels: { severity: warning }
         annotations:
@@ -186,7 +226,7 @@ groups:
 
       - alert: ViewqTasksDead
         expr: |
-          sum by (job) (max by (job, group) (viewq_group_dead_tasks and viewq_group_ready == 1)) > 0
+          sum by (job, site) (max by (job, site, group) (viewq_group_dead_tasks and viewq_group_ready == 1)) > 0
         for: 1m
         labels: { severity: info }
         annotations:

@@ -1,9 +1,19 @@
 package io.viewq.node;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.Collector;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.viewq.api.http.SiteSample;
 import io.viewq.cluster.security.Renewal;
+import io.viewq.cluster.topology.Member;
+import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
 import io.viewq.group.Status;
 import io.viewq.group.View;
@@ -20,24 +30,29 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.function.DoubleSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /** A node's metrics. Each is read when it is scraped, so none costs a request anything. */
 final class NodeMetrics {
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private final Host host;
+  private final Directory directory;
 
-  private NodeMetrics(Host host) {
+  private NodeMetrics(Host host, Directory directory) {
     this.host = host;
+    this.directory = directory;
   }
 
   static PrometheusRegistry of(Host host, Router router, NodeStorage storage, Directory directory) {
-    NodeMetrics metrics = new NodeMetrics(host);
+    NodeMetrics metrics = new NodeMetrics(host, directory);
     metrics.addNode(router);
     metrics.addGroups();
     metrics.addFailures();
-    metrics.addMap(directory);
-    metrics.addLevels(Program.CURRENT, directory);
+    metrics.addMap();
+    metrics.addSites(host.suspicions().self());
+    metrics.addLevels(Program.CURRENT);
     metrics.addPeers(host.suspicions());
     metrics.addStorage(storage, storage.directory().log());
     metrics.addJvm(Runtime.getRuntime());
@@ -67,7 +82,7 @@ final class NodeMetrics {
         .register(registry);
   }
 
-  private void addMap(Directory directory) {
+  private void addMap() {
     gauge(
         "viewq_map_version",
         "The version of the cluster's map here.",
@@ -90,7 +105,31 @@ final class NodeMetrics {
         () -> directory.map().directoryReplicas().size());
   }
 
-  private void addLevels(Program program, Directory directory) {
+  private void addSites(NodeId self) {
+    collect(
+        "viewq_node_info",
+        "Always 1. Its labels give this node's name, and its site if it has one.",
+        () -> {
+          String site = directory.map().find(self).map(Member::site).orElse("");
+          return Stream.of(SiteSample.of(Labels.of("node", self.toString()), site, 1));
+        });
+    collect(
+        "viewq_site_groups",
+        "The groups of each site of the cluster.",
+        () -> {
+          Topology map = directory.map();
+          return map
+              .dataGroups()
+              .mapToObj(map::siteOf)
+              .filter(site -> !site.isEmpty())
+              .collect(groupingBy(site -> site, counting()))
+              .entrySet()
+              .stream()
+              .map(it -> SiteSample.of(Labels.EMPTY, it.getKey(), it.getValue().doubleValue()));
+        });
+  }
+
+  private void addLevels(Program program) {
     gauge(
         "viewq_level",
         "The cluster's level, as far as this node knows.",
@@ -152,22 +191,22 @@ final class NodeMetrics {
   }
 
   private void addFailures() {
-    GaugeWithCallback.builder()
-        .name("viewq_group_stopped")
-        .help("1 while the replica here is stopped, since it failed to apply that position.")
-        .labelNames("group", "position", "cause")
-        .callback(
-            sample -> {
-              for (HostedGroup group : host.groups()) {
-                String number = Integer.toString(group.number());
-                group
-                    .failure()
-                    .ifPresentOrElse(
-                        it -> sample.call(1, number, Long.toString(it.position()), it.cause()),
-                        () -> sample.call(0, number, "", ""));
-              }
-            })
-        .register(registry);
+    collect(
+        "viewq_group_stopped",
+        "1 while the replica here is stopped, since it failed to apply that position.",
+        () -> host.groups().stream().map(this::failureOf));
+  }
+
+  private GaugeDataPointSnapshot failureOf(HostedGroup group) {
+    return group
+        .failure()
+        .map(
+            it ->
+                sample(
+                    group,
+                    Labels.of("position", Long.toString(it.position()), "cause", it.cause()),
+                    1))
+        .orElseGet(() -> sample(group, Labels.of("position", "", "cause", ""), 0));
   }
 
   private long suspectedMembersOf(View view) {
@@ -196,6 +235,10 @@ final class NodeMetrics {
         () -> log.oldestWaitMillis() / 1e3);
     counter("viewq_log_syncs_total", "Batches synced to the log.", log::syncs);
     gauge("viewq_disk_free_bytes", "Free space on the data disk.", storage::freeBytes);
+    gauge(
+        "viewq_disk_spare_bytes",
+        "What may still be used before enqueues are refused. The rest of the free space is kept for finishing tasks.",
+        storage.space()::spareBytes);
     gauge(
         "viewq_log_crowded",
         "1 while enqueues are slowed so that a replica can catch up.",
@@ -238,17 +281,26 @@ final class NodeMetrics {
   }
 
   private void perGroup(String name, String help, ToDoubleFunction<HostedGroup> value) {
-    GaugeWithCallback.builder()
-        .name(name)
-        .help(help)
-        .labelNames("group")
-        .callback(
-            sample -> {
-              for (HostedGroup group : host.groups()) {
-                sample.call(value.applyAsDouble(group), Integer.toString(group.number()));
-              }
-            })
-        .register(registry);
+    collect(
+        name,
+        help,
+        () -> host.groups().stream().map(it -> sample(it, Labels.EMPTY, value.applyAsDouble(it))));
+  }
+
+  private GaugeDataPointSnapshot sample(HostedGroup group, Labels labels, double value) {
+    Topology map = directory.map();
+    String site = group.number() == map.directory() ? "" : map.siteOf(group.number());
+    return SiteSample.of(labels.add("group", Integer.toString(group.number())), site, value);
+  }
+
+  private void collect(String name, String help, Supplier<Stream<GaugeDataPointSnapshot>> samples) {
+    Collector collector =
+        () -> {
+          GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(name).help(help);
+          samples.get().forEach(gauge::dataPoint);
+          return gauge.build();
+        };
+    registry.register(collector);
   }
 
   private void gauge(String name, String help, DoubleSupplier value) {

@@ -86,7 +86,7 @@ final class NodePages {
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     try {
       metricsWriter.write(text, registry.scrape());
-      metricsWriter.write(text, QueueMetrics.of(queues));
+      metricsWriter.write(text, QueueMetrics.of(queues, ZoneTable.of(backend.clusterMap())));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

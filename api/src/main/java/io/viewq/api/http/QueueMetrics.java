@@ -5,13 +5,14 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapsho
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.viewq.api.backend.Backend;
+import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.QueueInfo;
 
 /** The metrics of queues. They are in no registry, since a token sees only its own zones'. */
 final class QueueMetrics {
   private QueueMetrics() {}
 
-  static MetricSnapshots of(Backend.Queues found) {
+  static MetricSnapshots of(Backend.Queues found, ZoneTable zones) {
     GaugeSnapshot.Builder tasks =
         gauge("viewq_queue_tasks", "Unfinished tasks, in the groups that this node sequences.");
     GaugeSnapshot.Builder oldest =
@@ -24,23 +25,24 @@ final class QueueMetrics {
             "Held tasks that were resumed more than max_attempts times. Absent if there is none.");
     for (QueueInfo queue : found.queues()) {
       Labels name = Labels.of("zone", queue.getZone(), "queue", queue.getQueue());
+      String site = zones.siteOf(zones.groupOf(queue.getZone())).orElse("");
       tasks
-          .dataPoint(count(name, "ready", queue.getReady()))
-          .dataPoint(count(name, "delayed", queue.getDelayed()))
-          .dataPoint(count(name, "blocked", queue.getBlocked()))
-          .dataPoint(count(name, "claimed", queue.getClaimed()))
-          .dataPoint(count(name, "overdue", queue.getOverdue()))
-          .dataPoint(count(name, "dead", queue.getDead()));
-      oldest.dataPoint(sample(name, queue.getOldestReadyMs() / 1e3));
+          .dataPoint(count(name, site, "ready", queue.getReady()))
+          .dataPoint(count(name, site, "delayed", queue.getDelayed()))
+          .dataPoint(count(name, site, "blocked", queue.getBlocked()))
+          .dataPoint(count(name, site, "claimed", queue.getClaimed()))
+          .dataPoint(count(name, site, "overdue", queue.getOverdue()))
+          .dataPoint(count(name, site, "dead", queue.getDead()));
+      oldest.dataPoint(SiteSample.of(name, site, queue.getOldestReadyMs() / 1e3));
       if (queue.getCrashLooping() > 0) {
-        looping.dataPoint(sample(name, (double) queue.getCrashLooping()));
+        looping.dataPoint(SiteSample.of(name, site, (double) queue.getCrashLooping()));
       }
     }
     GaugeSnapshot.Builder incomplete =
         gauge(
                 "viewq_queue_metrics_incomplete",
                 "1 if this scrape lacks queues: they are too many, or a group did not answer.")
-            .dataPoint(sample(Labels.EMPTY, found.isWhole() ? 0 : 1));
+            .dataPoint(SiteSample.of(Labels.EMPTY, "", found.isWhole() ? 0 : 1));
     return MetricSnapshots.of(tasks.build(), oldest.build(), looping.build(), incomplete.build());
   }
 
@@ -48,11 +50,7 @@ final class QueueMetrics {
     return GaugeSnapshot.builder().name(name).help(help);
   }
 
-  private static GaugeDataPointSnapshot count(Labels queue, String state, long tasks) {
-    return sample(queue.add("state", state), (double) tasks);
-  }
-
-  private static GaugeDataPointSnapshot sample(Labels labels, double value) {
-    return GaugeDataPointSnapshot.builder().labels(labels).value(value).build();
+  private static GaugeDataPointSnapshot count(Labels queue, String site, String state, long tasks) {
+    return SiteSample.of(queue.add("state", state), site, (double) tasks);
   }
 }

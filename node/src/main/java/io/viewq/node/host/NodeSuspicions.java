@@ -75,6 +75,10 @@ public final class NodeSuspicions {
     return Collections.unmodifiableSet(subjects.keySet());
   }
 
+  public NodeId self() {
+    return self;
+  }
+
   /** Whether a neighbour is suspected, or this node is stuck. Of others nothing is known. */
   public boolean isSuspected(NodeId node) {
     Subject subject = subjects.get(node);
