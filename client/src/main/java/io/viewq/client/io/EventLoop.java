@@ -144,6 +144,8 @@ public final class EventLoop {
 
   private void poll() throws IOException {
     long sleepMillis = timers.isEmpty() ? Integer.MAX_VALUE : timers.first().dueAt - now();
+    // The application's callbacks may set the interrupt status, and a selector then never waits.
+    Thread.interrupted();
     // Set before looking at the tasks: one that is added later sees it and wakes the selector.
     asleep.set(true);
     if (sleepMillis > 0 && tasks.isEmpty()) {
