@@ -9,6 +9,7 @@ import io.viewq.admin.connect.Credentials;
 import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.client.AccessException;
 import io.viewq.client.Call;
+import io.viewq.client.NoAnswerException;
 import io.viewq.client.Operation;
 import io.viewq.client.OperationId;
 import io.viewq.client.Session;
@@ -283,6 +284,28 @@ class SecureClusterTest {
           .isInstanceOf(AccessException.class)
           .hasMessageContaining("expired");
       assertThat(session.zone().queue("q").run().getReady()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aTokenSupplierMayFailJustAsItsFormerTokenExpires() throws Exception {
+    TokenIssuer issuer = TokenIssuer.of(directory);
+    Instant expiry = Instant.now().plusSeconds(4);
+    String first = issuer.issue(TokenGrant.of(Role.PRODUCER, "wms").until(expiry));
+    String second = issuer.issue(TokenGrant.of(Role.PRODUCER, "wms"));
+    AtomicReference<String> token = new AtomicReference<>(first);
+    try (ViewqClient client = credentials("").javaClient(addresses()).token(token::get).build()) {
+      Session session = client.zone("late-renewal").openSession().run();
+      token.set("");
+      Thread.sleep(Duration.between(Instant.now(), expiry));
+
+      assertThatThrownBy(session.zone().queues().deadline(Duration.ofSeconds(3))::run)
+          .isInstanceOf(NoAnswerException.class)
+          .hasMessageContaining("token supplier failed");
+      var enqueued = session.enqueue("q", "1").start();
+      token.set(second);
+
+      assertThat(enqueued.get().getCreated()).isTrue();
     }
   }
 

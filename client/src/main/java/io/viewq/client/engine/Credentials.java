@@ -1,6 +1,7 @@
 package io.viewq.client.engine;
 
 import io.viewq.client.io.Connection;
+import io.viewq.client.io.EventLoop;
 import io.viewq.client.io.Frame;
 import io.viewq.protocol.wire.Authenticate;
 import io.viewq.protocol.wire.Request;
@@ -16,19 +17,22 @@ public final class Credentials {
   /** Null for plain text. */
   final @Nullable SSLContext trust;
 
-  private final @Nullable Supplier<String> token;
+  private final @Nullable LastingToken token;
   private final String clusterId;
   private final boolean isIdLearned;
 
   public Credentials(
       @Nullable SSLContext trust, @Nullable Supplier<String> token, String clusterId) {
     this(
-        trust, token == null ? null : new LastingToken(token), clusterId, /* isIdLearned= */ false);
+        trust,
+        token == null ? null : new LastingToken(token, EventLoop::now),
+        clusterId,
+        /* isIdLearned= */ false);
   }
 
   private Credentials(
       @Nullable SSLContext trust,
-      @Nullable Supplier<String> token,
+      @Nullable LastingToken token,
       String clusterId,
       boolean isIdLearned) {
     if (token != null && trust == null) {
@@ -57,16 +61,18 @@ public final class Credentials {
   }
 
   /** Sends the token and the cluster's id, if any, as a new connection's first request. */
-  void presentOn(Connection connection) {
+  LastingToken.@Nullable Reading presentOn(Connection connection) {
+    LastingToken.Reading reading = token == null ? null : token.read();
     if (token != null || !clusterId.isEmpty()) {
       Request credentials =
           Request.newBuilder()
               .setAuthenticate(
                   Authenticate.newBuilder()
-                      .setToken(token == null ? "" : token.get())
+                      .setToken(reading == null ? "" : reading.token)
                       .setClusterId(clusterId))
               .build();
       connection.send(new Frame(credentials).withId(REQUEST_ID));
     }
+    return reading;
   }
 }

@@ -84,6 +84,7 @@ final class Link implements Connection.Listener {
   private final Map<Integer, Link> watched = new HashMap<>(0);
 
   private @Nullable Connection connection;
+  private LastingToken.@Nullable Reading presented;
   private Transfers transfers = new Transfers();
   // 0 until the node on the present connection has said it.
   private int nodeNumber;
@@ -321,7 +322,7 @@ final class Link implements Connection.Listener {
   /** The token comes from the application's code, which may throw anything. */
   private void presentCredentials(Connection opened) {
     try {
-      credentials.presentOn(opened);
+      presented = credentials.presentOn(opened);
     } catch (Throwable e) {
       opened.close();
       // The caller is in the middle of sending, and must not see the link close under it.
@@ -576,11 +577,13 @@ final class Link implements Connection.Listener {
       }
       listener.onUnauthenticated(refusal);
       isForeign = !greeted && !credentials.answerForRefusals();
-      if (greeted || isForeign) {
-        onLost(refusal.getFailure().getMessage());
+      String message = refusal.getFailure().getMessage();
+      String cause = presented == null ? message : presented.explain(message);
+      if (greeted || isForeign || (presented != null && presented.mayHaveSuccessor())) {
+        onLost(cause);
       } else {
         wasReached = true;
-        reject(refusal.getFailure().getMessage());
+        reject(cause);
       }
     }
   }
