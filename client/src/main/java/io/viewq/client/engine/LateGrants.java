@@ -1,6 +1,6 @@
 package io.viewq.client.engine;
 
-import io.viewq.client.io.EventLoop;
+import io.viewq.client.io.SleepClock;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import java.util.function.LongSupplier;
@@ -23,8 +23,7 @@ final class LateGrants {
 
   /** For one call, from now on. */
   LateGrants() {
-    // The monotonic clock stands still while a device is suspended, and the wall clock goes on.
-    this(() -> System.currentTimeMillis() - EventLoop.now());
+    this(SleepClock.DEVICE::recentSleptMillis);
   }
 
   LateGrants(LongSupplier sleepClock) {

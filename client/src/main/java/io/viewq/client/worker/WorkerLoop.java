@@ -7,6 +7,7 @@ import io.viewq.client.Call;
 import io.viewq.client.Session;
 import io.viewq.client.TaskException;
 import io.viewq.client.ViewqException;
+import io.viewq.client.io.SleepClock;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Extend;
@@ -71,7 +72,7 @@ final class WorkerLoop {
   volatile boolean hasLeftTasks;
 
   private final Plan plan;
-  private final LeaseClock clock = new LeaseClock(System::currentTimeMillis);
+  private final LeaseClock clock = new LeaseClock(SleepClock.DEVICE::sleptMillis);
   private final BlockingQueue<Runnable> posted = new LinkedBlockingQueue<>();
   private final ExecutorService threads = Executors.newCachedThreadPool(WorkerLoop::daemon);
   private final Set<Thread> handlers = ConcurrentHashMap.newKeySet();

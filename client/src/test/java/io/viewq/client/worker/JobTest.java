@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class JobTest {
   @Test
   void aJobWhoseHandlerHasEndedStopsTheThreadsThatItLeft() {
-    LeaseClock clock = new LeaseClock(System::currentTimeMillis);
+    LeaseClock clock = new LeaseClock(() -> 0);
     HeldTask held = new HeldTask(ClaimedTask.getDefaultInstance(), LeaseClock.NEVER);
     held.sureUntil = LeaseClock.NEVER;
     Job job = new Job(held, clock);
@@ -22,9 +22,23 @@ class JobTest {
   }
 
   @Test
-  void aWallClockThatIsSetForwardEndsNoSleep() throws InterruptedException {
-    AtomicLong wallMillis = new AtomicLong();
-    LeaseClock clock = new LeaseClock(() -> wallMillis.addAndGet(60_000));
+  void aLeaseLapsesInTheDevicesSleep() {
+    AtomicLong slept = new AtomicLong();
+    LeaseClock clock = new LeaseClock(slept::get);
+    HeldTask held = new HeldTask(ClaimedTask.getDefaultInstance(), 600_000);
+    held.noteLease(clock.now(), LeaseClock.NEVER);
+    Job job = new Job(held, clock);
+    assertThat(job.stopReason()).isEmpty();
+
+    slept.set(540_000);
+
+    assertThat(job.stopReason()).contains(StopReason.LAPSED);
+  }
+
+  @Test
+  void aJumpOfTheLeasesClockEndsNoSleep() throws InterruptedException {
+    AtomicLong slept = new AtomicLong();
+    LeaseClock clock = new LeaseClock(() -> slept.addAndGet(60_000));
     HeldTask held = new HeldTask(ClaimedTask.getDefaultInstance(), LeaseClock.NEVER);
     held.sureUntil = LeaseClock.NEVER;
     long before = clock.awake();
