@@ -12,5 +12,5 @@ Found by a model testing the clients.
 
 **Test.** `LastingTokenTest.andACheckedExceptionAsKotlinThrowsIt`.
 
-**Still open.** The last token is that of the last connection. If the supplier fails just as that one expires, the client has no other, though the file had been replaced long before. No fix was tried.
-Waiting out such refusals would hide a supplier that has failed for good, and asking it between connections needs a timer. `itDoesNotFallBackOnATokenThatHadBeenReplaced` is expected to fail.
+**Fixed later.** The last token is that of the last connection. If the supplier failed just as that one expired, the client was refused, and so was Python's. Asking the supplier between connections would only narrow the gap.
+A refusal of a token that the supplier did not just give now counts as a lost connection. After 30 s of that it is final, so a supplier that has failed for good is still reported.

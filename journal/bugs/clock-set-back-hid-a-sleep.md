@@ -2,7 +2,7 @@
 
 Topic: Workers
 
-Found by a model testing the clients. It is fixed on Linux, but not on Android.
+Found by a model testing the clients. This fixed it on Linux, and [a later design](../decisions/lease-clocks.md) on Android.
 
 **How it showed.** A robot slept for 13 s under a lease of 10 s, and its wall clock was set back by 20 s before it ran again. Without Wi-Fi, its checks passed for 8 s while a second robot held the pallet.
 

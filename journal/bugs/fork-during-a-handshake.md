@@ -2,7 +2,7 @@
 
 Topic: The Python client
 
-Found by a model testing the clients. It is still open, and no fix was tried, for lack of time.
+Found by a model testing the clients. It was [traced and fixed later](../decisions/children-of-fork.md).
 
 **How it showed.** On Python 3.11, 3 of about 9,600 children stood in `ssl`'s `_wrap_socket` past `timeout_s`, while a thread of the parent made connections. None of 1,879 did on 3.13.
 

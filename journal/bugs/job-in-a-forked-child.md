@@ -16,4 +16,4 @@ The script that showed it now sees no move at all.
 
 **Test.** `test_an_inherited_job_refuses_to_say_that_the_device_may_move`.
 
-A model testing this found that a handler which ignores its child's exit code now completes each task undone, 20 of 20. That was left, since two robots are worse. The child would have to tell its parent's job.
+A model testing this found that a handler which ignores its child's exit code now completes each task undone, 20 of 20. That was left, since two robots are worse. The child would have to tell its parent's job, as it [now does](../decisions/children-of-fork.md).

@@ -3,6 +3,7 @@
 import contextlib
 import http.server
 import json
+import multiprocessing
 import socket
 import sys
 import threading
@@ -232,6 +233,13 @@ class ScriptedTest(unittest.TestCase):
 
     def connect(self, **settings: Any) -> viewq.Zone:
         return self.enterContext(viewq.Client(self.nodes, discover=False, **settings)).zone("z")
+
+    def in_child(self, work: Callable[[], object]) -> None:
+        child = multiprocessing.get_context("fork").Process(target=work)
+        child.start()
+        self.addCleanup(child.kill)
+        child.join(timeout=30)
+        self.assertEqual(child.exitcode, 0)
 
     def play(self, *steps: Step) -> list[Seen]:
         self.script.steps = list(steps)

@@ -88,10 +88,14 @@ class NamesTest(ScriptedTest):
                 self.assertEqual(self.zone_at("a.test").open_session("w").id, "s")
 
     def zone_with_bad_certificates(self, name: str, is_bad: Callable[[str], bool]) -> viewq.Zone:
+        class Secured(socket.socket):
+            def do_handshake(self) -> None:
+                pass
+
         def shake_hands(plain: socket.socket, **_: object) -> socket.socket:
             if is_bad(plain.getpeername()[0]):
                 raise ssl.SSLCertVerificationError("not valid for that name")
-            return plain
+            return Secured(fileno=plain.detach())
 
         tls = unittest.mock.Mock(ssl.SSLContext, wrap_socket=shake_hands)
         client = viewq.Client(f"{name}:{self.ports[0]}", ca=tls, discover=False, timeout_s=10)

@@ -1,14 +1,20 @@
 """The client trusts what the nodes and the Java client do, under every version of Python."""
 
 import shutil
+import socket
 import ssl
 import subprocess
 import tempfile
+import threading
+import time
 import unittest
+from collections.abc import Callable
 from pathlib import Path
+from unittest import mock
 
 import viewq
-from scripted import Handler, ScriptedTest
+from scripted import Handler, ScriptedTest, Seen, Step, refusal
+from viewq import background
 
 NEW_KEY = "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes"
 
@@ -64,3 +70,71 @@ class AuthoritiesTest(ScriptedTest):
         for host, name in (("127.0.0.1", "stranger"), ("localhost", "root")):
             with self.subTest(host), self.assertRaisesRegex(viewq.AccessError, "verify failed"):
                 self.session_at(f"{host}:{self.port}", ca=self.pem(name))
+
+    def test_a_fork_waits_until_no_thread_is_inside_openssl(self) -> None:
+        def holding_a_lock(name: str) -> Callable[..., object]:
+            """As OpenSSL does, for longer."""
+            plain = getattr(ssl.SSLSocket, name)
+
+            def call(*arguments: object) -> object:
+                with lock:
+                    is_inside.set()
+                    time.sleep(0.2)
+                    return plain(*arguments)
+
+            return call
+
+        def open_session() -> viewq.Session:
+            return self.session_at(f"127.0.0.1:{self.port}", ca=trust, timeout_s=10)
+
+        lock, is_inside = threading.Lock(), threading.Event()
+        trust = ssl.create_default_context(cafile=self.pem("root"))
+        trust.verify_flags = ssl.VERIFY_DEFAULT
+        for name in "do_handshake", "send", "read":
+            trust.sslsocket_class = type("Slow", (ssl.SSLSocket,), {name: holding_a_lock(name)})
+            is_inside.clear()
+            with self.subTest(name):
+                parent = background.future_of(open_session)
+                self.assertTrue(is_inside.wait(20))
+                self.in_child(open_session)
+                parent.result()
+
+    def test_and_until_openssl_has_freed_the_state_of_a_thread_that_ends(self) -> None:
+        class State:
+            def __del__(self) -> None:
+                with lock:
+                    is_inside.set()
+                    time.sleep(0.2)
+
+        lock, is_inside, local = threading.Lock(), threading.Event(), threading.local()
+        background.start(lambda: setattr(local, "state", State()))
+        self.assertTrue(is_inside.wait(20))
+
+        self.in_child(lambda: self.assertFalse(lock.locked()))
+
+    def test_but_not_for_a_node_that_is_silent_in_its_handshake(self) -> None:
+        silent = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        self.enterContext(mock.patch("viewq.attempt._CONNECT_S", 600))
+        client = viewq.Client(f"127.0.0.1:{silent.getsockname()[1]}", ca=self.pem("root"))
+        background.future_of(self.enterContext(client).zone("z").queues)
+        self.enterContext(silent.accept()[0]).recv(1)
+
+        background.future_of(lambda: self.in_child(lambda: None)).result(timeout=60)
+
+    def test_a_token_function_may_fail_for_a_while_just_as_its_former_token_expires(self) -> None:
+        def read() -> str:
+            if len(seen) in failing:
+                raise FileNotFoundError
+            return "successor" if seen else "former"
+
+        seen: list[Seen] = []
+        failing = range(0)
+        session = self.session_at(f"127.0.0.1:{self.port}", ca=self.pem("root"), token=read)
+        expired = refusal(401, "unauthenticated")
+        with self.assertLogs("viewq"):
+            seen, failing = self.play(expired, expired, expired, Step()), range(3)
+            session.cancel("a")
+
+            seen, failing = self.play(expired), range(10**6)
+            with mock.patch("viewq.credentials._TOKEN_PATIENCE_S", 0.3):
+                self.assertRaises(viewq.AccessError, session.cancel, "b")

@@ -9,7 +9,7 @@ from unittest import mock
 
 import viewq
 from scripted import CLAIM, OPENED, ScriptedTest, Seen, Step, eventually, refusal
-from viewq import progress
+from viewq import clock
 from viewq.job import Tenure
 
 TASKS = [CLAIM | {"id": f"t{token}", "token": token, "lease_ms": 600_000} for token in (1, 2, 3)]
@@ -70,8 +70,8 @@ class BusyWorkerTest(ScriptedTest):
         self.assertLessEqual(check.call_count, 3)
 
     def test_it_halts_after_the_devices_sleep_though_on_completed_blocks(self) -> None:
-        slept_s, now, has_halted = [0], progress.now, threading.Event()
-        self.enterContext(mock.patch("viewq.progress.now", lambda: now() + sum(slept_s)))
+        slept_s, now, has_halted = [0], clock.now, threading.Event()
+        self.enterContext(mock.patch("viewq.clock.now", lambda: now() + sum(slept_s)))
         self.play(OPENED, Step(body={"tasks": TASKS[:2]}), Step(delay_s=0.2), WAITING)
 
         def handle(job: viewq.Job) -> None:

@@ -13,8 +13,9 @@ from unittest import mock
 
 import viewq
 from scripted import OPENED, ScriptedTest, Step, at_each_line_of_shared_state, refusal
-from viewq import exact
+from viewq import background, clock, exact
 from viewq.job import Tenure
+from viewq.outcome import UNWANTED, Completion, outcome_of
 
 
 def local_ports() -> set[int]:
@@ -26,14 +27,13 @@ def local_ports() -> set[int]:
     return ports
 
 
-class ForkTest(ScriptedTest):
-    def in_child(self, work: Callable[[], object]) -> None:
-        child = multiprocessing.get_context("fork").Process(target=work)
-        child.start()
-        self.addCleanup(child.kill)
-        child.join(timeout=30)
-        self.assertEqual(child.exitcode, 0)
+def held() -> Tenure:
+    tenure = Tenure(mock.sentinel.task, is_begun=False)
+    tenure.sure_until = math.inf
+    return tenure
 
+
+class ForkTest(ScriptedTest):
     def test_a_child_has_its_own_connections_and_leaves_its_parents_open(self) -> None:
         seen = self.play(OPENED)
 
@@ -78,14 +78,42 @@ class ForkTest(ScriptedTest):
 
         self.assertEqual(len(keys), 2)
 
-    def test_an_inherited_job_refuses_to_say_that_the_device_may_move(self) -> None:
-        tenure = Tenure(mock.sentinel.task, is_begun=False)
-        tenure.sure_until = math.inf
-        job = viewq.Job(tenure)
+    def test_a_child_hears_what_its_job_is_told_after_the_fork(self) -> None:
+        def drive() -> None:
+            job.check()
+            has_begun.set()
+            self.assertRaisesRegex(viewq.JobStoppedError, reason, job.sleep, 60)
 
-        self.in_child(lambda: self.assertRaisesRegex(RuntimeError, "another process", job.check))
+        stops: dict[str, Callable[[], None]] = {
+            "cancelled": lambda: tenure.tell("cancelled"),
+            "lapsed": lambda: setattr(tenure, "sure_until", clock.now() + 0.1),
+            "lost": lambda: job._end(),
+        }
+        for reason, stop in stops.items():
+            tenure, has_begun = held(), multiprocessing.get_context("fork").Event()
+            job = viewq.Job(tenure)
+            with self.subTest(reason):
+                child = background.future_of(lambda: self.in_child(drive))
+                self.assertTrue(has_begun.wait(20))
+                stop()
+                child.result()
 
-        self.assertIsNone(job.stop_reason)
+    def test_a_task_is_completed_only_if_no_check_has_stopped_the_handlers_child(self) -> None:
+        def drive(job: viewq.Job) -> None:
+            with contextlib.suppress(viewq.JobStoppedError):
+                job.check()
+
+        def handle(job: viewq.Job) -> None:
+            self.in_child(lambda: drive(job))
+            tenure.sure_until = math.inf  # The handler itself sees no reason to stop.
+
+        tenure = held()
+        self.assertIsInstance(outcome_of(handle, viewq.Job(tenure)), Completion)
+        tenure.sure_until = 0
+        self.assertIsNone(outcome_of(handle, viewq.Job(tenure)))
+        self.assertIsInstance(outcome_of(handle, viewq.Job(tenure)), Completion)
+        tenure.tell("stopping")
+        self.assertEqual(outcome_of(handle, viewq.Job(tenure)), UNWANTED)
 
     def test_a_child_that_makes_no_call_keeps_no_connection_of_its_parent_open(self) -> None:
         seen = self.play(OPENED)

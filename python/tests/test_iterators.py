@@ -77,7 +77,8 @@ class IteratorsTest(ScriptedTest):
         """A real token needs TLS."""
         self.enterContext(
             unittest.mock.patch(
-                "viewq.client._credentials", lambda *_: {"Authorization": f"Bearer {token()}"}
+                "viewq.credentials.Credentials.__call__",
+                lambda *_: {"Authorization": f"Bearer {token()}"},
             )
         )
         return self.enterContext(viewq.Client(self.nodes[:1], discover=False)).zone("z")

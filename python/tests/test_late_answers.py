@@ -79,7 +79,7 @@ class LateAnswersTest(ScriptedTest):
 
     def test_an_answer_that_stalls_at_any_byte_is_checked(self) -> None:
         clock = JumpingClock()
-        self.enterContext(unittest.mock.patch("viewq.progress.now", clock.now))
+        self.enterContext(unittest.mock.patch("viewq.clock.now", clock.now))
         for stalled in clock.stalls_at_each_byte({"tasks": [CLAIM]}):
             self.play(stalled, Step(body=REVOKED))
             self.assertEqual(self.session.claim("q"), [], stalled)

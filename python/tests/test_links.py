@@ -64,7 +64,7 @@ class LinksTest(ScriptedTest):
         self.assertEqual(len(seen), 1)
 
     def test_one_that_has_been_long_under_way_may_stand_still_for_longer(self) -> None:
-        with unittest.mock.patch("viewq.progress.now", return_value=100) as now:
+        with unittest.mock.patch("viewq.clock.now", return_value=100) as now:
             progress = Progress()
             now.return_value = 150  # A claim's wait is no part of its transfer.
             progress.note(1, is_more_due=True)

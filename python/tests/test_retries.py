@@ -132,7 +132,9 @@ class RetriesTest(ScriptedTest):
 
     def test_a_token_function_that_fails_after_a_lost_copy_leaves_it_in_doubt(self) -> None:
         credentials = [{}, {}, OSError("no token file")]
-        self.enterContext(unittest.mock.patch("viewq.client._credentials", side_effect=credentials))
+        self.enterContext(
+            unittest.mock.patch("viewq.credentials.Credentials.__call__", side_effect=credentials)
+        )
         session = self.zone.open_session("w")
         self.play(LOST)
 

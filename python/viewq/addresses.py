@@ -1,6 +1,7 @@
 """Where the nodes' host names lead, so that a name server's outage is not the cluster's."""
 
 import contextlib
+import functools
 import http.client
 import ipaddress
 import os
@@ -10,7 +11,7 @@ import threading
 import time
 from typing import Any, NamedTuple, cast
 
-from viewq import background, sockets
+from viewq import background, sockets, tls
 from viewq.reading import Listening
 
 # A new answer is worth a short wait, since the last address may now be another node's.
@@ -92,12 +93,12 @@ class Host:
 class Connection(http.client.HTTPConnection):
     """Goes to one of a host's IPs. TLS and the `Host` header still use the name."""
 
-    def __init__(self, host: Host, ip: str, tls: ssl.SSLContext | None) -> None:
+    def __init__(self, host: Host, ip: str, trust: ssl.SSLContext | None) -> None:
         super().__init__(host.name, host.port)
         self.place = Place(host.address, ip)
         self.opened = time.monotonic()
         self._destination = host
-        self._tls = tls
+        self._trust = trust
 
     def connect(self) -> None:
         """Stops before TLS, whose handshake costs the node and may no longer be wanted."""
@@ -112,9 +113,22 @@ class Connection(http.client.HTTPConnection):
         self.sock.connect(_socket_address(ip, self.port))
 
     def shake_hands(self) -> None:
-        if self._tls is not None:
-            self.sock = self._tls.wrap_socket(self.sock, server_hostname=self.host)
+        if (trust := self._trust) is not None:
+            self.sock = tls.between_forks(
+                lambda: trust.wrap_socket(
+                    self.sock, server_hostname=self.host, do_handshake_on_connect=False
+                )
+            )
             sockets.keep_from_children(self.sock)
+            tls.finish(self.sock, self.sock.do_handshake)
+
+    def send(self, data: Any) -> None:
+        if not isinstance(secured := self.sock, ssl.SSLSocket):
+            super().send(data)
+            return
+        unsent = memoryview(data)
+        while unsent:
+            unsent = unsent[tls.finish(secured, functools.partial(secured.send, unsent)) :]
 
     def response(self, source: Listening) -> http.client.HTTPResponse:
         """Like `getresponse`, but reads through `source`."""

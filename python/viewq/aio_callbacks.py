@@ -7,6 +7,7 @@ import inspect
 import math
 from collections.abc import Awaitable, Callable
 
+from viewq import clock, waits
 from viewq.job import Job, JobStoppedError, StopReason
 from viewq.outcome import LOG
 from viewq.worker_loop import LONGEST_NAP_S, STOP_PATIENCE_S
@@ -65,7 +66,7 @@ class Callbacks:
                 continue
             if before is None:  # A second cancel would interrupt a handler that is braking.
                 self._loop.call_soon_threadsafe(cancel, cancelled_for := reason)
-            concurrent.futures.wait([ended], LONGEST_NAP_S)
+            waits.await_first(clock.now() + LONGEST_NAP_S, ended)
         return cancelled_for
 
     def begin(self, returned: object) -> None:
@@ -85,7 +86,7 @@ class Callbacks:
 
         if inspect.isawaitable(returned):
             started = asyncio.run_coroutine_threadsafe(start(returned), self._loop)
-            concurrent.futures.wait([started], LONGEST_NAP_S)
+            waits.await_first(clock.now() + LONGEST_NAP_S, started)
 
     async def finish(self) -> None:
         if self._begun:

@@ -6,12 +6,21 @@ import contextvars
 from collections.abc import Callable
 from typing import TypeVar
 
+from viewq import tls
+
 _T = TypeVar("_T")
 
 
 def start(work: Callable[[], None]) -> None:
     """A `Thread` needs a lock to begin, which one that a signal handler interrupted may hold."""
-    _thread.start_new_thread(work, ())
+
+    def run() -> None:
+        try:
+            work()
+        finally:
+            tls.note_end_of_thread()
+
+    _thread.start_new_thread(run, ())
 
 
 def future_of(work: Callable[[], _T]) -> concurrent.futures.Future[_T]:

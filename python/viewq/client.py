@@ -5,9 +5,10 @@ import ssl
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
+from viewq import tls
+from viewq.credentials import Credentials
 from viewq.feed import EventPages, events_in, read_page
 from viewq.nodes import Nodes
-from viewq.outcome import LOG
 from viewq.records import Event, EventPage
 from viewq.request import Request
 from viewq.transport import Transport
@@ -46,11 +47,7 @@ class Client:
         if ca is not None and not isinstance(ca, ssl.SSLContext):
             ca = _trusting(ca)
         known = Nodes([address.strip() for address in addresses], ca)
-        if callable(token):
-            token = _LastingToken(token)
-        self._transport = Transport(
-            known, lambda: _credentials(token, cluster_id), timeout_s, discover
-        )
+        self._transport = Transport(known, Credentials(token, cluster_id), timeout_s, discover)
 
     def zone(self, name: str) -> Zone:
         return Zone(self._transport, name)
@@ -103,48 +100,18 @@ class Client:
         self.close()
 
 
-class _LastingToken:
-    """Is asked at each request, so a file that is missing for a moment would end a worker."""
-
-    def __init__(self, read: Callable[[], str]) -> None:
-        self._read = read
-        self._last = ""
-        self._is_failing = False
-
-    def __call__(self) -> str:
-        try:
-            self._last = self._read().strip() or self._last
-            self._is_failing = False
-        except Exception:
-            if not self._last:
-                raise
-            if not self._is_failing:
-                LOG.exception("The token function failed, so its last token is used.")
-            self._is_failing = True
-        return self._last
-
-
 def _trusting(authority: str | os.PathLike[str]) -> ssl.SSLContext:
     """Trusts each certificate in the file, root or not, as the nodes and the Java client do.
 
     The flags of `ssl.create_default_context` depend on Python's version: before 3.13 it refuses
     an intermediate authority, and from then on one that lacks a key usage.
     """
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context = tls.between_forks(lambda: ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))
     context.verify_flags = ssl.VERIFY_X509_TRUSTED_FIRST | ssl.VERIFY_X509_PARTIAL_CHAIN
     # It is read here, since the errors of `ssl` do not name the file.
     pem = Path(authority).read_text(encoding="ascii", errors="ignore")
     try:
-        context.load_verify_locations(cadata=pem)
+        tls.between_forks(lambda: context.load_verify_locations(cadata=pem))
     except (ssl.SSLError, ValueError):
         raise ValueError(f"{authority} holds no certificate in PEM, or a damaged one.") from None
     return context
-
-
-def _credentials(token: str | Callable[[], str], cluster_id: str) -> dict[str, str]:
-    headers = {"Viewq-Cluster": cluster_id} if cluster_id else {}
-    if bearer := (token() if callable(token) else token).strip():
-        if not (bearer.isascii() and bearer.isprintable()):
-            raise ValueError("The token is not one line of ASCII. Pass it as it was issued.")
-        headers["Authorization"] = f"Bearer {bearer}"
-    return headers

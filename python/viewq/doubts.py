@@ -9,8 +9,8 @@ from collections.abc import Callable
 
 from viewq.addresses import Place
 from viewq.attempt import Attempt, Message
+from viewq.credentials import Credentials
 from viewq.nodes import Nodes
-from viewq.request import Credentials
 
 _WAIT_S = 55
 _REST_S = 1.0  # After word or a failure. A node that is cut off doubts every other.

@@ -12,12 +12,13 @@ from viewq import cancelling, grants
 from viewq.addresses import Place
 from viewq.answer import NO_MAP, Answer, MapVersion
 from viewq.attempt import Attempt, Message
+from viewq.credentials import Credentials
 from viewq.doubts import Doubts, verdict_of
 from viewq.errors import AccessError, NoAnswerError, SessionEndedError, ViewqError
 from viewq.fate import Fate
 from viewq.nodes import MAX_HEDGE_S, PROBE_INTERVAL_S, Nodes
 from viewq.progress import BLOCK_BYTES
-from viewq.request import Credentials, Request
+from viewq.request import Request
 from viewq.rota import MAX_BACKOFF_S, Rota
 from viewq.waits import Inbox
 
@@ -279,6 +280,8 @@ class Exchange:
             has_waited = attempt.progress.age_s() > _FRESH_S and time.monotonic() < self._wait_ends
             self._token_changes += not has_waited
             return self._token_changes <= _MAX_TOKEN_CHANGES
+        if answer.status == 401:
+            return self._credentials.may_have_successor()
         return answer.status in _TRY_ELSEWHERE + _SLOW_DOWN
 
     def _wants_second_opinion(self, place: Place, answer: Answer) -> bool:

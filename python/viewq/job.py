@@ -3,10 +3,12 @@
 import concurrent.futures
 import copy
 import math
+import mmap
 import threading
-from typing import Any, Literal
+import time
+from typing import Any, Literal, get_args
 
-from viewq import process, progress
+from viewq import clock, process, waits, watchdog
 from viewq.records import Claim
 
 StopReason = Literal["lost", "lapsed", "cancelled", "stopping"]
@@ -30,16 +32,46 @@ class GiveBackError(Exception):
         self.dead = bool(dead)
 
 
+class _SharedReasons:
+    """A set of reasons that a process shares with its children of `fork`."""
+
+    _GRAVEST_FIRST: tuple[StopReason, ...] = get_args(StopReason)
+
+    def __init__(self) -> None:
+        self._flags = mmap.mmap(-1, len(self._GRAVEST_FIRST))  # A byte each, so no lock is needed.
+
+    def add(self, reason: StopReason) -> None:
+        self._flags[self._GRAVEST_FIRST.index(reason)] = 1
+
+    def __contains__(self, reason: StopReason) -> bool:
+        return bool(self._flags[self._GRAVEST_FIRST.index(reason)])
+
+    def gravest(self) -> StopReason | None:
+        return next((reason for reason in self._GRAVEST_FIRST if reason in self), None)
+
+
 class Tenure:
-    """What a worker knows of its right to one task. Its loop writes this, and a `Job` reads it."""
+    """What a worker knows of its right to one task. Its loop writes this, and a `Job` reads it.
+
+    A handler may hand its job to a child of `fork`, so what a job reads is in shared memory.
+    """
 
     def __init__(self, task: Claim, *, is_begun: bool) -> None:
         self.task = task
         self.is_begun = is_begun  # A handler may have worked on it, here or before a reboot.
-        self.sure_until = -math.inf
-        self.told: set[StopReason] = set()
+        self.told = _SharedReasons()
         self.next_alarm: concurrent.futures.Future[None] = concurrent.futures.Future()
         self._waking = threading.Lock()
+        self._sure_until = memoryview(mmap.mmap(-1, 8)).cast("d")
+        self.sure_until = -math.inf
+
+    @property
+    def sure_until(self) -> float:
+        return self._sure_until[0]
+
+    @sure_until.setter
+    def sure_until(self, moment: float) -> None:
+        self._sure_until[0] = moment
 
     def tell(self, reason: StopReason) -> None:
         self.told.add(reason)
@@ -52,64 +84,63 @@ class Tenure:
 
 
 class Job:
-    """One run of a handler. With `is_resumed`, an earlier run may have done a part of the task."""
+    """One run of a handler. With `is_resumed`, an earlier run may have done a part of the task.
+
+    Any thread may use it, and so may a child of `fork`.
+    """
 
     def __init__(self, tenure: Tenure) -> None:
         self.task = copy.deepcopy(tenure.task)  # A run may change the payload that it was given.
         self.is_resumed = tenure.is_begun
         self._tenure = tenure
-        self._given: set[StopReason | None] = set()
         self._process = process.current()
-        self._has_ended = False
+        self._given = _SharedReasons()
+        self._raised_in_children = _SharedReasons()
+        self._has_ended = mmap.mmap(-1, 1)
 
     @property
     def stop_reason(self) -> StopReason | None:
         """The gravest reason to stop, if there is one. Only `lapsed` can pass again."""
-        if process.current() != self._process:
-            raise RuntimeError(
-                "This job belongs to another process, and would never hear that it must stop. "
-                "Check it in the handler, and have that stop its child."
-            )
-        self._given.add(reason := self._gravest_reason())
+        if reason := self._gravest_reason():
+            self._given.add(reason)
         return reason
 
     def _end(self) -> None:
-        """A thread that the handler has left must not go on beside the task's next run."""
-        self._has_ended = True
-        self._tenure.wake_handler()
+        """A thread or child that the handler has left must not go on beside the task's next run."""
+        if not self._is_in_child():
+            self._has_ended[0] = 1
+            self._tenure.wake_handler()
+
+    def _is_in_child(self) -> bool:
+        return process.current() != self._process
 
     def _gravest_reason(self) -> StopReason | None:
-        told = self._tenure.told
-        if "lost" in told or self._has_ended:
+        told = self._tenure.told.gravest()
+        if told == "lost" or self._has_ended[0]:
             return "lost"
         # By the clock, since the worker's own thread may not have woken from a pause yet.
-        if progress.now() >= self._tenure.sure_until:
-            return "lapsed"
-        return "cancelled" if "cancelled" in told else "stopping" if "stopping" in told else None
+        return "lapsed" if clock.now() >= self._tenure.sure_until else told
 
     def check(self) -> None:
         """Raises `JobStoppedError` if there is a reason to stop. Call it before each move."""
         if reason := self.stop_reason:
+            if self._is_in_child():
+                self._raised_in_children.add(reason)
             raise JobStoppedError(reason)
 
     def sleep(self, seconds: float) -> None:
         """Waits, but raises `JobStoppedError` as soon as there is a reason to stop."""
-        end = progress.now() + seconds
+        end = time.monotonic() + seconds
         self.check()
-        while (now := progress.now()) < end:
-            self._nap(end - now)
+        while (left_s := end - time.monotonic()) > 0:
+            self._nap(left_s)
             self.check()
 
     def _nap(self, seconds: float, *others: concurrent.futures.Future[Any]) -> None:
-        """Returns early if there may be a reason to stop, or if one of `others` is done.
-
-        A wait does not count the time for which the device sleeps. The worker looks out for
-        that, since a thousand handlers that each did so would leave no CPU for the renewals.
-        """
+        """Returns early if there may be a reason to stop, or if one of `others` is done."""
+        if self._is_in_child():  # No thread of the worker's is here to wake it.
+            time.sleep(min(seconds, watchdog.ROUND_S))
+            return
         alarm = self._tenure.next_alarm  # First, so that what is told from here on rings it.
-        if not (self._tenure.told or self._has_ended):
-            concurrent.futures.wait(
-                [alarm, *others],
-                min(seconds, self._tenure.sure_until - progress.now()),
-                concurrent.futures.FIRST_COMPLETED,
-            )
+        if self._gravest_reason() is None:
+            waits.await_first(min(clock.now() + seconds, self._tenure.sure_until), alarm, *others)

@@ -57,6 +57,9 @@ def outcome_of(handler: Callable[[Job], object], job: Job) -> Completion | Retur
     """Runs the handler. None means that it is to run again if the task proves to be still held."""
     try:
         result = handler(job)
+        # A child's exception ends only the child, and its parent need not notice that.
+        if reason := job._raised_in_children.gravest():
+            raise JobStoppedError(reason)
     except BaseException as raised:
         try:
             return _outcome_of_raising(raised, job)

@@ -1,7 +1,6 @@
 """Tells a slow link from a silent one."""
 
-import sys
-import time
+from viewq import clock
 
 BLOCK_BYTES = 16 << 10
 
@@ -10,21 +9,19 @@ BLOCK_BYTES = 16 << 10
 _FIRST_PAUSE_S = 2.0
 _LONGEST_PAUSE_S = 30.0
 
-_LEAST_SLEEP_S = 0.05
-
 
 class Progress:
     """When one copy's bytes moved. Its own thread writes this, and the caller's reads it."""
 
     def __init__(self) -> None:
         self.moved_bytes = 0
-        self._begun = self._moved_at = now()
+        self._begun = self._moved_at = clock.now()
         self._expected_at = self._moved_at
         self._sent_at = self._moved_at
         self._longest_silence_s = 0.0
 
     def note(self, moved_bytes: int, *, is_more_due: bool) -> None:
-        at = now()
+        at = clock.now()
         silence_s = at - self._moved_at
         self._longest_silence_s = max(self._longest_silence_s, silence_s)
         self.moved_bytes += moved_bytes
@@ -34,34 +31,16 @@ class Progress:
         self._expected_at = at + (pause_s if is_more_due else 0)
 
     def note_sent(self) -> None:
-        self._sent_at = now()
+        self._sent_at = clock.now()
 
     def age_s(self) -> float:
         """Returns how old an answer may be. A node gives none before it has the whole request."""
-        return now() - self._sent_at
+        return clock.now() - self._sent_at
 
     def patience_s(self) -> float:
         """Returns how much longer a large transfer counts as going on, which may be negative."""
-        return self._expected_at - now()
+        return self._expected_at - clock.now()
 
     def longest_silence_s(self) -> float:
         """Includes the time since the last byte, in which this process may have stood still."""
-        return max(self._longest_silence_s, now() - self._moved_at)
-
-
-class SleepWatch:
-    """Notices that the device has slept, by the lead of `now` over the monotonic clock."""
-
-    def __init__(self) -> None:
-        self._lead_s = now() - time.monotonic()
-
-    def has_slept(self) -> bool:
-        """Whether it has since the last call. A stall between the two readings also counts."""
-        before_s, self._lead_s = self._lead_s, now() - time.monotonic()
-        return self._lead_s - before_s >= _LEAST_SLEEP_S
-
-
-def now() -> float:
-    if sys.platform == "linux":  # Its monotonic clock stops while the device sleeps.
-        return time.clock_gettime(time.CLOCK_BOOTTIME)
-    return time.monotonic()
+        return max(self._longest_silence_s, clock.now() - self._moved_at)

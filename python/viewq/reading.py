@@ -1,11 +1,13 @@
 """Reads a response so that each sign of life shows, which `http.client` would hide."""
 
+import functools
 import io
 import socket
 import ssl
 from collections.abc import Callable
-from selectors import EVENT_READ, EVENT_WRITE, DefaultSelector
 from typing import Any
+
+from viewq import tls
 
 
 class Listening(io.RawIOBase):
@@ -25,8 +27,11 @@ class Listening(io.RawIOBase):
         return True
 
     def readinto(self, buffer: Any) -> int:
-        is_secure = isinstance(self._socket, ssl.SSLSocket)
-        count = self._decrypt_into(buffer) if is_secure else self._socket.recv_into(buffer)
+        if isinstance(self._socket, ssl.SSLSocket):
+            read = functools.partial(self._socket.recv_into, buffer)
+            count = tls.finish(self._socket, read, lambda: self._heard(True))
+        else:
+            count = self._socket.recv_into(buffer)
         if count:
             self._heard(False)
         return count
@@ -34,21 +39,3 @@ class Listening(io.RawIOBase):
     def close(self) -> None:
         self._keeper.close()
         super().close()
-
-    def _decrypt_into(self, buffer: Any) -> int:
-        timeout_s, has_woken = self._socket.gettimeout(), False
-        self._socket.setblocking(False)
-        try:
-            while True:
-                try:
-                    return self._socket.recv_into(buffer)
-                except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as wanted:
-                    if has_woken:
-                        self._heard(True)
-                    is_read = isinstance(wanted, ssl.SSLWantReadError)
-                with DefaultSelector() as selector:
-                    selector.register(self._socket, EVENT_READ if is_read else EVENT_WRITE)
-                    if not (has_woken := bool(selector.select(timeout_s))):
-                        raise TimeoutError("timed out")
-        finally:
-            self._socket.settimeout(timeout_s)

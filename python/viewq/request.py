@@ -8,11 +8,11 @@ from urllib.parse import urlencode
 
 from viewq import exact
 from viewq.attempt import Message
+from viewq.credentials import Credentials
 from viewq.errors import ViewqError
 
 _MAX_BODY_BYTES = 4 << 20
 
-Credentials = Callable[[], dict[str, str]]
 """Returns the headers that get a request into the cluster."""
 
 

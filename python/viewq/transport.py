@@ -8,13 +8,14 @@ from typing import Any
 
 from viewq import background, cancelling
 from viewq.answer import Answer, MapVersion
+from viewq.credentials import Credentials
 from viewq.discovery import PATIENCE_S, Discovery
 from viewq.doubts import Doubts
 from viewq.errors import ViewqError
 from viewq.exchange import Exchange
 from viewq.nodes import Nodes
 from viewq.process import PerProcess
-from viewq.request import Credentials, Request
+from viewq.request import Request
 from viewq.waits import Inbox
 
 _CLOSING_S = 2.0

@@ -12,7 +12,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import TypeVar
 
-from viewq import background, progress
+from viewq import background, clock
 from viewq.cancelling import Scope
 from viewq.errors import AccessError, OutcomeUnknownError, TaskError, ViewqError
 from viewq.job import Job, Tenure
@@ -24,7 +24,7 @@ from viewq.writer import BEYOND_RESOLVING
 from viewq.zone import Zone
 
 STOP_PATIENCE_S = 2.0
-LONGEST_NAP_S = 0.25  # A wait does not count the time for which the device sleeps.
+LONGEST_NAP_S = 0.25
 
 _CLAIM_WAIT_MS = 50_000
 _SURE_SHARE = 0.9  # Of a lease. The rest is for a clock that runs slow, and for coming to a halt.
@@ -62,7 +62,8 @@ class _Held(Tenure):
         super().__init__(task, is_begun=is_begun)
         self.lease_ms = lease_ms
         self.renew_at = -math.inf
-        self.others_halt_by = -math.inf  # Any other process that had the task.
+        # Any other process that had the task. By the monotonic clock, which never jumps ahead.
+        self.others_halt_by = -math.inf
         self.most_passed_on_ms = math.inf  # Of that wait, by its renewals.
         self.is_running = False
         self.calls = 0
@@ -72,6 +73,10 @@ class _Held(Tenure):
         self.is_refused = self.was_forbidden = False
         self.is_report_in_doubt = False
         self.outcome: Completion | Return | None = None
+
+    def wait_s(self) -> float:
+        """Returns for how much longer another process may be moving for the task."""
+        return max(0, self.others_halt_by - time.monotonic())
 
     def needs_plain_report(self, now: float) -> bool:
         """A claim can be made later, but the end of a reason would be lost."""
@@ -124,7 +129,7 @@ class WorkerLoop:
         self._grace_ends = self._returns_at = math.inf
 
     def stop(self, grace_s: float) -> None:
-        self._posted.put(functools.partial(self._stop_by, progress.now() + grace_s))
+        self._posted.put(functools.partial(self._stop_by, clock.now() + grace_s))
 
     def waits_for_caller(self) -> bool:
         return _called_by.get(None) is self
@@ -133,9 +138,8 @@ class WorkerLoop:
         _called_by.set(self)
         self._opening_key = str(uuid.uuid4())  # Not sooner, or children of `fork` would share it.
         try:
-            background.start(functools.partial(self._watch_for_sleeps, progress.SleepWatch()))
             self._take_posts(0)
-            while self._step(now := progress.now()):
+            while self._step(now := clock.now()):
                 self._take_posts(self._next_moment(now) - now)
         except Exception as failure:  # Such as that no thread can be started.
             self._fail(failure)
@@ -143,14 +147,6 @@ class WorkerLoop:
             self._token_read.cancel()
         self.has_ended = True
         self.returned.put(self.failure or self._mistake)
-
-    def _watch_for_sleeps(self, sleeps: progress.SleepWatch) -> None:
-        """Has a thread of its own, since `on_completed` can hold up the loop's."""
-        while not self.has_ended:
-            time.sleep(LONGEST_NAP_S)
-            if sleeps.has_slept():
-                for held in list(self._held):
-                    held.wake_handler()
 
     def _take_posts(self, wait_s: float) -> None:
         try:
@@ -165,7 +161,7 @@ class WorkerLoop:
         moments += [
             moment
             for held in self._held
-            for moment in (held.renew_at, held.others_halt_by, held.plain_report_at)
+            for moment in (held.renew_at, now + held.wait_s(), held.plain_report_at)
         ]
         return min(moment for moment in [*moments, now + LONGEST_NAP_S] if moment > now)
 
@@ -233,7 +229,7 @@ class WorkerLoop:
             return
         if self._is_stopping and not held.is_begun:
             held.outcome = UNWANTED
-        is_due = not held.is_running and now >= held.others_halt_by
+        is_due = not held.is_running and not held.wait_s()
         if is_due and held.outcome is not None:
             self._report(session, held, held.outcome, now)
             if not held.calls:
@@ -248,7 +244,7 @@ class WorkerLoop:
             return
         held.renew_at = now + _RETRY_S
         # A shorter lease than the one that it waits out would let a third process start too soon.
-        wait_ms = min(1000 * (held.others_halt_by - now), held.most_passed_on_ms)
+        wait_ms = min(1000 * held.wait_s(), held.most_passed_on_ms)
         lease_ms = int(max(held.lease_ms, wait_ms))
         renew = functools.partial(session.extend, held.task, lease_ms=lease_ms)
         self._call(renew, lambda change: self._take_renewal(held, change, now), held, is_light=True)
@@ -276,12 +272,12 @@ class WorkerLoop:
         held.is_running, held.outcome = False, outcome
         if isinstance(outcome, Return) and outcome.ends_worker_with:
             self._mistake = outcome.ends_worker_with
-            self._stop_by(progress.now())
+            self._stop_by(clock.now())
         elif isinstance(outcome, Return) and outcome.is_crash:
             self._rest()
 
     def _rest(self) -> None:
-        self._claim_at = progress.now() + self._rest_s
+        self._claim_at = clock.now() + self._rest_s
         self._rest_s = min(2 * self._rest_s, _LONGEST_REST_S)
 
     def _start_claim(self, session: Session, most: int, now: float) -> None:
@@ -312,7 +308,7 @@ class WorkerLoop:
         """A lease may have begun as early as it was asked for, however late the answer came."""
         lease_s = held.lease_ms / 1000
         held.sure_until = asked_at + _SURE_SHARE * lease_s
-        held.renew_at = min(asked_at + lease_s / 3, progress.now() + self._plan.heartbeat_s)
+        held.renew_at = min(asked_at + lease_s / 3, clock.now() + self._plan.heartbeat_s)
 
     def _report(
         self, session: Session, held: _Held, outcome: Completion | Return, now: float
@@ -362,7 +358,7 @@ class WorkerLoop:
 
     def _plan_check(self) -> None:
         pause_s = min(_HEARTBEATS_PER_CHECK * self._plan.heartbeat_s, _CLAIM_WAIT_MS / 1000)
-        self._check_at = progress.now() + pause_s
+        self._check_at = clock.now() + pause_s
 
     def _start_due_check(self, now: float) -> None:
         if now >= self._check_at and not (self._is_stopping or self._is_unsure):
@@ -459,7 +455,7 @@ class WorkerLoop:
             # The last process of this name may be cut off, and then only its lease halts it.
             # Just after a restart of all replicas, a node shows up to this much less than is left.
             wait_ms = task.lease_ms + max(1000, task.lease_ms // 14) + 300
-            held.others_halt_by = progress.now() + wait_ms / 1000
+            held.others_halt_by = time.monotonic() + wait_ms / 1000
             LOG.info("Task %r waits %d ms for an earlier session's lease.", task.id, wait_ms)
             if task.resumed > self._plan.max_resumes:
                 held.most_passed_on_ms = task.lease_ms  # Or a crash loop's margins would add up.
@@ -524,7 +520,7 @@ class WorkerLoop:
             held.was_forbidden, self._has_claimed = True, False
         elif held is None and code == "forbidden" and not self._is_unsure:
             self._mistake = error  # It may not claim, but may still report what it holds.
-            self._stop_by(progress.now())
+            self._stop_by(clock.now())
         elif is_malformed or code in _FINAL or isinstance(error, AccessError):
             self._fail(error)
         else:
@@ -542,7 +538,7 @@ class WorkerLoop:
 
     def _fail(self, failure: Exception) -> None:
         self.failure = self.failure or failure
-        self._stop_by(progress.now())
+        self._stop_by(clock.now())
         self._give_up()
 
     def _give_up(self) -> None:
