@@ -20,7 +20,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -130,17 +129,6 @@ class AdminCommandsTest extends CommandTest {
     Outcome refusal = viewq("can-stop n2 n3 --json");
     assertThat(refusal.exitCode()).isEqualTo(3);
     assertThat(refusal.out()).contains("\"endangered\":[{\"group\":0");
-  }
-
-  @Test
-  void aGroupWithDamagedLocksNeedsAMajorityOnOneRelease() {
-    serve();
-    nodes.getFirst().olderReplicas = Map.of(0, List.of(new NodeId(2), new NodeId(3)));
-
-    assertThat(viewq("can-stop n1").exitCode()).isZero();
-    Outcome refusal = viewq("can-stop n2");
-    assertThat(refusal.exitCode()).isEqualTo(3);
-    assertThat(refusal.out()).contains("damaged the group's locks", "while devices are idle");
   }
 
   @Test

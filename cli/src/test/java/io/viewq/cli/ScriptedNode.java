@@ -67,7 +67,6 @@ final class ScriptedNode implements Backend, AutoCloseable {
   volatile boolean isDirectoryBehind;
   volatile boolean isDirectoryEmpty;
   volatile Optional<String> trouble = Optional.empty();
-  volatile Map<Integer, List<NodeId>> olderReplicas = Map.of();
   volatile List<NodeId> suspected = List.of();
   volatile Map<Integer, String> refusals = Map.of();
   volatile Optional<Mark> logEnd = Optional.empty();
@@ -137,11 +136,6 @@ final class ScriptedNode implements Backend, AutoCloseable {
   @Override
   public CompletableFuture<Optional<String>> findTrouble() {
     return CompletableFuture.completedFuture(trouble);
-  }
-
-  @Override
-  public CompletableFuture<Map<Integer, List<NodeId>>> olderReplicasOfDamagedGroups() {
-    return CompletableFuture.completedFuture(olderReplicas);
   }
 
   @Override

@@ -35,9 +35,13 @@ public interface Application {
     return same;
   }
 
-  /** It is asked on the replica's thread. */
-  default KnownFault knownFault() {
-    return KnownFault.NONE;
+  /**
+   * Says whether a message is from a release so old that {@link #deliver} cannot repeat what it
+   * did. A replica that is sent one as history copies a snapshot instead. It is asked on the
+   * replica's thread, and must not look at the state or move the buffer.
+   */
+  default boolean isOutdated(ByteBuffer message) {
+    return false;
   }
 
   /** Delivers a view. Follow up with {@link Group#applied}. */

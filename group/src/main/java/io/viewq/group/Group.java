@@ -37,11 +37,4 @@ public interface Group {
    * it about once a second, at checkpoints that every replica would choose.
    */
   void attest(Checkpoint checkpoint, long resultDigest);
-
-  /**
-   * The same, with a count of the work done so far, which breaks a tie after a {@link KnownFault}.
-   */
-  default void attest(Checkpoint checkpoint, long resultDigest, long work) {
-    attest(checkpoint, resultDigest);
-  }
 }

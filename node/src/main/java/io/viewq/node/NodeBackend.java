@@ -227,11 +227,6 @@ final class NodeBackend implements Backend {
   }
 
   @Override
-  public CompletableFuture<Map<Integer, List<NodeId>>> olderReplicasOfDamagedGroups() {
-    return host.olderReplicasOfDamagedGroups();
-  }
-
-  @Override
   public boolean isDoubted(int node) {
     return host.suspicions().isDoubted(new NodeId(node));
   }

@@ -45,7 +45,7 @@ final class DigestPublisher {
     Checkpoint checkpoint = state.checkpoint();
     if (checkpoint.position() != attestedPosition) {
       attestedPosition = checkpoint.position();
-      group.attest(checkpoint, state.resultDigest().hash(), state.eventsEnd());
+      group.attest(checkpoint, state.resultDigest().hash());
     }
   }
 }

@@ -62,9 +62,7 @@ final class DirectoryFollower {
   }
 
   void tick() {
-    if (standing.isServing()
-        && standing.isSequencer()
-        && (zoneFollower == null || zoneFollower.areReplicasAligned())) {
+    if (standing.isServing() && standing.isSequencer()) {
       state.level().sendIfBehind(sentMessages::sendLevel);
     }
     if (copier != null) {

@@ -6,7 +6,6 @@ import io.viewq.group.Clock;
 import io.viewq.group.Delivery;
 import io.viewq.group.Group;
 import io.viewq.group.Invariant;
-import io.viewq.group.KnownFault;
 import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
 import io.viewq.group.Status;
@@ -356,7 +355,6 @@ public final class Dispatcher implements Application {
         service.ordered().delivered(message.tag(), outcome);
       }
     }
-    state.publishKnownFault();
     if (zoneSource != null && state.forkIfDue(zoneSource)) {
       writeBack.finish();
       service.zonesChanged();
@@ -369,11 +367,6 @@ public final class Dispatcher implements Application {
       state.draft(8 * Math.max(0, state.unwrittenTaskBytes() - unwrittenBefore));
     }
     service.ordered().endEntry(hasDeferred, hasTimer);
-  }
-
-  @Override
-  public KnownFault knownFault() {
-    return state.knownFault();
   }
 
   @Override

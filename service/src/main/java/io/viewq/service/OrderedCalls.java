@@ -7,7 +7,6 @@ import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
 import io.viewq.service.holders.HolderCommands;
 import io.viewq.state.LogMessage.Kind;
-import io.viewq.state.MoveNotices;
 import io.viewq.state.Ordered;
 import io.viewq.state.Outcome;
 import io.viewq.state.Refusals;
@@ -67,15 +66,11 @@ final class OrderedCalls {
   private final RefusedHolders refusedHolders;
   private final Runnable wake;
 
-  /** Takes a call that must start again among those on their way in. */
-  private final Consumer<Call> routeAgain;
-
   /** Calls whose fate a snapshot has hidden, while their copies may yet be ordered. */
   private final Queue<Call> expiring = new ArrayDeque<>();
 
   private final FairQueue queue = new FairQueue();
   private final DeferredCalls deferred;
-  private final MoveNotices moves;
   private final Pipelines pipelines = new Pipelines();
   private final Consumer<Call> sendAgain = this::sendAgain;
   private final Consumer<Call> lose = this::lose;
@@ -95,14 +90,12 @@ final class OrderedCalls {
       RequestMemory memory,
       Shared shared,
       Clock clock,
-      Runnable wake,
-      Consumer<Call> routeAgain) {
+      Runnable wake) {
     this.clock = clock;
     this.wake = wake;
     this.standing = standing;
     this.waiters = waiters;
     this.state = state;
-    this.routeAgain = routeAgain;
 
     this.sentMessages = shared.sentMessages();
     this.disk = shared.disk();
@@ -116,7 +109,6 @@ final class OrderedCalls {
     this.largeCalls = new LargeCalls(state.zones(), answerSizes, memory, wake);
     this.inFlightShare = new InFlightShare(memory.busyReplicas);
     this.deferred = new DeferredCalls(call -> state.forecasts().mayAwaitJob(call.request()));
-    this.moves = new MoveNotices(state);
   }
 
   void add(Call call, long nowMillis) {
@@ -144,7 +136,6 @@ final class OrderedCalls {
     entryBeganMillis = clock.monotonicMillis();
     long lagMillis = standing.groupMillisAt(entryBeganMillis) - next.timeMillis();
     isOrderSlow = lagMillis > SLOW_ORDER_MILLIS;
-    moves.noteLag(lagMillis);
   }
 
   /** Takes whether any of the entry's operations was deferred, and whether it ran timers. */
@@ -163,9 +154,6 @@ final class OrderedCalls {
     answerSizes.delivered(message, messageBytes);
     hasMessageChangedTasks = state.eventsEnd() != eventsEnd;
     eventsEnd = state.eventsEnd();
-    if (message instanceof Ordered.Operation write && outcome instanceof Outcome.Expired) {
-      moves.noteExpired(write);
-    }
   }
 
   /** Answers those who wait for one of this process's messages, which has just been applied. */
@@ -232,7 +220,6 @@ final class OrderedCalls {
 
   void snapshotInstalled() {
     sentMessages.loseAll(this::awaitExpiry);
-    moves.noteMissedEntries();
     waiters.results.sendAgainIf(_ -> true);
   }
 
@@ -370,10 +357,7 @@ final class OrderedCalls {
       largeCalls.end(call);
       pipelines.defer(call);
       reads.add(call, () -> refuseOrSendAgain(call));
-    } else if (moves.mustWait(call.request(), state.elapsedAt(groupMillis()))) {
-      largeCalls.end(call);
-      pipelines.defer(call);
-      routeAgain.accept(call);
+
     } else if (answers.lacksRoomForAnswer(call)
         || (call.isLargeWrite() && sentMessages.hasLeftWithout(call))) {
       shed(call);
@@ -415,11 +399,7 @@ final class OrderedCalls {
     long nowMillis = clock.monotonicMillis();
     long offsetMillis = state.elapsedAt(timerSender.groupMillisAt(nowMillis)) - nowMillis;
     long askedMillis = Math.max(0, call.askedMillis() + offsetMillis);
-    long expiresMillis =
-        Math.clamp(
-            call.expiryMillis(nowMillis) + offsetMillis,
-            0,
-            moves.latestMillisFor(call.request(), nowMillis + offsetMillis));
+    long expiresMillis = Math.max(0, call.expiryMillis(nowMillis) + offsetMillis);
     sentMessages.send(
         kind,
         call,

@@ -112,11 +112,7 @@ final class SentMessages {
     diskBytes += flight.diskBytes();
     LogMessage message =
         new LogMessage(
-            kind,
-            ++sentTag,
-            terms,
-            state.forecasts().fingerprintOf(call.valid()),
-            state.toLog(call.request()));
+            kind, ++sentTag, terms, state.forecasts().fingerprintOf(call.valid()), call.request());
     UnusedIdsHint unusedIds = call.takeNovelty();
     group.multicast(
         message.encode(

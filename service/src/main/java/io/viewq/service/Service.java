@@ -84,8 +84,7 @@ final class Service {
     var shared =
         new OrderedCalls.Shared(
             sentMessages, disk, timerSender, fetching, reads, answers, sizes, refusedHolders);
-    this.ordered =
-        new OrderedCalls(state, waiters, standing, memory, shared, clock, wake, pending::add);
+    this.ordered = new OrderedCalls(state, waiters, standing, memory, shared, clock, wake);
   }
 
   DirectoryFollower directory() {

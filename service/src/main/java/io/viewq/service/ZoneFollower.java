@@ -43,9 +43,7 @@ final class ZoneFollower {
     }
     // After a recovery, this node's map may ask for a child that has long been made.
     boolean forks = state.zones().isConfirmedIn(state.era()) && own.forkAskedBy(wanted).isPresent();
-    boolean aligns =
-        state.zones().isConfirmedIn(state.era()) && state.zones().mayDifferFrom(wanted);
-    if (confirms || forks || aligns || own.isBehind(wanted)) {
+    if (confirms || forks || own.isBehind(wanted)) {
       sentMessages.sendZones(wanted, confirms ? askedEra : 0);
       return;
     }
@@ -55,13 +53,6 @@ final class ZoneFollower {
       agreedWanted = wanted;
       agreedOwn = own;
     }
-  }
-
-  /** Whether the level may rise, and so put the zones under a digest that all replicas share. */
-  @SuppressWarnings("ReferenceEquality")
-  boolean areReplicasAligned() {
-    ZoneSet wanted = source.wanted();
-    return !state.level().isFirst() || wanted == agreedWanted || !wanted.hasLaterSites();
   }
 
   private boolean isAnsweredInThisEra() {

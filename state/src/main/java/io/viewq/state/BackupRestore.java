@@ -27,7 +27,7 @@ public final class BackupRestore {
    */
   public static void revive(
       Store store, Checkpoint seed, ZoneSet founded, int splitsMade, long keepFinishedMillis) {
-    OwnedZones zones = new OwnedZones(/* isAtFirstLevel= */ () -> false);
+    OwnedZones zones = new OwnedZones();
     zones.begin(founded, store, (_, _) -> {});
     Consumer<Changes> level = GroupLevel.rowIn(store);
     store.write(seed, SessionTable::dropAll);

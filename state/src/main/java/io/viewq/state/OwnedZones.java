@@ -2,7 +2,6 @@ package io.viewq.state;
 
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Invariant;
-import io.viewq.group.KnownFault;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.rows.Changes;
 import io.viewq.rows.RowReader;
@@ -21,12 +20,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -38,14 +35,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A recovery may lose the entry in which the group gave zones up. So in each later era, the
  * share is in doubt until the directory's map has been added to it.
- *
- * <p>Under release 0.3.0, a replica could give a new site zones that the others kept. So at that
- * release's level a stored share is mended from the directory's list, and no digest covers it.
  */
 public final class OwnedZones {
 
-  private final BooleanSupplier isAtFirstLevel;
-  private Supplier<ZoneSet> listed = () -> ZoneSet.ALL;
   private ZoneSet first = ZoneSet.ALL;
   private ZoneSet share = first;
   private ObjLongConsumer<ZoneSet> listener = (_, _) -> {};
@@ -66,20 +58,6 @@ public final class OwnedZones {
   private long confirmedEra;
   private boolean isWritten = true;
 
-  /** The cessions of the last map that this process has seen logged. */
-  private Map<String, ZoneHandover> logged = Map.of();
-
-  private volatile KnownFault fault = KnownFault.NONE;
-
-  OwnedZones(BooleanSupplier isAtFirstLevel) {
-    this.isAtFirstLevel = isAtFirstLevel;
-  }
-
-  /** Must come before {@link #begin}. */
-  void mendFrom(Supplier<ZoneSet> map) {
-    listed = map;
-  }
-
   /** Takes the share with which the group was founded. A stored one outranks it. */
   void begin(ZoneSet founded, Store store, ObjLongConsumer<ZoneSet> onChange) {
     first = founded;
@@ -95,35 +73,12 @@ public final class OwnedZones {
     lineage = in == null ? SplitCounters.NONE : SplitCounters.read(in);
     isPurgeDue = in != null && in.flag();
     isWritten = row != null || !share.involvesSites();
-    fault = isAtFirstLevel.getAsBoolean() ? mend(listed.get()) : KnownFault.NONE;
     listener.accept(share, store.checkpoint().position());
   }
 
-  private KnownFault mend(ZoneSet wanted) {
-    ZoneSet stored = share;
-    share = stored.withZonesKeptIn(wanted);
-    if (!share.equals(stored)) {
-      isWritten = false;
-      return KnownFault.FOUND;
-    }
-    return share.hasLaterSites() || wanted.hasLaterSites() ? KnownFault.POSSIBLE : KnownFault.NONE;
-  }
-
-  /** Speaks of the state since it was last loaded. For any thread. */
-  KnownFault knownFault() {
-    return fault;
-  }
-
-  /** Whether other replicas may keep other zones than that map lists, until it is logged. */
-  public boolean mayDifferFrom(ZoneSet wanted) {
-    return isAtFirstLevel.getAsBoolean()
-        && wanted.hasLaterSites()
-        && !wanted.cessions().equals(logged);
-  }
-
-  /** The level may rise before a recovered group has logged the map, which aligns its replicas. */
+  /** Leaves out a share that is in doubt, as release 0.4.0 does. */
   long digestIn(long era) {
-    if (isAtFirstLevel.getAsBoolean() || !isConfirmedIn(era) || !share.involvesSites()) {
+    if (!isConfirmedIn(era) || !share.involvesSites()) {
       return 0;
     }
     CRC32C checksum = new CRC32C();
@@ -177,13 +132,9 @@ public final class OwnedZones {
       SplitCounters.Point now,
       Function<String, Stream<String>> zonesWithState) {
     ZoneSet before = share;
-    logged = message.wanted().cessions();
     noteRepeatedSplits(message.wanted(), now);
     changeTo(share.following(message.wanted(), zonesWithState), now);
     noteSurrender(before);
-    if (fault == KnownFault.NONE && isAtFirstLevel.getAsBoolean() && share.hasLaterSites()) {
-      fault = KnownFault.POSSIBLE;
-    }
     dueFork = share.forkAskedBy(message.wanted()).orElse(dueFork);
     confirmedEra = Math.max(confirmedEra, message.confirmsEra());
     isWritten = false;

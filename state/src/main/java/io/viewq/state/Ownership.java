@@ -1,7 +1,6 @@
 package io.viewq.state;
 
 import io.viewq.protocol.wire.QueueSet;
-import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.Write;
 import io.viewq.state.sessions.SessionTable;
@@ -29,15 +28,6 @@ public final class Ownership {
         || queues.getPrefixesList().stream().anyMatch(queue::startsWith);
   }
 
-  /**
-   * Whether, at level 1, a token's limit to some queues relies on the replica that logs this
-   * request.
-   */
-  public static boolean reliesOnItsSender(Request request) {
-    Write write = request.getWrite();
-    return MoveNotices.isLimited(write) || (request.hasBearer() && MoveNotices.isMove(write));
-  }
-
   static boolean covers(QueueSet queues, Where where) {
     return where.hasQueue() && covers(queues, where.getQueue());
   }
@@ -62,23 +52,6 @@ public final class Ownership {
       Ordered.Operation operation, LogVersion version, TaskBoard board) {
     return operation.instruction() instanceof Instruction.Other(Write write)
         && usesForeignQueue(operation.zone(), write, version, board);
-  }
-
-  /**
-   * Returns the request to log. Under {@link LogVersion#V6}, replicas overlook a move that a
-   * running update owes the task. So a sender that sees one takes all the request's queues away,
-   * and every release then refuses it.
-   */
-  static Request toLog(Request request, LogVersion version, TaskBoard board) {
-    Write write = request.getWrite();
-    if (version.isAtLeast(LogVersion.V7)
-        || usesForeignQueue(request.getZone(), write, version, board)
-        || !usesForeignQueue(request.getZone(), write, LogVersion.V7, board)) {
-      return request;
-    }
-    return request.toBuilder()
-        .setWrite(write.toBuilder().setOnlyFrom(QueueSet.getDefaultInstance()))
-        .build();
   }
 
   private static boolean usesForeignQueue(

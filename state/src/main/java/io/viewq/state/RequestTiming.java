@@ -18,15 +18,11 @@ public record RequestTiming(
   public static final RequestTiming NONE =
       new RequestTiming(0, Long.MAX_VALUE, 0, WallClock.NO_OFFSET);
 
-  /**
-   * Returns the same terms by a clock that has lost that much. No expiry gains or loses the meaning
-   * that {@link MoveNotices} gives to the lowest.
-   */
-  RequestTiming backdated(long lostMillis) {
-    long lowestMillis = Math.min(expiresMillis, MoveNotices.EXPIRED_AND_SLOW + 1);
+  /** Returns the same timing by a clock that has lost that much. */
+  public RequestTiming backdated(long lostMillis) {
     return new RequestTiming(
         Math.max(0, askedMillis - lostMillis),
-        Math.max(lowestMillis, expiresMillis - lostMillis),
+        Math.max(0, expiresMillis - lostMillis),
         follows,
         wallOffsetMillis);
   }

@@ -2,7 +2,6 @@ package io.viewq.state;
 
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Invariant;
-import io.viewq.group.KnownFault;
 import io.viewq.group.View;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -64,16 +63,13 @@ public final class StateMachine {
   private Checkpoint checkpoint;
   private Checkpoint writtenBack;
 
-  /** Whether replicas of release 0.3.0 may still act on damage that this one has mended. */
-  private volatile KnownFault lockFault = KnownFault.NONE;
-
   public StateMachine(DispatchConfig config, Store store, Listener listener) {
     this.config = config;
     this.store = store;
     this.listener = listener;
 
     this.level = new GroupLevel(config.program());
-    this.zones = new OwnedZones(level::isFirst);
+    this.zones = new OwnedZones();
     this.replies = new StateReplies(this);
     this.rules = new SessionRules(this, replies, listener);
     this.forecasts = new Forecasts(this, rules, replies);
@@ -91,8 +87,10 @@ public final class StateMachine {
   }
 
   public ResultDigest resultDigest() {
+    // Release 0.4.0 leaves the zones out until a new group has logged its level.
+    long ofZones = level.isFirst() ? 0 : zones.digestIn(era());
     return new ResultDigest(
-        checkpoint.position(), sessions.digest() ^ board.eventDigest() ^ zones.digestIn(era()));
+        checkpoint.position(), sessions.digest() ^ board.eventDigest() ^ ofZones);
   }
 
   /** Moves on to a checkpoint. The messages up to it must be applied before the next write-back. */
@@ -190,28 +188,11 @@ public final class StateMachine {
     };
   }
 
-  /** For any thread. */
-  public KnownFault knownFault() {
-    return zones.knownFault().orGraver(lockFault);
-  }
-
-  /** Must follow each entry's messages. */
-  public void publishKnownFault() {
-    if (!level.isFirst()) {
-      lockFault = KnownFault.NONE;
-    } else if (board.hadDamagedLocks()) {
-      lockFault = KnownFault.IN_OLDER_PEERS;
-    } else {
-      lockFault = board.mayBeDamagedElsewhere() ? KnownFault.POSSIBLE : KnownFault.NONE;
-    }
-  }
-
   public OwnedZones zones() {
     return zones;
   }
 
   public void beginZones(ZoneSource source) {
-    zones.mendFrom(source::wanted);
     zones.begin(source.first(), store, (owned, position) -> source.owned(position, owned));
     board.noteSplits(zones.splits());
     board.noteSite(zones.share().site());
@@ -301,11 +282,6 @@ public final class StateMachine {
 
   public void lookFor(String zone, String task) {
     board.lookFor(zone, task, checkpoint.timeMillis());
-  }
-
-  /** See {@link Ownership#toLog}. */
-  public Request toLog(Request request) {
-    return Ownership.toLog(request, level.logVersion(), board);
   }
 
   /** See {@link TaskBoard#checkNovelty}. It knows nothing of any request but an enqueue. */
@@ -429,7 +405,7 @@ public final class StateMachine {
             config.overrunBytes(),
             config.hashSalt(),
             listener);
-    publishKnownFault();
+
     revocations = new RevocationTable(store);
     zones.load(store);
     board.noteSplits(zones.splits());

@@ -10,11 +10,6 @@ import java.util.concurrent.CompletableFuture;
  * methods on its own thread, unless they say otherwise, and may repeat a call.
  */
 public interface HostRecords {
-  /** Why a replica's state is set aside. */
-  enum Reason {
-    OUTRANKED,
-    OUTVOTED
-  }
 
   /** For a host that has nothing but its disk. */
   HostRecords NONE =
@@ -28,8 +23,7 @@ public interface HostRecords {
         }
 
         @Override
-        public CompletableFuture<Void> setAside(
-            Snapshot state, List<byte[]> undelivered, Reason why) {
+        public CompletableFuture<Void> setAside(Snapshot state, List<byte[]> undelivered) {
           return CompletableFuture.completedFuture(null);
         }
       };
@@ -50,11 +44,10 @@ public interface HostRecords {
   CompletableFuture<Void> founded();
 
   /**
-   * Keeps a durable copy of a history that a recovery has outranked, or of a state that is to be
-   * repaired. The replica discards nothing until that has succeeded, and closes the snapshot. Any
-   * thread may call it.
+   * Keeps a durable copy of a history that a recovery has outranked. The replica discards nothing
+   * until that has succeeded, and closes the snapshot. Any thread may call it.
    *
    * @param undelivered the log's entries after the snapshot's checkpoint
    */
-  CompletableFuture<Void> setAside(Snapshot state, List<byte[]> undelivered, Reason why);
+  CompletableFuture<Void> setAside(Snapshot state, List<byte[]> undelivered);
 }

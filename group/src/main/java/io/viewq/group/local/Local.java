@@ -25,7 +25,6 @@ public record Local(
     GroupClock groupClock,
     AwakeClock awake,
     SuspectedNodes suspicions,
-    OlderReplicas older,
     Outranked outranked) {
 
   public static Local recover(GroupConfig config, Environment environment, Checkpoint saved) {
@@ -59,7 +58,6 @@ public record Local(
         groupClock,
         awake,
         suspicions,
-        new OlderReplicas(location, suspicions),
         new Outranked(environment, log, state, awake));
   }
 

@@ -34,7 +34,6 @@ public final class Outranked {
   private Mark copied = Mark.ORIGIN;
 
   private boolean isWanted;
-  private HostRecords.Reason reason = HostRecords.Reason.OUTRANKED;
   private boolean isCopying;
   private long restingUntil = Long.MIN_VALUE;
 
@@ -91,15 +90,9 @@ public final class Outranked {
     return last != null && era > last.epoch().era() && !isCopied();
   }
 
-  /** Asks for a copy of a state that is to be repaired. It too may hold acknowledged work. */
-  public void copyOutvotedState() {
-    isWanted = true;
-    reason = HostRecords.Reason.OUTVOTED;
-  }
-
   private boolean refuse() {
     isWanted = true;
-    reason = HostRecords.Reason.OUTRANKED;
+
     return false;
   }
 
@@ -127,7 +120,7 @@ public final class Outranked {
   private CompletableFuture<Void> setAside(Snapshot frozen, List<byte[]> undelivered) {
     return environment
         .records()
-        .setAside(frozen, undelivered, reason)
+        .setAside(frozen, undelivered)
         .whenComplete((_, _) -> frozen.close());
   }
 }

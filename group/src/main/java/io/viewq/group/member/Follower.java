@@ -54,8 +54,13 @@ public final class Follower {
     return sequencer.loss() == null && sparedIndex > log.synced() && !local.outranked().isAtRisk();
   }
 
-  /** Takes an append. While {@code frozen}, the log is about to be replaced and must not change. */
-  public void onAppend(Message.Append append, boolean frozen) {
+  /**
+   * Takes an append.
+   *
+   * @param frozen whether the log is about to be replaced, and must not change
+   * @param awaitsSnapshot whether the entries are of no use until a snapshot has come
+   */
+  public void onAppend(Message.Append append, boolean frozen, boolean awaitsSnapshot) {
     if (append.round() < round && !local.suspicions().trusts(sequencer.node())) {
       // If it is not just late, its machine has been put back, and is filling old places anew.
       return;
@@ -69,7 +74,8 @@ public final class Follower {
       sparedIndex = append.sparedIndex();
     }
     sequencerStable = Math.max(sequencerStable, append.stableIndex());
-    if (log.refusesEntries()
+    if (awaitsSnapshot
+        || log.refusesEntries()
         || !local.outranked().mayMerge(append.previous(), append.entries())
         || local.outranked().awaitsCopy()) {
       // A mismatch would only have the entries sent again and again. A later append will cause one.

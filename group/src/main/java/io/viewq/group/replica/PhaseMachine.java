@@ -38,20 +38,21 @@ final class PhaseMachine {
   private final Local local;
   private final Search search;
   private final SnapshotReceiver receiver;
+  private final OutdatedEntries outdated;
 
   private Phase phase = new Unattached("the replicas restarted");
   private boolean retiring;
-  private boolean hasWrongState;
   private boolean isSeeking;
   private boolean hasSlowLinks;
   private boolean isTryingDisk;
   private boolean postponesCopy;
   private long requestedAt = -IDLE_MILLIS - 1;
 
-  PhaseMachine(Local local, Search search, SnapshotReceiver receiver) {
+  PhaseMachine(Local local, Search search, SnapshotReceiver receiver, OutdatedEntries outdated) {
     this.local = local;
     this.search = search;
     this.receiver = receiver;
+    this.outdated = outdated;
   }
 
   Phase phase() {
@@ -66,11 +67,27 @@ final class PhaseMachine {
         phase instanceof Following(Follower same) && same.leader().epoch().equals(append.epoch())
             ? same
             : follow(from, append.epoch());
-    follower.onAppend(append, receiver.isCommitting());
+    outdated.lookFor(append.previous(), append.entries(), append.stableIndex());
+    boolean needsSnapshot =
+        outdated.isAnyMissingUpTo(Math.max(follower.sequencerStable(), append.stableIndex()));
+    follower.onAppend(append, receiver.isCommitting(), needsSnapshot);
+    if (needsSnapshot && !isCopyPostponed()) {
+      receiver.start(List.of(from), follower.sequencerStable());
+    }
+  }
+
+  void onFetched(NodeId from, Flush flush, Message.Fetched fetched) {
+    if (outdated.lookFor(fetched.previous(), fetched.entries(), Long.MAX_VALUE)) {
+      giveUp(local.self() + " was too far behind to take over");
+      receiver.start(List.of(from), fetched.previous().index());
+    } else {
+      flush.onFetched(fetched);
+    }
   }
 
   private Follower follow(NodeId sequencer, Epoch epoch) {
     search.noteEpoch(epoch);
+    outdated.forget();
     if (local.suspicions().paceOf(sequencer) == Pace.LATE) {
       local.suspicions().setPace(sequencer, Pace.GOOD); // It has led a flush since that silence.
     }
@@ -278,7 +295,7 @@ final class PhaseMachine {
       return;
     }
     FlushRules.Cut cut = candidacy.cut();
-    if (local.log().last() < cut.log().floor()) {
+    if (local.log().last() < cut.log().floor() || outdated.isAnyMissingUpTo(cut.log().stable())) {
       // Others take their turns meanwhile, but this may be the only replica that reaches them all.
       receiver.start(List.of(cut.holder()), cut.log().floor());
     } else {
@@ -311,14 +328,6 @@ final class PhaseMachine {
     retiring = true;
   }
 
-  /** Such a replica only follows. */
-  void setHasWrongState(boolean isWrong) {
-    hasWrongState = isWrong;
-    if (isWrong && (phase instanceof Flushing || phase instanceof Sequencing)) {
-      giveUp(local.self() + " has wrong results");
-    }
-  }
-
   void depart() {
     phase = new Phase.Departed();
   }
@@ -330,9 +339,6 @@ final class PhaseMachine {
 
   /** Whether this replica would become the sequencer. */
   boolean isWilling() {
-    return !retiring
-        && !hasWrongState
-        && local.suspicions().trusts(local.self())
-        && !receiver.isCommitting();
+    return !retiring && local.suspicions().trusts(local.self()) && !receiver.isCommitting();
   }
 }

@@ -18,7 +18,6 @@ import io.viewq.group.flush.Search;
 import io.viewq.group.local.Environment;
 import io.viewq.group.local.Leader;
 import io.viewq.group.local.Local;
-import io.viewq.group.local.OlderReplicas;
 import io.viewq.group.local.StateFromParent;
 import io.viewq.group.log.Entry;
 import io.viewq.group.log.LogOutline;
@@ -75,7 +74,6 @@ public final class Replica implements Group {
   private final SnapshotReceiver receiver;
   private final CrossCheck crossCheck;
   private final PhaseMachine phaseMachine;
-  private final StateRepair repair;
   private final StatusReporter reporter;
   private final QuietWatch quiet;
   private final CatchUp catchUp;
@@ -100,7 +98,7 @@ public final class Replica implements Group {
     local = Local.recover(config, environment, saved);
     this.application = application;
     canTake = application::canTake;
-    crossCheck = new CrossCheck(local, application::knownFault);
+    crossCheck = new CrossCheck(local);
     outbox = new OwnMulticasts(local, application);
     barriers = new Barriers(local, application);
     ownBarrier = barriers::onReply;
@@ -108,10 +106,10 @@ public final class Replica implements Group {
     search = new Search(local);
     donor = new SnapshotDonor(local, application);
     receiver = new SnapshotReceiver(local, application, deliverer, this::snapshotInstalled);
-    phaseMachine = new PhaseMachine(local, search, receiver);
-    repair = new StateRepair(local, crossCheck, phaseMachine, donor, receiver);
-    repair.tick();
-    reporter = new StatusReporter(local, application, deliverer, search, receiver, repair);
+    phaseMachine =
+        new PhaseMachine(
+            local, search, receiver, new OutdatedEntries(local.log(), application::isOutdated));
+    reporter = new StatusReporter(local, application, deliverer, search, receiver);
     quiet = new QuietWatch(local);
     catchUp = new CatchUp(local);
     local.log().onStable(this::onStable);
@@ -142,19 +140,14 @@ public final class Replica implements Group {
 
   @Override
   public void attest(Checkpoint checkpoint, long resultDigest) {
-    attest(checkpoint, resultDigest, /* work= */ 0);
-  }
-
-  @Override
-  public void attest(Checkpoint checkpoint, long resultDigest, long work) {
     if (!hasStopped()) {
-      crossCheck.attest(checkpoint, resultDigest, work);
+      crossCheck.attest(checkpoint, resultDigest);
     }
   }
 
   /** Handles a message from any other node: the group may have moved there unbeknown to this. */
   public void receive(NodeId from, Message message) {
-    if (from.equals(local.self()) || hasStopped() || local.older().refuses(from, message)) {
+    if (from.equals(local.self()) || hasStopped()) {
       return;
     }
     if (!(message instanceof Append
@@ -174,12 +167,12 @@ public final class Replica implements Group {
       case Message.Attestation attestation -> crossCheck.onAttestation(from, attestation);
       case Message.Submit submit when !submit.bundle().allMatch(canTake) -> {}
       case Message.Chunk chunk -> receiver.onChunk(chunk);
-      case Message.ChunkRequest request when !receiver.isCommitting() && !repair.isUnderWay() ->
+      case Message.ChunkRequest request when !receiver.isCommitting() ->
           donor.onRequest(from, request);
       case Message.Promise promise when phase instanceof Flushing(Flush flush) ->
           flush.onPromise(from, promise);
       case Message.Fetched fetched when phase instanceof Flushing(Flush flush) ->
-          flush.onFetched(fetched);
+          phaseMachine.onFetched(from, flush, fetched);
       case Message.Fetch fetch when phase instanceof Wedged(Participant participant) ->
           participant.onFetch(fetch);
       default -> {
@@ -245,7 +238,7 @@ public final class Replica implements Group {
     local.awake().tick();
     steadyRoute = null;
     crossCheck.tick();
-    repair.tick();
+
     donor.tick();
     receiver.tick();
     phaseMachine.tick(deliverer.lags());
@@ -323,7 +316,7 @@ public final class Replica implements Group {
         case Flushing _, Unattached _, Departed _ -> {}
       }
       local.log().sync();
-      if (foundingRecorded.isDone() && !repair.holdsDeliveries()) {
+      if (foundingRecorded.isDone()) {
         deliverer.deliver();
       }
     } while (barriers.pass(deliverer.delivered().index()) || outbox.canSendMore());
@@ -435,7 +428,6 @@ public final class Replica implements Group {
     } else {
       local.log().restartAt(checkpoint);
     }
-    repair.snapshotInstalled();
     deliverer.restartAt(checkpoint);
     outbox.giveUp();
     noteStableView();
@@ -474,11 +466,6 @@ public final class Replica implements Group {
   /** Returns what goes into the {@link GroupConfig} of a group that was split off this one. */
   public StateFromParent inheritanceOf(int child) {
     return new StateFromParent(local, child);
-  }
-
-  /** Returns what the host tells of its peers' releases, and asks before it answers. */
-  public OlderReplicas olderReplicas() {
-    return local.older();
   }
 
   /** See {@link Search#isBlocked}. */

@@ -21,7 +21,6 @@ import io.viewq.group.replica.Phase.Unattached;
 import io.viewq.group.replica.Phase.Wedged;
 import io.viewq.group.sequencer.Sequencer;
 import io.viewq.group.transfer.SnapshotReceiver;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +40,6 @@ final class StatusReporter {
   private final Deliverer deliverer;
   private final Search search;
   private final SnapshotReceiver receiver;
-  private final StateRepair repair;
 
   private Status status = Status.STARTING;
   private @Nullable String stoppedFor;
@@ -51,14 +49,12 @@ final class StatusReporter {
       Application application,
       Deliverer deliverer,
       Search search,
-      SnapshotReceiver receiver,
-      StateRepair repair) {
+      SnapshotReceiver receiver) {
     this.local = local;
     this.application = application;
     this.deliverer = deliverer;
     this.search = search;
     this.receiver = receiver;
-    this.repair = repair;
   }
 
   Status status() {
@@ -115,16 +111,11 @@ final class StatusReporter {
     if (stoppedFor != null) {
       return stoppedFor;
     }
-    if (repair.isUnderWay()) {
-      return local.outranked().awaitsCopy()
-          ? "its wrong state to be set aside"
-          : "a state on which the other replicas agree, since its own is wrong";
-    }
     if (local.outranked().awaitsCopy()) {
       return "its history, which a recovery has outranked, to be set aside";
     }
     if (phase.loss() != null) {
-      return orUpgrade(search.waitingFor());
+      return search.waitingFor();
     }
     if (receiver.isActive()) {
       return "a state transfer";
@@ -153,17 +144,7 @@ final class StatusReporter {
     if (delivered == null || !delivered.founded()) {
       return "every replica to take part in founding the group, and the directory to record that";
     }
-    return local.groupClock().hasServedLately()
-        ? null
-        : orUpgrade("a majority to acknowledge the sequencer");
-  }
-
-  private String orUpgrade(String awaited) {
-    List<NodeId> barred = local.older().barredInContact();
-    return barred.isEmpty()
-        ? awaited
-        : "%s; or an upgrade of %s, whose release may have damaged the group's state"
-            .formatted(awaited, barred);
+    return local.groupClock().hasServedLately() ? null : "a majority to acknowledge the sequencer";
   }
 
   private Role role(Phase phase) {

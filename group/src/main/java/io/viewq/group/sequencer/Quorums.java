@@ -5,7 +5,6 @@ import io.viewq.group.NodeId;
 import io.viewq.group.Roster;
 import io.viewq.group.View;
 import io.viewq.group.local.Local;
-import io.viewq.group.local.OlderReplicas;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -75,23 +74,6 @@ final class Quorums {
   boolean canMoveTo(View next) {
     long index = stableView().index();
     return reachedFor(next, replica -> replica.isResponsive() ? replica.match() : 0) >= index;
-  }
-
-  /**
-   * Whether the replicas that are not {@linkplain OlderReplicas barred} are a majority, but cannot
-   * all become voters without a barred one. So it is after an upgrade with a reboot.
-   */
-  boolean needsBarredReplicas() {
-    View view = latestView();
-    ToLongFunction<ReplicaProgress> present =
-        replica ->
-            replica.isAlive()
-                    && replica.hasAnswered()
-                    && view.lineup().seats(replica.node())
-                    && !local.older().isBarred(replica.node())
-                ? 1
-                : 0;
-    return reachedFor(view, present) == 0 && ranked(view.lineup().majority(), present) == 1;
   }
 
   /**

@@ -170,26 +170,11 @@ public final class Sequencer {
             }
           });
     }
-    // A barred replica applies what it is sent, so it should get only the views that need it.
-    boolean needsBarred = hasBarredReplica() && quorums.needsBarredReplicas();
-    if (!needsBarred) {
-      order();
-    }
+    order();
     long wantedIndex = wantedIndex();
     for (Feed feed : replicas.feeds()) {
-      if (needsBarred || !local.older().isBarred(feed.replica().node())) {
-        feed.send(rounds.current(), wantedIndex);
-      }
+      feed.send(rounds.current(), wantedIndex);
     }
-  }
-
-  private boolean hasBarredReplica() {
-    for (Feed feed : replicas.feeds()) {
-      if (local.older().isBarred(feed.replica().node())) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private void order() {

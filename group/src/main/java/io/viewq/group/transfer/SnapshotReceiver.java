@@ -80,7 +80,6 @@ public final class SnapshotReceiver {
   private @Nullable Transfer transfer;
   private @Nullable NodeId lastDonor;
   private long restingUntil = Long.MIN_VALUE;
-  private boolean hasWrongState;
 
   public SnapshotReceiver(
       Local local, Application application, Deliverer deliverer, Consumer<Checkpoint> installed) {
@@ -88,11 +87,6 @@ public final class SnapshotReceiver {
     this.application = application;
     this.deliverer = deliverer;
     this.installed = installed;
-  }
-
-  /** Sets whether to take even a snapshot whose last entry is in the log, which then stays. */
-  public void setHasWrongState(boolean isWrong) {
-    hasWrongState = isWrong;
   }
 
   public boolean isActive() {
@@ -225,7 +219,7 @@ public final class SnapshotReceiver {
       return;
     }
     if (current.restore != null
-        && !(isOfUse(current.checkpoint) && local.outranked().mayInstall(current.checkpoint))) {
+        && !(isAhead(current.checkpoint) && local.outranked().mayInstall(current.checkpoint))) {
       abandon();
     } else if (current.step == Step.AWAITING_APPLICATION
         && hasDeliveredOwnPartOf(current.checkpoint)
@@ -254,13 +248,6 @@ public final class SnapshotReceiver {
     }
   }
 
-  private boolean isOfUse(Checkpoint checkpoint) {
-    return isAhead(checkpoint)
-        || (hasWrongState
-            && checkpoint.index() >= deliverer.delivered().index()
-            && local.log().outline().holds(Mark.of(checkpoint)));
-  }
-
   /**
    * Installing discards the log. That loses nothing if the log lacks the snapshot's last entry:
    * then it is either shorter, or goes on with entries that contradict a stable one.
@@ -279,7 +266,7 @@ public final class SnapshotReceiver {
   private boolean hasDeliveredOwnPartOf(Checkpoint snapshot) {
     long shared = local.log().outline().commonPrefix(LogOutline.of(snapshot));
     local.log().stabilize(shared);
-    return hasWrongState || deliverer.delivered().index() >= local.log().stable();
+    return deliverer.delivered().index() >= local.log().stable();
   }
 
   /** A commit mostly waits for a flush, which many can share, so the next copy begins meanwhile. */

@@ -70,6 +70,14 @@ final class CounterHost extends MemoryHost {
     replicas.values().forEach(replica -> replica.suspect(node, "crashed"));
   }
 
+  /**
+   * Brings back a replica that has been left out since its {@link #crash}, with all that it had.
+   */
+  void resume(int number, Replica replica) {
+    replicas.put(new NodeId(number), replica);
+    replicas.values().forEach(it -> replicas.keySet().forEach(it::trust));
+  }
+
   @Override
   protected boolean carries(Message message) {
     return network.test(message);

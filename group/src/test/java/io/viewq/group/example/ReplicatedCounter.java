@@ -4,6 +4,7 @@ import io.viewq.group.Application;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Delivery;
 import io.viewq.group.Group;
+import io.viewq.group.Invariant;
 import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
 import io.viewq.group.Status;
@@ -21,6 +22,7 @@ final class ReplicatedCounter implements Application {
   private final List<String> history = new ArrayList<>();
 
   private long value;
+  private boolean subtracts = true;
   private Checkpoint checkpoint = Checkpoint.ORIGIN;
 
   ReplicatedCounter(Supplier<Group> group) {
@@ -37,6 +39,16 @@ final class ReplicatedCounter implements Application {
     value ^= 4;
   }
 
+  /** Stands for a release that no longer knows what a negative amount did. */
+  void dropSubtraction() {
+    subtracts = false;
+  }
+
+  @Override
+  public boolean isOutdated(ByteBuffer message) {
+    return !subtracts && message.getLong(message.position()) < 0;
+  }
+
   long value() {
     return value;
   }
@@ -49,6 +61,7 @@ final class ReplicatedCounter implements Application {
   @Override
   public void deliver(Delivery delivery) {
     for (ByteBuffer message : delivery.messages()) {
+      Invariant.check(!isOutdated(message), "an outdated message was delivered");
       value += message.getLong();
     }
     reached(delivery.after());

@@ -138,10 +138,6 @@ public final class Host {
     return applying.holders();
   }
 
-  int highestLevelOf(NodeId peer) {
-    return node.peers().highestLevelOf(peer);
-  }
-
   public NodeSuspicions suspicions() {
     return ordering.suspicions();
   }
@@ -193,19 +189,6 @@ public final class Host {
   /** See {@link io.viewq.api.backend.Backend#findTrouble}. */
   public CompletableFuture<Optional<String>> findTrouble() {
     return healthCheck.findTrouble();
-  }
-
-  /** See {@link io.viewq.api.backend.Backend#olderReplicasOfDamagedGroups}. */
-  public CompletableFuture<Map<Integer, List<NodeId>>> olderReplicasOfDamagedGroups() {
-    return ask(
-        () -> {
-          Map<Integer, List<NodeId>> older = new TreeMap<>();
-          groups.stream()
-              .map(it -> it.replica())
-              .forEach(it -> older.put(it.group(), it.peersThatMayDiffer()));
-          older.values().removeIf(List::isEmpty);
-          return older;
-        });
   }
 
   public CompletableFuture<List<ReplicaState>> replicas() {

@@ -14,8 +14,7 @@ public record HostedReplicas(Host host) implements LocalReplicas {
 
   @Override
   public boolean holds(int group) {
-    HostedGroup hosted = host.group(group);
-    return hosted != null && !hosted.replica().mayBeOutvoted();
+    return host.group(group) != null;
   }
 
   @Override
@@ -24,7 +23,6 @@ public record HostedReplicas(Host host) implements LocalReplicas {
     return hosted != null
         && hosted.servedWithin(LAPSE_MILLIS)
         && !hosted.isLeaving()
-        && !hosted.replica().mayBeOutvoted()
         && !host.isStuck();
   }
 
@@ -38,11 +36,6 @@ public record HostedReplicas(Host host) implements LocalReplicas {
   @Override
   public boolean suspects(NodeId node) {
     return host.suspicions().hasFailed(node);
-  }
-
-  @Override
-  public int highestLevelOf(NodeId node) {
-    return host.highestLevelOf(node);
   }
 
   @Override

@@ -29,10 +29,9 @@ record NodeRecords(HostContext node, int group) implements HostRecords {
   }
 
   @Override
-  public CompletableFuture<Void> setAside(Snapshot state, List<byte[]> undelivered, Reason why) {
+  public CompletableFuture<Void> setAside(Snapshot state, List<byte[]> undelivered) {
     if (state.checkpoint().view().filter(Split::isBackup).isEmpty()) {
-      return copyAside(
-          state, undelivered, why == Reason.OUTVOTED ? this::reportOutvoted : this::report);
+      return copyAside(state, undelivered, this::report);
     }
     // One that was loaded for a recovery is there already.
     return node.storage()
@@ -55,7 +54,7 @@ record NodeRecords(HostContext node, int group) implements HostRecords {
   @Override
   public void tied(List<NodeId> opponents) {
     LOG.error(
-        "the replicas of group {} here and on {} differ, and neither is outvoted, so either may answer wrongly. Start all of the group's nodes, and upgrade any that run 0.3.0",
+        "the replicas of group {} here and on {} differ, and neither is outvoted, so either may answer wrongly. Start all of the group's nodes",
         group,
         opponents);
   }
@@ -66,18 +65,6 @@ record NodeRecords(HostContext node, int group) implements HostRecords {
     } else {
       state.copyTo(store.restore(state.checkpoint()));
     }
-  }
-
-  private void reportOutvoted(@Nullable String place, @Nullable Throwable failure) {
-    LOG.error(
-        "this node's results in group {} differ from the other replicas', as they can if a site was"
-            + " added or a lock damaged under release 0.3.0. It copies their state once its own is"
-            + " set aside, which {}",
-        group,
-        failure == null
-            ? "it now is, in " + place
-            : "has failed and is tried again: "
-                + Objects.requireNonNullElse(failure.getCause(), failure).getMessage());
   }
 
   private void reportBackup(@Nullable String place, @Nullable Throwable failure) {

@@ -7,13 +7,11 @@ import io.viewq.group.Assignment;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Group;
 import io.viewq.group.GroupConfig;
-import io.viewq.group.KnownFault;
 import io.viewq.group.NodeId;
 import io.viewq.group.local.Environment;
 import io.viewq.group.replica.Replica;
 import io.viewq.loop.Agenda;
 import io.viewq.loop.Scheduler;
-import io.viewq.state.levels.Program;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -26,7 +24,6 @@ final class ReplicaHost {
   private final Agenda.Item drain;
   private final Replica replica;
   private final Group input;
-  private final Application application;
   private volatile Assignment assignment;
   private volatile boolean isLeaving;
   private volatile long currentUntilMillis = Long.MIN_VALUE;
@@ -39,7 +36,6 @@ final class ReplicaHost {
       Application application) {
     this.group = group;
     this.self = node.self();
-    this.application = application;
     setAssignment(config.assignment());
     this.thread = thread;
     this.loop = thread.loop();
@@ -58,13 +54,6 @@ final class ReplicaHost {
     Checkpoint saved = node.storage().store(group).checkpoint();
 
     this.replica = node.tap().start(group, config, environment, application, saved);
-    replica
-        .olderReplicas()
-        .setReleaseCheck(
-            peer ->
-                !peer.equals(node.self())
-                    && node.peers().highestLevelOf(peer) == Program.FIRST_LEVEL
-                    && node.config().program().highestLevel() > Program.FIRST_LEVEL);
     this.input = node.tap().inputOf(group, replica);
   }
 
@@ -86,21 +75,6 @@ final class ReplicaHost {
   /** See {@link Replica#currentUntilMillis}. For any thread. */
   long currentUntilMillis() {
     return currentUntilMillis;
-  }
-
-  /**
-   * Whether replicas of an older release may compute other results than this one, whose own release
-   * has no majority. An answer from here could then be taken back. For any thread.
-   */
-  boolean mayBeOutvoted() {
-    return application.knownFault() == KnownFault.NONE
-        ? replica.olderReplicas().mayOutvote(roster())
-        : replica.olderReplicas().areHalfOf(roster());
-  }
-
-  /** Returns the replicas whose older release may act on damage that it has done here. */
-  List<NodeId> peersThatMayDiffer() {
-    return roster().stream().filter(replica.olderReplicas()::mayDiffer).toList();
   }
 
   int group() {

@@ -133,10 +133,7 @@ final class RunningReplicas {
   /** A group's only replica keeps its waiting claims until it is evicted. */
   void passWaitsOn() {
     groups.stream()
-        .filter(
-            group ->
-                (group.isLeaving() && group.replica().roster().size() > 1)
-                    || group.replica().mayBeOutvoted())
+        .filter(group -> group.isLeaving() && group.replica().roster().size() > 1)
         .forEach(this::passWaitsOn);
   }
 

@@ -3,7 +3,6 @@ package io.viewq.node.host;
 import io.viewq.group.Application;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Delivery;
-import io.viewq.group.KnownFault;
 import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
 import io.viewq.group.Status;
@@ -170,8 +169,8 @@ final class ToDispatcher implements Application {
   }
 
   @Override
-  public KnownFault knownFault() {
-    return dispatcher.knownFault();
+  public boolean isOutdated(ByteBuffer message) {
+    return dispatcher.isOutdated(message);
   }
 
   @Override

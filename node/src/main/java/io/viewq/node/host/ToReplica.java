@@ -69,12 +69,7 @@ final class ToReplica implements Group {
 
   @Override
   public void attest(Checkpoint checkpoint, long resultDigest) {
-    attest(checkpoint, resultDigest, /* work= */ 0);
-  }
-
-  @Override
-  public void attest(Checkpoint checkpoint, long resultDigest, long work) {
-    calls.add(to -> to.attest(checkpoint, resultDigest, work));
+    calls.add(to -> to.attest(checkpoint, resultDigest));
   }
 
   void handOverTo(ReplicaHost replica) {

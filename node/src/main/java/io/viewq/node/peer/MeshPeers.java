@@ -53,11 +53,6 @@ public final class MeshPeers implements Peers, AutoCloseable {
     };
   }
 
-  @Override
-  public int highestLevelOf(NodeId peer) {
-    return identity.inflowFrom(peer).highestLevel;
-  }
-
   public PeerPort.Acceptor dataAcceptor() {
     return data().acceptor();
   }

@@ -1,7 +1,6 @@
 package io.viewq.node.peer;
 
 import io.viewq.group.detector.LinkMeter;
-import io.viewq.state.levels.Program;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What has come from one peer, on any link. It is for any thread. */
@@ -9,5 +8,4 @@ public final class PeerInflow {
 
   final AtomicLong bytes = new AtomicLong();
   volatile long stampMillis = LinkMeter.NO_STAMP;
-  volatile int highestLevel = Program.FIRST_LEVEL;
 }

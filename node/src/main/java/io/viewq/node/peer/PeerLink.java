@@ -120,7 +120,6 @@ public final class PeerLink {
     this.theirs = connection.theirs;
     this.processes = connection.identity.processes();
     this.inflow = connection.identity.inflowFrom(theirs.from());
-    inflow.highestLevel = theirs.program().highestLevel();
     this.listener = listener;
     flush = loop.output().item(this::flush);
     checks = loop.atNextMultiple(CHECK_MILLIS, check);

@@ -59,7 +59,4 @@ public interface Peers {
 
   /** Returns a meter for the failure detector's thread. */
   LinkMeter meter();
-
-  /** Returns what the peer last said of its program, or else the first level. For any thread. */
-  int highestLevelOf(NodeId peer);
 }

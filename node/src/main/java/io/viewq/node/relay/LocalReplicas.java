@@ -22,9 +22,6 @@ public interface LocalReplicas {
   /** Whether it is suspected, or else late or slow, which is known much sooner. */
   boolean doubts(NodeId node);
 
-  /** See {@link io.viewq.node.peer.Peers#highestLevelOf}. */
-  int highestLevelOf(NodeId node);
-
   HolderWaits holderWaits();
 
   /** Gives a request to the replica of a group that this node holds, serving or not. */

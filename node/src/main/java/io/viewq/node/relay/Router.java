@@ -20,8 +20,6 @@ import io.viewq.protocol.Requests;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.service.Caller;
 import io.viewq.service.WaitingClaimLimit;
-import io.viewq.state.Ownership;
-import io.viewq.state.levels.Program;
 import io.viewq.state.validation.ValidRequest;
 import io.viewq.storage.WholeFile;
 import java.util.ArrayList;
@@ -252,11 +250,7 @@ public final class Router {
   }
 
   private void offerToReplicas(RelayedRequest relayed) {
-    List<NodeId> candidates = candidatesFor(relayed.group());
-    if (map.get().level() == Program.FIRST_LEVEL) {
-      candidates.sort(comparing(node -> wouldSkipACheck(node, relayed)));
-    }
-    relayed.offerTo(candidates);
+    relayed.offerTo(candidatesFor(relayed.group()));
     advance(relayed);
   }
 
@@ -286,8 +280,7 @@ public final class Router {
   private void advance(RelayedRequest relayed) {
     for (NodeId node = relayed.nextCandidate(); node != null; node = relayed.nextCandidate()) {
       boolean isPassedOver = relayed.insists() ? replicas.suspects(node) : replicas.doubts(node);
-      boolean isBetterHere = wouldSkipACheck(node, relayed) && replicas.holds(relayed.group());
-      if (!isPassedOver && !isBetterHere && routeTo(node).take(relayed)) {
+      if (!isPassedOver && routeTo(node).take(relayed)) {
         return;
       }
     }
@@ -301,16 +294,6 @@ public final class Router {
     } else {
       relayed.reply(RoutingRefusals.NO_QUORUM);
     }
-  }
-
-  /**
-   * A node of 0.3.0 lets a limited token take a task that is being moved, so any other replica is
-   * better. A node that has not been heard from looks the same, so it may still be a last resort.
-   */
-  private boolean wouldSkipACheck(NodeId node, RelayedRequest relayed) {
-    return map.get().level() == Program.FIRST_LEVEL
-        && replicas.highestLevelOf(node) == Program.FIRST_LEVEL
-        && Ownership.reliesOnItsSender(relayed.request(clock.monotonicMillis()).request());
   }
 
   private boolean isLinkedTo(NodeId node) {

@@ -31,13 +31,11 @@ import io.viewq.node.peer.SocketRelayLinks;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.Claim;
-import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.OpenSession;
-import io.viewq.protocol.wire.QueueSet;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskInfo;
@@ -68,7 +66,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One group, on n1, n2 and n3, whose replicas the test plays. n4 has none. */
 class RouterTest {
@@ -89,8 +86,6 @@ class RouterTest {
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
   private final BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
   private final List<FakeNode> nodes = new ArrayList<>();
-
-  private volatile int olderNode;
 
   private final class FakeNode implements LocalReplicas {
     final int number;
@@ -183,11 +178,6 @@ class RouterTest {
     }
 
     @Override
-    public int highestLevelOf(NodeId node) {
-      return node.number() == olderNode ? 1 : 2;
-    }
-
-    @Override
     public boolean doubts(NodeId node) {
       return suspects(node) || late.contains(node);
     }
@@ -215,48 +205,6 @@ class RouterTest {
     nodes.forEach(FakeNode::close);
     assertThat(failures).isEmpty();
     assertThat(arrivals).isEmpty();
-  }
-
-  @Test
-  void aLimitedClaimByIdPassesOverANodeOfTheFirstLevel() throws Exception {
-    olderNode = 2;
-    FakeNode first = node(1);
-    first.map.updateAndGet(map -> map.withLevel(1));
-    first.isServing = false;
-
-    first.ask(limitedClaim());
-    assertThat(arrivalAt(3).request.request().getWrite().hasOnlyFrom()).isTrue();
-
-    first.ask(claim(0));
-    assertThat(arrivalAt(2).request.request().getWrite().hasClaim()).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "it has no replica to fall back on",
-      withExceptions = AssertionError.class)
-  void evenIfNoOtherServes() throws Exception {
-    olderNode = 1;
-    node(4).map.updateAndGet(map -> map.withLevel(1));
-    node(2).isServing = false;
-    node(3).isServing = false;
-
-    RecordingCaller caller = node(4).ask(limitedClaim());
-    Arrival arrival = next(arrivals);
-    arrival.caller.reply(RESULT);
-    caller.await();
-
-    assertThat(arrival.node).isNotEqualTo(1);
-  }
-
-  @Test
-  void alsoAtANodeWithoutAReplica() throws Exception {
-    olderNode = 1;
-    node(4).map.updateAndGet(map -> map.withLevel(1));
-
-    node(4).ask(limitedClaim());
-
-    assertThat(next(arrivals).node).isNotEqualTo(1);
   }
 
   @Test
@@ -765,14 +713,6 @@ class RouterTest {
 
   private static Request.Builder opening() {
     return Request.newBuilder().setOpenSession(OpenSession.newBuilder().setWorker("robot"));
-  }
-
-  private static Request.Builder limitedClaim() {
-    Request.Builder limited = claim(0);
-    return limited.setWrite(
-        limited.getWrite().toBuilder()
-            .setClaimTask(ClaimTask.newBuilder().setTask("t"))
-            .setOnlyFrom(QueueSet.newBuilder().addNames("pick")));
   }
 
   private static Request.Builder claim(int waitMillis) {

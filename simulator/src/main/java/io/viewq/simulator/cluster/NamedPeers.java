@@ -125,11 +125,6 @@ final class NamedPeers implements Peers {
     };
   }
 
-  @Override
-  public int highestLevelOf(NodeId peer) {
-    return machines.highestLevelOf(machineOf(peer).orElse(machines.self));
-  }
-
   private Set<NodeId> wantedMachines() {
     return process.node.cluster.nodes().stream()
         .filter(machine -> machine.hasFiles() && wanted.contains(machine.name()))

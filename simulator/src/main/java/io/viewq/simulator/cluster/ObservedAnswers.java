@@ -49,11 +49,6 @@ record ObservedAnswers(Node node, LocalReplicas replicas) implements LocalReplic
   }
 
   @Override
-  public int highestLevelOf(NodeId peer) {
-    return replicas.highestLevelOf(peer);
-  }
-
-  @Override
   public boolean doubts(NodeId peer) {
     return replicas.doubts(peer);
   }

@@ -3,7 +3,6 @@ package io.viewq.simulator.cluster;
 import io.viewq.group.Application;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Delivery;
-import io.viewq.group.KnownFault;
 import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
 import io.viewq.group.Status;
@@ -73,8 +72,8 @@ final class ObservedApplication implements Application {
   }
 
   @Override
-  public KnownFault knownFault() {
-    return target.knownFault();
+  public boolean isOutdated(ByteBuffer labelled) {
+    return target.isOutdated(Labels.strip(labelled));
   }
 
   @Override

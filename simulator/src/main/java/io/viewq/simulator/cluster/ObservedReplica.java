@@ -118,12 +118,7 @@ final class ObservedReplica implements Group {
 
   @Override
   public void attest(Checkpoint checkpoint, long resultDigest) {
-    attest(checkpoint, resultDigest, /* work= */ 0);
-  }
-
-  @Override
-  public void attest(Checkpoint checkpoint, long resultDigest, long work) {
-    replica.attest(checkpoint, resultDigest, work);
+    replica.attest(checkpoint, resultDigest);
   }
 
   private final class ObservedRecords implements HostRecords {
@@ -144,10 +139,10 @@ final class ObservedReplica implements Group {
     }
 
     @Override
-    public CompletableFuture<Void> setAside(Snapshot state, List<byte[]> undelivered, Reason why) {
+    public CompletableFuture<Void> setAside(Snapshot state, List<byte[]> undelivered) {
       long index = state.checkpoint().index() + undelivered.size();
       return records
-          .setAside(state, undelivered, why)
+          .setAside(state, undelivered)
           .thenRun(() -> world.report(new SetAside(id, index)));
     }
   }

@@ -9,7 +9,6 @@ import io.viewq.group.message.Message;
 import io.viewq.group.message.Transport;
 import io.viewq.node.peer.Peers;
 import io.viewq.simulator.observe.ReplicaId;
-import io.viewq.state.levels.Program;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -45,7 +44,6 @@ final class SimulatedPeers implements Peers {
   final NodeId self;
   private final Network network;
   private final Map<NodeId, Connection> open = new TreeMap<>();
-  private final Map<NodeId, Integer> highestLevels = new TreeMap<>();
 
   /** The connections that have been made, and that the ordering thread has yet to take up. */
   private final List<Connection> accepted = new ArrayList<>();
@@ -97,11 +95,6 @@ final class SimulatedPeers implements Peers {
     };
   }
 
-  @Override
-  public int highestLevelOf(NodeId peer) {
-    return highestLevels.getOrDefault(peer, Program.FIRST_LEVEL);
-  }
-
   /** Whether both ends would accept the other's hello. Only a process with files says one. */
   boolean mayLinkTo(SimulatedPeers other) {
     return process.named == null || process.named.mayLinkTo(requireNonNull(other.process.named));
@@ -130,7 +123,6 @@ final class SimulatedPeers implements Peers {
           accepted.remove(connection);
           if (wants(peer)) {
             open.put(peer, connection);
-            highestLevels.put(peer, connection.endOpposite(this).process.program.highestLevel());
             data().connected(peer);
           } else {
             network.hangUp(this, connection);

@@ -432,16 +432,6 @@ public final class TaskBoard {
         .run();
   }
 
-  /** Whether a replica on release 0.3.0 may have damaged locks where these are sound. */
-  public boolean mayBeDamagedElsewhere() {
-    return tables.ledger().mayBeDamagedElsewhere;
-  }
-
-  /** Whether a {@link LockRepair} has found damage, which replicas on 0.3.0 are likely to share. */
-  public boolean hadDamagedLocks() {
-    return tables.ledger().hadDamagedLocks;
-  }
-
   /** Whether opening the store takes a {@link LockRepair}. */
   public static boolean needsLockRepair(Store store, long keepFinishedMillis) {
     return new Ledger(store, keepFinishedMillis).needsLockRepair;

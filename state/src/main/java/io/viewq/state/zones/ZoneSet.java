@@ -162,27 +162,6 @@ public record ZoneSet(
     return splits.stream().anyMatch(it -> it.version() == split.version());
   }
 
-  /** Whether a site was added, or called off, while the cluster ran. */
-  public boolean hasLaterSites() {
-    return cessions.values().stream().anyMatch(cession -> cession.version() > 0);
-  }
-
-  /** Returns this share with any zones that it has given up, though that one lists them as kept. */
-  public ZoneSet withZonesKeptIn(ZoneSet wanted) {
-    Map<String, ZoneHandover> next = new TreeMap<>(cessions);
-    wanted.cessions.forEach(
-        (name, word) -> {
-          ZoneHandover own = madeTo(name);
-          if (own != null && own.version() == word.version() && own.version() > 0) {
-            next.put(
-                name,
-                new ZoneHandover(
-                    own.version(), State.MADE, union(own.kept(), withoutSplitOff(word).kept())));
-          }
-        });
-    return new ZoneSet(site, index, count, keptByOthers, next, splits);
-  }
-
   /** Returns the cessions of which the map that asks for that share has yet to hear. */
   public Map<String, ZoneHandover> unreported(ZoneSet wanted) {
     Map<String, ZoneHandover> news = new TreeMap<>();
