@@ -29,6 +29,7 @@
     <module>cluster</module>
     <module>api</module>
     <module>node</module>
+    <module>migrate</module>
     <module>client</module>
     <module>admin</module>
     <module>importer</module>
@@ -138,6 +139,11 @@
       <dependency>
         <groupId>io.viewq</groupId>
         <artifactId>viewq-node</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.viewq</groupId>
+        <artifactId>viewq-migrate</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

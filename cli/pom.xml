@@ -20,6 +20,10 @@
     </dependency>
     <dependency>
       <groupId>io.viewq</groupId>
+      <artifactId>viewq-migrate</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.viewq</groupId>
       <artifactId>viewq-client</artifactId>
     </dependency>
     <dependency>
@@ -53,6 +57,7 @@
           <!-- The tests' processes live for seconds, too short for the optimising compiler to pay. -->
           <environmentVariables>
             <JDK_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</JDK_JAVA_OPTIONS>
+            <VIEWQ_FROZEN_LIB>../frozen/target/lib</VIEWQ_FROZEN_LIB>
           </environmentVariables>
         </configuration>
       </plugin>

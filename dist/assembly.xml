@@ -27,6 +27,10 @@
       <outputDirectory>lib/native</outputDirectory>
     </fileSet>
     <fileSet>
+      <directory>../frozen/target/lib</directory>
+      <outputDirectory>lib/frozen</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>../scripts</directory>
       <outputDirectory>libexec</outputDirectory>
       <includes>

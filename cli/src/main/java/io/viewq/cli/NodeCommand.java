@@ -9,13 +9,17 @@ import io.viewq.cluster.config.ConfigException;
 import io.viewq.cluster.config.NodeConfig;
 import io.viewq.cluster.config.NodeFile;
 import io.viewq.cluster.config.Sizing;
+import io.viewq.migrate.FrozenRelease;
+import io.viewq.node.NeedsFrozenRelease;
 import io.viewq.node.Node;
 import io.viewq.node.directory.MapSeed;
 import io.viewq.state.levels.LevelException;
+import io.viewq.state.levels.Program;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.security.Security;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -93,6 +97,8 @@ final class NodeCommand implements Callable<Integer> {
           path,
           Sizing.ofThisMachine(),
           NodeCommand::crash);
+    } catch (NeedsFrozenRelease e) {
+      throw runFrozenRelease(path, String.valueOf(e.getMessage()));
     } catch (ConfigException e) {
       // The systemd unit starts the node again after any status but that for a mistake.
       throw new CommandException(
@@ -105,14 +111,29 @@ final class NodeCommand implements Callable<Integer> {
     }
   }
 
+  /** Returns only if that fails. */
+  private CommandException runFrozenRelease(Path path, String why) {
+    try {
+      FrozenRelease frozen = FrozenRelease.find();
+      LoggerFactory.getLogger(NodeCommand.class)
+          .warn("viewq 0.4.0 runs in place of {}, since {}", Program.CURRENT.version(), why);
+      Logging.flush();
+      throw frozen.replaceThisProcess(
+          List.of("node", "--data=" + path, "--", directory.toString()));
+    } catch (IOException e) {
+      return new CommandException(ExitCode.USAGE, String.valueOf(e.getMessage()));
+    }
+  }
+
   /** Runs no shutdown hook: a node that has failed must not hand over or save anything. */
   private static void crash(Throwable cause) {
     try {
       Logger log = LoggerFactory.getLogger(NodeCommand.class);
-      Optional<LevelException> tooOld = LevelException.behind(cause);
-      if (tooOld.isPresent()) {
-        log.error("halting: {}", tooOld.get().getMessage());
-        halt(ExitCode.USAGE); // No restart would mend it.
+      Optional<LevelException> unfit = LevelException.behind(cause);
+      if (unfit.isPresent()) {
+        log.error("halting: {}", unfit.get().getMessage());
+        // The next start hands old data to 0.4.0, but no restart mends a program that is too old.
+        halt(unfit.get().isProgramTooOld() ? ExitCode.USAGE : ExitCode.FAILED);
       }
       log.error("halting: thread {} failed", Thread.currentThread().getName(), cause);
     } finally {

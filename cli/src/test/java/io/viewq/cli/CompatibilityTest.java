@@ -15,7 +15,9 @@ import io.viewq.cli.Sample.Exchange;
 import io.viewq.cli.SampleClient.Answer;
 import io.viewq.cli.SampleClient.Question;
 import io.viewq.cluster.config.Address;
+import io.viewq.cluster.config.ClusterDirectory;
 import io.viewq.cluster.config.NodeFile;
+import io.viewq.state.levels.Program;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -63,6 +65,10 @@ class CompatibilityTest {
       LocalNode node = cluster.node("n1");
       node.forgetWitness();
       cluster.start();
+      try (SampleClient client = new SampleClient(site, node.address())) {
+        replay(release, sample.transcript().tasks(), client, identity());
+      }
+      leaveTheFrozenRelease(cluster);
       try (SampleClient client = new SampleClient(site, node.address())) {
         replay(release, sample.transcript().tasks(), client, identity());
         Instant taken = sample.takenAt();
@@ -124,6 +130,7 @@ class CompatibilityTest {
       LocalNode node = cluster.node("n1");
       node.forgetWitness();
       cluster.start();
+      leaveTheFrozenRelease(cluster);
       URI uri = URI.create("http://" + node.address() + "/v1/zones/wh07/" + read);
       try (InputStream answer = uri.toURL().openStream()) {
         assertThat(JsonMapper.shared().readTree(answer).findValuesAsString("id"))
@@ -145,6 +152,16 @@ class CompatibilityTest {
 
     assertThat(versions).doesNotHaveDuplicates();
     assertThat(Path.of("pom.xml")).content().contains("<version>" + versions.getFirst() + "<");
+  }
+
+  private static void leaveTheFrozenRelease(LocalCluster cluster) throws Exception {
+    UpgradeSteps steps = new UpgradeSteps(cluster);
+    if (steps.level() == 1) {
+      assertThat(steps.releases()).containsOnly("0.4.0");
+      steps.raiseTo(2);
+      steps.restart(cluster.node("n1"));
+    }
+    assertThat(steps.releases()).containsOnly(Program.CURRENT.version());
   }
 
   private static void replay(
@@ -170,8 +187,10 @@ class CompatibilityTest {
     Path home = site.resolve("n1");
     Address old = NodeFile.read(home).address();
     Address free = Ports.free(1).getFirst();
-    Path file = home.resolve(NodeFile.NAME);
-    Files.writeString(file, Files.readString(file).replace(old.toString(), free.toString()));
+    for (Path file :
+        List.of(home.resolve(NodeFile.NAME), site.resolve(ClusterDirectory.CLIENT_FILE))) {
+      Files.writeString(file, Files.readString(file).replace(old.toString(), free.toString()));
+    }
     return site;
   }
 

@@ -16,7 +16,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Talks HTTPS to one node, and follows no map: a sample's names a port that is not ours. */
+/** Talks to one node, and follows no map: a sample's names a port that is not ours. */
 final class SampleClient implements AutoCloseable {
   /**
    * A GET if it has no body, and else a POST.
@@ -66,6 +66,9 @@ final class SampleClient implements AutoCloseable {
         // Nor did a search say where a zone is.
         rest.path("queues").forEach(queue -> ((ObjectNode) queue).remove(List.of("group", "site")));
       }
+      if (!release.equals("0.4.0") && rest.path("map") instanceof ObjectNode map) {
+        map.remove(List.of("level", "version")); // The rise to level 2 has changed them.
+      }
       // A load is measured by the running process, and never stored.
       // While no node runs, waits grow, and the ends of delays and leases move on.
       for (String moving : List.of("oldest_ready_ms", "due_at")) {
@@ -113,19 +116,24 @@ final class SampleClient implements AutoCloseable {
 
   private final Path site;
   private final Address node;
+  private final boolean isSecure;
   private final HttpClient http;
 
   SampleClient(Path site, Address node) throws IOException {
     this.site = site;
     this.node = node;
-    this.http = Credentials.ofOperator(site).httpClient();
+    this.isSecure = Files.exists(site.resolve(ClusterDirectory.ADMIN_TOKEN_FILE));
+    this.http = (isSecure ? Credentials.ofOperator(site) : Credentials.NONE).httpClient();
   }
 
   Answer ask(Question question) throws IOException, InterruptedException {
-    String token = Files.readString(site.resolve(question.tokenFile())).strip();
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create("https://" + node + question.path()))
-            .header("Authorization", "Bearer " + token);
+        HttpRequest.newBuilder(
+            URI.create((isSecure ? "https://" : "http://") + node + question.path()));
+    if (isSecure) {
+      String token = Files.readString(site.resolve(question.tokenFile())).strip();
+      request.header("Authorization", "Bearer " + token);
+    }
     if (!question.operation().isEmpty()) {
       request.header("Idempotency-Key", question.operation());
     }

@@ -93,15 +93,17 @@ public final class Node implements AutoCloseable {
    * @param failed told, on any thread, of a bug or a broken disk. It must end the process: to the
    *     rest of the cluster that is only a crash, while going on might give a wrong answer
    * @throws IOException with a message for the operator, if the directory or a port cannot be had
+   * @throws NeedsFrozenRelease once all is closed again, if the data is too old for this release
    */
   public static Node start(
       NodeConfig config, MapSeed seed, Path data, Sizing sizing, Consumer<Throwable> failed)
       throws IOException {
-    MapCache.checkLevel(config.program(), seed, data);
+    OldData old = new OldData(config, seed, data, failed);
+    old.checkLevel();
     Deque<Runnable> closers = new ArrayDeque<>();
     try {
-      return new Node(config, seed, data, sizing, failed, closers);
-    } catch (IOException | ConfigException | LevelException e) {
+      return new Node(config, seed, data, old, sizing, failed, closers);
+    } catch (IOException | ConfigException | LevelException | NeedsFrozenRelease e) {
       closers.forEach(Runnable::run);
       throw e;
     } catch (ChangedSettingException e) {
@@ -114,6 +116,7 @@ public final class Node implements AutoCloseable {
       NodeConfig config,
       MapSeed seed,
       Path data,
+      OldData old,
       Sizing sizing,
       Consumer<Throwable> failed,
       Deque<Runnable> closers)
@@ -155,7 +158,7 @@ public final class Node implements AutoCloseable {
       throw new ConfigException(
           config.self() + " has been removed from the cluster. " + Member.ADVICE_IF_REMOVED);
     }
-    StoreUpgrade.runIfDue(storage, config.cluster(), sizing.memory());
+    old.checkGroups(storage);
     if (holdsHistory(storage)) {
       cache.noteHistory();
     }

@@ -22,6 +22,7 @@ import io.viewq.cluster.config.FirstSites;
 import io.viewq.cluster.config.MemoryPlan;
 import io.viewq.cluster.config.NodeConfig;
 import io.viewq.cluster.config.Origin;
+import io.viewq.cluster.config.PastGroups;
 import io.viewq.cluster.config.Sizing;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.MapPage;
@@ -665,7 +666,13 @@ class NodeTest {
         TestClusters.withOrigin(
             cluster,
             new Origin.Founding(
-                List.of(), FirstSites.NONE, restored, 0, /* mayHaveServed= */ true));
+                List.of(),
+                FirstSites.NONE,
+                restored,
+                0,
+                /* mayHaveServed= */ true,
+                PastGroups.NONE,
+                2));
 
     for (int slip = 0; slip < 2; slip++) {
       MappedWitness.delete(new Owner(cluster.name(), new NodeId(1)));

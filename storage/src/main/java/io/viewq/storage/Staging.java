@@ -54,12 +54,17 @@ public final class Staging {
     return Files.exists(directory.resolve(DiskIdentity.FILE));
   }
 
+  /** Returns where a {@link Filler} may keep files. Those left there are deleted at the end. */
+  public static Path scratchOf(Path directory) {
+    return directory.resolve(Layout.RESTORING);
+  }
+
   /** Blocks until the directory is whole and durable. If it fails, it can be called again. */
   public static void create(StorageConfig config, Clock clock, Filler filler)
       throws IOException, InterruptedException {
     requireUnused(config.directory());
     try (RealDisk disk = new RealDisk(config.directory())) {
-      Path staged = config.directory().resolve(Layout.RESTORING);
+      Path staged = scratchOf(config.directory());
       ProcessLock.acquire(
               Files.createDirectories(staged),
               Layout.LOCK,

@@ -19,6 +19,8 @@ import io.viewq.cluster.config.NodeConfig;
 import io.viewq.cluster.config.NodeFile;
 import io.viewq.cluster.config.Origin;
 import io.viewq.cluster.config.PastGroups;
+import io.viewq.migrate.MigratedBackup;
+import io.viewq.node.backup.BackupSource;
 import io.viewq.node.backup.Restorer;
 import io.viewq.storage.Staging;
 import io.viewq.storage.identity.RefusedException;
@@ -117,7 +119,10 @@ public final class RestoreCommand implements Callable<Integer> {
       if (!progress.hasFilled(target.name(), target.data())) {
         Staging.requireUnused(target.data());
       }
-      restorers.put(target, new Restorer(backup, target.node(), target.home()));
+      BackupSource migrated =
+          new MigratedBackup(
+              backup, backup.manifest().keepFinishedMs(), Staging.scratchOf(target.data()));
+      restorers.put(target, new Restorer(migrated, target.node(), target.home()));
     }
     Backup checked = backup.check(waived.names());
     targets.forEach(target -> requireEventsKept(checked, target));

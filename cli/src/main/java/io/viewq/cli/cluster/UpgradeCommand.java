@@ -22,9 +22,15 @@ final class UpgradeCommand extends DirectoryCommand {
   /**
    * What {@code --json} prints.
    *
+   * @param highestLevel this release's. Below it, each node has yet to be restarted for another
+   *     step
    * @param unconfirmed the nodes that have yet to show that they have the level
    */
-  private record Result(int formerLevel, int level, List<String> unconfirmed) {}
+  private record Result(int formerLevel, int level, int highestLevel, List<String> unconfirmed) {
+    Result(int formerLevel, int level, List<String> unconfirmed) {
+      this(formerLevel, level, Program.CURRENT.highestLevel(), unconfirmed);
+    }
+  }
 
   @Option(names = "--dry-run", description = "Only check that every node is ready for it.")
   private boolean dryRun;
@@ -34,10 +40,10 @@ final class UpgradeCommand extends DirectoryCommand {
     Proposal proposal = Proposal.of(new MapChange.Upgrade(List.of()));
     int former = MapCommands.newest(directory).level();
     int planned = plannedLevel(directory, proposal);
-    if (planned < Program.CURRENT.highestLevel()) {
+    if (planned == former && planned < Program.CURRENT.highestLevel()) {
       throw new CommandException(
           ExitCode.REFUSED,
-          "the cluster stays at level %s, since its nodes do not run viewq %s yet. Upgrade them one at a time, and run this again"
+          "the cluster stays at level %s, since its nodes do not run viewq %s yet. Start each on it, one at a time, and run this again. One that runs 0.4.0 for the sake of older data needs only a restart"
               .formatted(former, Program.CURRENT.version()));
     }
     if (dryRun) {
@@ -47,13 +53,9 @@ final class UpgradeCommand extends DirectoryCommand {
     }
     MapPage made = commit(directory, proposal);
     int level = made.map().level();
-    if (level > Program.FIRST_LEVEL) {
-      updateMaps(made);
-    }
+    updateMaps(made);
     List<String> unconfirmed =
-        reached.tunnel().isEmpty() && level > Program.FIRST_LEVEL
-            ? LevelSpread.nodesBelow(level, reached)
-            : List.of();
+        reached.tunnel().isEmpty() ? LevelSpread.nodesBelow(level, reached) : List.of();
     if (!unconfirmed.isEmpty()) {
       output.warn(
           "some replicas on %s have yet to show that they have the level. They follow by themselves once they run and are in reach"
@@ -82,10 +84,15 @@ final class UpgradeCommand extends DirectoryCommand {
       return "The cluster is at level %s already, the highest of viewq %s. Nothing was changed."
           .formatted(level, Program.CURRENT.version());
     }
-    return dryRun
-        ? "Every node is ready to go from level %s to %s. Nothing was changed."
-            .formatted(former, level)
-        : "The cluster has gone from level %s to %s. No node can go back now."
-            .formatted(former, level);
+    String outcome =
+        dryRun
+            ? "Every node is ready to go from level %s to %s. Nothing was changed."
+                .formatted(former, level)
+            : "The cluster has gone from level %s to %s. No node can go back now."
+                .formatted(former, level);
+    return level == Program.CURRENT.highestLevel()
+        ? outcome
+        : "%s%nThat is the first of two steps, in which the nodes run 0.4.0. After it, restart them on viewq %s, one at a time, and run this again for level %s."
+            .formatted(outcome, Program.CURRENT.version(), Program.CURRENT.highestLevel());
   }
 }

@@ -13,13 +13,9 @@ import io.viewq.cluster.topology.Site;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.cluster.topology.TopologyJson;
 import io.viewq.group.NodeId;
-import io.viewq.state.levels.LevelException;
 import io.viewq.state.levels.Program;
 import io.viewq.storage.WholeFile;
-import io.viewq.storage.disk.RealDisk;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -37,6 +33,8 @@ import org.slf4j.LoggerFactory;
 public final class MapCache implements Supplier<Topology> {
   /** How often to call {@link #renewSeed}, which tries a write that has failed again. */
   static final int RETRY_MILLIS = 1_000;
+
+  private static final int SERVED_LEVEL = 2;
 
   private static final Logger LOG = LoggerFactory.getLogger(MapCache.class);
 
@@ -67,9 +65,9 @@ public final class MapCache implements Supplier<Topology> {
     this.program = node.program();
     this.seed = seed;
     this.file = file;
-    Topology implied = Topology.of(node.cluster());
-    this.seeded = seed.read().filter(this::isRecentEnough).orElse(implied);
-    Optional<Topology> saved = read(file);
+    Topology implied = lifted(Topology.of(node.cluster()));
+    this.seeded = seed.read().map(MapCache::lifted).filter(this::isRecentEnough).orElse(implied);
+    Optional<Topology> saved = read(file).map(MapCache::lifted);
     Topology copy = saved.orElse(seeded);
     this.map = copy;
     this.newest = copy.version() > seeded.version() ? copy : seeded;
@@ -81,19 +79,6 @@ public final class MapCache implements Supplier<Topology> {
     keepRevocationsOf(seeded);
     this.savedVersion = saved.map(Topology::version).orElse(map.isPublished() ? 0 : map.version());
     this.isFromData = saved.isPresent();
-  }
-
-  /**
-   * Throws {@link LevelException} unless the release can work at the level of the node's saved
-   * maps. Call it before the data directory is opened, so that a refusal changes nothing there.
-   */
-  public static void checkLevel(Program program, MapSeed seed, Path data) throws IOException {
-    seed.level().ifPresent(program::requireKnown);
-    if (Files.isDirectory(data)) {
-      try (RealDisk disk = new RealDisk(data)) {
-        WholeFile.map(disk).read().flatMap(MapCache::levelOf).ifPresent(program::requireSupported);
-      }
-    }
   }
 
   @Override
@@ -141,11 +126,12 @@ public final class MapCache implements Supplier<Topology> {
     }
     Topology offered = unpack(content.map());
     program.requireKnown(offered.level());
-    if (!map.isPublished() && !isRecentEnough(offered)) {
+    // A node that knows no map cannot tell an old version from a cluster that is still at level 1.
+    if (!map.isPublished() && (!isRecentEnough(offered) || offered.level() < SERVED_LEVEL)) {
       return false;
     }
     Topology before = newest;
-    newest = offered;
+    newest = lifted(offered);
     packed = content;
     keepRevocationsOf(before);
     followNewest();
@@ -202,6 +188,11 @@ public final class MapCache implements Supplier<Topology> {
     if (isAllKnown() && isSeedBehind()) {
       writeSeed(map);
     }
+  }
+
+  /** The cluster has passed level 1, or this release would not run. Old maps may still say so. */
+  private static Topology lifted(Topology any) {
+    return any.level() < SERVED_LEVEL ? any.withLevel(SERVED_LEVEL) : any;
   }
 
   private Topology unpack(byte[] bytes) throws IOException {
@@ -363,11 +354,12 @@ public final class MapCache implements Supplier<Topology> {
 
   /**
    * Whether the seed would mislead the node if that lost its data: it might look for the cluster
-   * among nodes that have left, or take a revoked token. A cluster that has never been changed
-   * needs no seed.
+   * among nodes that have left, take a revoked token, or run a release that they refuse. A cluster
+   * that has never been changed needs no seed.
    */
   private boolean isSeedBehind() {
-    return !seeded.revoked().equals(map.revoked())
+    return seeded.level() != map.level()
+        || !seeded.revoked().equals(map.revoked())
         || ((seeded.isPublished() || map.differsFromFirst())
             && !(seeded.groups().equals(map.groups()) && seeded.nodes().equals(map.nodes())));
   }

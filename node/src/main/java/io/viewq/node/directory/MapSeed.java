@@ -81,7 +81,7 @@ public final class MapSeed implements SeedFile {
   }
 
   /** Returns the map's level, also if it is one of a later release. */
-  OptionalInt level() {
+  public OptionalInt level() {
     return readPacked().flatMap(TopologyJson::unpackAnyFormat).stream()
         .filter(contents -> contents.path("cluster").asString("").equals(cluster))
         .mapToInt(contents -> TopologyJson.levelOf(contents.path("map")))

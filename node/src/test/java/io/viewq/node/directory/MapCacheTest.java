@@ -37,8 +37,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class MapCacheTest {
   private static final Address NEWCOMER = new Address("127.0.0.9", 17_400);
-  private static final Program OLDER = new Program("1.0.0", 1, 1);
-  private static final Map<String, Object> LATER_MAP = Map.of("level", 2, "novelty", List.of());
+  private static final Program OLDER = new Program("1.0.0", 2, 2);
+  private static final Map<String, Object> LATER_MAP = Map.of("level", 3, "novelty", List.of());
 
   private ClusterConfig cluster = TestClusters.cluster(3, 1, 3);
 
@@ -305,7 +305,7 @@ class MapCacheTest {
         new MapSeed(disk, cluster.name()),
         disk,
         cache -> {
-          assertThatThrownBy(() -> cache.offer(packed(first.withVersion(2).withLevel(2))))
+          assertThatThrownBy(() -> cache.offer(packed(first.withVersion(2).withLevel(3))))
               .isInstanceOf(LevelException.class);
           assertThatThrownBy(() -> cache.offer(new Register.Content(2, inLaterFormat(LATER_MAP))))
               .isInstanceOf(LevelException.class);
@@ -314,29 +314,19 @@ class MapCacheTest {
   }
 
   @Test
-  void aProgramDoesNotStartOnTheDataOfALevelThatItLacks(@TempDir Path disk, @TempDir Path home)
+  void aMapOfLevel1CountsAsOneOfLevel2AndDoesNotStartABlankNode(@TempDir Path disk)
       throws IOException {
-    MapSeed seed = new MapSeed(home, cluster.name());
-    Files.write(disk.resolve("map"), inLaterFormat(LATER_MAP));
-
-    MapCache.checkLevel(new Program("2.0.0", 1, 2), seed, disk);
-    assertThatThrownBy(() -> MapCache.checkLevel(OLDER, seed, disk))
-        .hasMessageContaining("upgraded to level 2, and this is viewq 1.0.0");
-    assertThatThrownBy(() -> MapCache.checkLevel(new Program("4.0.0", 3, 4), seed, disk))
-        .hasMessageContaining("one release at a time");
-  }
-
-  @Test
-  void aSeedTellsTheLevelUnlessAnotherClusterLeftIt(@TempDir Path home) throws IOException {
-    Path data = home.resolve("data");
-    Files.write(
-        home.resolve(MapSeed.NAME),
-        inLaterFormat(Map.of("cluster", cluster.name(), "map", LATER_MAP)));
-
-    MapCache.checkLevel(OLDER, new MapSeed(home, "another"), data);
-    assertThatThrownBy(() -> MapCache.checkLevel(OLDER, new MapSeed(home, cluster.name()), data))
-        .isInstanceOf(LevelException.class);
-    assertThat(data).doesNotExist();
+    Topology old = Topology.of(cluster).withLevel(1);
+    withCache(
+        new NodeConfig(new NodeId(1), cluster),
+        new MapSeed(disk, cluster.name()),
+        disk,
+        cache -> {
+          assertThat(cache.offer(packed(old.withVersion(2)))).isFalse();
+          assertThat(cache.offer(packed(old.withVersion(3).withLevel(2)))).isTrue();
+          assertThat(cache.offer(packed(old.withVersion(4)))).isTrue();
+          assertThat(cache.get()).isEqualTo(old.withVersion(4).withLevel(2));
+        });
   }
 
   private static byte[] inLaterFormat(Object value) {

@@ -8,8 +8,16 @@ import java.util.stream.Stream;
 public final class LevelException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  LevelException(String message) {
+  private final boolean isProgramTooOld;
+
+  LevelException(String message, boolean isProgramTooOld) {
     super(message);
+    this.isProgramTooOld = isProgramTooOld;
+  }
+
+  /** Otherwise it is too new. */
+  public boolean isProgramTooOld() {
+    return isProgramTooOld;
   }
 
   /** Returns the one that a failure is, or has among its causes. */

@@ -26,7 +26,7 @@ public record Program(String version, int lowestLevel, int highestLevel) {
   /** Throws {@link LevelException} if the cluster's level is one that only later releases have. */
   public void requireKnown(int level) {
     if (level > highestLevel) {
-      throw new LevelException(whyTooOldFor(level));
+      throw new LevelException(whyTooOldFor(level), /* isProgramTooOld= */ true);
     }
   }
 
@@ -41,7 +41,8 @@ public record Program(String version, int lowestLevel, int highestLevel) {
     if (level < lowestLevel) {
       throw new LevelException(
           "the cluster is at level %s, and this is viewq %s, which needs level %s. Upgrade one release at a time, with 'viewq cluster upgrade' after each; nothing is lost"
-              .formatted(level, version, lowestLevel));
+              .formatted(level, version, lowestLevel),
+          /* isProgramTooOld= */ false);
     }
   }
 

@@ -1,0 +1,5 @@
+/** Hands data from before level 2 to the frozen release 0.4.0. See docs/upgrading.md. */
+@NullMarked
+package io.viewq.migrate;
+
+import org.jspecify.annotations.NullMarked;

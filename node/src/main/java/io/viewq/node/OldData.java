@@ -1,0 +1,156 @@
+package io.viewq.node;
+
+import io.viewq.cluster.config.ConfigException;
+import io.viewq.cluster.config.NodeConfig;
+import io.viewq.cluster.config.Origin;
+import io.viewq.cluster.security.NodeSecurity;
+import io.viewq.cluster.topology.Topology;
+import io.viewq.cluster.topology.TopologyJson;
+import io.viewq.group.Journal;
+import io.viewq.group.log.Entry;
+import io.viewq.node.directory.MapSeed;
+import io.viewq.node.peer.LevelPoll;
+import io.viewq.rows.Store;
+import io.viewq.state.former.OldFormats;
+import io.viewq.state.levels.Program;
+import io.viewq.storage.NodeStorage;
+import io.viewq.storage.WholeFile;
+import io.viewq.storage.disk.RealDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Decides whether a starting node must leave its data to the frozen copy of 0.4.0. That has the old
+ * meanings of entries, but the other nodes refuse it once the cluster is above level 2.
+ */
+final class OldData {
+  private static final int FROZEN_LEVEL = 2;
+
+  private final NodeConfig node;
+  private final MapSeed seed;
+  private final Path data;
+  private final Consumer<Throwable> failed;
+  private final Optional<byte[]> savedMap;
+
+  /** The cluster is at this level or a higher one. */
+  private int level;
+
+  OldData(NodeConfig node, MapSeed seed, Path data, Consumer<Throwable> failed) throws IOException {
+    this.node = node;
+    this.seed = seed;
+    this.data = data;
+    this.failed = failed;
+    this.savedMap = readSavedMap(data);
+  }
+
+  /**
+   * Checks the cluster's level, and changes no file.
+   *
+   * @throws NeedsFrozenRelease at level 1
+   * @throws io.viewq.state.levels.LevelException at any other that this release lacks
+   */
+  void checkLevel() {
+    Optional<Integer> saved =
+        savedMap.flatMap(TopologyJson::unpackAnyFormat).map(TopologyJson::levelOf);
+    int founded = node.cluster().origin() instanceof Origin.Founding it ? it.level() : 0;
+    level = Math.max(Math.max(saved.orElse(0), seed.level().orElse(0)), founded);
+    if (level < FROZEN_LEVEL) {
+      askPeers(); // The files may be those of 'viewq init', on a host that was installed afresh.
+    }
+    // Only an added node can know no level at all. It does nothing until it is sent a map.
+    if (level == Program.FIRST_LEVEL) {
+      throw new NeedsFrozenRelease(
+          "the cluster is at level 1, as far as this node can tell. Once every node has been started on this release, run 'viewq cluster upgrade', and restart each");
+    }
+    node.program().requireKnown(level);
+    if (saved.isPresent()) {
+      node.program().requireSupported(level);
+    }
+  }
+
+  /**
+   * Checks the groups. Opening the storage for that is harmless, since at level 2 it keeps to the
+   * formats of 0.4.0.
+   *
+   * @throws NeedsFrozenRelease if one has yet to pass its rise to level 2, and 0.4.0 may still run
+   */
+  void checkGroups(NodeStorage storage) {
+    Optional<Integer> old = dataGroups(storage).filter(it -> isOld(storage, it)).findFirst();
+    if (old.isEmpty()) {
+      return;
+    }
+    if (level <= FROZEN_LEVEL && askPeers() <= FROZEN_LEVEL) {
+      throw new NeedsFrozenRelease(
+          "group %d has rows or entries from before level 2. Once this node is ready, stop it with SIGTERM and start it again"
+              .formatted(old.get()));
+    }
+    throw new ConfigException(
+        "%s is from before the cluster's upgrade to level 2, and the cluster has since gone on to level %d. Start the node on its present disk, or on an empty one, to which it copies its groups"
+            .formatted(data, level));
+  }
+
+  private Stream<Integer> dataGroups(NodeStorage storage) {
+    return storage.recoveredGroups().stream().filter(it -> it != node.cluster().directory());
+  }
+
+  /** Every node has passed this check before the level rose above 2, so the log is then spared. */
+  private boolean isOld(NodeStorage storage, int group) {
+    return !OldFormats.isServable(storage.store(group))
+        || (level <= FROZEN_LEVEL && hasOldMessages(storage, group));
+  }
+
+  /** Also counts those that may never be committed, since no single node can tell. */
+  private static boolean hasOldMessages(NodeStorage storage, int group) {
+    Store store = storage.store(group);
+    Journal journal = storage.directory().log().journal(group);
+    long fromIndex = Math.max(journal.firstIndex(), store.checkpoint().index() + 1);
+    for (Iterator<byte[]> entries = journal.replay(fromIndex); entries.hasNext(); ) {
+      if (Entry.decode(entries.next()) instanceof Entry.Messages entry
+          && !entry.bundle().allMatch(OldFormats::isServable)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private int askPeers() {
+    NodeSecurity security = NodeSecurity.read(seed.home(), node);
+    try {
+      OptionalInt heard =
+          LevelPoll.ask(node, bestMap(), security == null ? null : security.tls(), failed);
+      level = Math.max(level, heard.orElse(0));
+      return level;
+    } finally {
+      if (security != null) {
+        security.tls().close();
+      }
+    }
+  }
+
+  /** Only its addresses matter. */
+  private Topology bestMap() {
+    try {
+      if (savedMap.isPresent()) {
+        return TopologyJson.unpack(savedMap.get(), Topology.class);
+      }
+    } catch (IOException _) {
+      // The node warns of an unreadable map once it runs.
+    }
+    return seed.read().orElseGet(() -> Topology.of(node.cluster()));
+  }
+
+  private static Optional<byte[]> readSavedMap(Path data) throws IOException {
+    if (!Files.isDirectory(data)) {
+      return Optional.empty();
+    }
+    try (RealDisk disk = new RealDisk(data)) {
+      return WholeFile.map(disk).read();
+    }
+  }
+}
