@@ -1493,7 +1493,7 @@ components:
     State: { enum: [ready, delayed, blocked, claimed, overdue, dead, completed, cancelled] }
     Cause:
       enum:
-        [failover, handover, cold_start, full_roster, recovered, founded, resumed, joined, removed,
+        [failover, handover, cold_start, full_roster, recovered, new_era, founded, resumed, joined, removed,
          wished, enlisted, seated, released, restored, split]
 
     Where:

@@ -279,7 +279,11 @@ class ForgetfulDirectoryTest extends InProcessClusterScenario {
             TopologyJson.unpack(Files.readAllBytes(cluster.data(3).resolve("map")), Topology.class)
                     .level()
                 > 1);
-    recoverWithoutTheThirdNode();
+    cluster.crash(1, 2, 3);
+    cluster.install(1, oldDisk);
+    cluster.install(2, oldFiles);
+    cluster.start(1, 2);
+    await(() -> withOldFiles("cluster recover").exitCode() == 0);
     assertThat(cluster.mapAt(1).level()).isOne();
 
     cluster.start(3);
@@ -337,7 +341,7 @@ class ForgetfulDirectoryTest extends InProcessClusterScenario {
     cluster.start(other);
     await(() -> !cluster.get(other, "/v1/node").path("groups").isEmpty());
 
-    assertThat(cluster.viewq("recover --yes --start-empty").err()).contains("must have them first");
+    assertThat(cluster.viewq("recover --yes --start-empty").err()).contains("directory's leave");
   }
 
   @Test

@@ -31,6 +31,7 @@ class RecoverCommandTest extends CommandTest {
   private record Word(int node, RecoveryOrder order) {}
 
   private final List<Word> words = new CopyOnWriteArrayList<>();
+  private final List<Consent> directoryConsents = new CopyOnWriteArrayList<>();
   private volatile int wordsNeeded = 1;
 
   @BeforeEach
@@ -42,12 +43,29 @@ class RecoverCommandTest extends CommandTest {
       node.status = new Status(Role.JOINING, null, false, false, 0, "more disks");
       node.onRecover =
           order -> {
+            if (order.consentFor(DIRECTORY).isPresent()) {
+              return recoverDirectory(order);
+            }
             words.add(new Word(nodes.indexOf(node) + 1, order));
             if (words.size() >= wordsNeeded) {
               serve();
             }
-            return List.of(0, DIRECTORY);
+            return List.of(0);
           };
+    }
+  }
+
+  private List<Integer> recoverDirectory(RecoveryOrder order) {
+    assertThat(order.consentFor(0)).as("the directory comes first").isEmpty();
+    directoryConsents.add(order.consentFor(DIRECTORY).orElseThrow());
+    serveDirectory();
+    return List.of(DIRECTORY);
+  }
+
+  private void serveDirectory() {
+    for (ScriptedNode node : nodes) {
+      Role role = node.equals(nodes.getFirst()) ? Role.SEQUENCER : Role.FOLLOWER;
+      node.directoryStatus = Optional.of(new Status(role, null, true, true, 0, ""));
     }
   }
 
@@ -101,7 +119,7 @@ class RecoverCommandTest extends CommandTest {
     assertThat(outcome.out()).containsPattern("group 0 and the directory +n3 +n2 +n1");
     assertThat(words).extracting(Word::node).containsExactly(3);
     assertThat(words.getFirst().order().consentFor(0)).contains(new Consent(NEWEST, false));
-    assertThat(words.getFirst().order().consentFor(DIRECTORY)).contains(new Consent(NEWEST, false));
+    assertThat(directoryConsents).containsExactly(new Consent(NEWEST, false));
   }
 
   @Test
@@ -157,8 +175,7 @@ class RecoverCommandTest extends CommandTest {
     assertThat(words.stream().flatMap(word -> word.order().consentFor(0).stream()))
         .extracting(Consent::leastEnd)
         .containsOnly(NEWEST);
-    assertThat(words.stream().flatMap(word -> word.order().consentFor(DIRECTORY).stream()))
-        .containsOnly(Consent.TO_ANY_LOG);
+    assertThat(directoryConsents).containsOnly(Consent.TO_ANY_LOG);
   }
 
   @Test
@@ -186,6 +203,7 @@ class RecoverCommandTest extends CommandTest {
   @Test
   @Tag("slow")
   void givesUpIfNoNodeCanGoOnFromThatLog() {
+    serveDirectory();
     nodes.forEach(node -> node.onRecover = _ -> List.of());
 
     Outcome outcome = viewq("recover --yes");
@@ -197,6 +215,7 @@ class RecoverCommandTest extends CommandTest {
   @Test
   @Tag("slow")
   void saysWhyTheNodesStartNoGroupEmpty() {
+    serveDirectory();
     for (ScriptedNode node : nodes) {
       node.logEnd = Optional.empty();
       node.refusals = Map.of(0, "its map may be outdated");

@@ -64,6 +64,10 @@ final class ScriptedNode implements Backend, AutoCloseable {
   volatile ClusterMap mapForClients;
 
   volatile Status status = Status.STARTING;
+
+  /** Empty while it is that of the zones' group. */
+  volatile Optional<Status> directoryStatus = Optional.empty();
+
   volatile boolean isDirectoryBehind;
   volatile boolean isDirectoryEmpty;
   volatile Optional<String> trouble = Optional.empty();
@@ -197,7 +201,7 @@ final class ScriptedNode implements Backend, AutoCloseable {
           Optional.of(
               new ReplicaState(
                   1,
-                  isDirectoryBehind ? Status.STARTING : status,
+                  isDirectoryBehind ? Status.STARTING : directoryStatus.orElse(status),
                   Checkpoint.ORIGIN,
                   logEnd.filter(_ -> !isDirectoryEmpty),
                   List.of())));

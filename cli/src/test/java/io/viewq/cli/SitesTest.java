@@ -140,7 +140,7 @@ class SitesTest extends InProcessClusterScenario {
   /** The recovery may have lost a revocation, which only the directory can supply again. */
   @Test
   @Tag("slow")
-  void aSiteThatIsRecoveredBehindACutIsNotSaidToServeUntilItDoes() throws Exception {
+  void aSiteIsRecoveredOnlyOnceItReachesTheDirectory() throws Exception {
     serve(6, "--sites=wh01,wh01,wh01,wh02,wh02,wh02", "--groups=1", "--site-groups=1");
     cluster.enqueue("wh02");
     cluster.crash(1, 2, 3, 4, 5, 6);
@@ -150,12 +150,12 @@ class SitesTest extends InProcessClusterScenario {
 
     Outcome recovery = cluster.viewq("recover --yes");
 
-    assertThat(recovery.out()).contains("is recovering group 3", "which tokens are revoked");
-    assertThat(cluster.viewq("status").out())
-        .contains("Not serving some zones: wh02.", "which tokens are revoked");
+    assertThat(recovery.exitCode()).isEqualTo(4);
+    assertThat(recovery.err()).contains("directory's leave", "nothing was changed");
+    assertThat(cluster.viewq("status").out()).contains("Not serving some zones: wh02.");
     assertThat(cluster.statusOf(5, "/serving", "")).isEqualTo(503);
-    assertThat(cluster.viewq("recover --yes").out()).doesNotContain("TO-RECOVER");
     cluster.start(1, 2, 3);
+    await(() -> cluster.viewq("recover --yes").exitCode() == 0);
     assertThat(cluster.readyIn("wh02", 5)).isOne();
   }
 

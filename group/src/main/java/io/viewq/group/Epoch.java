@@ -13,7 +13,7 @@ public record Epoch(long counter, long nonce) implements Comparable<Epoch> {
   /** Keeps a wall clock that is centuries off from using up the eras. */
   private static final long LAST_DATED_ERA = 1L << 32;
 
-  static Epoch firstOf(long era, long nonce) {
+  public static Epoch firstOf(long era, long nonce) {
     return new Epoch(era << ERA_SHIFT, nonce);
   }
 
@@ -44,12 +44,12 @@ public record Epoch(long counter, long nonce) implements Comparable<Epoch> {
   }
 
   /**
-   * Leaps past any epoch that the replicas missing from a recovery can have promised. They may be
-   * the only ones to know of an earlier recovery, so counting is not enough, and the era is dated.
+   * Returns an era past any that the replicas missing from a recovery can have promised. They may
+   * be the only ones to know of an earlier recovery, so counting is not enough, and the era is
+   * dated.
    */
-  public Epoch nextEra(long wallMillis, long newNonce) {
-    long dated = Math.min(wallMillis / 1_000, LAST_DATED_ERA);
-    return new Epoch(Math.max(era() + 1, dated) << ERA_SHIFT, newNonce);
+  public long nextEra(long wallMillis) {
+    return Math.max(era() + 1, Math.min(wallMillis / 1_000, LAST_DATED_ERA));
   }
 
   @Override

@@ -38,7 +38,7 @@ public record View(
     COLD_START,
     /** A flush in which the whole roster answered. Every group's first view is one. */
     FULL_ROSTER,
-    /** A flush among disks for which an operator vouched. */
+    /** A flush among disks for which an operator vouched, in an era that nobody granted. */
     RECOVERED,
     /** Every replica has become a voter, so the group begins to order messages. */
     FOUNDED,
@@ -59,11 +59,21 @@ public record View(
     /** Stands for all that went before a backup, in a group that is restored from one. */
     RESTORED,
     /** Stands for the parent's history, in a group that was split off. See {@link Split}. */
-    SPLIT
+    SPLIT,
+    /**
+     * The first flush of a granted {@link Era}: a recovery, or that of a restored group. Clients
+     * may have been told of entries that the log lacks. Release 0.4.0 cannot read it.
+     */
+    NEW_ERA
   }
 
   public View {
     members = List.copyOf(members);
+  }
+
+  /** Whether it comes from a flush among disks for which an operator vouched. */
+  public boolean isRecovery() {
+    return cause == Cause.RECOVERED || (cause == Cause.NEW_ERA && founded);
   }
 
   public Lineup lineup() {

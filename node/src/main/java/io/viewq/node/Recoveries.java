@@ -3,6 +3,7 @@ package io.viewq.node;
 import io.viewq.api.backend.Backend.ReplicaState;
 import io.viewq.api.backend.RecoveryOrder;
 import io.viewq.api.backend.RecoveryResult;
+import io.viewq.cluster.topology.EraGrant;
 import io.viewq.group.View;
 import io.viewq.group.flush.Consent;
 import io.viewq.node.directory.Directory;
@@ -28,7 +29,25 @@ record Recoveries(Host host, Directory directory, int directoryGroup) {
           + " the missing nodes. If every disk is lost, so is the cluster: make a new one with 'viewq"
           + " init', and restore a backup";
 
+  private static final String LEVEL_TOO_LOW =
+      "the cluster must first be at level %d. The 'viewq recover' of this node's release sees to that"
+          .formatted(EraGrant.LEVEL);
+
   CompletableFuture<RecoveryResult> carryOut(RecoveryOrder order) {
+    if (directory.map().level() >= EraGrant.LEVEL) {
+      return lendAndVouch(order);
+    }
+    Map<Integer, String> refusals = new TreeMap<>();
+    directory
+        .map()
+        .dataGroups()
+        .filter(group -> order.consentFor(group).isPresent())
+        .forEach(group -> refusals.put(group, LEVEL_TOO_LOW));
+    return lendAndVouch(order.onlyFor(directoryGroup))
+        .thenApply(result -> join(result, new RecoveryResult(List.of(), refusals)));
+  }
+
+  private CompletableFuture<RecoveryResult> lendAndVouch(RecoveryOrder order) {
     return host.lendBackups(order.backupHolders())
         .thenCompose(lent -> vouch(order).thenApply(vouched -> join(vouched, lent)));
   }

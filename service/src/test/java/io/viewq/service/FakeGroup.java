@@ -178,7 +178,7 @@ final class FakeGroup implements Clock {
 
   /** Begins a new era, as an operator's recovery does. */
   void recover() {
-    epoch = epoch.nextEra(0, 0);
+    epoch = Epoch.firstOf(epoch.nextEra(0), 0);
     resume(0, 0);
   }
 

@@ -203,6 +203,11 @@ public record RecoveryPlan(
     return new RecoveryPlan(health, map, own, List.of(), List.of());
   }
 
+  public RecoveryPlan withoutDirectory() {
+    List<Step> others = steps.stream().filter(step -> step.group() != directory()).toList();
+    return new RecoveryPlan(health, map, others, postponed, beingCopied);
+  }
+
   /** Whether a split has made the group. */
   public boolean isSplitOff(int group) {
     return map.splitOf(group).isPresent();

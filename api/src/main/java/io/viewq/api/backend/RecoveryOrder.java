@@ -22,6 +22,13 @@ public record RecoveryOrder(
     this(leastEnds, mayStartEmpty, Map.of());
   }
 
+  /** Returns the part of it that concerns that group. */
+  public RecoveryOrder onlyFor(int group) {
+    Map<Integer, Mark> ends =
+        consentFor(group).map(it -> Map.of(group, it.leastEnd())).orElse(Map.of());
+    return new RecoveryOrder(Optional.of(ends), mayStartEmpty);
+  }
+
   public Optional<Consent> consentFor(int group) {
     return leastEnds
         .map(ends -> Optional.ofNullable(ends.get(group)))

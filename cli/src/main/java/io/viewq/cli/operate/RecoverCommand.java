@@ -56,12 +56,13 @@ public final class RecoverCommand implements Callable<Integer> {
           + " One that is being removed or replaced counts, and its successor does not. Start more"
           + " of them, and run this again.";
   private static final String DIRECTORY_FIRST =
-      "the maps under --cluster know more than the nodes, and the directory must have them first, so"
-          + " nothing was recovered. Start most of its nodes, if only with empty disks, and run this again.";
+      "a group is recovered only with the directory's leave, and that does not serve, so nothing was"
+          + " changed. Start most of its nodes, if only with empty disks, or mend the link to them, and"
+          + " run this again.";
   private static final String STUCK =
       "the recovery has got no further; the table says what each group waits for. A group goes on"
           + " only from the log that was listed or a newer one, and only while most of its nodes"
-          + " reach each other. Unless it waits for the directory, check those nodes, and run this"
+          + " reach each other. Check those nodes and their link to the directory, and run this"
           + " again.";
   private static final String SET_ASIDE =
       "If the group that was split has been recovered to before that, its nodes keep those tasks in"
@@ -132,14 +133,15 @@ public final class RecoverCommand implements Callable<Integer> {
       out.println();
       RecoveryText.print(plan, out);
       requireHistoryKept(plan);
-
+      if (!plan.recoversDirectory() && !health.directory().serves()) {
+        throw new CommandException(ExitCode.UNAVAILABLE, DIRECTORY_FIRST);
+      }
+      LevelForRecovery level = new LevelForRecovery(health);
+      level.explain(out);
       out.println(RISK);
       requireConsentToStartEmpty(plan, out);
       if (filed.knowMoreThan(plan.map())) {
         // A recovered group would serve as soon as the directory did, before that had those maps.
-        if (!plan.recoversDirectory() && !health.directory().serves()) {
-          throw new CommandException(ExitCode.UNAVAILABLE, DIRECTORY_FIRST);
-        }
         out.println(
             "The maps under --cluster know more than the nodes, so the directory comes first.");
         requireConfirmation(out);
@@ -154,7 +156,13 @@ public final class RecoverCommand implements Callable<Integer> {
         absentGroups.requireConsent(plan, directory, out);
       }
       requireConfirmation(out);
-      recover(nodes, plan, out);
+      if (plan.recoversDirectory()) {
+        recoverDirectory(nodes, plan.forDirectoryAlone(), out);
+      }
+      try (DirectoryClient directory = directoryOf(reached)) {
+        level.raise(directory);
+      }
+      recover(nodes, plan.withoutDirectory(), out);
     }
   }
 

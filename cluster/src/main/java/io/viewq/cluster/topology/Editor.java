@@ -48,7 +48,7 @@ public final class Editor {
               each(map, Pool.allOf(map), (m, pool) -> replan(m, pool, Double.POSITIVE_INFINITY));
           case MapChange.Revoke(var tokens) -> revoke(map, tokens);
           case MapChange.Remind(var older) -> relearn(map, older);
-          case MapChange.Upgrade(var programs) -> Upgrades.raise(map, programs);
+          case MapChange.Upgrade(var programs) -> Upgrades.raise(map, programs, proposal.force());
           case MapChange.MoveZones move -> new Splits(cluster).move(map, move, proposal.force());
           case MapChange.Halve halve -> new Splits(cluster).halve(map, halve, proposal.force());
           case MapChange.Copied report -> Splits.record(map, report);
@@ -57,6 +57,8 @@ public final class Editor {
           case MapChange.Reorder report -> reorder(map, report);
           case MapChange.Started(var node) -> start(map, node);
           case MapChange.Moved(int group, Lineup lineup) -> record(map, group, lineup);
+          case MapChange.Grant request ->
+              edit(map, request.group(), group -> EraGrant.record(group, map.level(), request));
           case MapChange.Stalled(int group, long wish) -> callOff(map, group, wish);
           case MapChange.Ceded report -> recordCession(map, report);
         };

@@ -91,7 +91,8 @@ public sealed interface MapChange {
   /**
    * Raises the cluster's level to that of its nodes' release.
    *
-   * @param programs only a node sets them, once it has asked all others
+   * @param programs only a node sets them, once it has asked all others. A forced proposal does
+   *     without the nodes that have not answered
    */
   @JsonTypeName("upgrade")
   record Upgrade(
@@ -113,6 +114,15 @@ public sealed interface MapChange {
   /** A group has been founded, or its roster has changed. */
   @JsonTypeName("moved")
   record Moved(int group, Lineup lineup) implements Report {}
+
+  /**
+   * A replica asks to begin an era of its group, before a flush that may lose acknowledged entries.
+   * See {@link EraGrant}.
+   *
+   * @param replaces the era of the lineup among whose seats it has counted its majority
+   */
+  @JsonTypeName("grant")
+  record Grant(int group, long replaces, EraGrant grant) implements Report {}
 
   /** The newcomer of the wish with that version has long heard from no sequencer of the group. */
   @JsonTypeName("stalled")

@@ -1,5 +1,8 @@
 package io.viewq.cluster.topology;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.viewq.group.Assignment;
 import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
@@ -7,6 +10,7 @@ import io.viewq.group.Wish;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where one group is, and where it is going.
@@ -16,8 +20,14 @@ import java.util.stream.Stream;
  *     sequencer
  * @param founded whether it has reported that it exists. Until then it takes no step, so a map that
  *     moves a group always forbids founding it again
+ * @param grant the last one, if there has been any
  */
-public record Placement(Assignment assignment, List<NodeId> target, boolean founded) {
+public record Placement(
+    Assignment assignment,
+    List<NodeId> target,
+    boolean founded,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @JsonSetter(nulls = Nulls.SET)
+        @Nullable EraGrant grant) {
   /**
    * That of a number which was {@linkplain GroupNumbers skipped}. Nothing is ever due for it. It
    * names a node that no cluster can have, since the commands of 0.3.0 cannot read an empty one.
@@ -26,6 +36,11 @@ public record Placement(Assignment assignment, List<NodeId> target, boolean foun
 
   public Placement {
     target = List.copyOf(target);
+  }
+
+  /** Makes that of a group which has never been granted an era. */
+  public Placement(Assignment assignment, List<NodeId> target, boolean founded) {
+    this(assignment, target, founded, null);
   }
 
   static Placement at(List<NodeId> replicas) {
@@ -102,20 +117,29 @@ public record Placement(Assignment assignment, List<NodeId> target, boolean foun
     return !founded && lineup.generation() == 0 && lineup.wish().version() > 0;
   }
 
+  /** Returns the highest era that the group has been granted, or has reported. */
+  public long era() {
+    return Math.max(grant == null ? 0 : grant.era(), assignment.lineup().era());
+  }
+
+  Placement withGrant(EraGrant newGrant) {
+    return new Placement(assignment, target, founded, newGrant);
+  }
+
   boolean isVacant() {
     return target.equals(VACANT.target);
   }
 
   Placement asFounded() {
-    return new Placement(assignment, target, /* founded= */ true);
+    return new Placement(assignment, target, /* founded= */ true, grant);
   }
 
   Placement towards(List<NodeId> newTarget) {
-    return new Placement(assignment, newTarget, founded);
+    return new Placement(assignment, newTarget, founded, grant);
   }
 
   Placement wishing(List<NodeId> replicas) {
-    return new Placement(assignment.wishing(replicas), target, founded);
+    return new Placement(assignment.wishing(replicas), target, founded, grant);
   }
 
   /** Returns it without the step under way, and with the same target. */
@@ -129,7 +153,7 @@ public record Placement(Assignment assignment, List<NodeId> target, boolean foun
     // A recovered directory may have used a version again, and the group would never heed that.
     boolean isTie = merged.wish().version() == heeded.version() && !merged.wish().equals(heeded);
     return new Placement(
-        isTie ? merged.wishing(heeded.replicas()) : merged, target, /* founded= */ true);
+        isTie ? merged.wishing(heeded.replicas()) : merged, target, /* founded= */ true, grant);
   }
 
   static List<NodeId> without(List<NodeId> nodes, List<NodeId> others) {

@@ -22,9 +22,11 @@ final class Upgrades {
    * Returns the map at the highest level of any node's release.
    *
    * @param programs of the nodes that have just answered
+   * @param waivesAbsent whether to do without the others. A recovery must, since lost nodes can be
+   *     removed only after it. One that returns with an older release is refused at its hello
    * @throws ConfigException unless every node of the map has answered, and has that level
    */
-  static Topology raise(Topology map, List<MapChange.NodeProgram> programs) {
+  static Topology raise(Topology map, List<MapChange.NodeProgram> programs, boolean waivesAbsent) {
     Program newest =
         programs.stream()
             .map(MapChange.NodeProgram::program)
@@ -39,7 +41,7 @@ final class Upgrades {
     Map<String, List<NodeId>> obstacles = new TreeMap<>();
     for (Member member : map.nodes()) {
       Program program = answers.get(member.node());
-      if (program == null || program.highestLevel() < newest.highestLevel()) {
+      if (program == null ? !waivesAbsent : program.highestLevel() < newest.highestLevel()) {
         String obstacle =
             program == null ? "no answer from" : "viewq " + program.version() + " runs on";
         obstacles.computeIfAbsent(obstacle, _ -> new ArrayList<>()).add(member.node());

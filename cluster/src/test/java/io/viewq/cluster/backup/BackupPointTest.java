@@ -27,13 +27,13 @@ class BackupPointTest {
 
   @Test
   void aNewerBackupOutranksAnOlderButNeverWhatTheRestoredGroupHasDone() {
-    Epoch ownHistory = epochOf(NOW).nextEra(NOW.toEpochMilli(), 0);
+    Epoch ownHistory = Epoch.firstOf(epochOf(NOW).nextEra(NOW.toEpochMilli()), 0);
 
     assertThat(epochOf(NOW.plusSeconds(60))).isGreaterThan(epochOf(NOW)).isLessThan(ownHistory);
   }
 
   private static long firstEraOf(Instant takenAt, Instant restoredAt) {
-    return epochOf(takenAt).nextEra(restoredAt.toEpochMilli(), 0).era();
+    return epochOf(takenAt).nextEra(restoredAt.toEpochMilli());
   }
 
   private static Epoch epochOf(Instant takenAt) {

@@ -1,6 +1,7 @@
 package io.viewq.group.flush;
 
 import io.viewq.group.Epoch;
+import io.viewq.group.Era;
 import io.viewq.group.Invariant;
 import io.viewq.group.NodeId;
 import io.viewq.group.Roster;
@@ -59,6 +60,7 @@ public final class Flush {
    * @param expected the replicas that were heard in step 1, and that a wider flush waits for
    * @param seenEnd where the highest of their logs ended
    * @param consent the operator's, if it is a recovery
+   * @param era the one that it begins, if it expects to need a new one
    * @param insistsOnColdStart whether a flush among voters would be of no use
    */
   public record Intent(
@@ -67,21 +69,29 @@ public final class Flush {
       Set<NodeId> expected,
       Mark seenEnd,
       @Nullable Consent consent,
+      @Nullable Era era,
       boolean insistsOnColdStart) {
     public static Intent of(Search.Candidacy candidacy, String reason) {
       Cut cut = candidacy.cut();
       return new Intent(
-          cut.cause(), reason, candidacy.expected(), cut.log().end(), candidacy.consent(), false);
+          cut.cause(),
+          reason,
+          candidacy.expected(),
+          cut.log().end(),
+          candidacy.consent(),
+          candidacy.era(),
+          false);
     }
 
     public static Intent handover(String reason) {
-      return new Intent(Cause.HANDOVER, reason, Set.of(), Mark.ORIGIN, null, false);
+      return new Intent(Cause.HANDOVER, reason, Set.of(), Mark.ORIGIN, null, null, false);
     }
 
     /** A sequencer's own cold start, which seats rebooted replicas that it could not admit. */
     public static Intent coldStart(List<NodeId> replicas) {
       String reason = "too few voters were up to date";
-      return new Intent(Cause.COLD_START, reason, Set.copyOf(replicas), Mark.ORIGIN, null, true);
+      return new Intent(
+          Cause.COLD_START, reason, Set.copyOf(replicas), Mark.ORIGIN, null, null, true);
     }
 
     boolean isWide() {
@@ -220,7 +230,9 @@ public final class Flush {
     if (!possible.isWide()) {
       return possible;
     }
-    if (!intent.isWide() || awaitsStraggler(possible)) {
+    if (!intent.isWide()
+        || (possible.needsNewEra() && intent.era == null)
+        || awaitsStraggler(possible)) {
       return null;
     }
     if (asking == 1) {
@@ -312,11 +324,18 @@ public final class Flush {
         local.self(),
         List.copyOf(members),
         roster,
-        cut.isWide() || intent.isWide() ? cut.cause() : intent.cause,
+        cause(cut),
         last == null && !founded ? "the group is new" : reason(cut),
         founded,
         0,
         downtimeMillis);
+  }
+
+  private Cause cause(Cut cut) {
+    if (cut.needsNewEra() && Invariant.present(intent.era).isGranted()) {
+      return Cause.NEW_ERA;
+    }
+    return cut.isWide() || intent.isWide() ? cut.cause() : intent.cause;
   }
 
   private String reason(Cut cut) {

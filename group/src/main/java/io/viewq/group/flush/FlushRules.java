@@ -54,6 +54,11 @@ public final class FlushRules {
     boolean isWide() {
       return cause != Cause.FAILOVER;
     }
+
+    /** Whether its log may lack entries that clients were told of, and so needs a new era. */
+    boolean needsNewEra() {
+      return cause == Cause.RECOVERED || log.isAsRestored();
+    }
   }
 
   /** The answers do not suffice, and the group waits for what this says. */

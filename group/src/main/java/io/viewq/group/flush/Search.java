@@ -4,9 +4,9 @@ import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.toCollection;
 
 import io.viewq.group.Epoch;
+import io.viewq.group.Era;
 import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
-import io.viewq.group.View;
 import io.viewq.group.View.Cause;
 import io.viewq.group.detector.Pace;
 import io.viewq.group.flush.FlushRules.Cut;
@@ -73,13 +73,16 @@ public final class Search {
    * This replica's turn has come, and these replicas are expected to answer.
    *
    * @param consent the operator's, if the cut is a recovery
+   * @param era the one to begin, if the cut needs a new one
    */
-  public record Candidacy(Cut cut, Set<NodeId> expected, @Nullable Consent consent) {}
+  public record Candidacy(
+      Cut cut, Set<NodeId> expected, @Nullable Consent consent, @Nullable Era era) {}
 
   private record Heard(Probe probe, long at) {}
 
   private final Local local;
   private final ConsentInForce word;
+  private final NextEra nextEra;
   private final NavigableMap<NodeId, Heard> heard = new TreeMap<>();
 
   private Epoch newestEpoch = Epoch.NONE;
@@ -99,6 +102,7 @@ public final class Search {
   public Search(Local local) {
     this.local = local;
     word = new ConsentInForce(local.awake());
+    nextEra = new NextEra(local);
   }
 
   public String waitingFor() {
@@ -131,16 +135,20 @@ public final class Search {
     newestEpoch = epoch.isAfter(newestEpoch) ? epoch : newestEpoch;
   }
 
-  /** Returns an epoch above every one that this replica has heard of. */
-  public Epoch nextEpoch(Cause cause) {
-    Epoch promised = local.state().promised();
-    Epoch newest = promised.isAfter(newestEpoch) ? promised : newestEpoch;
+  /**
+   * Returns an epoch above every one that this replica has heard of, in that era if one is given.
+   */
+  public Epoch nextEpoch(@Nullable Era era) {
+    Epoch newest = newestKnown();
     long nonce = local.environment().random().nextLong();
-    // A restored group, too, may lack history that others have seen.
-    View last = local.log().lastView();
-    return cause == Cause.RECOVERED || (last != null && last.cause() == Cause.RESTORED)
-        ? newest.nextEra(local.environment().clock().wallMillis(), nonce)
+    return era != null && era.number() > newest.era()
+        ? Epoch.firstOf(era.number(), nonce)
         : newest.next(nonce);
+  }
+
+  private Epoch newestKnown() {
+    Epoch promised = local.state().promised();
+    return promised.isAfter(newestEpoch) ? promised : newestEpoch;
   }
 
   /** Ends the search, since there is a sequencer or a candidate again. */
@@ -172,6 +180,12 @@ public final class Search {
     firstFeasibleAt = feasibleSince;
     hasSeenBadLinks = false;
     word.end();
+    nextEra.end();
+  }
+
+  /** Notes that this replica's flush has installed its view. */
+  public void installed() {
+    nextEra.end();
   }
 
   /** Notes that this replica is the candidate or the sequencer, so that its recovery goes on. */
@@ -191,7 +205,7 @@ public final class Search {
         && cut.counted().contains(local.self())) {
       word.give(consent);
     }
-    return word.insistOn(consent.leastEnd());
+    return word.insistOn(consent.leastEnd()) && !nextEra.isWithheld();
   }
 
   /**
@@ -220,16 +234,28 @@ public final class Search {
         waitingFor = "a flush";
         feasibleSince = Math.min(feasibleSince, now);
         firstFeasibleAt = Math.min(firstFeasibleAt, now);
-        word.prolong();
+        if (!nextEra.isWithheld()) {
+          word.prolong();
+        }
         boolean eligible = willing && cut.counted().contains(local.self());
         yield eligible && now - feasibleSince >= delayMillis(cut, reports, isStillServed)
-            ? new Candidacy(
-                cut,
-                seatedAmong(reports, cut.lineup()),
-                cut.cause() == Cause.RECOVERED ? consent : null)
+            ? candidacy(cut, seatedAmong(reports, cut.lineup()), consent)
             : null;
       }
     };
+  }
+
+  /** Returns null while the era that the cut needs is awaited. */
+  private @Nullable Candidacy candidacy(Cut cut, Set<NodeId> expected, @Nullable Consent consent) {
+    if (!cut.needsNewEra()) {
+      return new Candidacy(cut, expected, null, null);
+    }
+    Era era = nextEra.eraFor(cut, newestKnown());
+    if (era == null) {
+      waitingFor = nextEra.waitingFor();
+      return null;
+    }
+    return new Candidacy(cut, expected, cut.cause() == Cause.RECOVERED ? consent : null, era);
   }
 
   private Verdict judge(NavigableMap<NodeId, ReplicaReport> reports, @Nullable Consent consent) {

@@ -32,7 +32,7 @@ public record Environment(
 
   /** Brings a future's outcome back to the replica's thread. */
   @SuppressWarnings("FutureReturnValueIgnored") // The stage only hands a task over.
-  <T> void await(CompletableFuture<T> future, Consumer<T> done, Consumer<Throwable> failed) {
+  public <T> void await(CompletableFuture<T> future, Consumer<T> done, Consumer<Throwable> failed) {
     future.whenComplete(
         (value, failure) ->
             thread.execute(

@@ -1,5 +1,6 @@
 package io.viewq.group.local;
 
+import io.viewq.group.Era;
 import io.viewq.group.NodeId;
 import io.viewq.group.Snapshot;
 import java.util.List;
@@ -33,6 +34,14 @@ public interface HostRecords {
    * may come back as one.
    */
   void admitted();
+
+  /**
+   * Asks for an era that no other replica will begin. The replica asks again after a failure, whose
+   * message tells an operator what it waits for.
+   */
+  default CompletableFuture<Era> newEra(Era.Request request) {
+    return CompletableFuture.completedFuture(request.ungranted());
+  }
 
   /** Says that this replica differs from those, and that neither side is outvoted. */
   default void tied(List<NodeId> opponents) {}

@@ -306,7 +306,7 @@ final class PhaseMachine {
   private void flush(Flush.Intent intent) {
     receiver.abandon();
     phase =
-        new Flushing(new Flush(local, search.nextEpoch(intent.cause()), intent, search.failures()));
+        new Flushing(new Flush(local, search.nextEpoch(intent.era()), intent, search.failures()));
     search.end();
   }
 
@@ -314,6 +314,7 @@ final class PhaseMachine {
     Sequencer sequencer = flush.step();
     if (sequencer != null) {
       phase = new Sequencing(sequencer);
+      search.installed();
     } else if (flush.hasFailed()) {
       giveUp(flush.reason());
     }

@@ -1,9 +1,12 @@
 package io.viewq.node.directory;
 
 import io.viewq.cluster.topology.MapChange;
+import io.viewq.cluster.topology.Proposal;
+import io.viewq.cluster.topology.ProposalResult;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.state.access.RevocationSource;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Where a host learns the cluster's map, and reports what its groups have done. A node has a {@link
@@ -21,6 +24,9 @@ public interface MapSource {
 
   /** Tries once to get a report into the map, unless that is under way. */
   void report(MapChange.Report report);
+
+  /** Returns the directory's answer, within a few seconds. */
+  CompletableFuture<ProposalResult> propose(Proposal proposal);
 
   /** Asks the directory until it answers, and returns a ticket for {@link #isAnswered}. */
   long ask();

@@ -1,5 +1,6 @@
 package io.viewq.node.host;
 
+import io.viewq.group.Era;
 import io.viewq.group.NodeId;
 import io.viewq.group.Snapshot;
 import io.viewq.group.Split;
@@ -26,6 +27,11 @@ record NodeRecords(HostContext node, int group) implements HostRecords {
   @Override
   public CompletableFuture<Void> founded() {
     return node.founded().add(group);
+  }
+
+  @Override
+  public CompletableFuture<Era> newEra(Era.Request request) {
+    return new EraRequests(node.directory(), group).ask(request);
   }
 
   @Override

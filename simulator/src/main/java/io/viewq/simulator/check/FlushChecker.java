@@ -120,7 +120,7 @@ final class FlushChecker extends Checker {
   }
 
   private void check(Poll poll, View previous, View view) {
-    if (view.cause() == View.Cause.RECOVERED) {
+    if (view.isRecovery()) {
       return;
     }
     Set<NodeId> answered = poll.answered.keySet();

@@ -45,7 +45,7 @@ final class PrimaryViewChecker extends Checker {
         "a view is smaller than a majority",
         view);
     require(view.members().contains(view.sequencer()), "a sequencer is no member", view);
-    if (previous.isPresent() && view.cause() != View.Cause.RECOVERED) {
+    if (previous.isPresent() && !view.isRecovery()) {
       require(
           holdsForMost(previous.get(), view.members()::contains)
               || endsLoneMove(previous.get(), view),

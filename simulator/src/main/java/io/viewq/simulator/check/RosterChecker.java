@@ -70,7 +70,7 @@ final class RosterChecker extends Checker {
   }
 
   private void check(ReplicaId replica, View previous, View view) {
-    if (view.cause() == View.Cause.RECOVERED) {
+    if (view.isRecovery()) {
       return;
     }
     Lineup before = previous.lineup();

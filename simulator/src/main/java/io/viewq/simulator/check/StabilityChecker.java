@@ -119,7 +119,7 @@ final class StabilityChecker extends Checker {
             .filter(it -> view.epoch().isAfter(it.epoch()))
             .isPresent();
     require(
-        !supersedes || view.index() > head.index() || view.cause() == View.Cause.RECOVERED,
+        !supersedes || view.index() > head.index() || view.isRecovery(),
         "a flush cut off a delivered entry",
         view,
         head);

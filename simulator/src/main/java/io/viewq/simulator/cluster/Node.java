@@ -84,6 +84,7 @@ public final class Node {
   private boolean unreliable;
   private boolean swapped;
   private boolean cutFromRegistry;
+  private boolean getsGrantsWhileCut;
   boolean canSetAside = true;
   private long diskDelayMicros;
   private @Nullable Duration applyPass;
@@ -509,6 +510,15 @@ public final class Node {
       swapped = false;
       world.report(new DiskSwapped(id));
     }
+  }
+
+  /** Has a cut from the registry let grants pass, like a link that lasts just long enough. */
+  public void letGrantsPass() {
+    getsGrantsWhileCut = true;
+  }
+
+  boolean getsGrants() {
+    return reachesRegistry() || getsGrantsWhileCut;
   }
 
   boolean reachesRegistry() {

@@ -2,6 +2,7 @@ package io.viewq.simulator.cluster;
 
 import io.viewq.group.Application;
 import io.viewq.group.Checkpoint;
+import io.viewq.group.Era;
 import io.viewq.group.Group;
 import io.viewq.group.GroupConfig;
 import io.viewq.group.Snapshot;
@@ -136,6 +137,11 @@ final class ObservedReplica implements Group {
     @Override
     public CompletableFuture<Void> founded() {
       return records.founded();
+    }
+
+    @Override
+    public CompletableFuture<Era> newEra(Era.Request request) {
+      return records.newEra(request);
     }
 
     @Override

@@ -2,14 +2,17 @@ package io.viewq.simulator.cluster;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.viewq.cluster.config.ConfigException;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.Member;
+import io.viewq.cluster.topology.Proposal;
 import io.viewq.cluster.topology.ProposalResult;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.node.directory.MapQuestions;
 import io.viewq.node.directory.MapSource;
 import io.viewq.node.directory.Register;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
@@ -77,6 +80,19 @@ final class RegistryClient implements MapSource {
   public void report(MapChange.Report report) {
     if (node.reachesRegistry()) {
       registry.take(report);
+    }
+  }
+
+  @Override
+  public CompletableFuture<ProposalResult> propose(Proposal proposal) {
+    if (!node.getsGrants()) {
+      return completedFuture(new ProposalResult.Unavailable());
+    }
+    try {
+      registry.take((MapChange.Report) proposal.change());
+      return completedFuture(new ProposalResult.Noted(registry.version()));
+    } catch (ConfigException e) {
+      return completedFuture(new ProposalResult.Refused(String.valueOf(e.getMessage())));
     }
   }
 

@@ -6,6 +6,7 @@ import io.viewq.api.backend.Backend.ReplicaState;
 import io.viewq.cluster.config.Address;
 import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.cluster.config.NodeConfig;
+import io.viewq.cluster.topology.EraGrant;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.MapPage;
 import io.viewq.cluster.topology.Proposal;
@@ -135,6 +136,11 @@ final class Operator {
             .filter(group -> 2 * seatsInReach(group).size() > map.replicasOf(group).size())
             .boxed()
             .toList();
+    if (!waiting.isEmpty() && map.level() < EraGrant.LEVEL) {
+      machines
+          .answer(contact().directory().askPrograms())
+          .ifPresent(programs -> change(new MapChange.Upgrade(programs)));
+    }
     for (int group : waiting) {
       machines.world.trace().print("all", () -> "OPERATOR recovers group " + group);
       if (machines.poll(RECOVERY_MILLIS, () -> recover(group))) {

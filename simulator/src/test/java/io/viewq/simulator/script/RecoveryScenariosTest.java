@@ -53,7 +53,7 @@ final class RecoveryScenariosTest extends DeviceStory {
     story.runFor(Duration.ofSeconds(2));
     assertThat(story.node(D).recover(0, Consent.TO_ANY_LOG)).isFalse();
     story.finish();
-    assertThat(causes()).doesNotContain(View.Cause.RECOVERED);
+    assertThat(causes()).doesNotContain(View.Cause.NEW_ERA);
   }
 
   @ParameterizedTest
@@ -169,7 +169,7 @@ final class RecoveryScenariosTest extends DeviceStory {
     assertThat(story.node(A).recover(0, Consent.TO_ANY_LOG)).isTrue();
     story.runUntil("A, B and C serve", () -> Stream.of(A, B, C).allMatch(story::isReady));
     assertThat(story.node(A).delivered(0).views())
-        .anyMatch(it -> it.view().cause() == View.Cause.RECOVERED);
+        .anyMatch(it -> it.view().cause() == View.Cause.NEW_ERA);
     return story.openSession("device");
   }
 

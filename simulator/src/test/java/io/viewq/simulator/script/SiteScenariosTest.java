@@ -209,6 +209,7 @@ final class SiteScenariosTest {
     story.reboot(A, B, C);
     story.start(A, B);
     story.runFor(Duration.ofSeconds(3));
+    story.node(A).letGrantsPass();
     assertThat(story.node(A).recover(0, Consent.TO_NEWEST_LOG)).isTrue();
     story.runUntil("the group serves", () -> story.isReady(A));
 

@@ -237,6 +237,7 @@ final class SplitRecoveryScenariosTest extends SplitStory {
     story.reboot(A, B, C);
     story.start(A, B);
     story.runFor(ofSeconds(3));
+    story.node(A).letGrantsPass();
     assertThat(story.node(A).recover(0, Consent.TO_NEWEST_LOG)).isTrue();
     story.runUntil("the parent serves", () -> story.isReady(A));
   }

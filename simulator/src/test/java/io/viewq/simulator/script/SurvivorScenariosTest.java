@@ -196,7 +196,7 @@ final class SurvivorScenariosTest extends DeviceStory {
     story.start(B);
     story.awaitView(A, B, C);
 
-    assertThat(causes()).contains(View.Cause.RECOVERED);
+    assertThat(causes()).contains(View.Cause.NEW_ERA);
     assertThat(snapshotsInstalledOn(B)).hasSize(1);
     assertThat(story.seen(SetAside.class)).isEmpty();
   }
