@@ -888,6 +888,11 @@ paths:
                     type: array
                     items: { type: string }
                   zone_prefix: { type: string }
+                  site: { type: string, description: Present if the token is for one site. It then also works in the zone of exactly this name. }
+                  latest_issue_ms:
+                    description: Only for an admin of a secure cluster. The later of this node's time, and the latest date of a token that it has seen.
+                    type: integer
+                    format: int64
                   may:
                     description: Permissions, such as `monitor`, `search` and `supervise`.
                     type: array

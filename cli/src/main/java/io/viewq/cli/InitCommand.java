@@ -319,9 +319,13 @@ final class InitCommand implements Runnable {
           It uses TLS and tokens. Give each host its own directory only, and keep the rest safe:
           whoever has %1$s/keys can make tokens. Clients need %1$s/ca.pem and a token:
             viewq status --cluster %1$s    # uses admin.token
-            viewq token %1$s --role device --name robot-1
+            viewq token %1$s --role device --name robot-1%2$s
           """,
-          directory);
+          directory,
+          cluster.firstSites().sizes().keySet().stream()
+              .findFirst()
+              .map(site -> " --site " + site)
+              .orElse(""));
     }
   }
 }

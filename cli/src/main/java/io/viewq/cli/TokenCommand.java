@@ -5,6 +5,7 @@ import static io.viewq.admin.CommandException.usage;
 import io.viewq.admin.CommandException;
 import io.viewq.admin.ExitCode;
 import io.viewq.admin.text.Terminal;
+import io.viewq.admin.tokens.FiledCluster;
 import io.viewq.admin.tokens.IssuedTokens;
 import io.viewq.cluster.security.Role;
 import io.viewq.cluster.security.SecretFiles;
@@ -60,8 +61,20 @@ final class TokenCommand implements Callable<Integer> {
       names = "--zones",
       converter = NotEmpty.class,
       paramLabel = "PREFIX",
-      description = "Only for the zones whose names begin with PREFIX (default: all).")
-  private String zonePrefix = "";
+      description = "Only for the zones whose names begin with PREFIX.")
+  private Optional<String> zonePrefix;
+
+  @Option(
+      names = "--site",
+      converter = NotEmpty.class,
+      paramLabel = "SITE",
+      description = "Only for the zones of this site.")
+  private Optional<String> site;
+
+  @Option(
+      names = "--all-zones",
+      description = "For every zone, which is the default only in a cluster without sites.")
+  private boolean isForAllZones;
 
   @Option(
       names = "--queues",
@@ -85,7 +98,11 @@ final class TokenCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     TokenIssuer issuer = TokenIssuer.of(directory);
-    List<TokenGrant> grants = names.stream().map(this::grantFor).toList();
+    FiledCluster cluster =
+        FiledCluster.in(
+            directory, warning -> Terminal.complain(spec.commandLine().getErr(), warning));
+    requireChoiceOfZones(cluster);
+    List<TokenGrant> grants = names.stream().map(name -> grantFor(name, cluster)).toList();
     String tokens =
         grants.parallelStream().map(issuer::issue).collect(Collectors.joining("\n", "", "\n"));
     // First, so that no token exists without its line.
@@ -109,14 +126,32 @@ final class TokenCommand implements Callable<Integer> {
     return ExitCode.OK.number();
   }
 
-  private TokenGrant grantFor(String name) {
+  /** With sites, a token that works everywhere must be meant, since one device would expose all. */
+  private void requireChoiceOfZones(FiledCluster cluster) {
+    long choices =
+        Stream.of(site.isPresent(), zonePrefix.isPresent(), isForAllZones).filter(it -> it).count();
+    if (choices > 1) {
+      throw usage("give only one of --site, --zones and --all-zones");
+    }
+    if (choices == 0 && !cluster.sites().isEmpty()) {
+      throw usage(
+          "this cluster has sites, so say where the token works: --site (such as %s), --zones PREFIX or --all-zones"
+              .formatted(cluster.sites().getFirst()));
+    }
+  }
+
+  private TokenGrant grantFor(String name, FiledCluster cluster) {
     // Empty entries are kept, to be refused: a list of none but those must not pass for all queues.
     List<String> queues =
         queueLists.stream()
             .flatMap(list -> Stream.of(list.split(",", -1)))
             .map(String::strip)
             .toList();
-    TokenGrant grant = TokenGrant.of(roles, name).inZones(zonePrefix).claimingFrom(queues);
+    TokenGrant anywhere = cluster.date(TokenGrant.of(roles, name)).claimingFrom(queues);
+    TokenGrant grant =
+        site.isPresent()
+            ? cluster.limitToSite(anywhere, site.get())
+            : anywhere.inZones(zonePrefix.orElse(""));
     return lifetime.map(Instant.now()::plus).map(grant::until).orElse(grant);
   }
 

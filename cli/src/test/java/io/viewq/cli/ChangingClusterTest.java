@@ -404,7 +404,7 @@ class ChangingClusterTest {
     Files.writeString(record, whole.replace("\n", ""));
     succeed(run("revoke", "--name=robot", "--cluster=" + site()));
     await(() -> !mapAt(1).revoked().isEmpty());
-    assertThat(mapAt(1).revoked()).hasSize(2);
+    assertThat(mapAt(1).revoked()).hasSize(3); // Both tokens, and their name.
   }
 
   @Test
@@ -713,7 +713,8 @@ class ChangingClusterTest {
     found(1, "--groups=1");
     String stolen = "e".repeat(16);
     succeed(run("revoke", stolen, "--cluster=" + site()));
-    Proposal revenge = Proposal.of(new MapChange.Revoke(List.of("f".repeat(16)))).by(stolen);
+    Proposal revenge =
+        new Proposal(new MapChange.Revoke(List.of("f".repeat(16))), false, false, stolen);
 
     assertThat(nodes.get(1).backend().administration().propose(revenge).join())
         .isEqualTo(new ProposalResult.Denied());

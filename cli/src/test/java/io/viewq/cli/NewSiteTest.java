@@ -74,7 +74,8 @@ class NewSiteTest extends InProcessClusterScenario {
     serve(3, "--groups=2");
     cluster.enqueue("wh02-old");
     String stolen =
-        succeed(run("token", cluster.files().toString(), "--role=admin", "--name=x")).out();
+        succeed(run("token", cluster.files().toString(), "--role=admin", "--name=x", "--all-zones"))
+            .out();
     String add =
         "cluster add --site=wh02 %s,%s,%s"
             .formatted(cluster.address(4), cluster.address(5), cluster.address(6));

@@ -138,7 +138,7 @@ class RevokedTokensTest {
     await(() -> status(good, keeper, lost) == 200 && status(stolen, other, kept) == 401);
 
     assertThat(status(stolen, keeper, lost)).isEqualTo(401);
-    await(() -> cluster.mapAt(keeper).revoked().size() == 1);
+    await(() -> cluster.mapAt(keeper).revoked().size() == 2); // The token, and its name.
   }
 
   private void revokeAndLoseAllButTheOtherGroup() throws Exception {
@@ -293,7 +293,7 @@ class RevokedTokensTest {
     await(
         () ->
             Stream.of(keeper, other)
-                .allMatch(node -> cluster.mapAt(node).revoked().size() == 100_000));
+                .allMatch(node -> cluster.mapAt(node).revoked().size() == 100_000 + 1));
   }
 
   private void revokeOneMoreInPlaceOfTheOthers() throws Exception {
@@ -306,7 +306,8 @@ class RevokedTokensTest {
     cluster.start(keeper, other);
     cluster.awaitReady();
     succeed(cluster.viewq("cluster wait"));
-    assertThat(cluster.mapAt(keeper).revoked().size()).isEqualTo(2);
+    // The token and the blanket revocation, beside the two names.
+    assertThat(cluster.mapAt(keeper).revoked().size()).isEqualTo(4);
   }
 
   private Path initOtherCluster() {

@@ -73,7 +73,8 @@ class SitesTest extends InProcessClusterScenario {
     serve(6, "--sites=wh01,wh01,wh01,wh02,wh02,wh02", "--groups=1", "--site-groups=2");
     ZONES.forEach(cluster::enqueue);
     String stolen =
-        succeed(run("token", cluster.files().toString(), "--role=admin", "--name=x")).out();
+        succeed(run("token", cluster.files().toString(), "--role=admin", "--name=x", "--all-zones"))
+            .out();
     succeed(cluster.viewq("revoke --name=x"));
     assertThat(cluster.get(1, "/v1/zones/wh02-a").get("site").asString()).isEqualTo("wh02");
     assertThat(cluster.get(1, "/v1/zones/office").has("site")).isFalse();

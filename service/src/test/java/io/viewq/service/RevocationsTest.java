@@ -20,6 +20,8 @@ import org.junit.jupiter.api.Test;
 
 /** Only the sequencer's node ever hears of a revocation here. */
 class RevocationsTest extends GroupScenario {
+  private static final long NAME = 21;
+  private static final long NOW = 1_800_000_000;
   private static final Bearer STOLEN = Bearer.newBuilder().setToken(11).build();
   private static final Bearer GOOD = Bearer.newBuilder().setToken(12).build();
 
@@ -255,6 +257,49 @@ class RevocationsTest extends GroupScenario {
     Search.Builder search =
         Search.newBuilder().setSought(Sought.ALL_QUEUES).addRevokedTokens(bearer.getToken());
     return b.send(Request.newBuilder().setSearch(search).build());
+  }
+
+  @Test
+  void aNamesRevocationRefusesItsEarlierTokensAtAReplicaThatLags() {
+    riseTo(3);
+    b.hearing = false;
+    revokeName();
+    List<Client> thieves =
+        Stream.of(robot.claim(), Device.open("thief"), Device.getTask("x"))
+            .map(request -> b.send(with(namedAt(NOW), request)))
+            .toList();
+    b.hearing = true;
+    group.settle();
+
+    assertThat(thieves).extracting(Client::error).containsOnly(ErrorCode.UNAUTHENTICATED);
+    assertThat(b.send(with(namedAt(NOW + 1), manager.claim())).taskIds()).containsExactly("x");
+  }
+
+  /** A replica of 0.4.0 would apply them. */
+  @Test
+  void atLevelTwoNoEntryIsRefusedForItsName() {
+    riseTo(2);
+    b.hearing = false;
+    revokeName();
+    Client claim = b.send(with(namedAt(NOW), robot.claim()));
+    b.hearing = true;
+    group.settle();
+
+    assertThat(claim.taskIds()).containsExactly("x");
+  }
+
+  private void riseTo(int level) {
+    group.nodes.forEach(node -> node.dispatcher.setLevelSource(() -> level));
+    tick();
+  }
+
+  private void revokeName() {
+    directory.known = RevokedTokens.of(Stream.of(Revocation.ofName(NAME, NOW)));
+    tick();
+  }
+
+  private static Bearer namedAt(long second) {
+    return GOOD.toBuilder().setName(NAME).setIssuedSecond(second).build();
   }
 
   private void revoke(Bearer bearer) {

@@ -97,7 +97,7 @@ public record LogMessage(
       Instructions.write(write, unusedIds, out);
     } else {
       writeTerms(terms, out.unsigned(ABOUT_SESSION).unsigned(tag))
-          .bytes(requestUnder(version).toByteString());
+          .bytes(requestUnder(version, request).toByteString());
     }
     return out.finish();
   }
@@ -216,7 +216,7 @@ public record LogMessage(
         RequestTiming terms = readTerms(version, in);
         Request request = in.message(Request.parser());
         yield request.hasResolve() || request.hasOpenSession()
-            ? new Ordered.AboutSession(version, tag, terms, request)
+            ? new Ordered.AboutSession(version, tag, terms, requestUnder(version, request))
             : null;
       }
       default -> null;
@@ -230,19 +230,32 @@ public record LogMessage(
       if (version.isAtLeast(LogVersion.V7)) {
         out.fixed(request.getBearer().getScope());
       }
+      if (version.isAtLeast(LogVersion.V8)) {
+        out.fixed(request.getBearer().getName()).unsigned(request.getBearer().getIssuedSecond());
+      }
     }
   }
 
-  private Request requestUnder(LogVersion version) {
-    return version.isAtLeast(LogVersion.V7) || !request.hasBearer()
-        ? request
-        : request.toBuilder().setBearer(request.getBearer().toBuilder().clearScope()).build();
+  /**
+   * Drops what replicas of 0.4.0 would not heed. That applies to reading too, since 0.4.0 logs the
+   * fields of a relayed request that it does not know.
+   */
+  private static Request requestUnder(LogVersion version, Request request) {
+    if (version.isAtLeast(LogVersion.V8) || !request.hasBearer()) {
+      return request;
+    }
+    Bearer.Builder bearer = request.getBearer().toBuilder().clearName().clearIssuedSecond();
+    return request.toBuilder()
+        .setBearer(version.isAtLeast(LogVersion.V7) ? bearer : bearer.clearScope())
+        .build();
   }
 
   private static Bearer readBearer(LogVersion version, RowReader in) {
     return Bearer.newBuilder()
         .setToken(in.fixed())
         .setScope(version.isAtLeast(LogVersion.V7) ? in.fixed() : 0)
+        .setName(version.isAtLeast(LogVersion.V8) ? in.fixed() : 0)
+        .setIssuedSecond(version.isAtLeast(LogVersion.V8) ? in.unsigned() : 0)
         .build();
   }
 

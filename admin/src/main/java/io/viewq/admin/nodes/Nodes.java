@@ -28,6 +28,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -322,6 +323,37 @@ public final class Nodes implements AutoCloseable {
     Map<NodeAddress, Long> versions = new HashMap<>();
     asked.forEach((node, answer) -> answer.join().ifPresent(it -> versions.put(node, it)));
     return versions;
+  }
+
+  /**
+   * Returns, for each node that answers, the latest date that a token may have by its clock and the
+   * tokens that it has seen. A node of 0.4.0 does not say.
+   */
+  public Map<NodeAddress, Optional<Instant>> latestIssues() {
+    record WhoAmI(@Nullable Long latestIssueMs) {}
+    Map<NodeAddress, CompletableFuture<Optional<WhoAmI>>> asked = new HashMap<>();
+    for (NodeAddress node : map.getNodesList()) {
+      asked.put(
+          node,
+          sendInTurn(request(node, "/v1/whoami").build())
+              .thenApply(
+                  answer ->
+                      Optional.of(answer)
+                          .filter(it -> it.statusCode() == 200)
+                          .map(it -> Json.MAPPER.readValue(it.body(), WhoAmI.class)))
+              .exceptionally(_ -> Optional.empty()));
+    }
+    Map<NodeAddress, Optional<Instant>> dates = new HashMap<>();
+    asked.forEach(
+        (node, answer) ->
+            answer
+                .join()
+                .ifPresent(
+                    it ->
+                        dates.put(
+                            node,
+                            Optional.ofNullable(it.latestIssueMs()).map(Instant::ofEpochMilli))));
+    return dates;
   }
 
   /**

@@ -193,7 +193,7 @@ public final class NativeConnection extends ClientConnection {
     int sequencer = request.getZone().isEmpty() ? 0 : backend.sequencerOf(request.getZone());
     write(request.getId(), sequencer, reply);
     if (reply.getFailure().getCode() == ErrorCode.UNAUTHENTICATED) {
-      gate().noteRefusalOf(exchange.tokenId());
+      gate().noteRefusalOf(exchange.bearer());
       finish(Drop.UNAUTHENTICATED);
     }
   }

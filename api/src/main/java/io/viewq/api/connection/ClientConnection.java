@@ -307,7 +307,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
     gate.review();
     noteStranger();
     List<Exchange> revoked =
-        waitingClaims().stream().filter(claim -> gate.isRevoked(claim.tokenId())).toList();
+        waitingClaims().stream().filter(claim -> gate.isRevoked(claim.bearer())).toList();
     for (Exchange claim : revoked) {
       cutShort(claim);
       write(claim, claim.request().hasWrite() ? REVOKED_MEANWHILE : REVOKED);

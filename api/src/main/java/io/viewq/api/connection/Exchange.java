@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.viewq.group.Invariant;
 import io.viewq.loop.ReplyBacklog;
 import io.viewq.protocol.Requests;
+import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.service.Caller;
@@ -18,7 +19,7 @@ public final class Exchange implements Caller {
   private final ClientConnection connection;
   private final Request request;
   private final Verb verb;
-  private final String tokenId;
+  private final Bearer bearer;
   private final long startNanos = System.nanoTime();
   private final long waitedMillis;
   private final OptionalLong arrivedMillis;
@@ -36,7 +37,7 @@ public final class Exchange implements Caller {
     this.connection = connection;
     this.request = request;
     this.verb = Verb.of(request);
-    this.tokenId = connection.gate().tokenId();
+    this.bearer = connection.gate().bearer().orElse(Bearer.getDefaultInstance());
     InputDate input = connection.inputDate();
     // A pause too short to be noticed is long enough for a client to give up and open another.
     boolean isBare = Requests.isBareOpening(request);
@@ -94,9 +95,9 @@ public final class Exchange implements Caller {
     return connection;
   }
 
-  /** Returns the id of the token that the request came with. The connection's may change. */
-  public String tokenId() {
-    return tokenId;
+  /** Returns the token that the request came with. The connection's may change. */
+  public Bearer bearer() {
+    return bearer;
   }
 
   /** Returns about how much it holds from its reply until that is taken. */

@@ -11,7 +11,6 @@ import io.viewq.api.survey.Surveyor;
 import io.viewq.cluster.config.ConfigException;
 import io.viewq.cluster.config.Origin;
 import io.viewq.cluster.security.Gate;
-import io.viewq.cluster.security.RevocationText;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.MapPage;
 import io.viewq.cluster.topology.Proposal;
@@ -22,10 +21,8 @@ import io.viewq.cluster.topology.UnheardNodes;
 import io.viewq.group.NodeId;
 import io.viewq.group.log.Mark;
 import io.viewq.protocol.ZoneTable;
-import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.state.access.RevokedTokens;
-import io.viewq.state.levels.Program;
 import io.viewq.state.validation.InvalidRequestException;
 import java.util.List;
 import java.util.Map;
@@ -94,20 +91,16 @@ final class DirectoryPages {
       gate.requireNonePremature(revocations);
     }
     Administration administration = backend.administration();
-    proposal = proposal.by(tokenOf(gate));
+    if (gate.bearer().isPresent()) {
+      proposal =
+          proposal.by(gate.tokenId(), gate.bearer().get(), administration.map().map().level());
+    }
     return NodePages.inTime(
         SplitProposer.takes(proposal.change())
             ? new SplitProposer(administration, surveyor, HttpApi.tokenOf(received))
                 .propose(proposal)
             : administration.propose(proposal),
         this::responseTo);
-  }
-
-  /** A directory of the first level would take the scope for a part of the id. */
-  private String tokenOf(Gate gate) {
-    boolean takesScopes = backend.administration().map().map().level() > Program.FIRST_LEVEL;
-    return RevocationText.of(
-        gate.tokenId(), gate.bearer().filter(_ -> takesScopes).map(Bearer::getScope).orElse(0L));
   }
 
   CompletableFuture<Response> replica() {

@@ -226,7 +226,7 @@ public final class HttpApi {
       case "v1/tasks" -> ZoneRoutes.allTasks();
       case "v1/events" -> ZoneRoutes.allEvents();
       case "v1/cluster" -> page(pages::cluster);
-      case "v1/whoami" -> page(() -> NodePages.bearer(grant));
+      case "v1/whoami" -> page(() -> NodePages.bearer(grant, gate.latestIssueSecond()));
       case "v1/node/doubt" ->
           new Endpoint(Permission.READ, HttpMethod.GET, (_, target) -> doubts.poll(target));
       case "v1/overview" -> monitoring(name, () -> pages.overview(token));

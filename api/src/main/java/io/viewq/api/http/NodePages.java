@@ -247,20 +247,25 @@ final class NodePages {
     return inTime(surveyor.overview(token), Response::encoded);
   }
 
-  static Response bearer(TokenGrant grant) {
+  static Response bearer(TokenGrant grant, long latestIssueSecond) {
     List<String> allowed =
         Stream.of(Permission.values())
             .filter(grant::allows)
             .map(permission -> permission.name().toLowerCase(Locale.ROOT))
             .toList();
     return Response.ok(
-        json ->
-            json.put("name", grant.name())
-                .put("role", grant.role())
-                .put("zone_prefix", grant.zonePrefix())
-                .strings(
-                    "queues", grant.queues().isLimited() ? grant.queues().patterns() : List.of("*"))
-                .strings("may", allowed));
+        json -> {
+          json.put("name", grant.name())
+              .put("role", grant.role())
+              .put("zone_prefix", grant.zonePrefix())
+              .putIf(grant.site().isPresent(), "site", grant.site().orElse(""))
+              .strings(
+                  "queues", grant.queues().isLimited() ? grant.queues().patterns() : List.of("*"))
+              .strings("may", allowed);
+          if (latestIssueSecond > 0 && grant.allows(Permission.ADMINISTER)) {
+            json.put("latest_issue_ms", latestIssueSecond * 1_000);
+          }
+        });
   }
 
   HttpRoute recover(Received received, Target target) throws InvalidRequestException {

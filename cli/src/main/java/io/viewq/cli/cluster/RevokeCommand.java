@@ -10,18 +10,24 @@ import io.viewq.admin.nodes.MapSpread;
 import io.viewq.admin.text.Terminal;
 import io.viewq.admin.tokens.IssuedTokens;
 import io.viewq.admin.tokens.IssuedTokens.Entry;
+import io.viewq.admin.tokens.NameRevocation;
 import io.viewq.admin.tokens.RevocationEntries;
+import io.viewq.cli.NotEmpty;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.MapPage;
 import io.viewq.cluster.topology.Proposal;
+import io.viewq.cluster.topology.Topology;
+import io.viewq.state.access.Revocation;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -37,7 +43,8 @@ public final class RevokeCommand extends DirectoryCommand {
   /** Its name is null if the token is not on record. */
   private record Token(String id, @Nullable String name) {}
 
-  private record Revoked(long version, List<Token> tokens, List<String> unconfirmed) {
+  private record Revoked(
+      long version, List<Token> tokens, List<String> names, List<String> unconfirmed) {
     void print(PrintWriter out) {
       for (Token token : tokens) {
         String whose =
@@ -45,6 +52,10 @@ public final class RevokeCommand extends DirectoryCommand {
                 ? "which is not on record here, so check it for a typing mistake"
                 : "a token of " + Terminal.escape(token.name());
         out.printf("Revoked %s, %s.%n", token.id(), whose);
+      }
+      for (String name : names) {
+        out.printf(
+            "Revoked all tokens of %s so far, wherever they were issued.%n", Terminal.escape(name));
       }
       out.printf("That holds from version %d of the map, and every group has it.%n", version);
       if (!unconfirmed.isEmpty()) {
@@ -60,12 +71,12 @@ public final class RevokeCommand extends DirectoryCommand {
 
   @Option(
       names = "--name",
+      converter = NotEmpty.class,
       paramLabel = "NAME",
-      description =
-          "All tokens issued so far to this name, as the directory of --cluster records them.")
+      description = "All tokens issued so far to this name, from any copy of the directory.")
   private List<String> names = List.of();
 
-  @Option(names = "--force", description = "Also revoke an id that is not on that record.")
+  @Option(names = "--force", description = "Also revoke an id or a name that issued.tsv lacks.")
   private boolean force;
 
   @Override
@@ -73,7 +84,8 @@ public final class RevokeCommand extends DirectoryCommand {
     if (ids.isEmpty() && names.isEmpty()) {
       throw usage("give a token's id, or --name");
     }
-    if (!ids.stream().allMatch(id -> Terminal.withoutTokens(id).equals(id))) {
+    if (!Stream.concat(ids.stream(), names.stream())
+        .allMatch(id -> Terminal.withoutTokens(id).equals(id))) {
       throw usage(
           "that is a token, so nothing was revoked. Give its id, as %s lists it, or --name"
               .formatted(IssuedTokens.FILE));
@@ -83,17 +95,25 @@ public final class RevokeCommand extends DirectoryCommand {
     if (files.isPresent()) {
       requireLegible(files.get());
     }
+    // A name's tokens on record go by their ids too, which needs neither a clock nor level 3.
+    Set<String> named = Set.copyOf(names);
     List<String> all =
-        Stream.concat(ids.stream(), names.stream().flatMap(name -> idsOf(name, issued).stream()))
+        Stream.concat(
+                ids.stream(),
+                issued.stream().filter(it -> named.contains(it.name())).map(Entry::id))
             .distinct()
             .toList();
     Map<String, String> owners =
         issued.stream().collect(toMap(Entry::id, Entry::name, (first, _) -> first));
-    if (!force && !owners.isEmpty()) {
-      all.forEach(id -> requireOnRecord(id, owners));
+    if (!force) {
+      ids.stream().filter(_ -> !owners.isEmpty()).forEach(id -> requireOnRecord(id, owners));
+      requireNamesOnRecord(Set.copyOf(owners.values()));
     }
+    Topology map = directory.map(0).map();
+    NameRevocation ofNames = NameRevocation.of(names.stream().distinct().toList(), reached, map);
     List<String> entries =
-        new RevocationEntries(directory.map(0).map(), issued, Instant.now()).forIds(all);
+        new ArrayList<>(new RevocationEntries(map, issued, Instant.now()).forIds(all));
+    entries.addAll(ofNames.entries());
     MapPage made;
     try {
       made = commit(directory, Proposal.of(new MapChange.Revoke(entries)));
@@ -106,11 +126,17 @@ public final class RevokeCommand extends DirectoryCommand {
           "the directory from init lacks this revocation. Run 'viewq cluster wait --cluster DIR' before you install a host from it");
     }
     long version = made.map().version();
+    List<String> unconfirmed = MapSpread.nodesWithout(version, reached);
+    if (!names.isEmpty()) {
+      awaitLastSecond(ofNames);
+      warnOfNodesThatGoByIds(made.map(), ofNames, unconfirmed);
+    }
     Revoked revoked =
         new Revoked(
             version,
             all.stream().map(id -> new Token(id, owners.get(id))).toList(),
-            MapSpread.nodesWithout(version, reached));
+            ofNames.names(),
+            unconfirmed);
     output.print(revoked, revoked::print);
   }
 
@@ -135,13 +161,33 @@ public final class RevokeCommand extends DirectoryCommand {
     }
   }
 
-  private static List<String> idsOf(String name, List<Entry> issued) {
-    List<String> found =
-        issued.stream().filter(entry -> entry.name().equals(name)).map(Entry::id).toList();
-    if (found.isEmpty()) {
-      throw usage(
-          "no token of '%s' is in the %s of --cluster DIR".formatted(name, IssuedTokens.FILE));
+  private void requireNamesOnRecord(Set<String> recorded) {
+    for (String name : names) {
+      if (!recorded.contains(name)) {
+        throw usage(
+            "no token of '%s' is in the %s of --cluster DIR, so nothing was revoked. If it was issued from another copy, add --force."
+                .formatted(name, IssuedTokens.FILE));
+      }
     }
-    return found;
+  }
+
+  private void awaitLastSecond(NameRevocation ofNames) throws InterruptedException {
+    if (!ofNames.awaitLastSecond()) {
+      output.warn(
+          "some clock is ahead of this one, so tokens dated up to %s are revoked. Before you issue a replacement from another directory, run 'viewq cluster wait --cluster DIR' there"
+              .formatted(Instant.ofEpochSecond(ofNames.lastSecond())));
+    }
+  }
+
+  /** Below level 3 only nodes refuse a name, and groups do not. */
+  private void warnOfNodesThatGoByIds(
+      Topology map, NameRevocation ofNames, List<String> unconfirmed) {
+    List<String> nodes =
+        Stream.concat(ofNames.earlierNodes().stream(), unconfirmed.stream()).distinct().toList();
+    if (map.level() < Revocation.NAMES_LEVEL && !nodes.isEmpty()) {
+      output.warn(
+          "until 'viewq cluster upgrade', tokens that %s lacks may get in at the nodes that run 0.4.0 or have missed this: %s"
+              .formatted(IssuedTokens.FILE, String.join(", ", nodes)));
+    }
   }
 }

@@ -6,6 +6,7 @@ import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.state.access.RevokedTokens;
 import io.viewq.state.validation.InvalidRequestException;
 import io.viewq.state.validation.ValidRequest;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +66,7 @@ public final class Gate {
     boolean isRefused = presented.isRefusedByGroup().get();
     if (revoked != clearedBy || isRefused) {
       if (isRefused || revoked.includes(presented.bearer())) {
-        throw unauthenticated(RevokedTokens.MESSAGE);
+        throw unauthenticated(whyRevoked(presented.bearer(), revoked));
       }
       clearedBy = revoked;
     }
@@ -85,8 +86,8 @@ public final class Gate {
    * Notes that a group has refused a token, of whose revocation this node has not heard. A client
    * that could still authenticate with it would connect again without end.
    */
-  public void noteRefusalOf(String tokenId) {
-    if (presented != null && tokenId.equals(tokenId())) {
+  public void noteRefusalOf(Bearer bearer) {
+    if (presented != null && bearer.equals(presented.bearer())) {
       presented.isRefusedByGroup().set(true);
     }
   }
@@ -152,13 +153,23 @@ public final class Gate {
     }
   }
 
-  public boolean isRevoked(String tokenId) {
-    return verifier != null
-        && (verifier.isOwnKeyRevoked()
-            || verifier.revoked().hasToken(TokenVerifier.digestOf(tokenId))
-            || (presented != null
-                && tokenId.equals(tokenId())
-                && verifier.revoked().includes(presented.bearer())));
+  /** Whether a token that this connection has presented, now or earlier, is revoked. */
+  public boolean isRevoked(Bearer bearer) {
+    return verifier != null && verifier.revoked().includes(bearer);
+  }
+
+  /** See {@link TokenVerifier#latestIssueSecond}. It is 0 in a cluster without tokens. */
+  public long latestIssueSecond() {
+    return verifier == null ? 0 : verifier.latestIssueSecond();
+  }
+
+  /** A new token can look older than its name's revocation, which would puzzle its owner. */
+  private static String whyRevoked(Bearer bearer, RevokedTokens revoked) {
+    long firstGoodSecond = revoked.firstGoodSecondOf(bearer.getName());
+    return bearer.getIssuedSecond() >= firstGoodSecond
+        ? RevokedTokens.MESSAGE
+        : "%s Tokens of its name must be dated %s or later. Release 0.5.0 and later date them so, after 'viewq cluster wait --cluster DIR'."
+            .formatted(RevokedTokens.MESSAGE, Instant.ofEpochSecond(firstGoodSecond));
   }
 
   private static InvalidRequestException unauthenticated(String message) {

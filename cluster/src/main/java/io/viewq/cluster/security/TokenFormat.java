@@ -2,8 +2,10 @@ package io.viewq.cluster.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.viewq.cluster.config.ConfigException;
+import io.viewq.state.access.Revocation;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
@@ -13,6 +15,7 @@ import java.security.interfaces.RSAPublicKey;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -25,22 +28,28 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * A token is a JSON Web Token signed with RS256. Nodes so hold only a public key, and of the
  * signatures that allow this, RSA's is by far the cheapest to check.
+ *
+ * <p>The date and the site are in the header. Nodes of 0.4.0 refuse a claim that they do not know,
+ * but do not read the header, and whoever issues a token cannot tell which nodes will see it.
  */
 final class TokenFormat {
   static final String KEY_ALGORITHM = "RSA";
   static final int KEY_BITS = 2048;
   static final int MAX_CHARS = 4 << 10;
 
-  /** Never taken from the token, whose header is signed but not read. */
+  /** Never taken from the token's header. */
   private static final String SIGNATURE = "SHA256withRSA";
 
-  private static final String HEADER = "{\"alg\":\"RS256\"}";
   private static final int VERSION = 1;
   private static final Base64.Encoder BASE64 = Base64.getUrlEncoder().withoutPadding();
 
   /** An unknown claim is refused, since it could be a restriction. */
   private static final JsonMapper JSON =
       JsonMapper.builder().enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).build();
+
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  @JsonIgnoreProperties(ignoreUnknown = true)
+  record Header(@Nullable String alg, @Nullable Long iat, @Nullable String site) {}
 
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record Claims(
@@ -65,8 +74,14 @@ final class TokenFormat {
             grant.zonePrefix(),
             grant.queues().isLimited() ? grant.queues().patterns() : null,
             expiry);
+    if (grant.issuedSecond() > Revocation.LAST_ISSUE_SECOND) {
+      throw new ConfigException(
+          "the token would be dated %s; set this machine's clock"
+              .formatted(Instant.ofEpochSecond(grant.issuedSecond())));
+    }
+    Header header = new Header("RS256", grant.issuedSecond(), grant.site().orElse(null));
     String signed =
-        BASE64.encodeToString(HEADER.getBytes(UTF_8))
+        BASE64.encodeToString(JSON.writeValueAsBytes(header))
             + "."
             + BASE64.encodeToString(JSON.writeValueAsBytes(claims));
     try {
@@ -97,7 +112,9 @@ final class TokenFormat {
       signature.initVerify(key);
       signature.update(token.substring(0, signedLength).getBytes(UTF_8));
       return signature.verify(decode(token.substring(signedLength + 1)))
-          ? grantOf(JSON.readValue(decode(token.substring(claimsAt, signedLength)), Claims.class))
+          ? grantOf(
+              JSON.readValue(decode(token.substring(0, claimsAt - 1)), Header.class),
+              JSON.readValue(decode(token.substring(claimsAt, signedLength)), Claims.class))
           : null;
     } catch (GeneralSecurityException | IllegalArgumentException | JacksonException _) {
       return null;
@@ -109,8 +126,9 @@ final class TokenFormat {
     return ByteBuffer.wrap(Sha256.of(((RSAPublicKey) key).getModulus().toString(16))).getInt() | 1;
   }
 
-  private static @Nullable TokenGrant grantOf(Claims claims) {
-    if (claims.v() != VERSION) {
+  private static @Nullable TokenGrant grantOf(Header header, Claims claims) {
+    long issuedSecond = Objects.requireNonNullElse(header.iat(), 0L);
+    if (claims.v() != VERSION || issuedSecond < 0 || issuedSecond > Revocation.LAST_ISSUE_SECOND) {
       return null;
     }
     Optional<Instant> expiry = Optional.ofNullable(claims.exp()).map(Instant::ofEpochSecond);
@@ -118,7 +136,15 @@ final class TokenFormat {
         Stream.of(claims.role().split(",", -1)).map(Role::parse).collect(Collectors.toSet());
     QueueRights queues =
         claims.queues() == null ? QueueRights.ALL : new QueueRights(claims.queues());
-    return new TokenGrant(claims.jti(), roles, claims.sub(), claims.zones(), queues, expiry);
+    return new TokenGrant(
+        claims.jti(),
+        roles,
+        claims.sub(),
+        claims.zones(),
+        Optional.ofNullable(header.site()),
+        queues,
+        issuedSecond,
+        expiry);
   }
 
   private static byte[] decode(String part) {

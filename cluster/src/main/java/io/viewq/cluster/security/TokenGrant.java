@@ -31,17 +31,29 @@ import org.jspecify.annotations.Nullable;
  * @param roles the bearer may do what any of them may
  * @param name the bearer may act as the worker of this name, and as those named {@code NAME/...}
  * @param zonePrefix the bearer may use the zones whose names begin with it
+ * @param site and also the zone that has exactly this name
+ * @param issuedSecond its date, by which a revocation of its name tells it from later tokens, or 0
  */
 public record TokenGrant(
     String id,
     Set<Role> roles,
     String name,
     String zonePrefix,
+    Optional<String> site,
     QueueRights queues,
+    long issuedSecond,
     Optional<Instant> expiry) {
   /** For every client of a cluster that has no tokens. */
   static final TokenGrant UNLIMITED =
-      new TokenGrant("none", Set.of(Role.ADMIN), "anyone", "", QueueRights.ALL, Optional.empty());
+      new TokenGrant(
+          "none",
+          Set.of(Role.ADMIN),
+          "anyone",
+          "",
+          Optional.empty(),
+          QueueRights.ALL,
+          0,
+          Optional.empty());
 
   /** Leaves room in a worker's name for a separator and a made-up part. */
   private static final int MAX_NAME_BYTES = Limits.NAME_BYTES - 20;
@@ -69,13 +81,21 @@ public record TokenGrant(
     }
   }
 
-  /** Returns a grant with a new id, for all zones and all time. */
+  /** Returns a grant with a new id and today's date, for all zones and all time. */
   public static TokenGrant of(Role role, String name) {
     return of(Set.of(role), name);
   }
 
   public static TokenGrant of(Set<Role> roles, String name) {
-    return new TokenGrant(randomWord(), roles, name, "", QueueRights.ALL, Optional.empty());
+    return new TokenGrant(
+        randomWord(),
+        roles,
+        name,
+        "",
+        Optional.empty(),
+        QueueRights.ALL,
+        Instant.now().getEpochSecond(),
+        Optional.empty());
   }
 
   /** Returns the roles in a fixed order, with commas between them. */
@@ -90,15 +110,27 @@ public record TokenGrant(
 
   /** See {@link QueueRights}. */
   public TokenGrant claimingFrom(List<String> patterns) {
-    return new TokenGrant(id, roles, name, zonePrefix, new QueueRights(patterns), expiry);
+    return new TokenGrant(
+        id, roles, name, zonePrefix, site, new QueueRights(patterns), issuedSecond, expiry);
   }
 
   public TokenGrant inZones(String prefix) {
-    return new TokenGrant(id, roles, name, prefix, queues, expiry);
+    return new TokenGrant(id, roles, name, prefix, Optional.empty(), queues, issuedSecond, expiry);
+  }
+
+  /** Limits it to the zones that are named after a site. */
+  public TokenGrant atSite(String siteName) {
+    return new TokenGrant(
+        id, roles, name, siteName + "-", Optional.of(siteName), queues, issuedSecond, expiry);
+  }
+
+  public TokenGrant issuedAt(long second) {
+    return new TokenGrant(id, roles, name, zonePrefix, site, queues, second, expiry);
   }
 
   public TokenGrant until(Instant end) {
-    return new TokenGrant(id, roles, name, zonePrefix, queues, Optional.of(end));
+    return new TokenGrant(
+        id, roles, name, zonePrefix, site, queues, issuedSecond, Optional.of(end));
   }
 
   /**
@@ -178,9 +210,16 @@ public record TokenGrant(
   }
 
   public void requireZone(String zone) throws InvalidRequestException {
-    if (!zone.startsWith(zonePrefix)) {
+    if (site.isEmpty() || !site.get().equals(zone)) {
+      requireWithinPrefix(zone);
+    }
+  }
+
+  private void requireWithinPrefix(String text) throws InvalidRequestException {
+    if (!text.startsWith(zonePrefix)) {
       throw forbidden(
-          "This token is only for zones whose names begin with '%s'.".formatted(zonePrefix));
+          "This token is only for %szones whose names begin with '%s'."
+              .formatted(site.map(it -> "the zone '" + it + "', and ").orElse(""), zonePrefix));
     }
   }
 
@@ -197,7 +236,7 @@ public record TokenGrant(
     if (zonePrefix.startsWith(asked)) {
       return zonePrefix;
     }
-    requireZone(asked);
+    requireWithinPrefix(asked);
     return asked;
   }
 

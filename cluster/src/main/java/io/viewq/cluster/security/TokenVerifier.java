@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ public final class TokenVerifier {
 
   private final CompletableFuture<@Nullable Void> current = new CompletableFuture<>();
 
+  private final AtomicLong latestSeenSecond = new AtomicLong();
   private volatile List<String> revokedIds = List.of();
   private RevokedTokens listed = RevokedTokens.NONE;
   private volatile RevokedTokens unlisted = RevokedTokens.NONE;
@@ -51,10 +53,25 @@ public final class TokenVerifier {
     return ByteBuffer.wrap(Sha256.of(tokenId)).getLong();
   }
 
+  /** The same for a token's name. No id has a colon. */
+  public static long digestOfName(String name) {
+    return digestOf("name:" + name);
+  }
+
+  /**
+   * Returns a second that no token issued so far is later than, as far as this node can tell. It
+   * goes by the tokens that it has seen as well, since their issuer's clock may have been ahead.
+   */
+  long latestIssueSecond() {
+    return Math.max(clock.instant().getEpochSecond(), latestSeenSecond.get());
+  }
+
   private Bearer bearerOf(TokenGrant grant) {
     return Bearer.newBuilder()
         .setToken(digestOf(grant.id()))
         .setScope(grant.scopeUnder(keyFingerprint))
+        .setName(digestOfName(grant.name()))
+        .setIssuedSecond(grant.issuedSecond())
         .build();
   }
 
@@ -73,13 +90,10 @@ public final class TokenVerifier {
     if (grant == null) {
       return null;
     }
+    latestSeenSecond.accumulateAndGet(grant.issuedSecond(), Math::max);
     Verified verified = new Verified(digest, grant, bearerOf(grant), new AtomicBoolean());
     recent.set(slot, verified);
     return verified;
-  }
-
-  boolean isOwnKeyRevoked() {
-    return revoked.covers(Revocation.ofKey(keyFingerprint));
   }
 
   /** Whether it is a blanket revocation that covers tokens which this node would take now. */

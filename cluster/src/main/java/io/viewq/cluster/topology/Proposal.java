@@ -6,16 +6,19 @@ import static com.fasterxml.jackson.annotation.Nulls.AS_EMPTY;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import io.viewq.cluster.security.RevocationText;
+import io.viewq.protocol.wire.Bearer;
 import io.viewq.state.access.Revocation;
 import io.viewq.state.access.RevokedTokens;
+import java.util.stream.Stream;
 
 /**
  * A change, and how to go about it.
  *
  * @param dryRun only says what the map would become
  * @param force goes ahead even if one rack's failure could then stop a group
- * @param token the token with which it was made, as {@link RevocationText} names it, or empty. Only
- *     a node sets it
+ * @param token the token with which it was made, as {@link RevocationText} names it, or empty. From
+ *     level 3, a space and the least revocation of its name that would cover it follow. Only a node
+ *     sets it
  */
 public record Proposal(
     MapChange change,
@@ -34,8 +37,14 @@ public record Proposal(
     return new Proposal(change, /* dryRun= */ true, force, token);
   }
 
-  public Proposal by(String tokenId) {
-    return new Proposal(change, dryRun, force, tokenId);
+  /** Returns it as made with that token, in the words that a directory of that level knows. */
+  public Proposal by(String tokenId, Bearer bearer, int level) {
+    String text = RevocationText.of(tokenId, bearer.getScope());
+    if (level >= Revocation.NAMES_LEVEL) {
+      text +=
+          " " + RevocationText.of(Revocation.ofName(bearer.getName(), bearer.getIssuedSecond()));
+    }
+    return new Proposal(change, dryRun, force, text);
   }
 
   /** Whether its token is revoked in that map, of which the node that took it may not know. */
@@ -44,7 +53,12 @@ public record Proposal(
       return false;
     }
     RevokedTokens revoked = RevocationText.readAll(map.revoked());
-    Revocation own = RevocationText.read(token);
-    return revoked.hasToken(own.token()) || revoked.supersedes(own);
+    return Stream.of(token.split(" ", -1))
+        .map(RevocationText::read)
+        .anyMatch(
+            own ->
+                own.isOfName()
+                    ? revoked.includesName(own.token(), own.lastIssueSecond())
+                    : revoked.hasToken(own.token()) || revoked.supersedes(own));
   }
 }

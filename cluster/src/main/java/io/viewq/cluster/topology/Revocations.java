@@ -20,6 +20,9 @@ public final class Revocations {
   /** Each version of the map carries the list, in about 1 MB for so many, and each group a copy. */
   static final int MAX_IDS = 100_000;
 
+  /** Nothing says when the last token of a name has expired, so these never leave the list. */
+  static final int MAX_OF_NAMES = 50_000;
+
   private Revocations() {}
 
   /** Returns the entries that the list does not cover, in whatever form it has their tokens. */
@@ -57,11 +60,17 @@ public final class Revocations {
           "at most %d such tokens can be revoked. To void this one, replace the signing key. 'viewq revoke --cluster DIR' then has room for the new key's tokens"
               .formatted(MAX_IDS));
     }
+    if (all.stream().filter(Revocation::isOfName).count() > MAX_OF_NAMES) {
+      throw new ConfigException(
+          "names can be revoked at most %d times. Revoke the tokens by their ids, which issued.tsv lists"
+              .formatted(MAX_OF_NAMES));
+    }
     return list.stream().filter(it -> !all.supersedes(RevocationText.read(it))).toList();
   }
 
   private static boolean hasTooMany(RevokedTokens all, Predicate<Revocation> kind) {
-    return all.stream().filter(it -> kind.test(it) && !it.isBlanket()).count() > MAX_IDS
+    return all.stream().filter(it -> kind.test(it) && !it.isBlanket() && !it.isOfName()).count()
+            > MAX_IDS
         || all.stream().filter(Revocation::isBlanket).count() > MAX_IDS;
   }
 }

@@ -1,22 +1,28 @@
 package io.viewq.cluster.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewq.cluster.config.ConfigException;
+import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolve;
+import io.viewq.protocol.wire.Search;
 import io.viewq.state.access.Revocation;
 import io.viewq.state.validation.InvalidRequestException;
 import io.viewq.state.validation.ValidRequest;
 import java.security.KeyPair;
+import java.security.Signature;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.json.JsonMapper;
 
 class TokensTest {
   private static final KeyPair KEYS = SecureDirectory.newTokenKeys();
@@ -146,8 +152,75 @@ class TokensTest {
       node.revoke(List.of(RevocationText.of(blanket)));
 
       assertThatThrownBy(connection::grant).hasMessageContaining("revoked");
-      assertThat(connection.isRevoked(grant.id())).isTrue();
+      assertThat(connection.isRevoked(connection.bearer().orElseThrow())).isTrue();
     }
+  }
+
+  @Test
+  void aNamesRevocationEndsTheWaitsOfAnEarlierTokenThoughTheConnectionHasALaterOne()
+      throws Exception {
+    gate.present(ISSUER.issue(ROBOT));
+    Bearer earlier = gate.bearer().orElseThrow();
+    gate.present(
+        ISSUER.issue(TokenGrant.of(Role.DEVICE, ROBOT.name()).issuedAt(ROBOT.issuedSecond() + 1)));
+
+    revokeTheRobotsName();
+
+    assertThat(gate.isRevoked(earlier)).isTrue();
+    assertThat(gate.isRevoked(gate.bearer().orElseThrow())).isFalse();
+    assertThatThrownBy(() -> gate.present(ISSUER.issue(ROBOT)))
+        .hasMessageContaining("must be dated");
+  }
+
+  @Test
+  void aTokenWithoutADateIsOlderThanAnyRevocationOfItsName() throws Exception {
+    Base64.Encoder base64 = Base64.getUrlEncoder().withoutPadding();
+    String signed =
+        base64.encodeToString("{\"alg\":\"RS256\",\"typ\":\"JWT\"}".getBytes(UTF_8))
+            + "."
+            + ISSUER.issue(ROBOT).split("\\.", -1)[1];
+    Signature signature = Signature.getInstance("SHA256withRSA");
+    signature.initSign(KEYS.getPrivate());
+    signature.update(signed.getBytes(UTF_8));
+    assertThat(gate.present(signed + "." + base64.encodeToString(signature.sign())))
+        .isEqualTo(ROBOT.issuedAt(0));
+
+    revokeTheRobotsName();
+
+    assertThatThrownBy(gate::grant).hasMessageContaining("revoked");
+  }
+
+  /** Nodes of 0.4.0 refuse any other. */
+  @Test
+  void neitherTheDateNorTheSiteIsAClaim() {
+    byte[] claims =
+        Base64.getUrlDecoder().decode(ISSUER.issue(ROBOT.atSite("wh07")).split("\\.", -1)[1]);
+
+    assertThat(new JsonMapper().readTree(claims).propertyNames())
+        .containsOnly("v", "jti", "role", "sub", "zones");
+  }
+
+  @Test
+  void noTokenIsDatedBeyondTheReachOfARevocation() {
+    long last = Revocation.LAST_ISSUE_SECOND;
+
+    assertThat(Revocation.ofName(1, last).lastIssueSecond()).isEqualTo(last);
+    assertThatThrownBy(() -> ISSUER.issue(ROBOT.issuedAt(last + 1))).hasMessageContaining("clock");
+  }
+
+  @Test
+  void aSitesTokenSearchesNoZoneOfASiteWhoseNameBeginsAlike() throws Exception {
+    gate.present(ISSUER.issue(TokenGrant.of(Role.SUPERVISOR, "ada").atSite("wh07")));
+    Request search =
+        Request.newBuilder().setSearch(Search.newBuilder().setZonePrefix("wh07")).build();
+
+    assertThat(gate.permit(new ValidRequest(search, 0)).request().getSearch().getZonePrefix())
+        .isEqualTo("wh07-");
+  }
+
+  private void revokeTheRobotsName() {
+    long name = TokenVerifier.digestOfName(ROBOT.name());
+    verifier.revoke(List.of(RevocationText.of(Revocation.ofName(name, ROBOT.issuedSecond()))));
   }
 
   private static String workerFor(OpenSession.Builder opening) throws InvalidRequestException {

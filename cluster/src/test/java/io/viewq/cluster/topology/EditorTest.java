@@ -10,6 +10,7 @@ import io.viewq.cluster.config.Address;
 import io.viewq.cluster.config.ConfigException;
 import io.viewq.cluster.security.RevocationText;
 import io.viewq.group.NodeId;
+import io.viewq.protocol.wire.Bearer;
 import io.viewq.state.access.Revocation;
 import java.io.IOException;
 import java.util.HexFormat;
@@ -190,9 +191,15 @@ class EditorTest {
         new Rehearsal("...", 1, 3).map.withRevoked(List.of(RevocationText.of(Revocation.ofKey(7))));
     Proposal change = Proposal.of(new MapChange.Rebalance());
 
-    assertThat(change.by(RevocationText.of("a", Revocation.scopeOf(7, 0))).isDeniedBy(map))
+    assertThat(
+            change
+                .by("a", Bearer.newBuilder().setScope(Revocation.scopeOf(7, 0)).build(), 2)
+                .isDeniedBy(map))
         .isTrue();
-    assertThat(change.by(RevocationText.of("a", Revocation.scopeOf(8, 0))).isDeniedBy(map))
+    assertThat(
+            change
+                .by("a", Bearer.newBuilder().setScope(Revocation.scopeOf(8, 0)).build(), 2)
+                .isDeniedBy(map))
         .isFalse();
   }
 

@@ -94,7 +94,28 @@ public final class RevokedTokens {
 
   public boolean includes(Bearer bearer) {
     return hasToken(bearer.getToken())
-        || (hasScopes() && supersedes(new Revocation(bearer.getToken(), bearer.getScope())));
+        || (hasScopes() && supersedes(new Revocation(bearer.getToken(), bearer.getScope())))
+        || includesName(bearer.getName(), bearer.getIssuedSecond());
+  }
+
+  /** Whether a revocation of that name covers a token of that date. */
+  public boolean includesName(long name, long issuedSecond) {
+    return issuedSecond < firstGoodSecondOf(name);
+  }
+
+  /** Returns the earliest date that a token of that name must have, or 0 if any will do. */
+  public long firstGoodSecondOf(long name) {
+    if (!hasScopes()) {
+      return 0;
+    }
+    long first = 0;
+    int index = firstAtLeast(new Revocation(name, Long.MIN_VALUE));
+    for (; index < tokens.length && tokens[index] == name; index++) {
+      if (get(index).isOfName()) {
+        first = Math.max(first, get(index).lastIssueSecond() + 1);
+      }
+    }
+    return first;
   }
 
   public boolean hasToken(long token) {
@@ -148,6 +169,11 @@ public final class RevokedTokens {
   }
 
   private boolean has(Revocation sought) {
+    int index = firstAtLeast(sought);
+    return index < tokens.length && get(index).equals(sought);
+  }
+
+  private int firstAtLeast(Revocation sought) {
     int from = 0;
     for (int to = tokens.length; from < to; ) {
       int middle = (from + to) >>> 1;
@@ -157,6 +183,6 @@ public final class RevokedTokens {
         to = middle;
       }
     }
-    return from < tokens.length && get(from).equals(sought);
+    return from;
   }
 }
