@@ -133,6 +133,8 @@ warm_up() {
     return 1
   fi
   output=$(env --unset VIEWQ_TOKEN "${@:2}" 2>&1) || { echo "$output" >&2 && return 1; }
+  sync "$cache.new"
   mv "$cache.new" "$cache"
+  sync "${cache%/*}"
   echo "Wrote $cache. Run this again after upgrading viewq or Java."
 }

@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.viewq.admin.Directories;
 import io.viewq.cluster.backup.BackupPoint;
 import io.viewq.node.backup.Parallel;
+import io.viewq.storage.disk.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -17,16 +17,15 @@ import java.util.stream.Stream;
 /** A backup that is being written. It gets its name in one step, once all of it is durable. */
 final class Draft implements Closeable {
   private final Path target;
-  private final Path parent;
   private final Path directory;
 
   /** Only its owner can read the directory, since it holds every payload. */
   Draft(Path target) throws IOException {
     this.target = target.toAbsolutePath().normalize();
-    this.parent = requireNonNull(this.target.getParent());
+    Path parent = requireNonNull(this.target.getParent());
     this.directory =
         Files.createTempDirectory(
-            Files.createDirectories(parent), this.target.getFileName() + ".partial-");
+            DurableFiles.createDirectories(parent), this.target.getFileName() + ".partial-");
   }
 
   Path directory() {
@@ -43,23 +42,16 @@ final class Draft implements Closeable {
     Files.write(directory.resolve(Sums.FILE), sums);
     try (Stream<Path> files = Files.list(directory)) {
       for (Path file : files.toList()) {
-        sync(file);
+        DurableFiles.sync(file);
       }
     }
-    sync(directory);
-    Files.move(directory, target, StandardCopyOption.ATOMIC_MOVE);
-    sync(parent);
+    DurableFiles.sync(directory);
+    DurableFiles.rename(directory, target, StandardCopyOption.ATOMIC_MOVE);
   }
 
   /** Deletes what was not published. */
   @Override
   public void close() throws IOException {
     Directories.delete(directory);
-  }
-
-  private static void sync(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
-    }
   }
 }

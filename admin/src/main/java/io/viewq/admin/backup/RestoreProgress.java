@@ -3,6 +3,7 @@ package io.viewq.admin.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.viewq.storage.Staging;
+import io.viewq.storage.disk.DurableFiles;
 import io.viewq.storage.disk.RealDisk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,6 +45,6 @@ public final class RestoreProgress {
   }
 
   public void end() throws IOException {
-    Files.deleteIfExists(directory.resolve(FILE));
+    DurableFiles.deleteIfExists(directory.resolve(FILE));
   }
 }

@@ -9,6 +9,7 @@ import static java.util.stream.Collectors.joining;
 import io.viewq.cluster.config.TomlFile;
 import io.viewq.cluster.security.TokenGrant;
 import io.viewq.state.access.Revocation;
+import io.viewq.storage.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
@@ -73,6 +74,7 @@ public final class IssuedTokens {
       try {
         Channels.newOutputStream(file.position(size)).write((opening + lines).getBytes(UTF_8));
         file.force(false);
+        DurableFiles.syncNameOf(cluster.resolve(FILE));
       } catch (IOException e) {
         file.truncate(size);
         throw e;

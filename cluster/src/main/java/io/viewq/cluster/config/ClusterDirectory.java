@@ -1,6 +1,7 @@
 package io.viewq.cluster.config;
 
 import io.viewq.group.NodeId;
+import io.viewq.storage.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,8 +63,8 @@ public final class ClusterDirectory {
 
   /** A node's directory is private, since by default it also holds the tasks, unencrypted. */
   public static Path createHome(Path directory, NodeId node) throws IOException {
-    return Files.createDirectories(
-        Files.createDirectories(directory).resolve(node.toString()),
+    return DurableFiles.createDirectories(
+        directory.resolve(node.toString()),
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
   }
 

@@ -1,9 +1,9 @@
 package io.viewq.cluster.config;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.viewq.storage.disk.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
@@ -15,7 +15,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 
 /**
  * The next text of one of an operator's files, synced under another name beside it. So a full disk
- * or a crash leaves the file as it was. Closing drops a draft that has not been put in place.
+ * or a crash leaves the file as it was, and once it is in place a power cut does not undo it.
+ * Closing drops a draft that has not been put in place.
  */
 public final class DraftFile implements Closeable {
   private final Path file;
@@ -51,12 +52,12 @@ public final class DraftFile implements Closeable {
 
   /** Takes the file's name, in place of any file that has it. */
   public void replace() throws IOException {
-    Files.move(draft, file, ATOMIC_MOVE);
+    DurableFiles.rename(draft, file, ATOMIC_MOVE);
   }
 
   /** Takes the file's name, and fails if that is in use. */
   public void create() throws IOException {
-    Files.move(draft, file);
+    DurableFiles.rename(draft, file);
   }
 
   @Override
@@ -66,10 +67,11 @@ public final class DraftFile implements Closeable {
 
   private DraftFile fill(String text, boolean keepsRights) throws IOException {
     try {
-      Files.writeString(draft, text, WRITE, DSYNC);
+      Files.writeString(draft, text, WRITE);
       if (keepsRights) {
         copyRights();
       }
+      DurableFiles.sync(draft);
       return this;
     } catch (IOException e) {
       close();

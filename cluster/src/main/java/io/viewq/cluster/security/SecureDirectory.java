@@ -7,8 +7,8 @@ import io.viewq.cluster.config.ClusterDirectory;
 import io.viewq.cluster.config.DraftFile;
 import io.viewq.cluster.config.NodeConfig;
 import io.viewq.group.NodeId;
+import io.viewq.storage.disk.DurableFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -104,7 +104,7 @@ public final class SecureDirectory {
   private static void writeOperatorsSecrets(
       Path directory, Optional<String> authorityKey, PrivateKey tokenKey) throws IOException {
     Path tokenKeyFile = directory.resolve(TokenIssuer.KEY_FILE);
-    Files.createDirectory(requireNonNull(tokenKeyFile.getParent()));
+    DurableFiles.createDirectories(requireNonNull(tokenKeyFile.getParent()));
     SecretFiles.write(tokenKeyFile, Pem.of(tokenKey));
     if (authorityKey.isPresent()) {
       SecretFiles.write(directory.resolve(AUTHORITY_KEY_FILE), authorityKey.get());

@@ -10,7 +10,6 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
@@ -31,18 +30,8 @@ public final class RealDisk implements Disk, Closeable {
   /** Creates the directory if it is missing, for its owner alone: it will hold users' payloads. */
   public RealDisk(Path directory) throws IOException {
     root = directory.toAbsolutePath();
-    createDurably(
+    DurableFiles.createDirectories(
         root, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-  }
-
-  private static void createDurably(Path directory, FileAttribute<?>... attributes)
-      throws IOException {
-    Path parent = directory.getParent();
-    if (parent != null && !Files.isDirectory(directory)) {
-      createDurably(parent);
-      Files.createDirectories(directory, attributes);
-      sync(parent);
-    }
   }
 
   @Override
@@ -105,13 +94,7 @@ public final class RealDisk implements Disk, Closeable {
 
   @Override
   public void syncDirectory(String path) throws IOException {
-    sync(root.resolve(path));
-  }
-
-  private static void sync(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory)) {
-      channel.force(true);
-    }
+    DurableFiles.sync(root.resolve(path));
   }
 
   /** Without inodes the store can use none of it, since all that it writes goes into new files. */
