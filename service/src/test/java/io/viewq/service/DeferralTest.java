@@ -212,7 +212,7 @@ class DeferralTest extends GroupScenario {
     List<Client> clients =
         IntStream.range(0, 10)
             .boxed()
-            .flatMap(_ -> Stream.of(Device.open("robot"), Device.resolve(claim)))
+            .flatMap(_ -> Stream.of(Device.open("robot", "boot"), Device.resolve(claim)))
             .map(b::send)
             .toList();
     int barriers = b.barriersAsked;

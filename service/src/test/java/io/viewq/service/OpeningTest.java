@@ -34,7 +34,17 @@ class OpeningTest extends GroupScenario {
   }
 
   @Test
-  void aKeyGetsTheSameSessionWithWhatIsHeldNow() {
+  void aRepeatedOpeningListsWhatIsHeldNow() {
+    Request open = Device.open("robot", "boot 1");
+    a.send(manager.enqueue("x"));
+    a.send(robot.claim());
+    a.send(open);
+
+    assertThat(b.send(open).result().getSessionOpened().getHeldCount()).isOne();
+  }
+
+  @Test
+  void aKeyGetsTheSameSessionButNotItsSuccessorsTasks() {
     Request open = Device.open("scanner", "boot 1");
     String session = a.send(open).result().getSessionOpened().getSession();
     Device newer = group.open("scanner");
@@ -45,7 +55,7 @@ class OpeningTest extends GroupScenario {
 
     assertThat(again.getReplayed()).isTrue();
     assertThat(again.getSessionOpened().getSession()).isEqualTo(session);
-    assertThat(again.getSessionOpened().getHeldCount()).isEqualTo(1);
+    assertThat(again.getSessionOpened().getHeldList()).isEmpty();
     assertThat(a.send(newer.claim()).answer().hasClaims()).isTrue();
 
     group.leap(Duration.ofHours(24).toMillis() + 1);

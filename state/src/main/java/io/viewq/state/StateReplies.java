@@ -140,10 +140,13 @@ public final class StateReplies {
     return Math.max(0, leftMillis);
   }
 
+  /** Only the worker's newest session holds its tasks, so an opening of another is told of none. */
   Reply describe(String zone, Opened opened, long position) {
     long nowMillis = state.checkpoint().timeMillis();
     WorkerInfo.Builder worker =
-        countedDown(state.board().worker(zone, opened.worker(), nowMillis), nowMillis);
+        state.sessions().isNewest(zone, opened.session(), state.checkpoint().elapsedMillis())
+            ? countedDown(state.board().worker(zone, opened.worker(), nowMillis), nowMillis)
+            : WorkerInfo.newBuilder();
     return Reply.newBuilder()
         .setPosition(position)
         .setReplayed(opened.replayed())

@@ -124,6 +124,13 @@ public final class SessionTable {
     return session != null && session.superseded;
   }
 
+  /** Whether the session has neither been superseded nor expired. */
+  public boolean isNewest(String zone, String sessionName, long nowMillis) {
+    cache.trim();
+    Session session = sessions.find(zone, sessionName, nowMillis);
+    return session != null && !session.superseded;
+  }
+
   /** Whether the SEQ is remembered as aborted. 0 never is. */
   public boolean isAborted(Session session, long seq, long nowMillis) {
     return seq != 0 && results.find(session, seq, nowMillis) == OperationVerdict.Barred.ABORTED;

@@ -17,6 +17,12 @@ final class ComparedReply {
     switch (reply.getKindCase()) {
       case FAILURE -> part.setFailure(reply.getFailure().toBuilder().clearMessage());
       case RESOLVED -> part.setResolved(of(reply.getResolved()));
+      // Release 0.4.0 listed a successor's tasks when a superseded session's opening was repeated.
+      case SESSION_OPENED -> {
+        if (reply.getReplayed()) {
+          part.setSessionOpened(reply.getSessionOpened().toBuilder().clearHeld());
+        }
+      }
       // Clients cannot look into a cursor, so a release may write its own.
       case EVENTS ->
           part.setEvents(
