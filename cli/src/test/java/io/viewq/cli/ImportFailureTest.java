@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ImportFailureTest extends CommandTest {
   private static final String IMPORT = "import - --format csv --zone z --queue q";
   private static final String STEP = "id,after\no1,refill\n";
+  private static final Reply OWN_ID_IS_FREE = failure(ErrorCode.TASK_NOT_FOUND);
 
   private ScriptedNode node;
 
@@ -51,19 +52,23 @@ class ImportFailureTest extends CommandTest {
     assertThat(viewq(IMPORT).exitCode()).isEqualTo(ExitCode.DENIED.number());
   }
 
+  /** Otherwise the zone would not remember that task for this one, nor know a repeat as such. */
   @Test
-  void aRowDoesNotDependOnACompletedTaskBeingRemembered() {
+  void aRowIsSentWithTheCompletedTasksInItsAfter() {
+    node.firstReplies.add(OWN_ID_IS_FREE);
     node.firstReplies.add(task(TaskState.COMPLETED));
     node.reply = Reply.newBuilder().setEnqueued(Enqueued.getDefaultInstance()).build();
 
     assertThat(viewq(IMPORT).exitCode()).isZero();
-    assertThat(node.lastRequest.getWrite().getEnqueue().getTasks(0).getAfterList()).isEmpty();
+    assertThat(node.lastRequest.getWrite().getEnqueue().getTasks(0).getAfterList())
+        .containsExactly("refill");
   }
 
   @Test
   void noBatchOvertakesOneThatMayBeRefused() {
     String later = IntStream.range(2, 3_000).mapToObj("o%d,\n"::formatted).collect(joining());
     type(STEP + later);
+    node.firstReplies.add(OWN_ID_IS_FREE);
     node.firstReplies.add(task(TaskState.READY));
 
     viewq(IMPORT + " --timeout 3s");
@@ -73,6 +78,7 @@ class ImportFailureTest extends CommandTest {
 
   @Test
   void aTaskThatIsForgottenMeanwhileIsNamed() {
+    node.firstReplies.add(OWN_ID_IS_FREE);
     node.firstReplies.add(task(TaskState.READY));
     node.firstReplies.add(
         Reply.newBuilder().setSessionOpened(SessionOpened.newBuilder().setSession("s")).build());
@@ -86,6 +92,9 @@ class ImportFailureTest extends CommandTest {
 
   @Test
   void aRowThatIsInAlreadyMayWaitForAForgottenTask() {
+    // Its task and the forgotten one are read to compare the two, and again to check its `after`.
+    node.firstReplies.add(task(TaskState.READY));
+    node.firstReplies.add(failure(ErrorCode.TASK_NOT_FOUND));
     node.firstReplies.add(failure(ErrorCode.TASK_NOT_FOUND));
     node.firstReplies.add(task(TaskState.READY));
     node.reply = Reply.newBuilder().setEnqueued(Enqueued.getDefaultInstance()).build();

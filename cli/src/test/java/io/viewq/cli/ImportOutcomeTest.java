@@ -85,6 +85,25 @@ class ImportOutcomeTest {
     succeed(cluster.viewq("requeue dead pick-1 %d --dead".formatted(claim("dead"))));
 
     assertRefused(load("dead", "id\npick-1\n"), "line 2:", "a dead task", "viewq release");
+    assertRefused(cluster.viewq("enqueue dead q {} --id pick-1"), "is dead", "viewq release");
+    assertRefused(cluster.viewq("enqueue dead q {} --after pick-1"), "'pick-1' is dead");
+  }
+
+  @Test
+  void anOrderThatGainsALineIsRefusedWholeUntilItsPackIsCancelled() throws IOException {
+    String grown = "id,after\nline-1,\nline-2,\npack,\"[\"\"line-1\"\",\"\"line-2\"\"]\"\n";
+    succeed(load("grown", "id,after\nline-1,\npack,line-1\n"));
+
+    assertBad(load("grown", grown), "line 4:", "'line-2' in its `after` would be added now");
+    assertThat(ready("grown")).isOne();
+    succeed(load("grown", "id\nline-2\n"));
+    assertBad(load("grown", grown), "line 4:", "does not wait for 'line-2'", "1 row is bad");
+
+    succeed(cluster.viewq("cancel grown pack"));
+    succeed(load("grown --reopen-cancelled", grown));
+    assertThat(cluster.viewq("task grown pack").out()).contains("line-1, line-2");
+    succeed(cluster.viewq("complete grown line-1 " + claim("grown")));
+    assertThat(succeed(load("grown", grown)).out()).contains("3 tasks were there already");
   }
 
   @Test
@@ -92,57 +111,91 @@ class ImportOutcomeTest {
     String options = "columns --label morning --header-line 1";
     succeed(load(options, "sku,qty\nS-1,4\nS-2,7\n"));
     succeed(cluster.viewq("cancel columns --in-queue q"));
-    succeed(load(options + " --reopen-cancelled", "qty,sku\n7,S-2\n4,S-1\n1,S-3\n"));
+    succeed(load(options + " --reopen-cancelled", "qty,sku\n7,S-2\n4,S-1\n"));
 
     for (String edited :
         List.of(
-            "sku,quantity\nS-1,4\n",
-            "SKU,qty\nS-1,4\n",
-            "sku,qty,note\nS-1,4,\n",
+            "sku,quantity\nS-1,4\nS-2,7\n",
+            "SKU,qty\nS-1,4\nS-2,7\n",
+            "sku,qty,note\nS-1,4,\nS-2,7,\n",
             "sku,qty,lock\nS-1,4,p1\nS-2,7,\n",
-            "sku\nS-1\n",
+            "sku\nS-1\nS-2\n",
             "queue,sku,n\nfresh,S-9,1\nq,S-1,4\n")) {
-      Outcome outcome = load(options, edited);
-      assertThat(outcome.err()).contains("the label 'morning'", "--add-changed-rows", "--columns");
-      assertThat(outcome.exitCode()).isEqualTo(ExitCode.USAGE.number());
+      assertAnotherFile(load(options, edited));
     }
 
-    succeed(load(options + " --columns sku,qty,note --ignore note", "SKU,n,note\nS-1,4,cold\n"));
+    succeed(
+        load(
+            options + " --columns sku,qty,note --ignore note", "SKU,n,note\nS-1,4,cold\nS-2,7,\n"));
     assertThat(cluster.viewq("queues columns --json").out())
-        .contains("\"ready\":3")
+        .contains("\"ready\":2")
         .doesNotContain("fresh");
     succeed(load(options.replace("morning", "noon"), "sku\nS-1\n"));
   }
 
   @Test
-  void aNewLineMayHaveOtherFieldsButAnEarlierOneMayNot() throws IOException {
-    String options = "lines --label morning --format jsonl";
-    String line = "{\"payload\": {\"qty\": 4}}\n";
-    String other = "{\"payload\": {\"qty\": 5, \"note\": {\"a\": 1}}}\n";
-    succeed(load(options, line));
+  void aFileThatChangesGainsOrLosesARowIsAnother() throws IOException {
+    String table = "sku,qty\nS-1,4\nS-2,7\n";
 
-    assertThat(succeed(load(options, other + line)).out()).contains("1 task was added");
-
-    assertAmbiguous(load(options, other + line.replace("qty", "n")));
-    assertAmbiguous(load(options, other + line.replace("}}", "}, \"tag\": \"w\"}")));
-    assertThat(ready("lines")).isEqualTo(2);
+    assertAddsNothing("changed", "--header-line 1", table, table.replace("7", "7.0"));
+    assertAddsNothing("gained", "--header-line 1", table, table + "S-2,7\n");
+    assertAddsNothing("lost", "--header-line 1", table, "sku,qty\nS-1,4\n");
   }
 
   @Test
-  void aChangedRowIsAddedOnlyOnRequest() throws IOException {
-    String options = "changed --label morning --header-line 1";
-    String edited = "sku,qty\nS-1,4\nS-2,7.0\n";
+  void theSameRowsSavedAnotherWayAreTheSameFile() throws IOException {
+    String options = "saved --label morning --header-line 1";
     succeed(load(options, "sku,qty\nS-1,4\nS-2,7\n"));
 
-    Outcome refusal = load(options, edited);
+    for (String same :
+        List.of(
+            "\uFEFFsku,qty\r\nS-1,4\r\nS-2,7\r\n\r\n",
+            "qty;sku\n7;\"S-2\"\n4; S-1",
+            "sku\tqty\rS-1\t4\rS-2\t7\r")) {
+      assertThat(succeed(load(options, same)).out()).contains("2 tasks were there already");
+    }
+  }
 
-    assertAmbiguous(refusal);
-    assertThat(refusal.err()).contains("1 task was imported", "the first on line 3");
-    assertThat(ready("changed")).isEqualTo(2);
-    succeed(load(options + " --add-changed-rows", edited));
-    succeed(load(options, edited));
-    succeed(load(options, "sku,qty\nS-1,4\n"));
-    assertThat(ready("changed")).isEqualTo(3);
+  @Test
+  void oneFileGoesToTwoQueuesAndItsChangeToNeither() throws IOException {
+    String options = "twice --label morning --format payloads --queue ";
+    for (String queue : List.of("a", "b", "a", "b")) {
+      succeed(loadAsItSays("--zone " + options + queue, "1\n"));
+    }
+
+    for (String queue : List.of("a", "b")) {
+      assertAnotherFile(loadAsItSays("--zone " + options + queue, "1\n2\n"));
+      assertThat(cluster.viewq("tasks twice %s --json".formatted(queue)).out())
+          .containsOnlyOnce("payload");
+    }
+  }
+
+  @Test
+  void aLoneRowThatChangesItsZoneOrItsQueueAndContentsAddsNothing() throws IOException {
+    String options = "--label lone --format jsonl";
+    String row = "{\"zone\": \"%s\", \"queue\": \"%s\", \"payload\": %d}\n";
+    succeed(loadAsItSays(options, row.formatted("lone-1", "pikc", 1)));
+
+    assertAnotherFile(loadAsItSays(options, row.formatted("lone-1", "pick", 2)));
+    assertAnotherFile(loadAsItSays(options, row.formatted("lone-2", "pikc", 1)));
+    assertAnotherFile(
+        loadAsItSays(options + " --zone lone-1", "{\"queue\": \"pick\", \"payload\": 2}\n"));
+    succeed(loadAsItSays(options, row.formatted("lone-1", "pikc", 1)));
+  }
+
+  @Test
+  void theOptionsConfineALabel() throws IOException {
+    String options = "--label confined --format jsonl --zone ";
+    succeed(loadAsItSays(options + "own-10", "{\"queue\": \"q\", \"payload\": 1}\n"));
+
+    succeed(loadAsItSays(options + "own-1", "{\"queue\": \"q\", \"payload\": 2}\n"));
+    succeed(loadAsItSays(options + "own-1 --queue r", "{\"payload\": 3}\n"));
+  }
+
+  @Test
+  void aRowThatLosesItsIdAddsNothing() throws IOException {
+    assertAddsNothing(
+        "unnamed", "--format jsonl", "{\"id\": \"o-1\", \"payload\": 1}\n", "{\"payload\": 1}\n");
   }
 
   @Test
@@ -161,62 +214,14 @@ class ImportOutcomeTest {
   }
 
   @Test
-  void norDoesOneThatCameInALaterRun() throws IOException {
-    String table = "queue,sku\nq,S-1\n";
-    succeed(load("later --label morning --header-line 1", table));
-
-    assertAddsNothing("later", "--header-line 1", table + "pikc,S-2\n", table + "q,S-2\n");
-  }
-
-  @Test
-  void norOneThatCameInAFileOfItsOwn() throws IOException {
-    succeed(load("alone --label morning --header-line 1", "queue,sku\nq,S-1\n"));
-
-    assertAddsNothing(
-        "alone",
-        "--header-line 1 --map queue=queue",
-        "queue,sku\npikc,S-2\n",
-        "queue,sku\nq,S-1\nq,S-2\n");
-  }
-
-  @Test
-  void filesForOtherQueuesMayShareALabelAndGrow() throws IOException {
-    String options = "shared --label morning --header-line 1 --map queue=queue";
-    for (String rows : List.of("q,S-1\n", "r,S-2\n", "q,S-1\nq,S-3\n", "r,S-2\nr,S-4\n")) {
-      assertThat(succeed(load(options, "queue,sku\n" + rows)).out()).contains("1 task was added");
-    }
-  }
-
-  @Test
-  void theOnlyRowChangesItsQueueOnceItsTaskIsCancelled() throws IOException {
-    assertAddsNothing(
-        "only", "--header-line 1 --map queue=queue", "queue,sku\npikc,S-1\n", "queue,sku\nq,S-1\n");
-
-    succeed(cluster.viewq("cancel only --in-queue pikc"));
-
-    succeed(load("only --label morning --header-line 1", "queue,sku\nq,S-1\n"));
-  }
-
-  @Test
-  void aRecalledFileIsReopenedWithoutOneOfItsRows() throws IOException {
-    String options = "fewer --label morning --header-line 1";
-    succeed(load(options, "sku,qty\nS-1,4\nS-2,7\n"));
-    succeed(cluster.viewq("cancel fewer --in-queue q"));
-
-    succeed(load(options + " --reopen-cancelled", "sku,qty\nS-1,4\n"));
-
-    assertThat(ready("fewer")).isOne();
-  }
-
-  @Test
   void rowsWithIdsMayComeAndGoUnderALabel() throws IOException {
     String options = "mixed --label morning --format jsonl";
     String lines = "{\"id\": \"o-1\", \"payload\": 1}\n{\"payload\": 2}\n";
     succeed(load(options, lines));
 
-    succeed(load(options, lines.replace("o-1", "o-2") + "{\"payload\": 3}\n"));
+    succeed(load(options, lines.replace("o-1", "o-2")));
 
-    assertThat(ready("mixed")).isEqualTo(4);
+    assertThat(ready("mixed")).isEqualTo(3);
   }
 
   @Test
@@ -283,11 +288,15 @@ class ImportOutcomeTest {
     Outcome outcome = load(options, edited);
 
     assertThat(ready(zone)).as(outcome.out()).isEqualTo(before);
-    assertAmbiguous(outcome);
+    assertAnotherFile(outcome);
   }
 
-  private static void assertAmbiguous(Outcome outcome) {
-    assertThat(outcome.err()).contains("nothing was imported", "--add-changed-rows");
+  private static void assertAnotherFile(Outcome outcome) {
+    assertBad(outcome, "names another file", "a new --label, or ids");
+  }
+
+  private static void assertBad(Outcome outcome, String... words) {
+    assertThat(outcome.err()).contains("nothing was imported").contains(words);
     assertThat(outcome.exitCode()).isEqualTo(ExitCode.USAGE.number());
   }
 
@@ -307,7 +316,11 @@ class ImportOutcomeTest {
   }
 
   private static Outcome load(String zoneAndOptions, String table) throws IOException {
+    return loadAsItSays("--queue q --zone " + zoneAndOptions, table);
+  }
+
+  private static Outcome loadAsItSays(String options, String table) throws IOException {
     Path file = Files.writeString(scratch.resolve("rows.csv"), table);
-    return cluster.viewq("import %s --queue q --zone %s".formatted(file, zoneAndOptions));
+    return cluster.viewq("import %s %s".formatted(file, options));
   }
 }

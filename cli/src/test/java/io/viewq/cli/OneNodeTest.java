@@ -127,11 +127,12 @@ class OneNodeTest {
   }
 
   @Test
-  void aLabelledFileThatIsEditedAddsOnlyItsNewRows() throws IOException {
+  void equalRowsAreSeparateTasksUnderEachLabel() throws IOException {
     String options = "--zone equal --queue q --format payloads --label ";
     assertThat(load("a", "1\n1\n", options + "monday").out()).contains("2 tasks were added");
-    assertThat(load("b", "2\n1\n1\n1\n", options + "monday").out())
-        .contains("2 tasks were added. 2 tasks were there already, the first on line 2");
+    assertThat(load("b", "1\n1\n", options + "monday").out())
+        .contains("0 tasks were added. 2 tasks were there already, the first on line 1");
+    assertThat(load("b", "1\n1\n1\n", options + "monday").err()).contains("names another file");
     assertThat(load("a", "1\n1\n", options + "tuesday").out()).contains("2 tasks were added");
     assertThat(load("a", "1\n", options.replace(" q ", " r ") + "monday").out())
         .contains("1 task was added");
@@ -155,7 +156,7 @@ class OneNodeTest {
     assertThat(outcome.err())
         .contains(
             "line 3: The id 'gone' in taken is that of a cancelled task.",
-            "line 4: The id 'moved' in taken is that of a ready task with another payload or lock.",
+            "line 4: The id 'moved' in taken is that of a ready task that differs from this row.",
             "--reopen-cancelled",
             "give those rows other ids");
     assertThat(load("taken.csv", table, options).exitCode()).isEqualTo(ExitCode.REFUSED.number());
@@ -313,7 +314,7 @@ class OneNodeTest {
     Outcome conflict = viewq(enqueue + " --lock pallet --reopen-cancelled --json");
     assertThat(conflict.exitCode()).isEqualTo(3);
     assertThat(conflict.out()).contains("\"created\":false,\"state\":\"ready\",\"conflict\":true");
-    assertThat(conflict.err()).contains("'t'", "another payload or lock");
+    assertThat(conflict.err()).contains("'t'", "another queue, payload, lock");
 
     assertThat(viewq("cancel repeats t").out()).isEqualTo("cancelled\n");
     Outcome cancelled = viewq(enqueue);

@@ -1,7 +1,6 @@
 package io.viewq.importer;
 
 import io.viewq.importer.AwaitedIds.Standing;
-import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 import java.io.IOException;
@@ -52,17 +51,30 @@ public final class AfterCheck {
         });
   }
 
+  /** See {@link RepeatedSteps}. It must come before {@link #checkOutside}. */
+  public void checkRepeats(TaskReader reader, BadRows bad)
+      throws IOException, InterruptedException {
+    if (!spool.hasSteps()) {
+      return;
+    }
+    RepeatedSteps steps =
+        new RepeatedSteps(reader, (zone, id) -> awaited.of(zone, id) == Standing.EXPECTED, bad);
+    spool.forEachRow(
+        (to, row) -> {
+          if (row.task().getAfterCount() > 0) {
+            steps.check(to.zone(), ids.named(to, row).getId(), row);
+          }
+        });
+    reader.finish();
+  }
+
   /**
    * Reports the rows that wait for a task which neither the file nor the cluster has. A row that is
    * in already may outlive the task that it waited for.
    */
   public void checkOutside(TaskReader reader, boolean reopensCancelled, BadRows bad)
       throws IOException, InterruptedException {
-    Predecessors predecessors =
-        new Predecessors(
-            reader,
-            task -> TaskReader.isCalledOff(task) || task.getState() == TaskState.DEAD,
-            (zone, id, _) -> noteStalled(zone, id));
+    Predecessors predecessors = new Predecessors(reader, (zone, id, _) -> noteStalled(zone, id));
     forEachWait(Standing.OUTSIDE, (to, _, id) -> lookUp(reader, predecessors, to.zone(), id));
     reader.finish();
     forEachWait(
@@ -81,18 +93,6 @@ public final class AfterCheck {
                   }
                 }));
     reader.finish();
-  }
-
-  /** The zone may forget a completed task before the row is sent, and would then refuse it. */
-  NewTask withoutCompleted(String zone, NewTask task) {
-    if (task.getAfterCount() == 0) {
-      return task;
-    }
-    List<String> left =
-        task.getAfterList().stream()
-            .filter(id -> awaited.of(zone, id) != Standing.COMPLETED)
-            .toList();
-    return task.toBuilder().clearAfter().addAllAfter(left).build();
   }
 
   /** Takes a row's task that is dead, cancelled or about to be. */
@@ -136,8 +136,6 @@ public final class AfterCheck {
   private void judge(Predecessors predecessors, String zone, String id, Optional<TaskInfo> found) {
     if (found.isEmpty()) {
       awaited.set(zone, id, Standing.UNKNOWN);
-    } else if (found.get().getState() == TaskState.COMPLETED) {
-      awaited.set(zone, id, Standing.COMPLETED);
     } else {
       predecessors.follow(zone, found.get());
     }

@@ -18,8 +18,7 @@ final class AwaitedIds {
     OUTSIDE,
     /** Neither the file nor the zone has it. */
     UNKNOWN,
-    COMPLETED,
-    /** Nothing is known that would keep it from being completed. */
+    /** It is completed, or nothing is known that would keep it from that. */
     EXPECTED,
     /** It is dead, cancelled or about to be, or waits for such a task. */
     STALLED

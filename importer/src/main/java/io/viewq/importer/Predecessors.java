@@ -1,18 +1,19 @@
 package io.viewq.importer;
 
 import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.protocol.wire.TaskState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the tasks that are obstacles or wait for one, however many steps lie between. Each task is
- * read once, even if many of those that are followed wait for it.
+ * Finds the tasks that are <em>obstacles</em>, which is to be dead, cancelled or about to be, or
+ * that wait for one, however many steps lie between. Each task is read once, even if many of those
+ * that are followed wait for it.
  */
 public final class Predecessors {
   /** Hears once of each task that was followed or read, if it is or waits for an obstacle. */
@@ -33,13 +34,11 @@ public final class Predecessors {
   }
 
   private final TaskReader reader;
-  private final Predicate<TaskInfo> isObstacle;
   private final Listener listener;
   private final Map<Name, Step> steps = new HashMap<>();
 
-  public Predecessors(TaskReader reader, Predicate<TaskInfo> isObstacle, Listener listener) {
+  public Predecessors(TaskReader reader, Listener listener) {
     this.reader = reader;
-    this.isObstacle = isObstacle;
     this.listener = listener;
   }
 
@@ -52,7 +51,7 @@ public final class Predecessors {
   }
 
   private void visit(Step step, TaskInfo task) {
-    if (isObstacle.test(task)) {
+    if (TaskReader.isCalledOff(task) || task.getState() == TaskState.DEAD) {
       spread(step, task.toBuilder().clearPayload().build());
       return;
     }

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks every row and spools the good ones. While this thread reads, runs of rows are parsed on
@@ -27,7 +28,7 @@ public final class RowIntake {
   private static final int RUNS_AT_ONCE = 2 * Runtime.getRuntime().availableProcessors();
 
   static final String LABEL_ADVICE =
-      "--label with a name for this import, such as today's date, to have ids made up from it.";
+      "--label with a name for this file, such as its own with today's date, to have ids made up from it.";
 
   /**
    * A whole file.
@@ -47,7 +48,7 @@ public final class RowIntake {
       boolean hasPriority,
       boolean isLiteral,
       byte[] encoded,
-      long idKey,
+      MadeUpIds.@Nullable RowHashes idHashes,
       Clashes.Hashes hashes)
       implements Checked {}
 
@@ -136,7 +137,8 @@ public final class RowIntake {
         return new Bad(row.line(), row.problem());
       }
       Source.Parsed parsed = source.parse(row.cells());
-      Destination to = checked(values.destination(parsed));
+      Destination named = values.destination(parsed);
+      Destination to = checked(named);
       OptionalLong priority = values.integer(Field.PRIORITY, parsed.priority());
       NewTask task = values.task(parsed).setPriority(priority.orElse(0)).build();
       ValidRequest.check(task);
@@ -152,7 +154,7 @@ public final class RowIntake {
           priority.isPresent(),
           parsed.isLiteral(),
           Batch.Row.encode(row.line(), task),
-          task.hasId() ? 0 : ids.keyOf(to, task),
+          task.hasId() ? null : ids.hashesOf(named, to, task),
           parsed.isLiteral()
               ? Clashes.hashesOfLiteral(to.zone(), task)
               : clashes.hashesOf(to.zone(), task));
@@ -183,8 +185,9 @@ public final class RowIntake {
   }
 
   private void take(Good good) {
-    if (!good.task().hasId()) {
-      Batch.Row.setCopy(good.encoded(), ids.count(good.destination(), good.idKey()));
+    MadeUpIds.RowHashes idHashes = good.idHashes();
+    if (idHashes != null) {
+      Batch.Row.setCopy(good.encoded(), ids.count(idHashes));
     }
     if (summary.add(good.destination(), good.task(), good.hasPriority()) && !good.isLiteral()) {
       clashes.add(good.destination(), good.line());

@@ -74,7 +74,7 @@ public final class Tally {
       TaskState state = answer.getState();
       if (answer.getCreated()) {
         created++;
-      } else if (answer.getConflict()) {
+      } else if (answer.getConflict() && state != TaskState.CANCELLED) {
         conflicting++;
         list(new LeftOut(line, zone, answer.getId(), Terminal.word(state), true, null));
       } else if (state == TaskState.CANCELLED) {

@@ -14,7 +14,7 @@ public final class TallyText {
     StringBuilder words = new StringBuilder(tasks(totals.created()) + " added.");
     if (totals.existing() > 0) {
       words.append(
-          " %s there already, the first on line %d. An id names one task in its zone, whichever queue that is in."
+          " %s there already, the first on line %d."
               .formatted(tasks(totals.existing()), totals.firstExistingLine()));
     }
     if (totals.completed() + totals.dead() > 0) {
@@ -30,7 +30,7 @@ public final class TallyText {
       return "line %d: The task '%s' in %s is %s, because its `after` names '%s', which will not be done."
           .formatted(row.line(), row.id(), row.zone(), row.state(), row.after());
     }
-    String detail = row.conflict() ? " with another payload or lock" : "";
+    String detail = row.conflict() ? " that differs from this row" : "";
     boolean isHeld = row.state().equals("claimed") || row.state().equals("overdue");
     return "line %d: The id '%s' in %s is that of a %s."
         .formatted(
@@ -49,7 +49,7 @@ public final class TallyText {
                 "not added, because a cancelled task has the id. To add such rows, run this again with --reopen-cancelled."),
             new Remedy(
                 totals.conflicting(),
-                "not added, because a different, unfinished task has the id. Cancel those tasks and give --reopen-cancelled, or give those rows other ids."),
+                "not added, because the id is that of a task with another queue, payload, lock, tag, `reply_to` or `after`, or a shorter delay. Compare them with 'viewq task'. If yours are other work, give those rows other ids, or cancel the unfinished tasks and give --reopen-cancelled."),
             new Remedy(
                 totals.cancelRequested(),
                 "not added, because a task with the id is being cancelled, and is still held. Once the holders have stopped, run this again with --reopen-cancelled."),

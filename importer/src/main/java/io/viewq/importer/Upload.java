@@ -37,7 +37,7 @@ public final class Upload {
 
   private final List<ViewqClient> clients;
   private final MadeUpIds ids;
-  private final LabelCheck labels;
+  private final LabelUse labelUse;
   private final boolean reopensCancelled;
   private final Duration patience;
   private final LongConsumer onTasks;
@@ -46,7 +46,6 @@ public final class Upload {
   /** Each completes once its zone's batches so far have been started. */
   private final Map<String, CompletableFuture<Session>> turns = new HashMap<>();
 
-  private final AfterCheck after;
   private final Tally tally;
   private volatile long lastAnswerNanos = System.nanoTime();
   private volatile @Nullable Throwable failure;
@@ -54,15 +53,14 @@ public final class Upload {
   public Upload(
       List<ViewqClient> clients,
       MadeUpIds ids,
-      LabelCheck labels,
+      LabelUse labelUse,
       AfterCheck after,
       boolean reopensCancelled,
       Duration patience,
       LongConsumer onTasks) {
     this.clients = clients;
     this.ids = ids;
-    this.labels = labels;
-    this.after = after;
+    this.labelUse = labelUse;
     this.tally = new Tally(after::noteStalled);
     this.reopensCancelled = reopensCancelled;
     this.patience = patience;
@@ -102,8 +100,10 @@ public final class Upload {
     Destination to = batch.destination();
     Enqueue.Builder enqueue =
         Enqueue.newBuilder().setQueue(to.queue()).setReopenCancelled(reopensCancelled);
-    labels.addLabel(enqueue, to, rows);
-    rows.forEach(row -> enqueue.addTasks(after.withoutCompleted(to.zone(), ids.named(to, row))));
+    if (ids.hasLabel()) {
+      enqueue.setLabel(labelUse.labelFor(to));
+    }
+    rows.forEach(row -> enqueue.addTasks(ids.named(to, row)));
     return new Prepared(to.zone(), Write.newBuilder().setEnqueue(enqueue).build(), rows);
   }
 

@@ -20,8 +20,7 @@ import io.viewq.client.ViewqClient;
 import io.viewq.client.ViewqException;
 import io.viewq.importer.AfterCheck;
 import io.viewq.importer.BadRows;
-import io.viewq.importer.Destination;
-import io.viewq.importer.LabelCheck;
+import io.viewq.importer.LabelUse;
 import io.viewq.importer.MadeUpIds;
 import io.viewq.importer.RowIntake;
 import io.viewq.importer.Source;
@@ -59,9 +58,6 @@ public final class ImportCommand implements Callable<Integer> {
   /** Each has one thread, and is served by one thread of each node. */
   private static final int CLIENTS = 4;
 
-  /** The revision from which queues count their labels' tasks. */
-  private static final int LABELS_REVISION = 2;
-
   /** What {@code --json} prints. */
   record Result(@JsonUnwrapped Tally.Totals totals, @JsonUnwrapped Summary.Counts counts) {}
 
@@ -78,14 +74,8 @@ public final class ImportCommand implements Callable<Integer> {
       converter = NotEmpty.class,
       paramLabel = "TEXT",
       description =
-          "Names this import, and allows rows without an id. A run with the same label adds only rows that are new.")
+          "Names this file, and allows rows without an id. A run with the same label adds only what is missing. Another file needs another label.")
   private String label = "";
-
-  @Option(
-      names = "--add-changed-rows",
-      description =
-          "Add the new rows even if the file lacks rows that its --label has had. A changed row then becomes a second task.")
-  private boolean addsChangedRows;
 
   @Option(
       names = "--reopen-cancelled",
@@ -113,12 +103,7 @@ public final class ImportCommand implements Callable<Integer> {
   @Mixin private Output output;
 
   /** A file whose rows are all good, as far as the file itself can show. */
-  private record Checked(
-      Summary.Counts counts,
-      Set<Destination> queues,
-      boolean namesQueues,
-      AfterCheck after,
-      LabelCheck labels) {}
+  private record Checked(RowIntake.Contents contents, AfterCheck after) {}
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -126,16 +111,17 @@ public final class ImportCommand implements Callable<Integer> {
     try (InputStream bytes = input.open();
         Spool spool = openSpool()) {
       if (dryRun) {
-        Summary.Counts counts = check(bytes, ids, spool).counts();
+        Summary.Counts counts = check(bytes, ids, spool).contents().counts();
         print(counts, "%s valid. Nothing was sent.".formatted(tasks(counts.valid())));
         return ExitCode.OK.number();
       }
       List<ViewqClient> clients = Stream.generate(cluster::client).limit(CLIENTS).toList();
       try {
         Checked file = check(bytes, ids, spool);
-        checkAgainstCluster(clients.getFirst(), ids, file);
-        Tally.Totals totals = send(clients, ids, spool, file);
-        print(new Result(totals, file.counts()), TallyText.summary(totals));
+        LabelUse labelUse = new LabelUse(clients.getFirst(), timeout, ids);
+        checkAgainstCluster(clients.getFirst(), ids, labelUse, file);
+        Tally.Totals totals = send(clients, ids, labelUse, spool, file);
+        print(new Result(totals, file.contents().counts()), TallyText.summary(totals));
         totals.leftOut().stream().map(TallyText::describe).forEach(this::note);
         TallyText.remedies(totals).forEach(output::warn);
         return (totals.leftOut().isEmpty() ? ExitCode.OK : ExitCode.REFUSED).number();
@@ -170,19 +156,19 @@ public final class ImportCommand implements Callable<Integer> {
     source.notes().forEach(this::note);
     values.changes().forEach(this::note);
     printCounts(contents.counts(), output.progress());
-    boolean namesQueues = contents.named().stream().anyMatch(to -> !to.queue().isEmpty());
-    return new Checked(
-        contents.counts(), contents.queues(), namesQueues, after, new LabelCheck(spool, ids));
+    return new Checked(contents, after);
   }
 
-  private void checkAgainstCluster(ViewqClient client, MadeUpIds ids, Checked file)
+  private void checkAgainstCluster(
+      ViewqClient client, MadeUpIds ids, LabelUse labelUse, Checked file)
       throws IOException, InterruptedException {
     BadRows bad = new BadRows();
     TaskReader reader = new TaskReader(client::zone, timeout);
     try {
       if (ids.hasLabel()) {
-        checkLabel(client, reader, file);
+        warnOfUnasked(labelUse.refuseIfTaken(file.contents()));
       }
+      file.after().checkRepeats(reader, bad);
       file.after().checkOutside(reader, reopensCancelled, bad);
     } catch (AccessException e) {
       throw new CommandException(ExitCode.DENIED, "nothing was imported. " + e.getMessage());
@@ -195,16 +181,11 @@ public final class ImportCommand implements Callable<Integer> {
     refuse(bad);
   }
 
-  private void checkLabel(ViewqClient client, TaskReader reader, Checked file)
-      throws IOException, InterruptedException {
-    if (client.describeCluster().deadline(timeout).run().getRevision() < LABELS_REVISION) {
+  private void warnOfUnasked(Set<Integer> groups) {
+    if (!groups.isEmpty()) {
       note(
-          "Until 'viewq cluster upgrade', rows that have changed under this label may be added again.");
-    } else {
-      file.labels().readQueues(reader, file.queues());
-    }
-    if (!addsChangedRows) {
-      file.labels().refuseChanges(reader, file.queues(), file.namesQueues());
+          "Groups %s are not serving, so their zones were not asked whether the label names another file."
+              .formatted(Terminal.ranges(List.copyOf(groups))));
     }
   }
 
@@ -217,16 +198,17 @@ public final class ImportCommand implements Callable<Integer> {
     }
   }
 
-  private Tally.Totals send(List<ViewqClient> clients, MadeUpIds ids, Spool spool, Checked file)
+  private Tally.Totals send(
+      List<ViewqClient> clients, MadeUpIds ids, LabelUse labelUse, Spool spool, Checked file)
       throws IOException, InterruptedException {
-    long rows = file.counts().valid();
+    long rows = file.contents().counts().valid();
     try (ProgressBar bar = new ProgressBar(err(), "Sending");
         SignalNotice _ = new SignalNotice(() -> onInterrupt(bar))) {
       Upload upload =
           new Upload(
               clients,
               ids,
-              file.labels(),
+              labelUse,
               file.after(),
               reopensCancelled,
               timeout,

@@ -34,7 +34,7 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class EnqueueCommand extends WriteCommand {
   private static final Set<TaskState> UNSETTLED =
-      Set.of(TaskState.CLAIMED, TaskState.OVERDUE, TaskState.BLOCKED);
+      Set.of(TaskState.CLAIMED, TaskState.OVERDUE, TaskState.BLOCKED, TaskState.DEAD);
 
   @Parameters(index = "1", paramLabel = "QUEUE")
   private String queue;
@@ -81,8 +81,8 @@ public final class EnqueueCommand extends WriteCommand {
       description = "Stay blocked until that task is completed. May be repeated.")
   private List<String> after = new ArrayList<>();
 
-  /** The task itself, or one that it waits for, if that is cancelled or about to be. */
-  private Optional<TaskInfo> calledOff = Optional.empty();
+  /** The task itself, or one that it waits for, if that is dead, cancelled or about to be. */
+  private Optional<TaskInfo> obstacle = Optional.empty();
 
   @Override
   Write.Builder write() {
@@ -109,15 +109,13 @@ public final class EnqueueCommand extends WriteCommand {
     reply.getEnqueued().getTasksList().stream()
         .findFirst()
         .filter(task -> task.getCreated() ? !after.isEmpty() : UNSETTLED.contains(task.getState()))
-        .ifPresent(task -> lookForCancellation(zone, task.getId()));
+        .ifPresent(task -> lookForObstacle(zone, task.getId()));
     return reply;
   }
 
-  private void lookForCancellation(Zone zone, String id) {
+  private void lookForObstacle(Zone zone, String id) {
     TaskReader reader = new TaskReader(_ -> zone, timeout);
-    Predecessors predecessors =
-        new Predecessors(
-            reader, TaskReader::isCalledOff, (_, _, it) -> calledOff = Optional.of(it));
+    Predecessors predecessors = new Predecessors(reader, (_, _, it) -> obstacle = Optional.of(it));
     try {
       reader.read(
           zone.name(), id, own -> own.ifPresent(it -> predecessors.follow(zone.name(), it)));
@@ -133,7 +131,7 @@ public final class EnqueueCommand extends WriteCommand {
   private void warnOfDoubt(String id, String cause) {
     Terminal.complain(
         spec.commandLine().getErr(),
-        "the enqueue happened, but whether '%s' is being cancelled could not be read: %s"
+        "the enqueue happened, but whether '%s' will be done could not be read: %s"
             .formatted(id, cause));
   }
 
@@ -141,29 +139,39 @@ public final class EnqueueCommand extends WriteCommand {
   @Override
   void afterPrinting(Reply reply) {
     for (EnqueuedTask task : reply.getEnqueued().getTasksList()) {
-      if (task.getConflict()) {
-        throw notAdded(
-            task,
-            "is that of an unfinished task with another payload or lock. Choose another id, or"
-                + " cancel that task and add --reopen-cancelled.");
-      }
       if (task.getState() == TaskState.CANCELLED) {
         throw notAdded(
             task,
             "is that of a cancelled task. To make a new task under it, add --reopen-cancelled.");
       }
+      if (task.getConflict()) {
+        throw notAdded(
+            task,
+            "is that of a %s task with another queue, payload, lock, tag, --reply-to or --after, or a shorter --delay. If yours is other work, choose another id%s."
+                .formatted(
+                    Terminal.word(task.getState()),
+                    task.getState() == TaskState.COMPLETED
+                        ? ""
+                        : ", or cancel that task and add --reopen-cancelled"));
+      }
     }
-    if (calledOff.isPresent()) {
-      TaskInfo task = calledOff.get();
-      String state =
-          task.getState() == TaskState.CANCELLED
-              ? ("is cancelled. " + task.getReason()).strip()
-              : "is to be cancelled once its holder has stopped.";
+    if (obstacle.isPresent()) {
       throw new CommandException(
           ExitCode.REFUSED,
-          "this will not be done, since the task '%s' %s Enqueue each cancelled task again, in order, with --reopen-cancelled."
-              .formatted(task.getId(), state));
+          "this will not be done, since the task '%s' %s"
+              .formatted(obstacle.get().getId(), troubleOf(obstacle.get())));
     }
+  }
+
+  private static String troubleOf(TaskInfo obstacle) {
+    if (obstacle.getState() == TaskState.DEAD) {
+      return "is dead. Revive it with 'viewq release'. Nothing needs to be enqueued again.";
+    }
+    String state =
+        obstacle.getState() == TaskState.CANCELLED
+            ? ("is cancelled. " + obstacle.getReason()).strip()
+            : "is to be cancelled once its holder has stopped.";
+    return state + " Enqueue each cancelled task again, in order, with --reopen-cancelled.";
   }
 
   private static CommandException notAdded(EnqueuedTask task, String why) {
