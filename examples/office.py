@@ -47,7 +47,10 @@ def start_wave(zone: viewq.Zone, wave: str, orders: int) -> None:
                 )
                 for number in numbers
             ]
-            added += sum(task.created for task in office.enqueue(step, *tasks))
+            for task in office.enqueue(step, *tasks):
+                if task.conflict:
+                    raise SystemExit(f"The id {task.id} belongs to other work.")
+                added += task.created
     print(f"{added} tasks were added.")
 
 

@@ -101,7 +101,8 @@ public final class Session {
 
   /**
    * Adds tasks in one step, with options. A task whose ID is taken is not added: its answer has the
-   * state of the task with that ID, and says whether the two conflict.
+   * state of the task with that ID, and says whether the two conflict. If they do, or that task is
+   * cancelled, yours will not be carried out.
    */
   public Operation<List<EnqueuedTask>> enqueue(Enqueue enqueue) {
     return operation(

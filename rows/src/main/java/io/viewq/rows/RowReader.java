@@ -6,6 +6,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.viewq.group.Invariant;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * are behind checksums, so a malformed one is a bug, and gives an {@link Invariant.Violation}.
  */
 public final class RowReader {
+  static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
   private final byte[] bytes;
   private final int end;
   private int offset;
@@ -76,6 +82,10 @@ public final class RowReader {
 
   public long fixed() {
     return (long) Key.WORDS.get(bytes, advance(Long.BYTES));
+  }
+
+  public int fixedInt() {
+    return (int) INTS.get(bytes, advance(Integer.BYTES));
   }
 
   public boolean flag() {

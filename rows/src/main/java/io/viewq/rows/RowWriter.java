@@ -61,6 +61,14 @@ public final class RowWriter {
     return this;
   }
 
+  /** Appends any int in four bytes. */
+  public RowWriter fixedInt(int value) {
+    reserve(Integer.BYTES);
+    RowReader.INTS.set(bytes, size, value);
+    size += Integer.BYTES;
+    return this;
+  }
+
   public RowWriter flag(boolean value) {
     return unsigned(value ? 1 : 0);
   }

@@ -94,7 +94,7 @@ public record LogMessage(
       out.text(write.getSession()).unsigned(write.getSeq()).unsigned(write.getAfter());
       out.flag(write.getAfterApplied());
       writeBearer(version, out);
-      Instructions.write(write, unusedIds, out);
+      Instructions.write(version, write, unusedIds, out);
     } else {
       writeTerms(terms, out.unsigned(ABOUT_SESSION).unsigned(tag))
           .bytes(requestUnder(version, request).toByteString());

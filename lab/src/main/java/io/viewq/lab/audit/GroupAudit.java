@@ -122,7 +122,9 @@ final class GroupAudit {
       return;
     }
     try {
-      models.computeIfAbsent(zone, _ -> new ZoneModel()).take(step, knownByNanos);
+      models
+          .computeIfAbsent(zone, _ -> new ZoneModel(history.setup().mayHaveOlderNodes()))
+          .take(step, knownByNanos);
       findings.saw(Evidence.STEPS_REPLAYED_ON_THE_MODEL);
     } catch (Objection objection) {
       findings.violation(objection.rule(), objection.getMessage() + ", but " + step);

@@ -99,7 +99,8 @@ public final class FaultRun {
             cluster.getGroups(0).getReplicasCount(),
             cluster.getRetryWindowMs(),
             cluster.getSitesList().stream().map(Site::getName).toList(),
-            cluster.getSitesCount() == 0 ? 0 : cluster.getSites(0).getGroupsCount());
+            cluster.getSitesCount() == 0 ? 0 : cluster.getSites(0).getGroupsCount(),
+            /* mayHaveOlderNodes= */ true);
     try (Recorder recorder = new Recorder(directory.resolve(RECORD), setup)) {
       record(nodes, credentials, setup, recorder, (_, _, _) -> Thread.sleep(plan.duration()));
     }
@@ -123,7 +124,12 @@ public final class FaultRun {
             local.retryWindow(),
             Duration.ofDays(1),
             local.protection()));
-    Setup setup = new Setup(local.groups(), REPLICAS, local.retryWindow().toMillis());
+    Setup setup =
+        new Setup(
+            local.groups(),
+            REPLICAS,
+            local.retryWindow().toMillis(),
+            !local.firstBuild().equals(Launcher.current()));
     Path images = Files.createDirectory(directory.resolve("images"));
     Launcher launcher = local.firstBuild().shortLived().withJavaOptions(SHORT_LOG);
     try (LocalCluster cluster = LocalCluster.open(launcher, home);

@@ -18,17 +18,19 @@ public sealed interface Entry {
    *
    * @param groups how many are shared
    * @param sites in the order of their groups, of which each has {@code siteGroups}
+   * @param mayHaveOlderNodes whether some answers may be those of release 0.4.0, or of its level
    */
   record Setup(
       int groups,
       int replicas,
       long retryWindowMillis,
       @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> sites,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) int siteGroups)
+      @JsonSetter(nulls = Nulls.AS_EMPTY) int siteGroups,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) boolean mayHaveOlderNodes)
       implements Entry {
     /** Describes a cluster without sites. */
-    public Setup(int groups, int replicas, long retryWindowMillis) {
-      this(groups, replicas, retryWindowMillis, List.of(), 0);
+    public Setup(int groups, int replicas, long retryWindowMillis, boolean mayHaveOlderNodes) {
+      this(groups, replicas, retryWindowMillis, List.of(), 0, mayHaveOlderNodes);
     }
 
     /** Returns the highest number of any group. The directory's follows the shared ones'. */

@@ -28,13 +28,16 @@ import io.viewq.protocol.wire.Claims;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.ListTasks;
+import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.QueueList;
 import io.viewq.protocol.wire.Recalled;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolved;
+import io.viewq.protocol.wire.SessionOpened;
 import io.viewq.protocol.wire.TaskPage;
+import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.Write;
 import java.io.IOException;
@@ -91,6 +94,43 @@ class AuditTest {
         (s, lie) -> {
           s.enqueue(task("t").setPayload(ByteString.copyFromUtf8("1.10")));
           s.claim("a", grant("t", 1).setPayload(ByteString.copyFromUtf8(lie ? "1.1" : "1.10")));
+        });
+  }
+
+  @Test
+  void catchesARepeatThatIsMisjudged() throws IOException {
+    List<Plot> repeats =
+        List.of(
+            (s, lie) -> s.repeat("q", task("t").setPriority(3), TaskState.COMPLETED, lie),
+            (s, lie) -> s.repeat("other", task("t"), TaskState.COMPLETED, !lie),
+            (s, lie) -> s.repeat("q", task("t").setTag("wave"), TaskState.COMPLETED, !lie),
+            (s, lie) -> s.repeat("q", task("t").addAfter("u"), TaskState.COMPLETED, !lie));
+    for (Plot repeat : repeats) {
+      assertCaught(
+          Rule.RESULT,
+          (s, lie) -> {
+            s.enqueue(task("t"));
+            s.claim("a", grant("t", 1));
+            s.complete("a", "t", 1);
+            repeat.tell(s, lie);
+          });
+    }
+  }
+
+  @Test
+  void catchesARepeatedOpeningThatListsItsSuccessorsTask() throws IOException {
+    assertCaught(
+        Rule.SESSION,
+        (s, lie) -> {
+          s.enqueue(task("t"));
+          s.open("b", "later", "b2");
+          s.claim("b2", grant("t", 1));
+          SessionOpened.Builder opened = SessionOpened.newBuilder().setSession("b").setWorker("b");
+          s.read(
+              request().setOpenSession(OpenSession.newBuilder().setWorker("b").setKey("key")),
+              Reply.newBuilder()
+                  .setReplayed(true)
+                  .setSessionOpened(lie ? opened.addHeld(grant("t", 1)) : opened));
         });
   }
 

@@ -50,7 +50,7 @@ import java.util.stream.Stream;
  */
 final class Story {
   static final long WINDOW_MILLIS = 60_000;
-  private static final Setup SETUP = new Setup(1, 3, WINDOW_MILLIS);
+  private static final Setup SETUP = new Setup(1, 3, WINDOW_MILLIS, /* mayHaveOlderNodes= */ false);
 
   final List<Entry> entries = new ArrayList<>();
   long nowNanos;
@@ -81,6 +81,15 @@ final class Story {
         "a",
         Write.newBuilder().setEnqueue(Enqueue.newBuilder().setQueue("q").addTasks(task)),
         Reply.newBuilder().setEnqueued(Enqueued.newBuilder().addTasks(created)));
+  }
+
+  void repeat(String queue, NewTask.Builder task, TaskState state, boolean isConflict) {
+    EnqueuedTask.Builder answer =
+        EnqueuedTask.newBuilder().setId(task.getId()).setState(state).setConflict(isConflict);
+    write(
+        "a",
+        Write.newBuilder().setEnqueue(Enqueue.newBuilder().setQueue(queue).addTasks(task)),
+        Reply.newBuilder().setEnqueued(Enqueued.newBuilder().addTasks(answer)));
   }
 
   Exchange claim(String session, ClaimedTask.Builder... given) {

@@ -17,21 +17,27 @@ final class AwaitedIds {
    * What one new task's {@code after} comes to.
    *
    * @param cancelled the first id that is cancelled already. The task then waits for none.
+   * @param completedDueMillis the least {@link EarlierSteps#dueMillisOf} the completed ones, if any
    */
-  record Verdict(List<String> unfinished, @Nullable String cancelled) {
-    static final Verdict FREE = new Verdict(List.of(), null);
+  record Verdict(List<String> unfinished, @Nullable String cancelled, long completedDueMillis) {
+    static final Verdict FREE = new Verdict(List.of(), null, NEVER);
 
     boolean isFree() {
       return cancelled == null && unfinished.isEmpty();
     }
   }
 
+  /** An id's task. A request can await 100,000, which are too many to keep whole. */
+  private record Step(@Nullable TaskState state, long dueMillis) {}
+
+  static final long NEVER = Long.MAX_VALUE;
+
   private final Tables tables;
   private final String zone;
   private final long nowMillis;
 
   /** What the ids will stand for once the tasks that have been judged are created. */
-  private final Map<String, IdUse> uses = new HashMap<>();
+  private final Map<String, Step> steps = new HashMap<>();
 
   private AwaitedIds(Tables tables, String zone, long nowMillis) {
     this.tables = tables;
@@ -58,7 +64,7 @@ final class AwaitedIds {
       Verdict verdict = isCreated ? judge(task.after()) : Verdict.FREE;
       if (isCreated && id != null) {
         TaskState state = verdict.cancelled() == null ? TaskState.BLOCKED : TaskState.CANCELLED;
-        uses.put(id, new IdUse(state, null));
+        steps.put(id, new Step(state, NEVER));
       }
       verdicts.add(verdict);
     }
@@ -67,31 +73,33 @@ final class AwaitedIds {
 
   private boolean isFree(String id, Instruction.Add enqueue) {
     tables.room().make();
-    IdUse known = uses.get(id);
-    return (known != null ? known : IdUse.ofGiven(Keys.task(zone, id), enqueue, tables, nowMillis))
-        .isFreeFor(enqueue);
+    Step known = steps.get(id);
+    return known != null
+        ? IdUse.isFreeFor(enqueue, known.state())
+        : IdUse.ofGiven(Keys.task(zone, id), enqueue, tables, nowMillis).isFreeFor(enqueue);
   }
 
   private Verdict judge(List<String> after) throws Refusal {
     List<String> unfinished = new ArrayList<>(after.size());
     String cancelled = null;
+    long dueMillis = NEVER;
     for (String id : new LinkedHashSet<>(after)) {
       tables.budget().spendOnTask();
-      switch (stateOf(id)) {
+      tables.room().make();
+      Step step = steps.computeIfAbsent(id, this::lookUp);
+      switch (step.state()) {
         case null -> throw Refusal.notFound().about(id);
         case CANCELLED -> cancelled = cancelled == null ? id : cancelled;
-        case COMPLETED -> {}
+        case COMPLETED -> dueMillis = Math.min(dueMillis, step.dueMillis());
         default -> unfinished.add(id);
       }
     }
-    return new Verdict(cancelled == null ? unfinished : List.of(), cancelled);
+    return new Verdict(cancelled == null ? unfinished : List.of(), cancelled, dueMillis);
   }
 
-  private @Nullable TaskState stateOf(String id) {
-    tables.room().make();
-    // A request can await 100,000 tasks, which are too many to keep.
-    return uses.computeIfAbsent(
-            id, _ -> new IdUse(IdUse.of(Keys.task(zone, id), tables, nowMillis).state(), null))
-        .state();
+  private Step lookUp(String id) {
+    IdUse use = IdUse.of(Keys.task(zone, id), tables, nowMillis);
+    FinishedTask finished = use.finished();
+    return new Step(use.state(), finished == null ? NEVER : EarlierSteps.dueMillisOf(finished));
   }
 }

@@ -11,8 +11,14 @@ import org.jspecify.annotations.Nullable;
  * @param dependants the finished task's {@link Task#dependants}
  * @param cancelledId its id if it was cancelled, or null if it was completed
  * @param by the worker that finished it, unless a timer did
+ * @param alarm for a completion from level 3, see {@link EarlierSteps#handOver}
  */
-record Cascade(String zone, long dependants, @Nullable String cancelledId, @Nullable String by)
+record Cascade(
+    String zone,
+    long dependants,
+    @Nullable String cancelledId,
+    @Nullable String by,
+    @Nullable Rank alarm)
     implements Job {
   @Override
   public @Nullable Job advance(Tables tables, Lifecycle lifecycle, long nowMillis) {
@@ -27,9 +33,17 @@ record Cascade(String zone, long dependants, @Nullable String cancelledId, @Null
         .unsigned(dependants)
         .optionalText(cancelledId)
         .optionalText(by);
+    if (alarm != null) {
+      alarm.write(out);
+    }
   }
 
   static Cascade read(RowReader in) {
-    return new Cascade(in.text(), in.unsigned(), in.optionalText(), in.optionalText());
+    return new Cascade(
+        in.text(),
+        in.unsigned(),
+        in.optionalText(),
+        in.optionalText(),
+        in.hasMore() ? Rank.read(in) : null);
   }
 }

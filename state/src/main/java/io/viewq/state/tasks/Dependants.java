@@ -67,7 +67,7 @@ final class Dependants {
   }
 
   /** Must hear of each task that is finishing. No row leaves the cache. */
-  void noteEnd(Task task, TaskState last) {
+  void noteEnd(Task task, TaskState last, long nowMillis) {
     if (task.prerequisites != null) {
       for (Awaited awaited : task.prerequisites.tasks()) {
         tables.indexes().remove(Keys.dependants(awaited.dependants()), Rank.ofTicket(task.ticket));
@@ -79,8 +79,13 @@ final class Dependants {
     }
     if (task.dependants != 0) {
       String cancelledId = last == TaskState.CANCELLED ? task.id() : null;
-      noted.add(new Cascade(task.zone, task.dependants, cancelledId, tables.events().by()));
+      Rank alarm =
+          cancelledId == null && tables.budget().version().isAtLeast(LogVersion.V8)
+              ? tables.earlierSteps().handOver(task, nowMillis)
+              : null;
+      noted.add(new Cascade(task.zone, task.dependants, cancelledId, tables.events().by(), alarm));
     }
+    tables.earlierSteps().noteEnd(task);
   }
 
   /**
@@ -109,6 +114,8 @@ final class Dependants {
       Cascade cascade = noted.remove();
       if (!passOn(cascade, nowMillis)) {
         tables.jobs().add(cascade);
+      } else if (cascade.alarm() != null) {
+        tables.earlierSteps().remove(cascade.alarm());
       }
     }
   }
@@ -132,7 +139,11 @@ final class Dependants {
         continue; // A recall had it first, and counts it.
       }
       tables.indexes().remove(index, link.rank());
-      Prerequisites left = Invariant.present(task.prerequisites).without(cascade.dependants());
+      Prerequisites before = Invariant.present(task.prerequisites);
+      if (cascade.alarm() != null) {
+        tables.earlierSteps().takeOver(task, before, cascade.alarm());
+      }
+      Prerequisites left = before.without(cascade.dependants());
       task.prerequisites = left;
       if (cascade.cancelledId() != null) {
         lifecycle.cancelBlocked(task, reasonFor(cascade.cancelledId()), nowMillis);

@@ -115,7 +115,7 @@ record Enqueuing(
     if (!version().isAtLeast(LogVersion.V7)) {
       for (String id : foreseen.unfinished()) {
         if (tables.peek(Keys.task(zone, id)) == null) {
-          return new AwaitedIds.Verdict(List.of(), id);
+          return new AwaitedIds.Verdict(List.of(), id, AwaitedIds.NEVER);
         }
       }
     }
@@ -124,6 +124,22 @@ record Enqueuing(
 
   /** Returns the answer for a task whose id may be taken. */
   private Result.Added.Entry answerFor(Key key, IdUse use, Instruction.Add.Entry given) {
+    if (!version().isAtLeast(LogVersion.V8)) {
+      return answerAtLevel2(key, use, given);
+    } else if (use.live() != null && use.state() == TaskState.CANCELLED) {
+      lifecycle.catchUp(Linked.row(tables.find(key), key), nowMillis);
+      use = IdUse.of(key, tables, nowMillis);
+    }
+    if (use.isFreeFor(enqueue)) {
+      return Result.Added.Entry.created(key);
+    }
+    boolean differs =
+        new RepeatCheck(tables, nowMillis).differs(use.task(), enqueue.queue(), given);
+    return new Result.Added.Entry(key, false, use.state(), differs);
+  }
+
+  /** It compares only the lock and the payload, and only of an unfinished task. */
+  private Result.Added.Entry answerAtLevel2(Key key, IdUse use, Instruction.Add.Entry given) {
     Task live = use.live();
     if (!version().isAtLeast(LogVersion.V4)) {
       return new Result.Added.Entry(key, use.state() == null, null, false);
@@ -149,7 +165,14 @@ record Enqueuing(
     task.lock = given.lock();
     task.replyTo = given.replyTo();
     task.tag = given.tag();
-    task.payloadHash = PayloadComparison.hashToStore(given.payload(), version());
+    if (version().isAtLeast(LogVersion.V8)) {
+      RepeatCheck.record(given, task);
+      if (after.completedDueMillis() != AwaitedIds.NEVER) {
+        tables.earlierSteps().watchNew(task, after.completedDueMillis(), nowMillis);
+      }
+    } else {
+      task.payloadHash = PayloadComparison.hashToStore(given.payload(), version());
+    }
     Lifecycle.Arrival arrival =
         new Lifecycle.Arrival(
             given.payload(),

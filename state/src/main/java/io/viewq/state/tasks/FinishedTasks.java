@@ -2,7 +2,6 @@ package io.viewq.state.tasks;
 
 import com.google.protobuf.ByteString;
 import io.viewq.protocol.wire.TaskInfo;
-import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Changes;
 import io.viewq.rows.EncodedRows;
 import io.viewq.rows.Key;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers completed and cancelled tasks for the keep-finished time. Each has its own deadline, so
- * answers never depend on when its space is given back.
+ * answers never depend on when its space is given back. {@link EarlierSteps} are kept for longer.
  *
  * <p>They are in the {@link Archive}. Two things have rows instead: the tasks that release 0.1.0
  * finished, and large results, which a refusal or a repeated id should not have to read. Those rows
@@ -34,6 +33,9 @@ final class FinishedTasks {
   /** With n, a miss among the rows costs up to n + 1 look-ups. */
   private static final int GENERATIONS_PER_WINDOW = 2;
 
+  /** Those of {@link EarlierSteps}. */
+  final WatchedIndex alarms;
+
   private final Archive archive;
   private final Rows<byte[]> rows;
   private final Ledger ledger;
@@ -41,7 +43,8 @@ final class FinishedTasks {
   private final long generationMillis;
   private boolean dropUnwritten;
 
-  FinishedTasks(RowCache cache, Ledger ledger, EventLog events, long hashSalt) {
+  FinishedTasks(RowCache cache, Indexes indexes, Ledger ledger, EventLog events, long hashSalt) {
+    this.alarms = new WatchedIndex(Keys.stepsAlarms(), indexes);
     this.archive = new Archive(cache, ledger, hashSalt);
     this.rows = cache.rows(Table.FINISHED, new EncodedRows());
     this.ledger = ledger;
@@ -59,18 +62,50 @@ final class FinishedTasks {
 
   /** Remembers a task that has reached its last state. */
   void add(Task task, @Nullable ByteString result, long groupMillis) {
+    long deadlineMillis = deadlineFrom(groupMillis);
+    FinishedTask finished = new FinishedTask(deadlineMillis, task, result, false);
+    if (result != null && isLarge(result)) {
+      finished = new FinishedTask(deadlineMillis, task, null, true);
+      rows.pack(keyOfResult(finished), result.toByteArray());
+    }
+    store(finished, groupMillis);
+  }
+
+  /**
+   * Remembers a remembered task for the keep-finished time from now.
+   *
+   * @param stepsDueMillis until when the steps before it are sure to be remembered
+   */
+  void renew(Key task, long stepsDueMillis, long groupMillis) {
+    FinishedTask finished = Linked.row(lookUp(task, 0, groupMillis), task);
+    if (finished.task().stepsAlarm != null) {
+      finished.task().stepsAlarm = Rank.of(stepsDueMillis, 0);
+    }
+    store(finished.renewedUntil(deadlineFrom(groupMillis)), groupMillis);
+  }
+
+  /** Returns the deadline of a task that finishes at that group time. */
+  long deadlineFrom(long groupMillis) {
+    return Deadlines.after(ledger.keepingClockAt(groupMillis), ledger.keepFinishedMillis);
+  }
+
+  /** Returns the time up to which deadlines count as reached. It never goes back. */
+  long forgettingMillisAt(long groupMillis) {
+    return beforeAlarms(ledger.keepingClockAt(groupMillis));
+  }
+
+  private long beforeAlarms(long millis) {
+    IndexEntry alarm = alarms.first();
+    return alarm == null ? millis : Math.min(millis, alarm.rank().value() - 1);
+  }
+
+  private void store(FinishedTask finished, long groupMillis) {
     long nowMillis = ledger.keepingClockAt(groupMillis);
     long generation = nowMillis / generationMillis;
     if (isEmpty()) {
       ledger.oldestGeneration = generation;
     }
     ledger.newestGeneration = generation;
-    long deadlineMillis = Deadlines.after(nowMillis, ledger.keepFinishedMillis);
-    FinishedTask finished = new FinishedTask(deadlineMillis, task, result, false);
-    if (result != null && isLarge(result)) {
-      finished = new FinishedTask(deadlineMillis, task, null, true);
-      rows.pack(keyOfResult(finished), result.toByteArray());
-    }
     archive.add(finished);
     archive.advanceTo(droppingMillis(nowMillis));
   }
@@ -99,17 +134,11 @@ final class FinishedTasks {
     return finished == null ? null : describe(finished, false);
   }
 
-  /** May miss a task that had finished by the time of that ticket. */
-  @Nullable TaskState stateOf(Key task, long sinceTicket, long groupMillis) {
-    FinishedTask finished = lookUp(task, sinceTicket, groupMillis);
-    return finished == null ? null : finished.task().state;
-  }
-
   /**
    * Whether it is sure that none is remembered. One that has only just been forgotten may count.
    */
   boolean lacksAll(List<Key> tasks, long groupMillis) {
-    long nowMillis = ledger.keepingClockAt(groupMillis);
+    long nowMillis = forgettingMillisAt(groupMillis);
     for (long generation = ledger.newestFormerGeneration;
         generation >= oldestKept(nowMillis);
         generation--) {
@@ -141,7 +170,7 @@ final class FinishedTasks {
   long nextDropMillis() {
     long millis = generationDropMillis();
     if (droppingMillis(millis) < millis) {
-      millis = Long.MAX_VALUE; // Its events go first.
+      millis = Long.MAX_VALUE; // Its events, or an alarm, go first.
     }
     millis = Math.min(millis, events.nextDropMillis());
     return millis == Long.MAX_VALUE ? millis : millis - ledger.countedDowntimeMillis;
@@ -167,9 +196,10 @@ final class FinishedTasks {
   /** Stands in for the present, so that no task is dropped that finished with a kept event. */
   private long droppingMillis(long nowMillis) {
     long keptSinceMillis = events.oldestMillis();
-    return keptSinceMillis == Long.MAX_VALUE
-        ? nowMillis
-        : Math.min(nowMillis, keptSinceMillis + ledger.keepFinishedMillis);
+    return beforeAlarms(
+        keptSinceMillis == Long.MAX_VALUE
+            ? nowMillis
+            : Math.min(nowMillis, keptSinceMillis + ledger.keepFinishedMillis));
   }
 
   /** Must come before each write-back of the cache. */
@@ -201,11 +231,12 @@ final class FinishedTasks {
     return Math.floorDiv(nowMillis - ledger.keepFinishedMillis, generationMillis);
   }
 
-  private @Nullable FinishedTask lookUp(Key task, long sinceTicket, long groupMillis) {
-    long nowMillis = ledger.keepingClockAt(groupMillis);
+  /** May miss a task that had finished by the time of that ticket. */
+  @Nullable FinishedTask lookUp(Key task, long sinceTicket, long groupMillis) {
+    long nowMillis = forgettingMillisAt(groupMillis);
     FinishedTask found = archive.find(task, sinceTicket);
     found = found != null ? found : newestFormer(task, nowMillis);
-    return found != null && nowMillis < found.deadlineMillis() ? found : null;
+    return found != null && nowMillis < found.deadlineMillis() ? found.at(nowMillis) : null;
   }
 
   private @Nullable FinishedTask newestFormer(Key task, long nowMillis) {
@@ -236,7 +267,8 @@ final class FinishedTasks {
   }
 
   private Key keyOfResult(FinishedTask finished) {
-    long finishedMillis = finished.deadlineMillis() - Deadlines.after(0, ledger.keepFinishedMillis);
+    long finishedMillis =
+        finished.firstDeadlineMillis() - Deadlines.after(0, ledger.keepFinishedMillis);
     return Keys.resultOf(Keys.finished(finishedMillis / generationMillis, finished.task().key));
   }
 }

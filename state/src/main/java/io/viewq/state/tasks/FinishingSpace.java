@@ -139,7 +139,21 @@ public final class FinishingSpace {
     int nameBytes =
         task.key.length() + bytesOf(task.lock) + bytesOf(task.tag) + bytesOf(task.replyTo);
     int replyBytes = task.replyTo == null ? 0 : REPLY_BYTES + task.key.length();
-    return FIXED_BYTES + (long) DiskRoom.COPIES_OF_NAMES * nameBytes + replyBytes;
+    return FIXED_BYTES
+        + (long) DiskRoom.COPIES_OF_NAMES * nameBytes
+        + replyBytes
+        + bytesOf(task.waits);
+  }
+
+  /** Only those that are all known were there from the task's beginning. */
+  private static int bytesOf(@Nullable Waits waits) {
+    int bytes = 0;
+    if (waits != null && waits.areAllKnown()) {
+      for (String id : waits.after()) {
+        bytes += bytesOf(id);
+      }
+    }
+    return bytes;
   }
 
   private static int bytesOf(@Nullable String name) {

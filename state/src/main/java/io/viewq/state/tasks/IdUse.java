@@ -1,5 +1,6 @@
 package io.viewq.state.tasks;
 
+import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Key;
 import org.jspecify.annotations.Nullable;
@@ -11,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param live the task, for reading only, unless it has finished. A recall may have yet to reach
  *     it.
  */
-record IdUse(@Nullable TaskState state, @Nullable Task live) {
-  private static final IdUse NONE = new IdUse(null, null);
+record IdUse(@Nullable TaskState state, @Nullable Task live, @Nullable FinishedTask finished) {
+  private static final IdUse NONE = new IdUse(null, null, null);
 
   static IdUse of(Key key, Tables tables, long nowMillis) {
     return since(0, key, tables, nowMillis);
@@ -28,15 +29,25 @@ record IdUse(@Nullable TaskState state, @Nullable Task live) {
   private static IdUse since(long ticket, Key key, Tables tables, long nowMillis) {
     Task live = tables.peek(key, ticket);
     if (live == null) {
-      return new IdUse(tables.finished().stateOf(key, ticket, nowMillis), null);
+      FinishedTask finished = tables.finished().lookUp(key, ticket, nowMillis);
+      return finished == null ? NONE : new IdUse(finished.task().state, null, finished);
     }
     States states = tables.states();
     return new IdUse(
-        states.isCancelledByRecall(live) ? TaskState.CANCELLED : states.of(live), live);
+        states.isCancelledByRecall(live) ? TaskState.CANCELLED : states.of(live), live, null);
+  }
+
+  /** Returns the task of an id that is taken, for reading only. */
+  Task task() {
+    return live != null ? live : Invariant.present(finished).task();
   }
 
   /** Whether the enqueue creates a task with this id. */
   boolean isFreeFor(Instruction.Add enqueue) {
+    return isFreeFor(enqueue, state);
+  }
+
+  static boolean isFreeFor(Instruction.Add enqueue, @Nullable TaskState state) {
     return state == null || (state == TaskState.CANCELLED && enqueue.reopensCancelled());
   }
 }

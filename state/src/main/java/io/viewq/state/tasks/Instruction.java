@@ -58,6 +58,11 @@ public sealed interface Instruction {
       long freeAtTicket,
       @Nullable Label label)
       implements Instruction {
+    /**
+     * A new task.
+     *
+     * @param digest see {@link RepeatCheck}. A message below level 3 has none.
+     */
     record Entry(
         @Nullable String id,
         ByteString payload,
@@ -67,7 +72,8 @@ public sealed interface Instruction {
         boolean isLockUnused,
         @Nullable String replyTo,
         @Nullable String tag,
-        List<String> after) {}
+        List<String> after,
+        int digest) {}
   }
 
   /** A {@code claim} on queues. */

@@ -30,13 +30,15 @@ public final class Instructions {
   private static final int IS_LOCK_UNUSED = 1;
   private static final int HAS_TAG = 1 << 1;
   private static final int HAS_AFTER = 1 << 2;
+  private static final int HAS_DIGEST = 1 << 3;
 
   private Instructions() {}
 
   /** Writes the command of a valid write. */
-  public static void write(Write write, UnusedIdsHint unusedIds, RowWriter out) {
+  public static void write(
+      LogVersion version, Write write, UnusedIdsHint unusedIds, RowWriter out) {
     switch (write.getCommandCase()) {
-      case ENQUEUE -> write(write.getEnqueue(), unusedIds, out.unsigned(ADD));
+      case ENQUEUE -> write(version, write.getEnqueue(), unusedIds, out.unsigned(ADD));
       case CLAIM -> write(write.getClaim(), out.unsigned(TAKE));
       case COMPLETE -> write(write.getComplete(), out);
       default -> {
@@ -66,8 +68,10 @@ public final class Instructions {
     };
   }
 
-  private static void write(Enqueue enqueue, UnusedIdsHint unusedIds, RowWriter out) {
+  private static void write(
+      LogVersion version, Enqueue enqueue, UnusedIdsHint unusedIds, RowWriter out) {
     out.unsigned(unusedIds.ticket()).text(enqueue.getQueue()).unsigned(enqueue.getTasksCount());
+    boolean hasDigests = version.isAtLeast(LogVersion.V8);
     for (int i = 0; i < enqueue.getTasksCount(); i++) {
       NewTask task = enqueue.getTasks(i);
       out.optionalText(task.hasId() ? task.getId() : null)
@@ -78,7 +82,8 @@ public final class Instructions {
           .unsigned(
               (unusedIds.unusedLocks().get(i) ? IS_LOCK_UNUSED : 0)
                   | (task.hasTag() ? HAS_TAG : 0)
-                  | (task.getAfterCount() > 0 ? HAS_AFTER : 0))
+                  | (task.getAfterCount() > 0 ? HAS_AFTER : 0)
+                  | (hasDigests ? HAS_DIGEST : 0))
           .optionalText(task.hasReplyTo() ? task.getReplyTo() : null);
       if (task.hasTag()) {
         out.text(task.getTag());
@@ -86,6 +91,9 @@ public final class Instructions {
       if (task.getAfterCount() > 0) {
         out.unsigned(task.getAfterCount());
         task.getAfterList().forEach(out::text);
+      }
+      if (hasDigests) {
+        out.fixedInt(RepeatCheck.digestOf(task));
       }
     }
     boolean hasLabel = enqueue.hasLabel();
@@ -141,7 +149,10 @@ public final class Instructions {
     long priority = in.signed();
     long delayMillis = in.unsigned();
     String lock = in.optionalText();
-    int bits = version.isAtLeast(LogVersion.V4) ? in.upTo(IS_LOCK_UNUSED | HAS_TAG | HAS_AFTER) : 0;
+    int bits =
+        version.isAtLeast(LogVersion.V4)
+            ? in.upTo(IS_LOCK_UNUSED | HAS_TAG | HAS_AFTER | HAS_DIGEST)
+            : 0;
     return new Instruction.Add.Entry(
         id,
         payload,
@@ -151,7 +162,8 @@ public final class Instructions {
         (bits & IS_LOCK_UNUSED) != 0,
         in.optionalText(),
         (bits & HAS_TAG) != 0 ? in.text() : null,
-        (bits & HAS_AFTER) != 0 ? in.list(RowReader::text) : List.of());
+        (bits & HAS_AFTER) != 0 ? in.list(RowReader::text) : List.of(),
+        (bits & HAS_DIGEST) != 0 ? in.fixedInt() : RepeatCheck.NO_DIGEST);
   }
 
   private static Instruction.Take readTake(LogVersion version, RowReader in) {

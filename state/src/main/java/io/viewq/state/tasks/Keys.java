@@ -86,6 +86,10 @@ final class Keys {
     return Key.of(TASK, zone, id);
   }
 
+  static boolean isOfTask(Key key) {
+    return key.bytes()[0] == TASK;
+  }
+
   /** A payload that is too large to be rewritten with its task. */
   static Key payload(long number) {
     return Key.tagged(0x17).number(number).build();
@@ -178,6 +182,11 @@ final class Keys {
   /** A queue's {@link ImportLabels}. */
   static Key labelsOf(long queue) {
     return Key.tagged(0x28).number(queue).build();
+  }
+
+  /** The index of the alarms of {@link EarlierSteps}. */
+  static Key stepsAlarms() {
+    return Key.tagged(0x29).build();
   }
 
   /** The index of a worker's tasks, by token. */

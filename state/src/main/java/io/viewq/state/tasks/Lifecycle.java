@@ -134,6 +134,9 @@ final class Lifecycle {
       return;
     }
     indexing.unfile(task);
+    if (comparesRepeats() || task.digest != RepeatCheck.NO_DIGEST) {
+      RepeatCheck.noteMove(task, queue);
+    }
     task.join(tables.queues().findOrCreate(task.zone, queue));
     task.priority = priority;
     events.record(task, Kind.UPDATED, nowMillis);
@@ -144,7 +147,14 @@ final class Lifecycle {
     tables.forgetting().noteIfIdle(former, nowMillis);
   }
 
+  private boolean comparesRepeats() {
+    return tables.budget().version().isAtLeast(LogVersion.V8);
+  }
+
   void complete(Task task, @Nullable ByteString result, long nowMillis) {
+    if (comparesRepeats()) {
+      new RepeatCheck(tables, nowMillis).noteCompletion(task);
+    }
     overdue.recordIfOwed(task, nowMillis);
     events.record(task, Kind.COMPLETED, null, result, nowMillis);
     finish(task, TaskState.COMPLETED, result, nowMillis);
@@ -303,7 +313,7 @@ final class Lifecycle {
   }
 
   private void remove(Task task, TaskState state, long nowMillis) {
-    dependants.noteEnd(task, state);
+    dependants.noteEnd(task, state, nowMillis);
     leave(task);
     TaskQueue queue = tables.queues().of(task);
     tables.queues().addToCount(queue, state, 1);

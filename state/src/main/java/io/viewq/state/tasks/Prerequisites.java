@@ -13,6 +13,10 @@ record Prerequisites(List<Awaited> tasks, long delayMillis) {
   /** A task's id, and its {@link Task#dependants}, which no later task with that id shares. */
   record Awaited(String id, long dependants) {}
 
+  List<String> ids() {
+    return tasks.stream().map(Awaited::id).toList();
+  }
+
   Prerequisites without(long dependants) {
     return new Prerequisites(
         tasks.stream().filter(task -> task.dependants() != dependants).toList(), delayMillis);

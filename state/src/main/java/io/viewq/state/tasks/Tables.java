@@ -50,7 +50,7 @@ record Tables(
     HeapRoom room = new HeapRoom(cache, overrunBytes, undo, ledger, runs, held.fresh);
     long storedMillis = ledger.keepingClockAt(cache.store().checkpoint().timeMillis());
     EventLog log = new EventLog(cache, Keys.EVENTS, keepEventsMillis, storedMillis);
-    FinishedTasks finished = new FinishedTasks(cache, ledger, log, hashSalt);
+    FinishedTasks finished = new FinishedTasks(cache, indexes, ledger, log, hashSalt);
     return new Tables(
         ledger,
         budget,
@@ -75,6 +75,10 @@ record Tables(
 
   Forgetting forgetting() {
     return new Forgetting(this);
+  }
+
+  EarlierSteps earlierSteps() {
+    return new EarlierSteps(this);
   }
 
   Tallies tallies() {

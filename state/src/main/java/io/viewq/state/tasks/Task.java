@@ -62,6 +62,16 @@ final class Task {
   /** The hash of a large payload's meaning, or 0 if it was stored without: see {@link Likeness}. */
   long payloadHash;
 
+  // What the RepeatCheck needs beside the other fields. All three stay once the task has finished.
+  int digest = RepeatCheck.NO_DIGEST;
+  @Nullable Waits waits;
+
+  /** The queue that it was enqueued into, if it is in another now. */
+  @Nullable String firstQueue;
+
+  /** Null unless it has completed {@link EarlierSteps}. */
+  @Nullable Rank stepsAlarm;
+
   // By the WallClock. Each is 0 unless it applies and release 0.3.0 or a later one has seen it.
   long enqueuedAtMillis;
   long claimedAtMillis;
@@ -126,6 +136,10 @@ final class Task {
   /** Whether it is ready or delayed. */
   boolean isWaiting() {
     return state == TaskState.READY || state == TaskState.DELAYED;
+  }
+
+  boolean isFinished() {
+    return state == TaskState.COMPLETED || state == TaskState.CANCELLED;
   }
 
   /** Returns its place in claim order while it is waiting. */
@@ -196,7 +210,7 @@ final class Task {
     if (claimedAtMillis != 0) {
       info.setClaimedAtMs(claimedAtMillis);
     }
-    if (enteredAtMillis != 0 && (state == TaskState.COMPLETED || state == TaskState.CANCELLED)) {
+    if (enteredAtMillis != 0 && isFinished()) {
       info.setFinishedAtMs(enteredAtMillis);
     }
     return info;

@@ -172,7 +172,7 @@ public final class TaskBoard {
     if (!tables.live().isCached(key)
         && tables.runs().peek(key, 0) == null
         && tables.live().peek(key) == null) {
-      var _ = tables.finished().stateOf(key, 0, nowMillis);
+      var _ = tables.finished().lookUp(key, 0, nowMillis);
     }
   }
 

@@ -29,14 +29,20 @@ final class TaskCodec implements RowCodec<Task> {
   private static final int HAS_ENTERED_AT = 1 << 12;
   private static final int HAS_OVERDUE_EVENT = 1 << 13;
 
-  // These take a third byte, which a task without any of them does not pay for.
+  // These take a third byte.
   private static final int HAS_TAG = 1 << 14;
   private static final int HAS_UNCOUNTED_ATTEMPTS = 1 << 15;
   private static final int HAS_RESUMED = 1 << 16;
   private static final int IS_CRASH_LOOPING = 1 << 17;
   private static final int HAS_DEPENDANTS = 1 << 18;
   private static final int HAS_PREREQUISITES = 1 << 19;
-  private static final int ALL_BITS = (1 << 20) - 1;
+  private static final int HAS_DIGEST = 1 << 20;
+
+  // These take a fourth.
+  private static final int HAS_WAITS = 1 << 21;
+  private static final int HAS_FIRST_QUEUE = 1 << 22;
+  private static final int HAS_STEPS_ALARM = 1 << 23;
+  private static final int ALL_BITS = (1 << 24) - 1;
 
   @Override
   public void write(Task task, RowWriter out) {
@@ -93,7 +99,11 @@ final class TaskCodec implements RowCodec<Task> {
             | (task.resumed != 0 ? HAS_RESUMED : 0)
             | (task.isCrashLooping ? IS_CRASH_LOOPING : 0)
             | (task.dependants != 0 ? HAS_DEPENDANTS : 0)
-            | (task.prerequisites != null ? HAS_PREREQUISITES : 0));
+            | (task.prerequisites != null ? HAS_PREREQUISITES : 0)
+            | (task.digest != RepeatCheck.NO_DIGEST ? HAS_DIGEST : 0)
+            | (task.waits != null ? HAS_WAITS : 0)
+            | (task.firstQueue != null ? HAS_FIRST_QUEUE : 0)
+            | (task.stepsAlarm != null ? HAS_STEPS_ALARM : 0));
     if (task.inlinePayload != null) {
       out.bytes(task.inlinePayload);
     }
@@ -120,6 +130,16 @@ final class TaskCodec implements RowCodec<Task> {
     writeUnlessZero(task.dependants, out);
     if (task.prerequisites != null) {
       task.prerequisites.write(out);
+    }
+    if (task.digest != RepeatCheck.NO_DIGEST) {
+      out.fixedInt(task.digest);
+    }
+    if (task.waits != null) {
+      task.waits.write(out);
+    }
+    writeIfPresent(task.firstQueue, out);
+    if (task.stepsAlarm != null) {
+      out.unsigned(task.stepsAlarm.value()).unsigned(task.stepsAlarm.ticket());
     }
   }
 
@@ -149,6 +169,10 @@ final class TaskCodec implements RowCodec<Task> {
     task.isCrashLooping = (bits & IS_CRASH_LOOPING) != 0;
     task.dependants = (bits & HAS_DEPENDANTS) == 0 ? 0 : in.unsigned();
     task.prerequisites = (bits & HAS_PREREQUISITES) == 0 ? null : Prerequisites.read(in);
+    task.digest = (bits & HAS_DIGEST) == 0 ? RepeatCheck.NO_DIGEST : in.fixedInt();
+    task.waits = (bits & HAS_WAITS) == 0 ? null : Waits.read(in);
+    task.firstQueue = (bits & HAS_FIRST_QUEUE) == 0 ? null : in.text();
+    task.stepsAlarm = (bits & HAS_STEPS_ALARM) == 0 ? null : Rank.of(in.unsigned(), in.unsigned());
   }
 
   @Override
@@ -158,13 +182,16 @@ final class TaskCodec implements RowCodec<Task> {
             + heapBytes(task.replyTo)
             + heapBytes(task.reason)
             + heapBytes(task.tag)
+            + heapBytes(task.firstQueue)
+            + (task.waits == null ? 0 : task.waits.heapBytes())
+            + (task.stepsAlarm == null ? 0 : 48)
             + (task.prerequisites == null ? 0 : task.prerequisites.heapBytes());
     int payload = task.inlinePayload == null ? 0 : task.inlinePayload.size();
     // A task that was read from the store shares no name, and has two again in its queue's key.
     int names =
         2 * (task.zone.length() + task.queue.length())
             + (task.holder == null ? 0 : task.holder.length());
-    return 264 + names + options + payload;
+    return 280 + names + options + payload;
   }
 
   private static int heapBytes(@Nullable String text) {

@@ -18,6 +18,10 @@ final class TaskIds {
     return REPLY + Long.toString(ledger.nextTicket(), Character.MAX_RADIX);
   }
 
+  static boolean isOfReply(String id) {
+    return id.startsWith(REPLY);
+  }
+
   /**
    * Returns an id that is not taken. That needs no look-up unless a client has imitated such ids.
    * The zone's hash is there so that a task that is copied to another zone finds its id free.

@@ -54,6 +54,7 @@ final class Timers {
   private long nextDropMillis() {
     Purge purge = tables.ledger().purge;
     long millis = Math.min(tables.finished().nextDropMillis(), tables.forgetting().nextMillis());
+    millis = Math.min(millis, tables.earlierSteps().nextMillis());
     return purge == null ? millis : Math.min(millis, purge.dueMillis());
   }
 
@@ -98,6 +99,7 @@ final class Timers {
     }
     overdueEvents.recordSome(lifecycle, nowMillis);
     tables.locks().reopenSome();
+    tables.earlierSteps().answerSome(nowMillis);
     tables.finished().dropExpired(nowMillis);
     Purge purge = tables.ledger().purge;
     if (purge != null && purge.dueMillis() <= nowMillis) {

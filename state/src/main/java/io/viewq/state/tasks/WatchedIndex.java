@@ -30,11 +30,15 @@ final class WatchedIndex {
 
   void add(Rank rank, Key target) {
     indexes.add(key, rank, target);
-    isFirstKnown = false;
+    noteChangeAt(rank);
   }
 
   void remove(Rank rank) {
     indexes.remove(key, rank);
-    isFirstKnown = false;
+    noteChangeAt(rank);
+  }
+
+  private void noteChangeAt(Rank rank) {
+    isFirstKnown &= first != null && first.rank().isBefore(rank);
   }
 }

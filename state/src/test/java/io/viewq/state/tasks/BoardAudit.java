@@ -65,6 +65,7 @@ final class BoardAudit {
     groupedBy(task -> task.lock).forEach(this::checkLock);
     expect(notices.isEmpty(), "a notice is of no lane", notices);
     groupedBy(task -> task.tag).forEach(this::checkTag);
+    checkStepsAlarms();
     for (Task task : tasks.values()) {
       checkLinks(task);
       if (task.isWaiting() && task.lock == null) {
@@ -183,6 +184,18 @@ final class BoardAudit {
     Tag tag = tables.tags().peek(zone, name);
     expect(targetsOf(tag.index).equals(keysOf(tagged)), "wrong tasks under the tag", name);
     expect(tag.held == tagged.stream().filter(Task::isHeld).count(), "holds are miscounted", name);
+  }
+
+  private void checkStepsAlarms() {
+    Set<IndexEntry> alarms = new HashSet<>(all(Keys.stepsAlarms()));
+    for (Task task : tasks.values()) {
+      expect(
+          task.stepsAlarm == null || alarms.remove(new IndexEntry(task.stepsAlarm, task.key)),
+          "a task has lost its alarm",
+          task.key);
+    }
+    alarms.removeIf(it -> !Keys.isOfTask(it.target()) && tables.jobs().hasCascadeIn(zone));
+    expect(alarms.isEmpty(), "alarms are of no task", alarms);
   }
 
   private void checkLinks(Task task) {

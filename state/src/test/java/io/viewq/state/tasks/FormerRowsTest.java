@@ -57,8 +57,9 @@ class FormerRowsTest {
       assertThat(again.getCreated()).as(id).isFalse();
       assertThat(again.getState()).isEqualTo(board.state(id));
     }
-    assertThat(load(task("large").setPayload(jsonOfBytes(1_025))).getFirst().getConflict())
-        .isFalse();
+    NewTask.Builder large = task("large").setPayload(jsonOfBytes(1_025));
+    assertThat(board.enqueue("pick", large).getFirst().getConflict()).isFalse();
+    assertThat(load(large).getFirst().getConflict()).as("in another queue").isTrue();
     assertThat(board.lookUp("completed").getTask().getResult()).isEqualTo(jsonOfBytes(1_025));
   }
 

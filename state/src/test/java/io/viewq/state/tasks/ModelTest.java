@@ -171,6 +171,7 @@ class ModelTest {
     }
     TALLY.note(command, reply);
     Reply expected = reference.apply(calm.worker, command.build());
+    reference.pass(0, this::isRemembered);
     Reply.Builder actual = reply.toBuilder();
     if (actual.hasFailure()) {
       actual.setFailure(actual.getFailure().toBuilder().clearMessage());
@@ -199,6 +200,7 @@ class ModelTest {
       reference.runTimers();
       calm.runTimers();
       harried.runTimers();
+      reference.pass(0, this::isRemembered);
     }
   }
 
@@ -212,9 +214,9 @@ class ModelTest {
   }
 
   private void passTime(long millis) {
-    reference.pass(millis);
     long nowMillis = calm.nowMillis + millis;
     calm.nowMillis = harried.nowMillis = nowMillis;
+    reference.pass(millis, this::isRemembered);
     if (commands.chance(2)) {
       long until = nowMillis + random.nextInt(300);
       reference.leasesHeldUntilMillis = Math.max(reference.leasesHeldUntilMillis, until);
@@ -228,10 +230,15 @@ class ModelTest {
       reference.runTimers();
       calm.runTimers();
       harried.runTimers();
+      reference.pass(0, this::isRemembered);
       if (!hasLanesToReopen()) {
         assertThat(harried.board.nextTimerMillis()).isGreaterThan(nowMillis);
       }
     }
+  }
+
+  private boolean isRemembered(String id) {
+    return harried.lookUp(id).hasTask();
   }
 
   private void harry() {
@@ -282,7 +289,10 @@ class ModelTest {
     if (item == null) {
       assertThat(harried.lookUp(id).getFailure().getCode()).isEqualTo(ErrorCode.TASK_NOT_FOUND);
     } else {
-      assertThat(harried.lookUp(id).getTask()).isEqualTo(item.info.build());
+      TaskInfo shown = harried.lookUp(id).getTask();
+      boolean hasLostResult = reference.isPastItsTime(item) && !shown.hasResult();
+      assertThat(shown)
+          .isEqualTo((hasLostResult ? item.info.clone().clearResult() : item.info).build());
       assertThat(harried.history(id))
           .isEqualTo(item.history.stream().skip(Math.max(0, item.history.size() - 100)).toList());
       assertThat(harried.board.isHeldWith(harried.zone, id, item.ticket))

@@ -117,6 +117,9 @@ final class RandomCommands {
 
   private Enqueue.Builder enqueue() {
     Enqueue.Builder enqueue = Enqueue.newBuilder().setQueue(queue()).setReopenCancelled(chance(50));
+    if (chance(15)) {
+      repeat(pick(_ -> true), enqueue);
+    }
     for (int left = random.nextInt(batchTasks); left >= 0; left--) {
       NewTask.Builder task = NewTask.newBuilder().setPriority(priority());
       int size = chance(5) ? LiveTasks.INLINE_PAYLOAD_BYTES : 1;
@@ -142,13 +145,33 @@ final class RandomCommands {
         task.addAfter(
             !previous.isEmpty() && chance(50)
                 ? previous
-                : pick(chance(50) ? it -> it.info.hasHolder() : it -> !it.isFinished())
+                : pick(chance(50) ? it -> it.info.hasHolder() : it -> !it.is(TaskState.CANCELLED))
                     .info
                     .getId());
       }
       enqueue.addTasks(task);
     }
     return enqueue;
+  }
+
+  /** A random task seldom is like an earlier one, or differs from it in only one way. */
+  private void repeat(Item earlier, Enqueue.Builder enqueue) {
+    if (earlier.given.getTasksCount() == 0) {
+      return;
+    }
+    NewTask.Builder task = earlier.given.getTasks(0).toBuilder().setId(earlier.info.getId());
+    enqueue.setQueue(chance(70) ? earlier.given.getQueue() : earlier.info.getQueue());
+    switch (random.nextInt(10)) {
+      case 0 -> enqueue.setQueue(queue());
+      case 1 -> task.setPayload(TestBoard.json("2"));
+      case 2 -> task.clearLock();
+      case 3 -> task.setReplyTo(queue());
+      case 4 -> task.setDelayMs(millis());
+      case 5 -> task.clearAfter();
+      case 6 -> task.addAllAfter(hasSteps ? List.of(anyId()) : List.of());
+      default -> task.setPriority(priority());
+    }
+    enqueue.addTasks(task);
   }
 
   private Requeue.Builder requeue() {

@@ -54,6 +54,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -67,6 +68,13 @@ final class ReferenceZone {
   static final class Item {
     final TaskInfo.Builder info = TaskInfo.newBuilder();
     String replyTo = "";
+
+    /** The request that made it, with only its own task. */
+    Enqueue given = Enqueue.getDefaultInstance();
+
+    /** The tasks that its {@code after} named. */
+    List<Item> steps = List.of();
+
     long ticket;
     long dueMillis;
     long turn;
@@ -104,6 +112,7 @@ final class ReferenceZone {
   private final long keepFinishedMillis;
   private long nowMillis;
   private long ticket;
+  private boolean hasHadSteps;
 
   /** The worker whose command is being applied, or null for a timer. */
   private String by;
@@ -116,9 +125,47 @@ final class ReferenceZone {
     this.keepFinishedMillis = keepFinishedMillis;
   }
 
+  /** For a run in which no task stays unfinished for as long as finished ones are kept. */
   void pass(long millis) {
+    pass(millis, _ -> false);
+  }
+
+  /**
+   * The API leaves open how much longer than it must a task is remembered, once any task has had a
+   * completed step. So this asks the board, and fails if that has forgotten one too soon.
+   */
+  void pass(long millis, Predicate<String> isRemembered) {
     nowMillis += millis;
-    items.values().removeIf(item -> item.isFinished() && item.dueMillis <= nowMillis);
+    Set<Item> needed = stepsOfUnfinished();
+    items
+        .values()
+        .removeIf(
+            item -> {
+              if (!item.isFinished() || item.dueMillis > nowMillis) {
+                return false;
+              }
+              boolean isKept = hasHadSteps && isRemembered.test(item.info.getId());
+              BoardAudit.expect(isKept || !needed.contains(item), "forgotten", item.info.getId());
+              return !isKept;
+            });
+  }
+
+  /** Whether a task is remembered only as an earlier step, or while those are being renewed. */
+  boolean isPastItsTime(Item item) {
+    return item.isFinished() && item.dueMillis <= nowMillis;
+  }
+
+  private Set<Item> stepsOfUnfinished() {
+    Set<Item> found = new HashSet<>();
+    List<Item> left = new ArrayList<>(all().filter(item -> !item.isFinished()).toList());
+    while (!left.isEmpty()) {
+      for (Item step : left.removeLast().steps) {
+        if (step.is(COMPLETED) && step.equals(items.get(step.info.getId())) && found.add(step)) {
+          left.add(step);
+        }
+      }
+    }
+    return found;
   }
 
   void runTimers() {
@@ -374,25 +421,21 @@ final class ReferenceZone {
       }
       Item earlier = items.get(id);
       if (earlier != null && !(earlier.is(CANCELLED) && enqueue.getReopenCancelled())) {
-        boolean differs =
-            !earlier.info.getPayload().equals(task.getPayload())
-                || !earlier.info.getLock().equals(task.getLock());
         enqueued.addTasks(
             EnqueuedTask.newBuilder()
                 .setId(id)
                 .setState(earlier.info.getState())
-                .setConflict(differs && !earlier.isFinished()));
+                .setConflict(!isSameWork(earlier, enqueue.getQueue(), task)));
       } else {
         enqueued.addTasks(EnqueuedTask.newBuilder().setId(id).setCreated(true));
-        List<Item> awaited =
-            task.getAfterList().stream()
-                .distinct()
-                .map(items::get)
-                .filter(it -> !it.is(COMPLETED))
-                .toList();
+        List<Item> steps = task.getAfterList().stream().distinct().map(items::get).toList();
+        List<Item> awaited = steps.stream().filter(it -> !it.is(COMPLETED)).toList();
+        hasHadSteps |= !steps.isEmpty();
         Item item = add(id, enqueue.getQueue(), task.getPayload(), task.getDelayMs());
         setIf(task.hasLock(), item.info.setPriority(task.getPriority())::setLock, task.getLock());
         item.replyTo = task.getReplyTo();
+        item.given = Enqueue.newBuilder().setQueue(enqueue.getQueue()).addTasks(task).build();
+        item.steps = steps;
         record(item, Kind.ENQUEUED);
         if (!awaited.isEmpty()) {
           block(item, awaited, task.getDelayMs());
@@ -400,6 +443,17 @@ final class ReferenceZone {
       }
     }
     return enqueued;
+  }
+
+  private static boolean isSameWork(Item earlier, String queue, NewTask repeat) {
+    NewTask first = earlier.given.getTasks(0);
+    UnaryOperator<NewTask> work =
+        task -> task.toBuilder().clearId().clearPriority().clearDelayMs().clearAfter().build();
+    return List.of(earlier.given.getQueue(), earlier.info.getQueue()).contains(queue)
+        && work.apply(first).equals(work.apply(repeat))
+        && repeat.getDelayMs() <= first.getDelayMs()
+        && first.getAfterList().containsAll(repeat.getAfterList())
+        && repeat.getAfterList().containsAll(earlier.info.getWaitingForList());
   }
 
   private void requireAwaitedIds(Enqueue enqueue) {

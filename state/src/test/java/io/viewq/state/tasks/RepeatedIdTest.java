@@ -7,6 +7,7 @@ import static io.viewq.state.tasks.TestBoard.completion;
 import static io.viewq.state.tasks.TestBoard.ids;
 import static io.viewq.state.tasks.TestBoard.json;
 import static io.viewq.state.tasks.TestBoard.jsonOfBytes;
+import static io.viewq.state.tasks.TestBoard.requeueOf;
 import static io.viewq.state.tasks.TestBoard.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,17 +16,36 @@ import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.Release;
+import io.viewq.protocol.wire.Update;
+import io.viewq.protocol.wire.Where;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RepeatedIdTest {
+  /** Each makes other work of the {@link #wholeTask}. */
+  private static final Map<String, UnaryOperator<NewTask.Builder>> CHANGES =
+      Map.of(
+          "payload", task -> task.setPayload(json("2")),
+          "lock", NewTask.Builder::clearLock,
+          "tag", task -> task.setTag("other"),
+          "reply_to", NewTask.Builder::clearReplyTo,
+          "after", task -> task.addAfter("b"),
+          "delay_ms", task -> task.setDelayMs(11));
+
   private final TestBoard board = new TestBoard(60_000, 1 << 20);
 
   @Test
-  void theAnswerHasTheStateAndOnlyAnUnfinishedTaskConflicts() {
+  void theAnswerHasTheStateAndWhetherTheTaskDiffers() {
     board.enqueue("pick", task("done"), task("held"), task("gone"), task("late").setDelayMs(5));
     board.apply(completion(board.take("pick")));
     board.take("pick");
@@ -35,7 +55,134 @@ class RepeatedIdTest {
         .containsExactly("COMPLETED", "CLAIMED", "CANCELLED", "DELAYED");
     board.pass(10);
     assertThat(enqueue(false, locked("done"), locked("held"), locked("gone"), locked("late")))
+        .containsExactly(
+            "COMPLETED conflict", "CLAIMED conflict", "CANCELLED conflict", "READY conflict");
+    board.version = LogVersion.V7;
+    assertThat(enqueue(false, locked("done"), locked("held"), locked("gone"), locked("late")))
         .containsExactly("COMPLETED", "CLAIMED conflict", "CANCELLED", "READY conflict");
+  }
+
+  /** A new field of a task must be added here, to one list or the other. */
+  @Test
+  void everyFieldIsJudged() {
+    assertThat(List.of(NewTask.class.getFields()))
+        .map(field -> field.getName().toLowerCase(Locale.ROOT))
+        .filteredOn(name -> name.endsWith("_field_number"))
+        .map(name -> name.replace("_field_number", ""))
+        .containsExactlyInAnyOrderElementsOf(
+            Stream.concat(CHANGES.keySet().stream(), Stream.of("id", "priority")).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5_000})
+  void aRepeatIsJudgedAlikeThroughATasksWholeLife(int payloadBytes) {
+    board.enqueue("first", task("a"), task("b"));
+    NewTask whole = wholeTask().setPayload(jsonOfBytes(payloadBytes)).build();
+    board.enqueue("pick", whole.toBuilder());
+    List<Runnable> life =
+        List.of(
+            () -> {},
+            () -> board.apply(Update.newBuilder().setTask("t").setQueue("rush").setPriority(-1)),
+            () -> board.apply(completion(board.take("first"))),
+            () -> board.pass(11),
+            () ->
+                board.apply(
+                    Update.newBuilder().setWhere(Where.newBuilder().setTag("w")).setQueue("slow")),
+            () -> board.apply(requeueOf(board.take("slow")).setPriority(7).setDelayMs(99)),
+            () -> board.pass(100),
+            () -> board.apply(requeueOf(board.take("slow")).setDead(true)),
+            () -> board.apply(Release.newBuilder().setTask("t")),
+            () -> board.apply(completion(board.take("slow"))));
+
+    for (Runnable stage : life) {
+      stage.run();
+      board.restart();
+
+      assertThat(conflicts("pick", whole.toBuilder())).isFalse();
+      assertThat(conflicts("pick", whole.toBuilder().setPriority(9).setDelayMs(3))).isFalse();
+      assertThat(conflicts("pick", whole.toBuilder().addAfter("a"))).isFalse();
+      assertThat(conflicts(board.lookUp("t").getTask().getQueue(), whole.toBuilder())).isFalse();
+      assertThat(conflicts("other", whole.toBuilder())).isTrue();
+      CHANGES.forEach(
+          (field, change) ->
+              assertThat(conflicts("pick", change.apply(whole.toBuilder()))).as(field).isTrue());
+    }
+    assertThat(board.state("t")).isEqualTo(COMPLETED);
+  }
+
+  @Test
+  void aRepeatMayLeaveOutOnlyTheStepsThatAreCompleted() {
+    board.enqueue("first", task("a"), task("b"));
+    board.enqueue("pick", task("t").addAfter("a").addAfter("b"));
+    assertThat(conflicts("pick", task("t").addAfter("b").addAfter("a"))).isFalse();
+    assertThat(conflicts("pick", task("t").addAfter("b"))).isTrue();
+
+    board.apply(completion(board.take("first")));
+
+    assertThat(conflicts("pick", task("t").addAfter("b"))).isFalse();
+    assertThat(conflicts("pick", task("t"))).isTrue();
+  }
+
+  @Test
+  void anOrderThatGainsALineInOneRequestConflicts() {
+    enqueue(false, task("line-1"), task("pack").addAfter("line-1"));
+
+    assertThat(
+            enqueue(
+                false,
+                task("line-1"),
+                task("line-2"),
+                task("pack").addAfter("line-1").addAfter("line-2")))
+        .containsExactly("READY", "created", "BLOCKED conflict");
+  }
+
+  @Test
+  void aTaskFromLevel2IsJudgedByWhatItsRowHas() {
+    board.version = LogVersion.V7;
+    board.enqueue("first", task("a"), task("b"));
+    board.enqueue("pick", wholeTask());
+    board.version = LogVersion.V8;
+    Set<String> unknown = Set.of("delay_ms");
+    List<Runnable> life =
+        List.of(
+            () -> {},
+            () -> board.apply(Update.newBuilder().setTask("t").setQueue("rush")),
+            () -> board.apply(completion(board.take("first"))),
+            () -> board.pass(11),
+            () -> board.apply(completion(board.take("rush"))));
+
+    for (Runnable stage : life) {
+      stage.run();
+      board.restart();
+
+      assertThat(conflicts("pick", wholeTask())).isFalse();
+      assertThat(conflicts("other", wholeTask())).isTrue();
+      CHANGES.forEach(
+          (field, change) ->
+              assertThat(conflicts("pick", change.apply(wholeTask())))
+                  .as(field)
+                  .isEqualTo(!unknown.contains(field)));
+    }
+  }
+
+  @Test
+  void oneThatFinishedAtLevel2HasLostItsPayload() {
+    board.version = LogVersion.V7;
+    board.enqueue("pick", task("a"), task("t").addAfter("a").setLock("pallet"));
+    board.apply(completion(board.take("pick")));
+    board.apply(completion(board.take("pick")));
+    board.version = LogVersion.V8;
+
+    assertThat(conflicts("pick", locked("t").addAfter("a").setPayload(json("2")))).isFalse();
+    assertThat(conflicts("pick", task("t").addAfter("a"))).isTrue();
+    assertThat(conflicts("other", locked("t"))).isTrue();
+  }
+
+  /** It is stored, so it can never change. */
+  @Test
+  void theDigestIsThatOfEarlierBuilds() {
+    assertThat(RepeatCheck.digestOf(task("t").build())).isEqualTo(-2051808815);
+    assertThat(RepeatCheck.digestOf(wholeTask().build())).isEqualTo(1071988900);
   }
 
   @Test
@@ -44,10 +191,11 @@ class RepeatedIdTest {
             enqueue(
                 false,
                 locked("a"),
-                locked("a").setPriority(1).setReplyTo("outcomes"),
+                locked("a").setPriority(1),
+                locked("a").setReplyTo("outcomes"),
                 task("a"),
                 locked("a").setPayload(json("1"))))
-        .containsExactly("created", "READY", "READY conflict", "READY conflict");
+        .containsExactly("created", "READY", "READY conflict", "READY conflict", "READY conflict");
   }
 
   @Test
@@ -107,8 +255,8 @@ class RepeatedIdTest {
 
   @Test
   void onlyACancelledTaskIsReopenedAndNothingOfItRemains() {
-    board.enqueue("old", task("done"), locked("a"), task("marked"));
-    List<ClaimedTask> claims = board.claim(3, "old");
+    board.enqueue("pick", task("done"), locked("a"), task("marked"));
+    List<ClaimedTask> claims = board.claim(3, "pick");
     board.apply(completion(claims.get(0)));
     board.cancel("a");
     board.apply(TestBoard.requeueOf(claims.get(1)));
@@ -129,6 +277,16 @@ class RepeatedIdTest {
     board.restart();
     assertThat(board.state("a")).isEqualTo(COMPLETED);
     assertThat(enqueue(true, task("a"))).containsExactly("COMPLETED");
+  }
+
+  private static NewTask.Builder wholeTask() {
+    return locked("t").setTag("w").setReplyTo("outcomes").addAfter("a").setDelayMs(10);
+  }
+
+  private boolean conflicts(String queue, NewTask.Builder task) {
+    EnqueuedTask answer = board.enqueue(queue, task).getFirst();
+    assertThat(answer.getCreated()).isFalse();
+    return answer.getConflict();
   }
 
   private static NewTask.Builder locked(String id) {

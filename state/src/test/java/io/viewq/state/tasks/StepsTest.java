@@ -115,8 +115,10 @@ class StepsTest {
     assertThat(board.queue("ship").getCancelled()).isEqualTo(1_100);
   }
 
+  /** Level 3 forgets no step of an unfinished task. */
   @Test
   void anIdThatIsForgottenAndUsedAgainMeanwhileIsAnotherTask() {
+    board.version = LogVersion.V7;
     board.apply(completion(enqueueMany(false)));
     board.nowMillis += 2 * KEEP_MILLIS;
     assertThat(board.enqueue("pick", task("0"), task("new").addAfter("0")))

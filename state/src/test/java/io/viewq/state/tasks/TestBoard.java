@@ -183,7 +183,8 @@ final class TestBoard {
   byte[] send(MessageLite.Builder command) {
     Write write = MixedCommands.writeOf(command);
     RowWriter out = new RowWriter();
-    Instructions.write(write, board.checkNovelty(zone, write.getEnqueue(), nowMillis), out);
+    Instructions.write(
+        version, write, board.checkNovelty(zone, write.getEnqueue(), nowMillis), out);
     return out.finish();
   }
 

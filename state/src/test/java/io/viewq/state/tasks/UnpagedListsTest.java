@@ -6,7 +6,6 @@ import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.GetQueue;
 import io.viewq.protocol.wire.ListQueues;
-import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.WorkerInfo;
 import java.util.List;
@@ -36,9 +35,9 @@ class UnpagedListsTest {
   void aListLooksForTheOldestTaskOfOnlySoManyQueues() {
     board.apply(Configure.newBuilder().setQueue("empty"));
     for (int i = 0; i < BoardReads.MAX_LISTED_WAITS; i++) {
-      board.enqueue("q" + i, NewTask.newBuilder());
+      board.enqueue("q" + i, TestBoard.task());
     }
-    board.enqueue("z", NewTask.newBuilder());
+    board.enqueue("z", TestBoard.task());
 
     List<QueueInfo> listed = board.read(ListQueues.newBuilder()).getQueues().getQueuesList();
 
@@ -61,7 +60,7 @@ class UnpagedListsTest {
 
   private void hold(int tasks) {
     for (int i = 0; i < tasks; i++) {
-      board.enqueue("pick", NewTask.newBuilder());
+      board.enqueue("pick", TestBoard.task());
       board.claim(1, "pick");
     }
   }

@@ -16,6 +16,7 @@ import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A task as last known. If it has a timer that is due, it may have moved on unseen. */
@@ -38,6 +39,8 @@ final class Task {
   final @Nullable String replyTo;
   final @Nullable String tag;
   final long delayMillis;
+  final String firstQueue;
+  final List<String> after;
   final List<Task> awaited = new ArrayList<>();
   final List<Task> dependants = new ArrayList<>();
   String id;
@@ -63,6 +66,8 @@ final class Task {
   Task(String id, Queue queue, NewTask given) {
     this.id = id;
     this.queue = queue;
+    firstQueue = queue.name;
+    after = given.getAfterList();
     payload = given.getPayload();
     delayMillis = given.getDelayMs();
     priority = given.getPriority();
@@ -77,6 +82,22 @@ final class Task {
 
   static boolean isFinished(TaskState state) {
     return state == COMPLETED || state == CANCELLED;
+  }
+
+  /** The fleet spells each payload in one way only, so bytes can be compared. */
+  boolean hasPayloadAndLockOf(NewTask repeat) {
+    return repeat.getPayload().equals(payload)
+        && Objects.equals(repeat.hasLock() ? repeat.getLock() : null, lock);
+  }
+
+  boolean isSameWorkAs(String inQueue, NewTask repeat) {
+    return (inQueue.equals(firstQueue) || inQueue.equals(queue.name))
+        && hasPayloadAndLockOf(repeat)
+        && Objects.equals(repeat.hasTag() ? repeat.getTag() : null, tag)
+        && Objects.equals(repeat.hasReplyTo() ? repeat.getReplyTo() : null, replyTo)
+        && repeat.getDelayMs() <= delayMillis
+        && after.containsAll(repeat.getAfterList())
+        && awaited.stream().allMatch(task -> repeat.getAfterList().contains(task.id));
   }
 
   void forgetAttempts() {

@@ -32,7 +32,6 @@ import io.viewq.protocol.wire.Write;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -42,8 +41,10 @@ final class Writes {
   private final Board board;
   private final Claiming claiming;
   private final Waves waves;
+  private final boolean mayHaveOlderNodes;
 
-  Writes(Board board) {
+  Writes(Board board, boolean mayHaveOlderNodes) {
+    this.mayHaveOlderNodes = mayHaveOlderNodes;
     this.board = board;
     waves = new Waves(board);
     claiming = new Claiming(board);
@@ -94,8 +95,9 @@ final class Writes {
       if (earlier == null) {
         Objection.requireSame(created(id), answer);
       } else {
-        board.explain(earlier, state -> repeated(enqueue, given, earlier, state).equals(answer));
-        Objection.requireSame(repeated(enqueue, given, earlier, earlier.state), answer);
+        board.explain(
+            earlier, state -> repeated(enqueue, given, earlier, state, answer).equals(answer));
+        Objection.requireSame(repeated(enqueue, given, earlier, earlier.state, answer), answer);
       }
       if (answer.getCreated()) {
         board.add(id, enqueue.getQueue(), given);
@@ -104,19 +106,22 @@ final class Writes {
   }
 
   /** Returns the answer for a task whose id is that of an earlier one in the given state. */
-  private static EnqueuedTask repeated(
-      Enqueue enqueue, NewTask given, Task earlier, TaskState state) {
+  private EnqueuedTask repeated(
+      Enqueue enqueue, NewTask given, Task earlier, TaskState state, EnqueuedTask shown) {
     if (state == CANCELLED && enqueue.getReopenCancelled()) {
       return created(earlier.id);
     }
-    // The fleet spells each payload in one way only, so bytes can be compared.
-    boolean differs =
-        !given.getPayload().equals(earlier.payload)
-            || !Objects.equals(given.hasLock() ? given.getLock() : null, earlier.lock);
+    boolean differs = !earlier.isSameWorkAs(enqueue.getQueue(), given);
+    // Level 2 compares less, and its rows do not say which queue a task has been moved from.
+    boolean isCertain =
+        !mayHaveOlderNodes
+            || (differs
+                ? !earlier.hasPayloadAndLockOf(given) && !Task.isFinished(state)
+                : enqueue.getQueue().equals(earlier.queue.name));
     return EnqueuedTask.newBuilder()
         .setId(earlier.id)
         .setState(state)
-        .setConflict(differs && !Task.isFinished(state))
+        .setConflict(isCertain ? differs : shown.getConflict())
         .build();
   }
 

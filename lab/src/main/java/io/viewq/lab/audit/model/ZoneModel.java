@@ -6,6 +6,7 @@ import io.viewq.protocol.wire.Claims;
 import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.SessionOpened;
 import io.viewq.protocol.wire.Write;
 import java.util.HashMap;
 import java.util.List;
@@ -20,11 +21,18 @@ import java.util.Map;
  */
 public final class ZoneModel {
   private final Board board = new Board();
-  private final Writes writes = new Writes(board);
+  private final boolean mayHaveOlderNodes;
+  private final Writes writes;
   private final Reads reads = new Reads(board);
   private final Map<String, String> workerBySession = new HashMap<>();
   private final Map<String, String> sessionByWorker = new HashMap<>();
   private final Map<String, Span> endsBySession = new HashMap<>();
+
+  /** Takes whether release 0.4.0's answers to repeated ids and openings are right too. */
+  public ZoneModel(boolean mayHaveOlderNodes) {
+    this.mayHaveOlderNodes = mayHaveOlderNodes;
+    this.writes = new Writes(board, mayHaveOlderNodes);
+  }
 
   /**
    * Takes the next step.
@@ -46,7 +54,12 @@ public final class ZoneModel {
         && !workerBySession.containsKey(step.reply().getSessionOpened().getSession())) {
       board.heldBy(request.getOpenSession().getWorker()).forEach(task -> task.resumed++);
     }
-    reads.check(request, step.reply());
+    SessionOpened opened = step.reply().getSessionOpened();
+    if (!endsBySession.containsKey(opened.getSession())) {
+      reads.check(request, step.reply());
+    } else if (opened.getHeldCount() > 0 && !mayHaveOlderNodes) {
+      throw new Objection(Rule.SESSION, "a superseded session holds no task");
+    }
     if (request.hasOpenSession()) {
       String session = step.reply().getSessionOpened().getSession();
       String worker = request.getOpenSession().getWorker();

@@ -1,0 +1,133 @@
+package io.viewq.state.tasks;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.protobuf.ByteString;
+import io.viewq.protocol.wire.NewTask;
+import io.viewq.protocol.wire.TaskState;
+import io.viewq.state.validation.JsonText;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rule, from level 3, for an enqueue that repeats an id: is the task that has the id the work
+ * that was asked for? Every field of a new task is judged here, in one of three ways.
+ *
+ * <ul>
+ *   <li>One that rows keep even after the task has finished is compared in {@link #differs}.
+ *   <li>One that they drop goes into the <em>digest</em>. That is stored, so a field that is
+ *       introduced later must add nothing to it while it is absent.
+ *   <li>A wait may have been partly served, so a repeat may ask for less of it, but not for more.
+ * </ul>
+ *
+ * <p>The priority is left out. It orders the work, and supervisors and holders change it.
+ */
+record RepeatCheck(Tables tables, long nowMillis) {
+  /** Is in the row of a task that was created below level 3, and of a reply. */
+  static final int NO_DIGEST = 0;
+
+  /** An id that is taken costs about a read of this size, since it is in a run or a block. */
+  private static final int LOOK_UP_BYTES = 4 << 10;
+
+  /** The sender of an enqueue puts this in the log, so that no other replica parses the payload. */
+  static int digestOf(NewTask task) {
+    return digestOf(
+        JsonText.meaningOf(task.getPayload()), task.hasReplyTo() ? task.getReplyTo() : null);
+  }
+
+  /** With 32 bits it misses one difference in four billion, and costs a finished task 5 bytes. */
+  private static int digestOf(long payloadMeaning, @Nullable String replyTo) {
+    int digest =
+        Long.hashCode(
+            replyTo == null
+                ? payloadMeaning
+                : Hashing.komihash5_0(payloadMeaning).hashCharsToLong(replyTo));
+    return digest == NO_DIGEST ? 1 : digest;
+  }
+
+  /** Gives a new task what a repeat will be compared with. */
+  static void record(Instruction.Add.Entry given, Task task) {
+    task.digest = given.digest();
+    task.waits = Waits.of(given);
+  }
+
+  /** Must come before a task's queue changes. */
+  static void noteMove(Task task, String queue) {
+    String first = task.firstQueue != null ? task.firstQueue : task.queue;
+    task.firstQueue = first.equals(queue) ? null : first;
+  }
+
+  /** Must come before a task is completed, which drops the payload of one without a digest. */
+  void noteCompletion(Task task) {
+    if (task.digest == NO_DIGEST && !TaskIds.isOfReply(task.id())) {
+      task.digest = digestOfContents(task);
+      task.waits = task.waits != null ? task.waits : Waits.UNKNOWN;
+    }
+  }
+
+  /** Takes the task that has the id, finished or not. Any row may leave the cache. */
+  boolean differs(Task stored, String queue, Instruction.Add.Entry given) {
+    tables.budget().spendOnBytes(LOOK_UP_BYTES);
+    return !(queue.equals(stored.queue) || queue.equals(stored.firstQueue))
+        || !Objects.equals(stored.lock, given.lock())
+        || !Objects.equals(stored.tag, given.tag())
+        || hasOtherContents(stored, given)
+        || leavesOutAwaited(stored, given.after())
+        || waitsForMore(stored, given);
+  }
+
+  private boolean hasOtherContents(Task stored, Instruction.Add.Entry given) {
+    if (stored.digest != NO_DIGEST) {
+      return stored.digest != given.digest();
+    }
+    return !stored.isFinished() && digestOfContents(stored) != given.digest();
+  }
+
+  private int digestOfContents(Task unfinished) {
+    long meaning = unfinished.payloadHash;
+    if (meaning == 0) {
+      ByteString payload = tables.live().payload(unfinished);
+      tables.budget().spendOnBytes(payload.size());
+      meaning = JsonText.meaningOf(payload);
+    }
+    return digestOf(meaning, unfinished.replyTo);
+  }
+
+  private static boolean leavesOutAwaited(Task stored, List<String> after) {
+    if (stored.prerequisites == null) {
+      return false;
+    }
+    return !new HashSet<>(after).containsAll(stored.prerequisites.ids());
+  }
+
+  private boolean waitsForMore(Task stored, Instruction.Add.Entry given) {
+    Waits waits = stored.waits != null ? stored.waits : Waits.NONE;
+    if (stored.digest == NO_DIGEST || !waits.areAllKnown()) {
+      return stored.state != TaskState.CANCELLED && hasPassedOver(stored, given.after());
+    }
+    return given.delayMillis() > waits.delayMillis()
+        || !new HashSet<>(waits.after()).containsAll(given.after());
+  }
+
+  /**
+   * Level 2 dropped each id from a task's row once that step was completed. So all that can be told
+   * is whether the task goes ahead of a step that is not.
+   */
+  private boolean hasPassedOver(Task stored, List<String> after) {
+    Set<String> awaited =
+        stored.prerequisites == null ? Set.of() : Set.copyOf(stored.prerequisites.ids());
+    for (String id : after) {
+      if (!awaited.contains(id)) {
+        tables.room().make();
+        tables.budget().spendOnTask();
+        TaskState state = IdUse.of(Keys.task(stored.zone, id), tables, nowMillis).state();
+        if (state != null && state != TaskState.COMPLETED) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}

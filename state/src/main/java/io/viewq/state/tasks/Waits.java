@@ -1,0 +1,43 @@
+package io.viewq.state.tasks;
+
+import io.viewq.rows.RowReader;
+import io.viewq.rows.RowWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a task was enqueued to wait for. Unlike its {@link Prerequisites}, this never changes, and
+ * stays with the finished task.
+ *
+ * @param areAllKnown is false for a task from below level 3, of which {@code after} has only what
+ *     it still waited for at that level
+ */
+record Waits(long delayMillis, List<String> after, boolean areAllKnown) {
+  static final Waits NONE = new Waits(0, List.of(), true);
+  static final Waits UNKNOWN = new Waits(0, List.of(), false);
+
+  /** Returns null in place of {@link #NONE}, which takes no room in a row. */
+  static @Nullable Waits of(Instruction.Add.Entry given) {
+    return given.delayMillis() == 0 && given.after().isEmpty()
+        ? null
+        : new Waits(given.delayMillis(), given.after(), true);
+  }
+
+  void write(RowWriter out) {
+    out.unsigned(delayMillis).unsigned(after.size());
+    after.forEach(out::text);
+    out.flag(areAllKnown);
+  }
+
+  static Waits read(RowReader in) {
+    return new Waits(in.unsigned(), in.list(RowReader::text), in.flag());
+  }
+
+  int heapBytes() {
+    int bytes = 56;
+    for (String id : after) {
+      bytes += 48 + id.length();
+    }
+    return bytes;
+  }
+}
