@@ -168,6 +168,7 @@ class Queue(Settings):
     oldest_ready_ms: int | None = field(default=None, compare=False)
     crash_looping: int = 0
     blocked: int = 0
+    oldest_ready_is_bound: bool = field(default=False, compare=False)
 
 
 @dataclass(frozen=True)

@@ -1668,7 +1668,8 @@ components:
         deaths: { $ref: "#/components/schemas/Count", description: Likewise. }
         blocked: { $ref: "#/components/schemas/Count" }
         crash_looping: { type: integer, format: int64, minimum: 1, description: How many of its held tasks have that flag. }
-        oldest_ready_ms: { $ref: "#/components/schemas/Count", description: "For how long its oldest ready task has been ready, if it has any. With over 100 priorities, a lower bound." }
+        oldest_ready_ms: { $ref: "#/components/schemas/Count", description: "For how long its oldest ready task has been ready, if it has any." }
+        oldest_ready_is_bound: { type: boolean, description: "Present if the true wait may be longer: the queue has over 100 priorities, a recall is passing its oldest tasks, or a long list had no time left to find `oldest_ready_ms`." }
     InZone:
       type: object
       required: [zone]

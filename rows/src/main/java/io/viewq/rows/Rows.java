@@ -2,9 +2,12 @@ package io.viewq.rows;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -206,17 +209,19 @@ public final class Rows<V> {
   }
 
   /**
-   * Gives the key of every row in {@code [from, to)}, wherever it is. Their order, their repeats
-   * and the keys of deleted rows among them differ between replicas.
+   * Returns the first text of each key with that tag and prefix, wherever its row is. The texts'
+   * order and their repeats differ between replicas.
+   *
+   * @param counts whether a key has a row that counts. It also gets the keys of deleted rows
    */
-  public void forEachKeyIn(Key from, Key to, Consumer<Key> action) {
-    slots.keys().stream().filter(key -> key.isIn(from, to)).forEach(action);
-    packed.forEachKeyIn(from, to, action);
-    try (Cursor cursor = cache.store.scan(table, from.bytes(), to.bytes())) {
-      while (cursor.next()) {
-        action.accept(Key.wrap(cursor.key()));
-      }
-    }
+  public Stream<String> firstTexts(int tag, String prefix, Predicate<Key> counts) {
+    FirstTexts texts = new FirstTexts(cache.store, table, tag, counts);
+    Key from = texts.startOf(prefix);
+    Key to = texts.endOf(prefix);
+    Set<String> cached = new LinkedHashSet<>();
+    slots.keys().stream().filter(key -> key.isIn(from, to)).forEach(key -> texts.add(key, cached));
+    packed.forEachKeyIn(from, to, key -> texts.add(key, cached));
+    return Stream.concat(cached.stream(), texts.stored(prefix));
   }
 
   /** Returns the keys that the cache knows of, but for packed rows. The store has all others. */

@@ -14,6 +14,9 @@ public final class WatchedStore implements Store {
   public final MemoryStore contents = new MemoryStore();
   public int calls;
 
+  /** Counts the rows that were looked up, or passed by a cursor. */
+  public int visits;
+
   /** Commits finish when this does. */
   public CompletableFuture<Void> commitGate = CompletableFuture.completedFuture(null);
 
@@ -36,6 +39,7 @@ public final class WatchedStore implements Store {
   @Override
   public byte[] get(Table table, byte[] key) {
     onGet.run();
+    visits++;
     return use().get(table, key);
   }
 
@@ -60,7 +64,29 @@ public final class WatchedStore implements Store {
 
   @Override
   public Cursor scan(Table table, byte[] from, byte[] to) {
-    return use().scan(table, from, to);
+    Cursor rows = use().scan(table, from, to);
+    return new Cursor() {
+      @Override
+      public boolean next() {
+        visits++;
+        return rows.next();
+      }
+
+      @Override
+      public byte[] key() {
+        return rows.key();
+      }
+
+      @Override
+      public byte[] value() {
+        return rows.value();
+      }
+
+      @Override
+      public void close() {
+        rows.close();
+      }
+    };
   }
 
   @Override

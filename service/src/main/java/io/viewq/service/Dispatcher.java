@@ -70,6 +70,7 @@ public final class Dispatcher implements Application {
   private final FetchingDeliveries deliveries;
   private final DigestPublisher digestPublisher;
   private final BulkPace bulkPace;
+  private final BackgroundTime backgroundTime;
   private final Clock clock;
 
   private @Nullable ZoneSource zoneSource;
@@ -109,6 +110,7 @@ public final class Dispatcher implements Application {
     this.thread = thread;
     this.clock = clock;
     this.bulkPace = memory.bulkPace();
+    this.backgroundTime = memory.backgroundTime;
     this.standing = new ServingState(clock);
     this.state = new StateMachine(config, store, waiters);
     this.service = new Service(state, waiters, standing, memory, group, clock, this::drainAgain);
@@ -133,6 +135,18 @@ public final class Dispatcher implements Application {
     applyAll();
     guard.runEvenIfFailed(service::tick);
     guard.run(digestPublisher::tick);
+    guard.run(this::countSome);
+  }
+
+  private void countSome() {
+    long beganMillis = clock.monotonicMillis();
+    if (state.isCounting()
+        && !standing.isRestoring()
+        && !standing.hasDeparted()
+        && backgroundTime.isLeft(beganMillis)) {
+      state.countSome();
+      backgroundTime.spend(beganMillis, clock.monotonicMillis());
+    }
   }
 
   /** Acts on the events since the last call, in batches. */

@@ -2,6 +2,7 @@ package io.viewq.service;
 
 import io.viewq.group.Clock;
 import io.viewq.protocol.wire.GetQueue;
+import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.state.Refusals;
@@ -74,19 +75,17 @@ final class LocalAnswers {
     Reply counted =
         answerIfRoom(call, () -> state.replies().read(call.request(), groupMillis.getAsLong()));
     return counted.hasQueues()
-        ? new QueueWaits(
-                call, counted, reads, clock, queue -> oldestReadyMillis(call.zone(), queue))
-            .get()
+        ? new QueueWaits(call, counted, reads, clock, queue -> describe(call.zone(), queue)).get()
         : counted;
   }
 
-  private long oldestReadyMillis(String zone, String queue) {
+  private QueueInfo describe(String zone, String queue) {
     Request read =
         Request.newBuilder()
             .setZone(zone)
             .setGetQueue(GetQueue.newBuilder().setQueue(queue))
             .build();
-    return state.replies().read(read, groupMillis.getAsLong()).getQueue().getOldestReadyMs();
+    return state.replies().read(read, groupMillis.getAsLong()).getQueue();
   }
 
   /** Builds the answer behind a barrier, if by then there is room to send it. */

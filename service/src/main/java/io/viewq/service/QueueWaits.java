@@ -5,8 +5,8 @@ import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.QueueList;
 import io.viewq.protocol.wire.Reply;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * other reads and with deliveries. All counts are still those of one position.
  */
 final class QueueWaits implements Supplier<@Nullable Reply> {
-  private static final int QUEUES_PER_TURN = 100;
+  private static final int QUEUES_PER_TURN = 10;
 
   /** With less time left, a list that lacks some waits is better than none. */
   private static final long LAST_MILLIS = 500;
@@ -24,17 +24,24 @@ final class QueueWaits implements Supplier<@Nullable Reply> {
   private final Reply counted;
   private final BarrierReads reads;
   private final Clock clock;
-  private final ToLongFunction<String> waitOf;
+  private final Function<String, QueueInfo> describe;
   private final QueueList.Builder whole = QueueList.newBuilder();
 
-  /** Takes what returns a queue's present oldest wait, or 0 if it has no ready task any more. */
+  /**
+   * Takes what describes a queue as it is now. One that has no ready task any more gets a wait of
+   * 0.
+   */
   QueueWaits(
-      Call call, Reply counted, BarrierReads reads, Clock clock, ToLongFunction<String> waitOf) {
+      Call call,
+      Reply counted,
+      BarrierReads reads,
+      Clock clock,
+      Function<String, QueueInfo> describe) {
     this.call = call;
     this.counted = counted;
     this.reads = reads;
     this.clock = clock;
-    this.waitOf = waitOf;
+    this.describe = describe;
   }
 
   private static boolean lacksWait(QueueInfo queue) {
@@ -49,17 +56,25 @@ final class QueueWaits implements Supplier<@Nullable Reply> {
       QueueInfo queue = queues.get(whole.getQueuesCount());
       if (lacksWait(queue) && found++ == QUEUES_PER_TURN) {
         if (call.isOverdue(clock.monotonicMillis() + LAST_MILLIS)) {
-          whole.addAllQueues(queues.subList(whole.getQueuesCount(), queues.size()));
+          for (QueueInfo rest : queues.subList(whole.getQueuesCount(), queues.size())) {
+            whole.addQueues(
+                lacksWait(rest) ? rest.toBuilder().setOldestReadyIsBound(true).build() : rest);
+          }
           break;
         }
         reads.addFirst(call, this);
         return null;
       }
-      whole.addQueues(
-          lacksWait(queue)
-              ? queue.toBuilder().setOldestReadyMs(waitOf.applyAsLong(queue.getQueue())).build()
-              : queue);
+      whole.addQueues(lacksWait(queue) ? withWait(queue) : queue);
     }
     return counted.toBuilder().setQueues(whole).build();
+  }
+
+  private QueueInfo withWait(QueueInfo queue) {
+    QueueInfo now = describe.apply(queue.getQueue());
+    return queue.toBuilder()
+        .setOldestReadyMs(now.getOldestReadyMs())
+        .setOldestReadyIsBound(now.getOldestReadyIsBound())
+        .build();
   }
 }

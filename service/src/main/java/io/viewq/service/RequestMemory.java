@@ -44,6 +44,8 @@ public final class RequestMemory {
   /** See {@link LargeCalls}. */
   final MemoryPool largeInFlight;
 
+  final BackgroundTime backgroundTime = new BackgroundTime();
+
   private final BulkPace bulkPace = new BulkPace();
 
   /**

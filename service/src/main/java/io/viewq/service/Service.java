@@ -74,7 +74,9 @@ final class Service {
     this.disk = new DiskGate(state);
     this.sentMessages = new SentMessages(state, group, disk, clock, this::lose);
     this.directory = new DirectoryFollower(state, standing, sentMessages);
-    this.timerSender = new TimerSender(state, standing, sentMessages, disk, directory, clock);
+    this.timerSender =
+        new TimerSender(
+            state, standing, sentMessages, disk, directory, memory.backgroundTime, clock);
     this.fetching = new FetchingCalls(state, wake);
     this.reads = new BarrierReads(group, state.zones(), clock);
     this.refusedHolders = new RefusedHolders(state, sentMessages, reads, disk, this::groupMillis);

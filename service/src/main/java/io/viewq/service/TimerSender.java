@@ -57,6 +57,7 @@ final class TimerSender {
   private final SentMessages sentMessages;
   private final DiskGate disk;
   private final DirectoryFollower directory;
+  private final BackgroundTime background;
   private final Clock clock;
   private final TimeShare rest = new TimeShare(BURST_MILLIS);
   private final TimeShare restOfJobs = new TimeShare(JOB_BURST_MILLIS);
@@ -69,6 +70,9 @@ final class TimerSender {
   private long lastQuietMillis;
   private long lastDelayMillis;
 
+  /** When the purge was due as the last entry began. Each turn changes that. */
+  private long purgeDueMillis;
+
   private long mergePauseEndMillis = Long.MIN_VALUE;
 
   TimerSender(
@@ -77,7 +81,9 @@ final class TimerSender {
       SentMessages sentMessages,
       DiskGate disk,
       DirectoryFollower directory,
+      BackgroundTime background,
       Clock clock) {
+    this.background = background;
     this.state = state;
     this.standing = standing;
     this.sentMessages = sentMessages;
@@ -92,6 +98,7 @@ final class TimerSender {
 
   /** Must hear of every entry, since this replica may be the next sequencer. */
   void beforeAdvancingTo(Checkpoint next) {
+    purgeDueMillis = state.nextPurgeMillis();
     // This goes by elapsed time, since a flush can lose group time without knowing it.
     long gapMillis = next.elapsedMillis() - state.checkpoint().elapsedMillis();
     // If the last entry was late, the stall may have begun in the quiet beat before it.
@@ -126,6 +133,9 @@ final class TimerSender {
   /** Must hear of each entry that ran timers. */
   void noteEntry(long beganMillis, long endedMillis) {
     rest.noteEntry(beganMillis, endedMillis);
+    if (state.nextPurgeMillis() != purgeDueMillis) {
+      background.spend(beganMillis, endedMillis);
+    }
     if (state.hasJobs()) {
       restOfJobs.noteEntry(beganMillis, endedMillis);
     }
@@ -151,7 +161,8 @@ final class TimerSender {
   }
 
   private Ordered.Timer timer(long tag) {
-    nextTryMillis = clock.monotonicMillis() + TRY_PAUSE_MILLIS;
+    long nowMillis = clock.monotonicMillis();
+    nextTryMillis = nowMillis + TRY_PAUSE_MILLIS;
     return new Ordered.Timer(
         state.level().logVersion(),
         tag,
@@ -160,7 +171,9 @@ final class TimerSender {
         disk.mostRequeues(),
         requeuesDue(),
         state.firstKeptEvent(),
-        hasWallClockDrifted() ? wallOffsetMillis() : wallOffsetIfNeeded());
+        hasWallClockDrifted() ? wallOffsetMillis() : wallOffsetIfNeeded(),
+        /* mayPurge= */ state.nextPurgeMillis() <= groupMillisAt(nowMillis)
+            && background.takeTurn(nowMillis));
   }
 
   /** Returns what any replica's message says of its wall clock: nothing, once the group has one. */
@@ -188,6 +201,7 @@ final class TimerSender {
 
   private boolean isDueBy(long groupMillis) {
     return state.nextTimerMillis() <= groupMillis
+        || (state.nextPurgeMillis() <= groupMillis && background.hasTurn(clock.monotonicMillis()))
         || isRequeueDueBy(groupMillis)
         || hasWallClockDrifted()
         || spansABeat(groupMillis - state.checkpoint().timeMillis());

@@ -92,7 +92,8 @@ class LogSampleWriter {
                     3,
                     RequeuesDue.by(nowMillis),
                     0,
-                    WALL_OFFSET_MILLIS)),
+                    WALL_OFFSET_MILLIS,
+                    /* mayPurge= */ true)),
             false);
       } else {
         Write write =

@@ -51,7 +51,8 @@ public record LogMessage(
             .unsigned(timer.graceEndMillis())
             .unsigned(timer.mostRequeues());
     timer.requeuesDue().write(timer.version(), out).unsigned(timer.firstKeptEvent());
-    return writeWallOffset(timer.wallOffsetMillis(), out).finish();
+    writeWallOffset(timer.wallOffsetMillis(), out);
+    return (timer.version().isAtLeast(LogVersion.V8) ? out.flag(timer.mayPurge()) : out).finish();
   }
 
   public static byte[] encode(Ordered.Revocations message) {
@@ -194,7 +195,8 @@ public record LogMessage(
                   in.unsignedInt(),
                   RequeuesDue.read(version, in),
                   version.isAtLeast(LogVersion.V6) ? in.unsigned() : 0,
-                  readWallOffset(version, in))
+                  readWallOffset(version, in),
+                  /* mayPurge= */ !version.isAtLeast(LogVersion.V8) || in.flag())
               : new Ordered.Timer(
                   version,
                   tag,
@@ -203,7 +205,8 @@ public record LogMessage(
                   Integer.MAX_VALUE,
                   RequeuesDue.by(Long.MAX_VALUE),
                   0,
-                  WallClock.NO_OFFSET);
+                  WallClock.NO_OFFSET,
+                  /* mayPurge= */ true);
       case LEVEL ->
           version.isAtLeast(LogVersion.V6)
               ? new Ordered.Level(version, tag, in.unsignedInt())

@@ -64,6 +64,7 @@ public sealed interface Ordered {
    * @param graceEndMillis no lease may end before this
    * @param mostRequeues it requeues no more tasks, and leaves the later leases due
    * @param firstKeptEvent the number from which on the sender keeps events
+   * @param mayPurge whether a purge may take a turn. Before {@link LogVersion#V8} it always may
    */
   record Timer(
       LogVersion version,
@@ -73,7 +74,8 @@ public sealed interface Ordered {
       int mostRequeues,
       RequeuesDue requeuesDue,
       long firstKeptEvent,
-      long wallOffsetMillis)
+      long wallOffsetMillis,
+      boolean mayPurge)
       implements Ordered {}
 
   /** Keeps the lease of a holder whose command the disks had no room for. Not in version 6. */

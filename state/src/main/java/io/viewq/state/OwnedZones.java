@@ -19,7 +19,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
@@ -37,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  * share is in doubt until the directory's map has been added to it.
  */
 public final class OwnedZones {
+  /** The zones that an entry has taken away. Each has one of the prefixes. */
+  record Loss(Set<String> prefixes, Predicate<String> zones) {}
 
   private ZoneSet first = ZoneSet.ALL;
   private ZoneSet share = first;
@@ -50,7 +54,7 @@ public final class OwnedZones {
   private final Map<Integer, byte[]> dueBackups = new TreeMap<>();
 
   /** The {@link SurrenderedZones} of the present entry, if it may have any. */
-  private @Nullable Predicate<String> surrendered;
+  private @Nullable Loss surrendered;
 
   /** Whether the tasks have yet to hear that a split has taken zones away. */
   private boolean isPurgeDue;
@@ -152,12 +156,32 @@ public final class OwnedZones {
     if (!share.equals(before)) {
       Predicate<String> lost =
           zone -> before.owns(zone) && !share.owns(zone) && (hasServed || !share.isSplitOff(zone));
-      surrendered = surrendered == null ? lost : surrendered.or(lost);
+      Set<String> prefixes = prefixesOfChangeFrom(before);
+      if (surrendered != null) {
+        prefixes.addAll(surrendered.prefixes());
+        lost = lost.or(surrendered.zones());
+      }
+      surrendered = new Loss(prefixes, lost);
     }
   }
 
-  Optional<Predicate<String>> takeSurrendered() {
-    Optional<Predicate<String>> taken = Optional.ofNullable(surrendered);
+  /** Only a split that a recovery had lost can concern any zone. */
+  private Set<String> prefixesOfChangeFrom(ZoneSet before) {
+    Set<String> prefixes = new TreeSet<>();
+    if (!share.keptByOthers().equals(before.keptByOthers())) {
+      prefixes.add(share.site());
+    }
+    share.cessions().entrySet().stream()
+        .filter(it -> !it.getValue().equals(before.cessions().get(it.getKey())))
+        .forEach(it -> prefixes.add(it.getKey()));
+    if (!share.splits().equals(before.splits())) {
+      prefixes.add("");
+    }
+    return prefixes;
+  }
+
+  Optional<Loss> takeSurrendered() {
+    Optional<Loss> taken = Optional.ofNullable(surrendered);
     surrendered = null;
     return taken;
   }

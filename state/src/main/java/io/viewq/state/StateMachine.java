@@ -152,7 +152,12 @@ public final class StateMachine {
         long dueByMillis = Math.min(nowMillis, timer.leasesDueByMillis());
         boolean isUsedUp =
             board.runTimers(
-                timer.version(), nowMillis, dueByMillis, timer.requeuesDue(), timer.mostRequeues());
+                timer.version(),
+                nowMillis,
+                dueByMillis,
+                timer.requeuesDue(),
+                timer.mostRequeues(),
+                timer.mayPurge());
         board.dropFormerZones(timer.firstKeptEvent());
         rules.rememberEnded(position);
         yield isUsedUp ? new Outcome.RequeuesUsedUp() : Outcome.NONE;
@@ -219,7 +224,7 @@ public final class StateMachine {
   private Stream<String> zonesWithState(String prefix) {
     return Stream.concat(
         board.zonesWithState(prefix),
-        sessions.zonesWithSessions(prefix, checkpoint.elapsedMillis()).stream());
+        sessions.zonesWithSessions(prefix, checkpoint.elapsedMillis()));
   }
 
   public StateReplies replies() {
@@ -313,6 +318,20 @@ public final class StateMachine {
     long keptMillis = sessions.emptyAtMillis() - checkpoint.elapsedMillis();
     long dropMillis = keptMillis > 0 ? checkpoint.timeMillis() + keptMillis : Long.MAX_VALUE;
     return zones.isPurgeDue() ? 0 : Math.min(board.nextTimerMillis(), dropMillis);
+  }
+
+  /** See {@link TaskBoard#nextPurgeMillis}. */
+  public long nextPurgeMillis() {
+    return board.nextPurgeMillis();
+  }
+
+  /** See {@link TaskBoard#isCounting}. */
+  public boolean isCounting() {
+    return board.isCounting();
+  }
+
+  public void countSome() {
+    board.countSome();
   }
 
   public boolean hasJobs() {

@@ -15,14 +15,13 @@ import io.viewq.state.zones.SurrenderedTask;
 import io.viewq.state.zones.ZoneSource;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /**
  * The zones that a group gives up at one entry, and whose tasks go to no other group. That happens
  * if a recovery has forgotten a site or a move, and a zone has had two owners. Their tasks cannot
  * be merged, since both may have confirmed the same id or lock, so they are saved for a person.
  */
-record SurrenderedZones(TaskBoard board, Checkpoint at, Predicate<String> zones) {
+record SurrenderedZones(TaskBoard board, Checkpoint at, OwnedZones.Loss loss) {
   private static final List<TaskState> UNFINISHED =
       List.of(
           TaskState.READY,
@@ -33,14 +32,23 @@ record SurrenderedZones(TaskBoard board, Checkpoint at, Predicate<String> zones)
           TaskState.DEAD);
 
   void saveTasksTo(ZoneSource source) {
-    if (board.zonesWithState("").anyMatch(zones)) {
+    List<String> zones =
+        loss.prefixes().stream()
+            .flatMap(board::zonesWithState)
+            .filter(loss.zones())
+            .distinct()
+            .sorted()
+            .toList();
+    if (!zones.isEmpty()) {
       for (TaskState state : UNFINISHED) {
         source.saveTasks(
             at.position(),
             state,
             out ->
                 list(
-                    state, state == TaskState.BLOCKED ? new InOrderOfSteps(this::find, out) : out));
+                    zones,
+                    state,
+                    state == TaskState.BLOCKED ? new InOrderOfSteps(this::find, out) : out));
       }
     }
   }
@@ -57,13 +65,11 @@ record SurrenderedZones(TaskBoard board, Checkpoint at, Predicate<String> zones)
             : NewTask.getDefaultInstance());
   }
 
-  private void list(TaskState state, Consumer<SurrenderedTask> out) {
-    board.forEachQueue(
-        (zone, queue) -> {
-          if (zones.test(zone)) {
-            list(zone, ListTasks.newBuilder().setQueue(queue).setState(state), out);
-          }
-        });
+  private void list(List<String> zones, TaskState state, Consumer<SurrenderedTask> out) {
+    for (String zone : zones) {
+      board.forEachQueue(
+          zone, queue -> list(zone, ListTasks.newBuilder().setQueue(queue).setState(state), out));
+    }
   }
 
   private void list(String zone, ListTasks.Builder listing, Consumer<SurrenderedTask> out) {

@@ -104,7 +104,7 @@ class LogMessageTest {
   void refusesAnotherVersion() {
     byte[] bytes =
         LogMessage.encode(
-            new Ordered.Timer(LogVersion.CURRENT, 1, 0, 0, 1, RequeuesDue.by(0), 0, 8));
+            new Ordered.Timer(LogVersion.CURRENT, 1, 0, 0, 1, RequeuesDue.by(0), 0, 8, true));
     bytes[0] = 99;
 
     assertThatIllegalArgumentException()

@@ -297,6 +297,9 @@ public final class ReplyJson {
     if (queue.hasOldestReadyMs()) {
       json.put("oldest_ready_ms", queue.getOldestReadyMs());
     }
+    if (queue.getOldestReadyIsBound()) {
+      json.put("oldest_ready_is_bound", true);
+    }
     if (queue.hasArrivals()) {
       json.put("arrivals", queue.getArrivals()).put("deaths", queue.getDeaths());
     }

@@ -12,6 +12,7 @@ import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Search;
+import io.viewq.protocol.wire.Sought;
 import io.viewq.service.Caller;
 import io.viewq.state.validation.InvalidRequestException;
 import io.viewq.state.validation.ValidRequest;
@@ -146,11 +147,12 @@ public final class SearchPage implements Caller {
     moveOn(Math.min(part.getChildren(), known), part.hasNext() ? part.getNext() : null);
   }
 
+  /** A group ends a page of queues early if their waits are much work, and is asked again. */
   private void moveOn(int children, @Nullable String next) {
     ZoneTable table = zones.get();
     if (!cursor.advance(table, children, next)) {
       finish(table);
-    } else if (next != null
+    } else if ((next != null && page.getSought() != Sought.ALL_QUEUES)
         || room() == 0
         || clock.monotonicMillis() >= endMillis
         || !holdFound()) {

@@ -35,6 +35,7 @@ class SearchPageTest {
   private int groupWithoutQuorum = -1;
   private long millisPerGroup;
   private long nowMillis;
+  private int mostPerAnswer = Integer.MAX_VALUE;
 
   @Test
   void pagesOfAnySizeListEachTaskOnce() throws Exception {
@@ -48,6 +49,13 @@ class SearchPageTest {
       }
       assertThat(ids).containsExactly("0/0", "0/1", "2/0", "2/1", "2/2", "3/0");
     }
+  }
+
+  @Test
+  void aPageOfQueuesIsFilledThoughEachGroupAnswersInParts() throws Exception {
+    mostPerAnswer = 1;
+
+    assertThat(sweep(search().setSought(Sought.ALL_QUEUES)).getFound().hasNext()).isFalse();
   }
 
   @Test
@@ -155,7 +163,8 @@ class SearchPageTest {
     }
     Found.Builder found = Found.newBuilder();
     int next = part.hasAfter() ? Integer.parseInt(part.getAfter()) : 0;
-    while (next < TASKS_BY_GROUP[part.getGroup()] && found.getTasksCount() < part.getLimit()) {
+    while (next < TASKS_BY_GROUP[part.getGroup()]
+        && found.getTasksCount() < Math.min(part.getLimit(), mostPerAnswer)) {
       found.addTasks(TaskInfo.newBuilder().setId(part.getGroup() + "/" + next++));
     }
     if (next < TASKS_BY_GROUP[part.getGroup()]) {

@@ -21,10 +21,7 @@ final class QueueTable {
           new Column("OVERDUE", QueueInfo::getOverdue),
           new Column("DEAD", QueueInfo::getDead));
   private static final List<Column> OLDEST =
-      List.of(
-          new Column(
-              "OLDEST-READY",
-              queue -> queue.hasOldestReadyMs() ? ReplyText.age(queue.getOldestReadyMs()) : ""));
+      List.of(new Column("OLDEST-READY", QueueTable::oldestWait));
   private static final List<Column> TOTALS =
       List.of(
           new Column("COMPLETED", QueueInfo::getCompleted),
@@ -58,6 +55,14 @@ final class QueueTable {
 
   private QueueTable(Stream<List<Column>> parts) {
     columns = parts.flatMap(List::stream).toList();
+  }
+
+  private static String oldestWait(QueueInfo queue) {
+    if (!queue.hasOldestReadyMs()) {
+      return queue.getOldestReadyIsBound() ? "unknown" : "";
+    }
+    return (queue.getOldestReadyIsBound() ? "at least " : "")
+        + ReplyText.age(queue.getOldestReadyMs());
   }
 
   private static String backoff(QueueInfo queue) {

@@ -10,8 +10,8 @@ import io.viewq.rows.RowWriter;
 import io.viewq.rows.Store;
 import io.viewq.rows.Table;
 import io.viewq.state.tasks.LogVersion;
-import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -183,8 +183,8 @@ public final class SessionTable {
     sessions.markActive(session, nowMillis);
   }
 
-  /** Returns the zones with that prefix in which any session is alive. */
-  public Set<String> zonesWithSessions(String prefix, long nowMillis) {
+  /** Returns the zones with that prefix in which any session is alive, some of them twice. */
+  public Stream<String> zonesWithSessions(String prefix, long nowMillis) {
     return sessions.zonesInUse(prefix, nowMillis);
   }
 

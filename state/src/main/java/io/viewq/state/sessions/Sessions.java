@@ -15,12 +15,10 @@ import io.viewq.rows.Table;
 import io.viewq.state.tasks.LogVersion;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The life of sessions: opening, supersession and expiry. */
@@ -130,21 +128,14 @@ final class Sessions {
   }
 
   /** Replicas sweep expired sessions at different times, so those do not count. */
-  Set<String> zonesInUse(String prefix, long nowMillis) {
-    Set<String> zones = new HashSet<>();
-    // The byte that ends a text is the highest, so the zone with just that name comes last.
-    byte[] last = Key.tagged(KeyTags.SESSION).text(prefix).build().bytes();
-    byName.forEachKeyIn(
-        Key.wrap(Arrays.copyOf(last, last.length - 1)),
-        key(prefix, ""),
+  Stream<String> zonesInUse(String prefix, long nowMillis) {
+    return byName.firstTexts(
+        KeyTags.SESSION,
+        prefix,
         key -> {
-          String zone = key.fields().text();
-          Session session = zones.contains(zone) ? null : byName.peek(key);
-          if (session != null && !hasExpired(session, nowMillis)) {
-            zones.add(zone);
-          }
+          Session session = byName.peek(key);
+          return session != null && !hasExpired(session, nowMillis);
         });
-    return zones;
   }
 
   /** Saves a session's changes, and starts its lifetime anew. */

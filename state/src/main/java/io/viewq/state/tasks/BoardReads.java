@@ -138,7 +138,7 @@ final class BoardReads {
     QueueInfo.Builder info =
         queue == null
             ? QueueInfo.newBuilder().setQueue(name).setSettings(TaskQueue.DEFAULT_SETTINGS)
-            : tables.states().describe(queue, nowMillis);
+            : new OldestWaits(tables, nowMillis).describe(queue);
     if (queue != null && request.getGetQueue().hasLabel()) {
       info.setLabel(tables.queues().labels.describe(queue, request.getGetQueue().getLabel()));
     }
@@ -173,6 +173,7 @@ final class BoardReads {
 
   private QueueList.Builder queues(String zone, long nowMillis) throws Refusal {
     QueueList.Builder list = QueueList.newBuilder();
+    OldestWaits oldest = new OldestWaits(tables, nowMillis);
     int waits = 0;
     for (TaskQueue queue :
         tables
@@ -181,8 +182,8 @@ final class BoardReads {
             .sorted(Comparator.comparing(it -> it.name))
             .toList()) {
       QueueInfo.Builder info =
-          waits < MAX_LISTED_WAITS
-              ? tables.states().describe(queue, nowMillis)
+          waits < MAX_LISTED_WAITS && !oldest.isUsedUp()
+              ? oldest.describe(queue)
               : tables.states().describeCounts(queue);
       waits += info.hasOldestReadyMs() ? 1 : 0;
       list.addQueues(info);

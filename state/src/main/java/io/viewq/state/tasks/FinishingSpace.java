@@ -111,9 +111,6 @@ public final class FinishingSpace {
 
   private void count(Task task, int sign) {
     tasks += sign;
-    if (splitOffTasks > 0 && ledger.splits.isSplitOff(task.zone)) {
-      splitOffTasks += sign;
-    }
     if (task.enqueuedAtMillis >= measuredSinceMillis) {
       measuredTasks += sign;
       measuredBytes += sign * bytesOf(task);

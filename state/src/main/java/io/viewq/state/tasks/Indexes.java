@@ -7,6 +7,7 @@ import io.viewq.rows.Rows;
 import io.viewq.rows.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,6 +121,11 @@ final class Indexes {
   /** Leaves the cache as it is. */
   boolean isEmpty(Key index) {
     return pages.peek(index) == null;
+  }
+
+  /** Returns the zones with that prefix that have an index under that tag, some of them twice. */
+  Stream<String> zonesWithIndex(int tag, String prefix) {
+    return pages.firstTexts(tag, prefix, index -> !isEmpty(index));
   }
 
   /** Spares the store the look-up of an index that the caller knows to be empty. */

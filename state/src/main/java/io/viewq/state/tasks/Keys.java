@@ -43,6 +43,7 @@ final class Keys {
 
   static final int TASK = 0x10;
   static final int QUEUE = 0x20;
+  static final int QUEUES_OF_ZONE = 0x21;
   private static final int TAG = 0x65;
 
   private Keys() {}
@@ -143,7 +144,7 @@ final class Keys {
 
   /** The index of a zone's queues, by number. */
   static Key queuesOf(String zone) {
-    return Key.tagged(0x21).text(zone).build();
+    return Key.tagged(QUEUES_OF_ZONE).text(zone).build();
   }
 
   /** The index of the ready and delayed tasks that a queue offers to claims, in claim order. */

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 record Purge(Rank from, boolean hasFound, long dueMillis) {
   // A Job would take half of the thread, in both groups at once. But nobody waits for a purge,
-  // while
-  // the groups' own zones wait for each of its turns. See journal/decisions/moving-zones.md.
+  // while the groups' own zones wait for each of its turns. So a turn is short, and the sequencer
+  // allows one only while its node has time to spare. See journal/decisions/moving-zones.md.
   private static final int TASKS_PER_MILLI = 8;
   private static final int TURN_MILLIS = 5;
   private static final int MOST_MILLIS_MADE_UP = 50;
@@ -36,39 +36,7 @@ record Purge(Rank from, boolean hasFound, long dueMillis) {
           TaskState.DEAD);
 
   static void begin(Tables tables) {
-    countStranded(tables);
     tables.ledger().purge = new Purge(Rank.LOWEST, /* hasFound= */ false, 0);
-  }
-
-  /** Must follow each change of the group's zones. */
-  static void countStranded(Tables tables) {
-    tables.ledger().stranded =
-        new Stranded(countOwn(tables, TaskState.OVERDUE), countOwn(tables, TaskState.DEAD));
-  }
-
-  /** Counts the tasks that are yet to be deleted. */
-  static long countLeft(Tables tables) {
-    long count = 0;
-    IndexEntry next = tables.indexes().first(Keys.allQueues());
-    for (; next != null; next = tables.indexes().ceiling(Keys.allQueues(), next.rank().next())) {
-      tables.room().make();
-      count += isSplitOff(tables, next) ? tables.queues().peek(next.target()).unfinished() : 0;
-    }
-    return count;
-  }
-
-  private static long countOwn(Tables tables, TaskState state) {
-    Key index = Keys.queuesWith(state);
-    long count = 0;
-    IndexEntry next = tables.indexes().first(index);
-    for (; next != null; next = tables.indexes().ceiling(index, next.rank().next())) {
-      tables.room().make();
-      count +=
-          tables.ledger().splits.isElsewhere(next.target().fields().text())
-              ? 0
-              : tables.queues().peek(next.target()).count(state);
-    }
-    return count;
   }
 
   /** Takes a turn that is due, and returns what is left to do, if anything is. */

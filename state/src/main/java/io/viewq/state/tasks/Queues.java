@@ -19,6 +19,8 @@ final class Queues {
   final WatchedIndex unrecordedOverdue;
   final ImportLabels labels;
 
+  final ZoneTotals totals;
+
   private final Rows<TaskQueue> rows;
   private final Indexes indexes;
   private final Ledger ledger;
@@ -29,6 +31,7 @@ final class Queues {
     this.idleAlarms = new WatchedIndex(Keys.idleAlarms(), indexes);
     this.unrecordedOverdue = new WatchedIndex(Keys.unrecordedOverdue(), indexes);
     this.labels = new ImportLabels(cache);
+    this.totals = new ZoneTotals(ledger);
     this.indexes = indexes;
     this.ledger = ledger;
   }
@@ -82,9 +85,15 @@ final class Queues {
   void addToCount(TaskQueue queue, TaskState state, long change) {
     queue.addToCount(state, change);
     changed(queue);
+    totals.noteChange(queue, state, change);
     if (change != 0 && (state == TaskState.OVERDUE || state == TaskState.DEAD)) {
       noteStranded(queue, state, change);
     }
+  }
+
+  /** Returns the zones with that prefix that have queues, some of them twice. */
+  Stream<String> zones(String prefix) {
+    return indexes.zonesWithIndex(Keys.QUEUES_OF_ZONE, prefix);
   }
 
   /** Returns the zone's queues, for reading only. */
@@ -101,9 +110,6 @@ final class Queues {
   }
 
   private void noteStranded(TaskQueue queue, TaskState state, long change) {
-    if (!ledger.splits.isElsewhere(queue.zone)) {
-      ledger.stranded = ledger.stranded.plus(state, change);
-    }
     Rank rank = ZoneOrder.rank(queue.zone, queue.number);
     if (queue.count(state) == 0) {
       indexes.remove(Keys.queuesWith(state), rank);

@@ -279,6 +279,14 @@ final class Runs {
     return new Slots(run, Long.lowestOneBit(present));
   }
 
+  /** Returns the first task that is left in a run, which {@link #peek} then finds at once. */
+  IndexEntry firstIn(Key key) {
+    Run run = rows.peek(key);
+    lastFound = run;
+    int slot = Long.numberOfTrailingZeros(rows.present(run));
+    return new IndexEntry(run.rank(slot), Keys.task(run.zone, run.id(slot)));
+  }
+
   /** Returns up to {@code limit} of the queue's tasks at or above the rank, in claim order. */
   List<IndexEntry> list(TaskQueue queue, Rank from, int limit) {
     List<IndexEntry> found = new ArrayList<>();

@@ -17,7 +17,7 @@ final class Searches {
 
   private final Tables tables;
   private final Search search;
-  private final long nowMillis;
+  private final OldestWaits waits;
   private final Found.Builder page;
   private final @Nullable NameSearch byName;
 
@@ -30,7 +30,7 @@ final class Searches {
   Searches(Tables tables, Search search, long nowMillis) {
     this.tables = tables;
     this.search = search;
-    this.nowMillis = nowMillis;
+    this.waits = new OldestWaits(tables, nowMillis);
     this.page =
         Found.newBuilder()
             .setSought(search.getSought())
@@ -55,7 +55,7 @@ final class Searches {
     while (queue != null && !last.isBefore(queue.rank())) {
       tables.room().make();
       Rank from = queue.rank().equals(start.frame()) ? start.task() : Rank.ofTicket(0);
-      Rank rest = room == 0 ? from : add(queue.target(), from);
+      Rank rest = room == 0 || waits.isUsedUp() ? from : add(queue.target(), from);
       if (rest != null) {
         return page.setNext(new PageCursor(queue.rank(), rest).format(cursorKind()));
       }
@@ -87,7 +87,7 @@ final class Searches {
     }
     if (isForQueues()) {
       room--;
-      page.addQueues(tables.states().describe(queue, nowMillis).setZone(zone));
+      page.addQueues(waits.describe(queue).setZone(zone));
       return null;
     }
     for (IndexEntry task : soughtIn(queue, from, room + 1)) {

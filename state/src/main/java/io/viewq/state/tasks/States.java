@@ -11,8 +11,6 @@ import static io.viewq.protocol.wire.TaskState.READY;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -20,14 +18,6 @@ import java.util.List;
  * DELAYED} or {@code CLAIMED} when its {@linkplain Timetable timer} ends.
  */
 record States(Tables tables) {
-  /** A queue's oldest ready task is looked for among this many of its most urgent priorities. */
-  static final int MOST_PRIORITIES = 100;
-
-  private static final Comparator<IndexEntry> BY_READINESS =
-      Comparator.comparing(
-          IndexEntry::rank,
-          Comparator.comparingLong(Rank::readyMillis).thenComparingLong(Rank::ticket));
-
   TaskState of(Task task) {
     return switch (task.state) {
       case DELAYED -> task.dueMillis <= delaysEndedMillis() ? READY : DELAYED;
@@ -87,12 +77,7 @@ record States(Tables tables) {
     return task.episode() == 0 ? info : info.setEpisode(task.episode());
   }
 
-  QueueInfo.Builder describe(TaskQueue queue, long nowMillis) {
-    QueueInfo.Builder info = describeCounts(queue);
-    return info.getReady() == 0 ? info : info.setOldestReadyMs(oldestReadyMillis(queue, nowMillis));
-  }
-
-  /** Leaves out the oldest task's wait, which takes many times as long to find as all the rest. */
+  /** Leaves out the {@linkplain OldestWaits wait}, which takes many times as long as the rest. */
   QueueInfo.Builder describeCounts(TaskQueue queue) {
     Counts counts = tables.tallies().of(queue);
     return queue
@@ -117,34 +102,6 @@ record States(Tables tables) {
       case OVERDUE -> tables.leases().listDueBy(queue, queue.passedMillis(CLAIMED), from, limit);
       default -> tables.indexes().list(queue.indexOf(state), from, limit);
     };
-  }
-
-  /**
-   * Within a priority, claim order is the order of becoming ready, and those two parts of a rank
-   * compare across priorities too. So only one task is read. A priority whose first task is being
-   * recalled is left out.
-   */
-  long oldestReadyMillis(TaskQueue queue, long nowMillis) {
-    List<IndexEntry> firsts = new ArrayList<>(1);
-    List<IndexEntry> next = tables.offers().list(queue, Rank.LOWEST, 1);
-    while (!next.isEmpty() && firsts.size() < MOST_PRIORITIES) {
-      firsts.add(next.getFirst());
-      next = tables.offers().list(queue, Rank.after(next.getFirst().rank().value()), 1);
-    }
-    firsts.sort(BY_READINESS);
-    for (IndexEntry first : firsts) {
-      Task task = Linked.row(tables.peek(first.target()), first.target());
-      if (!isCancelledByRecall(task)) {
-        return waitedMillis(task, nowMillis);
-      }
-    }
-    return 0;
-  }
-
-  private long waitedMillis(Task ready, long nowMillis) {
-    return ready.state == DELAYED
-        ? tables.ledger().wallClock.millisSinceDelay(ready.dueMillis, nowMillis)
-        : tables.ledger().wallClock.millisSince(ready.enteredAtMillis, nowMillis);
   }
 
   private long delaysEndedMillis() {

@@ -17,7 +17,7 @@ import io.viewq.state.tasks.Instruction.Hold;
 import io.viewq.state.zones.SplitHistory;
 import io.viewq.state.zones.ZoneSet;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -230,13 +230,13 @@ public final class TaskBoard {
     return (found.replyTo == null ? terms : terms.setReplyTo(found.replyTo)).build();
   }
 
-  /** Gives the zone and the name of each queue to a visitor, which may read the board. */
-  public void forEachQueue(BiConsumer<String, String> visitor) {
-    Key index = Keys.allQueues();
+  /** Gives the name of each of the zone's queues to a visitor, which may read the board. */
+  public void forEachQueue(String zone, Consumer<String> visitor) {
+    Key index = Keys.queuesOf(zone);
     for (IndexEntry entry = tables.indexes().first(index);
         entry != null;
         entry = tables.indexes().ceiling(index, entry.rank().next())) {
-      visitor.accept(entry.target().fields().text(), entry.target().secondText());
+      visitor.accept(entry.target().secondText());
       cache.trim();
     }
   }
@@ -249,10 +249,11 @@ public final class TaskBoard {
 
   /** Returns at least all zones with that prefix that have queues or events, some of them twice. */
   public Stream<String> zonesWithState(String prefix) {
-    return Stream.concat(zonesIn(Keys.allQueues(), prefix), zonesIn(Keys.formerZones(), prefix));
+    return Stream.concat(tables.queues().zones(prefix), formerZones(prefix));
   }
 
-  private Stream<String> zonesIn(Key index, String prefix) {
+  private Stream<String> formerZones(String prefix) {
+    Key index = Keys.formerZones();
     Rank last = ZoneOrder.lastWith(prefix);
     return Stream.<@Nullable IndexEntry>iterate(
             tables.indexes().ceiling(index, ZoneOrder.firstWith(prefix)),
@@ -274,15 +275,26 @@ public final class TaskBoard {
     ZoneSet known = tables.ledger().splits.zones();
     tables.ledger().splits = splits;
     if (splits.zones().involvesSites() && !splits.zones().equals(known)) {
-      Purge.countStranded(tables);
+      tables.queues().totals.recountStranded();
     }
     if (splits.zones().splits().size() != known.splits().size()) {
-      tables.live().finishingSpace().leaveOut(Purge.countLeft(tables));
+      tables.queues().totals.recountSplitOff(tables.live().finishingSpace()::leaveOut);
     }
+    countSome();
     tables.formerZones().noteSites(splits.zones());
   }
 
-  /** Stops counting the tasks of zones that have been split off, and begins to delete them. */
+  /** Whether {@link #countSome} has work left, as it may after a change of the group's zones. */
+  public boolean isCounting() {
+    return tables.queues().totals.isCounting();
+  }
+
+  /** Goes on with the {@link ZoneTotals}. A replica may call it between any two entries. */
+  public void countSome() {
+    tables.queues().totals.countSome(tables);
+  }
+
+  /** Begins to delete the tasks of the zones that have been split off. */
   public void beginPurge() {
     Purge.begin(tables);
   }
@@ -305,6 +317,12 @@ public final class TaskBoard {
   public long nextTimerMillis() {
     cache.trim();
     return timers.nextMillis();
+  }
+
+  /** The same for the next turn of a {@link Purge}, which {@link #nextTimerMillis} leaves out. */
+  public long nextPurgeMillis() {
+    Purge purge = tables.ledger().purge;
+    return purge == null ? Long.MAX_VALUE : purge.dueMillis();
   }
 
   /** Whether {@link #runTimers} has any {@link Job} to carry on. */
@@ -350,9 +368,10 @@ public final class TaskBoard {
       long nowMillis,
       long leasesDueByMillis,
       RequeuesDue requeuesDue,
-      int mostRequeues) {
+      int mostRequeues,
+      boolean mayPurge) {
     beginOperation("", version, null); // Timers belong to no zone.
-    return timers.run(nowMillis, leasesDueByMillis, requeuesDue, mostRequeues);
+    return timers.run(nowMillis, leasesDueByMillis, requeuesDue, mostRequeues, mayPurge);
   }
 
   /** Returns the number from which on this replica keeps events. */

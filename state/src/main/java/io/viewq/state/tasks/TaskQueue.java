@@ -140,6 +140,13 @@ final class TaskQueue {
     return unfinished() == 0 && settings.equals(DEFAULT_SETTINGS);
   }
 
+  /** Whether that state's count is part of {@link #unfinished}. The overdue count as claimed. */
+  static boolean addsToUnfinished(TaskState state) {
+    return state != TaskState.OVERDUE
+        && state != TaskState.COMPLETED
+        && state != TaskState.CANCELLED;
+  }
+
   long unfinished() {
     long unfinished =
         -count(TaskState.OVERDUE) - count(TaskState.COMPLETED) - count(TaskState.CANCELLED);

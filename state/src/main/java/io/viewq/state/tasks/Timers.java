@@ -52,10 +52,8 @@ final class Timers {
   }
 
   private long nextDropMillis() {
-    Purge purge = tables.ledger().purge;
     long millis = Math.min(tables.finished().nextDropMillis(), tables.forgetting().nextMillis());
-    millis = Math.min(millis, tables.earlierSteps().nextMillis());
-    return purge == null ? millis : Math.min(millis, purge.dueMillis());
+    return Math.min(millis, tables.earlierSteps().nextMillis());
   }
 
   long firstRunningMillis() {
@@ -70,7 +68,12 @@ final class Timers {
   }
 
   /** See {@link TaskBoard#runTimers}. */
-  boolean run(long nowMillis, long leasesDueByMillis, RequeuesDue requeuesDue, int mostRequeues) {
+  boolean run(
+      long nowMillis,
+      long leasesDueByMillis,
+      RequeuesDue requeuesDue,
+      int mostRequeues,
+      boolean mayPurge) {
     requeuesLeft = Math.max(1, mostRequeues);
     if (firstDueMillis(tables.delays()) <= nowMillis) {
       // This ends them all. The alarms only tell the claims that are waiting.
@@ -102,7 +105,7 @@ final class Timers {
     tables.earlierSteps().answerSome(nowMillis);
     tables.finished().dropExpired(nowMillis);
     Purge purge = tables.ledger().purge;
-    if (purge != null && purge.dueMillis() <= nowMillis) {
+    if (mayPurge && purge != null && purge.dueMillis() <= nowMillis) {
       tables.ledger().purge = purge.advance(tables, lifecycle, nowMillis);
     }
     boolean hasUsedAllSteps = advanceJobs(mostRequeues, nowMillis);

@@ -1,8 +1,11 @@
 package io.viewq.state.compatibility;
 
 import io.viewq.protocol.wire.EventPage;
+import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.protocol.wire.QueueList;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Resolved;
+import java.util.List;
 
 /**
  * Lists all the ways in which a reply at level 2 may differ from that of release 0.4.0. Only what
@@ -29,9 +32,26 @@ final class ComparedReply {
               EventPage.newBuilder()
                   .addAllEvents(reply.getEvents().getEventsList())
                   .setMore(reply.getEvents().getMore()));
+      case QUEUE -> part.setQueue(of(reply.getQueue()));
+      case QUEUES ->
+          part.setQueues(
+              QueueList.newBuilder().addAllQueues(of(reply.getQueues().getQueuesList())));
+      case FOUND ->
+          part.setFound(
+              reply.getFound().toBuilder()
+                  .clearQueues()
+                  .addAllQueues(of(reply.getFound().getQueuesList())));
       default -> {}
     }
     return part.build();
+  }
+
+  private static List<QueueInfo> of(List<QueueInfo> queues) {
+    return queues.stream().map(ComparedReply::of).toList();
+  }
+
+  private static QueueInfo of(QueueInfo queue) {
+    return queue.toBuilder().clearOldestReadyIsBound().build();
   }
 
   private static Resolved of(Resolved resolved) {

@@ -133,7 +133,8 @@ final class ControlLog {
                         RequeuesDue.hashOf(dice.oneOf(zones)), Math.min(requeuesMillis, earlier()))
                     : Map.of()),
             /* firstKeptEvent= */ dice.chance(10) ? dice.below(1_000) : 0,
-            wallOffsetMillis()));
+            wallOffsetMillis(),
+            /* mayPurge= */ dice.chance(50)));
   }
 
   byte[] leaseNotice(String zone, ClaimedTask held) {

@@ -203,7 +203,8 @@ class HeapRoomTest {
         board.nowMillis,
         board.nowMillis,
         RequeuesDue.by(board.nowMillis),
-        Integer.MAX_VALUE);
+        Integer.MAX_VALUE,
+        /* mayPurge= */ true);
     measure.run();
     board.writeBack();
     return new Outcome(replies, board.read(ListQueues.newBuilder()), most[0]);

@@ -737,6 +737,8 @@ final class ReferenceZone {
     queue.clearOldestReadyMs();
     List<Long> urgent =
         in(queue.getQueue(), READY).map(it -> it.info.getPriority()).distinct().limit(100).toList();
+    queue.setOldestReadyIsBound(
+        in(queue.getQueue(), READY).anyMatch(item -> !urgent.contains(item.info.getPriority())));
     in(queue.getQueue(), READY)
         .filter(item -> urgent.contains(item.info.getPriority()))
         .min(Comparator.comparingLong(item -> item.turn))

@@ -158,7 +158,13 @@ final class TestBoard {
 
   void runTimers() {
     board.beginEntry();
-    board.runTimers(version, nowMillis, nowMillis, RequeuesDue.by(nowMillis), Integer.MAX_VALUE);
+    board.runTimers(
+        version,
+        nowMillis,
+        nowMillis,
+        RequeuesDue.by(nowMillis),
+        Integer.MAX_VALUE,
+        /* mayPurge= */ true);
     board.dropFormerZones(board.firstKeptEvent());
     TaskBoard.Ended last = board.takeEnded();
     if (last != null) {
@@ -170,7 +176,7 @@ final class TestBoard {
   /** Moves time on and runs the timers until none is due. */
   void pass(long millis) {
     nowMillis += millis;
-    while (board.nextTimerMillis() <= nowMillis) {
+    while (Math.min(board.nextTimerMillis(), board.nextPurgeMillis()) <= nowMillis) {
       runTimers();
     }
   }

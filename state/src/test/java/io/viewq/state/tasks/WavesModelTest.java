@@ -163,7 +163,7 @@ class WavesModelTest {
       board.board.beginPurge();
     }
     while (calm.board.taskCount() > 0) {
-      assertThat(calm.board.nextTimerMillis()).isLessThan(calm.nowMillis + 10);
+      assertThat(calm.board.nextPurgeMillis()).isLessThan(calm.nowMillis + 10);
       runTimers(random.nextInt(500));
       harried.restart();
       harried.board.noteSplits(splits);
@@ -499,7 +499,7 @@ class WavesModelTest {
   }
 
   private static QueueInfo withoutWait(QueueInfo queue) {
-    return queue.toBuilder().clearOldestReadyMs().build();
+    return queue.toBuilder().clearOldestReadyMs().clearOldestReadyIsBound().build();
   }
 
   private void checkTag(String tag) {
