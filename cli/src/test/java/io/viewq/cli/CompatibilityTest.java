@@ -1,8 +1,6 @@
 package io.viewq.cli;
 
 import static io.viewq.cli.Sample.viewq;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.function.UnaryOperator.identity;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,8 +9,6 @@ import io.viewq.admin.local.LocalCluster;
 import io.viewq.admin.local.LocalNode;
 import io.viewq.admin.local.Ports;
 import io.viewq.admin.tokens.IssuedTokens;
-import io.viewq.cli.Sample.Exchange;
-import io.viewq.cli.SampleClient.Answer;
 import io.viewq.cli.SampleClient.Question;
 import io.viewq.cluster.config.Address;
 import io.viewq.cluster.config.ClusterDirectory;
@@ -21,13 +17,10 @@ import io.viewq.state.levels.Program;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,37 +35,26 @@ import tools.jackson.databind.json.JsonMapper;
  */
 @Timeout(180)
 class CompatibilityTest {
-  /** These releases listed claimed tasks as {@code order=due} does. */
-  private static final List<String> LISTED_BY_LEASE = List.of("0.1.0", "6ff92d9", "0.2.0");
-
   @TempDir private Path scratch;
 
-  static List<Path> releases() throws IOException {
-    try (Stream<Path> zips = Files.list(Sample.SHELF)) {
-      return zips.sorted().toList();
-    }
-  }
-
   @ParameterizedTest
-  @MethodSource("releases")
+  @MethodSource("io.viewq.cli.Sample#releases")
   void aNodeGoesOnFromItsFilesAsIfItHadNeverStopped(Path release) throws Exception {
     Sample sample = Sample.unpack(release, scratch.resolve("sample"));
     Path site = sample.site();
-    // A machine has one witness for each node of a cluster, so builds that share it take turns.
-    try (FileChannel turn = FileChannel.open(lockFile(), CREATE, WRITE);
-        var _ = turn.lock();
+    try (var _ = Sample.awaitTurn(site);
         LocalCluster cluster = open(onAFreePort(site))) {
       LocalNode node = cluster.node("n1");
       node.forgetWitness();
       cluster.start();
       try (SampleClient client = new SampleClient(site, node.address())) {
-        replay(release, sample.transcript().tasks(), client, identity());
+        client.replay(release, sample.transcript().tasks(), identity());
       }
       leaveTheFrozenRelease(cluster);
       try (SampleClient client = new SampleClient(site, node.address())) {
-        replay(release, sample.transcript().tasks(), client, identity());
+        client.replay(release, sample.transcript().tasks(), identity());
         Instant taken = sample.takenAt();
-        replay(release, sample.transcript().rest(), client, it -> it.withoutDatesAfter(taken));
+        client.replay(release, sample.transcript().rest(), it -> it.withoutDatesAfter(taken));
         // The directory would mend an unreadable map, so only the log shows one.
         assertThat(Files.readString(node.log())).contains("(UNPROVEN").doesNotContain("unreadable");
 
@@ -83,27 +65,6 @@ class CompatibilityTest {
             .extracting(IssuedTokens.Entry::name)
             .contains("stolen", "newcomer");
         viewq("renew", site, "n1");
-      } finally {
-        discard(node);
-      }
-    }
-  }
-
-  @ParameterizedTest
-  @MethodSource("releases")
-  void aBackupRestores(Path release) throws Exception {
-    Sample sample = Sample.unpack(release, scratch.resolve("sample"));
-    Path site = scratch.resolve("restored");
-    String options = sample.transcript().initOptions();
-    viewq("init", site, "--for-restore", options, "--nodes", Ports.free(1).getFirst());
-    viewq("restore", sample.backup(), site);
-
-    try (LocalCluster cluster = open(site)) {
-      LocalNode node = cluster.node("n1");
-      cluster.start();
-      try (SampleClient client = new SampleClient(site, node.address())) {
-        viewq("resume --cluster", site);
-        replay(release, sample.transcript().tasks(), client, Answer::withoutEpisodes);
       } finally {
         discard(node);
       }
@@ -124,8 +85,7 @@ class CompatibilityTest {
       throws Exception {
     Path zip = Path.of("src/test/resources/halted/0.3.0-" + cause + ".zip");
     Path site = Sample.unpack(zip, scratch.resolve("sample")).site();
-    try (FileChannel turn = FileChannel.open(lockFile(), CREATE, WRITE);
-        var _ = turn.lock();
+    try (var _ = Sample.awaitTurn(site);
         LocalCluster cluster = open(onAFreePort(site))) {
       LocalNode node = cluster.node("n1");
       node.forgetWitness();
@@ -164,25 +124,6 @@ class CompatibilityTest {
     assertThat(steps.releases()).containsOnly(Program.CURRENT.version());
   }
 
-  private static void replay(
-      Path release, List<Exchange> exchanges, SampleClient client, UnaryOperator<Answer> kept)
-      throws Exception {
-    String name = release.getFileName().toString().replace(".zip", "");
-    assertThat(exchanges).isNotEmpty();
-    for (Exchange exchange : exchanges) {
-      Question question = exchange.question();
-      Answer expected = kept.apply(exchange.answer().essence(name));
-      if (question.path().endsWith("?state=claimed") && LISTED_BY_LEASE.contains(name)) {
-        assertThat(kept.apply(client.ask(question).essence(name)).body().path("tasks"))
-            .containsExactlyInAnyOrderElementsOf(expected.body().path("tasks"));
-        question = Question.get(question.path() + "&order=due");
-      }
-      assertThat(kept.apply(client.ask(question).essence(name)))
-          .as("%s", question)
-          .isEqualTo(expected);
-    }
-  }
-
   private static Path onAFreePort(Path site) throws IOException {
     Path home = site.resolve("n1");
     Address old = NodeFile.read(home).address();
@@ -192,10 +133,6 @@ class CompatibilityTest {
       Files.writeString(file, Files.readString(file).replace(old.toString(), free.toString()));
     }
     return site;
-  }
-
-  private static Path lockFile() {
-    return LocalCluster.SCRATCH.resolve("viewq-samples-" + System.getProperty("user.name"));
   }
 
   private static LocalCluster open(Path site) throws IOException {

@@ -1,11 +1,17 @@
 package io.viewq.cli;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.admin.Directories;
+import io.viewq.admin.local.LocalCluster;
 import io.viewq.cli.SampleClient.Answer;
 import io.viewq.cli.SampleClient.Question;
+import io.viewq.cluster.config.NodeFile;
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -24,6 +30,12 @@ record Sample(Path root) {
   /** Has a zip file for each release. Relative to this module. */
   static final Path SHELF = Path.of("src/test/resources/releases");
 
+  /** Likewise, but of three nodes without TLS. See {@link ClusterSampleWriter}. */
+  static final Path CLUSTER_SHELF = Path.of("src/test/resources/clusters");
+
+  /** Begins the id of the task that only one of those three has in its log. */
+  static final String UNCOMMITTED = "uncommitted";
+
   record Exchange(Question question, Answer answer) {}
 
   /**
@@ -33,6 +45,23 @@ record Sample(Path root) {
    * @param rest all else, writes included
    */
   record Transcript(String initOptions, List<Exchange> tasks, List<Exchange> rest) {}
+
+  static List<Path> releases() throws IOException {
+    try (Stream<Path> zips = Files.list(SHELF)) {
+      return zips.sorted().toList();
+    }
+  }
+
+  /** A machine has one witness for each node of a cluster, so tests that share it take turns. */
+  static Closeable awaitTurn(Path site) throws IOException {
+    String cluster = NodeFile.read(site.resolve("n1")).cluster().name();
+    Path file =
+        LocalCluster.SCRATCH.resolve(
+            "viewq-sample-%s-%s".formatted(cluster, System.getProperty("user.name")));
+    FileChannel turn = FileChannel.open(file, CREATE, WRITE);
+    var _ = turn.lock();
+    return turn;
+  }
 
   static Sample unpack(Path zip, Path root) throws IOException {
     try (FileSystem archive = FileSystems.newFileSystem(zip)) {
@@ -50,6 +79,13 @@ record Sample(Path root) {
   /** Returns the directory that {@code viewq init} wrote. */
   Path site() {
     return root.resolve("site");
+  }
+
+  /**
+   * Returns one that {@code viewq init --for-restore} wrote. Only samples of three nodes have it.
+   */
+  Path spareSite() {
+    return root.resolve("spare");
   }
 
   Path backup() {

@@ -1,6 +1,9 @@
 package io.viewq.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.viewq.admin.connect.Credentials;
+import io.viewq.cli.Sample.Exchange;
 import io.viewq.cluster.config.Address;
 import io.viewq.cluster.config.ClusterDirectory;
 import java.io.IOException;
@@ -12,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -114,6 +118,9 @@ final class SampleClient implements AutoCloseable {
     }
   }
 
+  /** These releases listed claimed tasks as {@code order=due} does. */
+  private static final List<String> LISTED_BY_LEASE = List.of("0.1.0", "6ff92d9", "0.2.0");
+
   private final Path site;
   private final Address node;
   private final boolean isSecure;
@@ -143,6 +150,22 @@ final class SampleClient implements AutoCloseable {
     HttpResponse<String> response =
         http.send(request.build(), HttpResponse.BodyHandlers.ofString());
     return new Answer(response.statusCode(), JsonMapper.shared().readTree(response.body()));
+  }
+
+  /** Asks again what the release of that sample was asked, and demands the same answers. */
+  void replay(Path release, List<Exchange> exchanges, UnaryOperator<Answer> kept) throws Exception {
+    String name = release.getFileName().toString().replace(".zip", "");
+    assertThat(exchanges).isNotEmpty();
+    for (Exchange exchange : exchanges) {
+      Question question = exchange.question();
+      Answer expected = kept.apply(exchange.answer().essence(name));
+      if (question.path().endsWith("?state=claimed") && LISTED_BY_LEASE.contains(name)) {
+        assertThat(kept.apply(ask(question).essence(name)).body().path("tasks"))
+            .containsExactlyInAnyOrderElementsOf(expected.body().path("tasks"));
+        question = Question.get(question.path() + "&order=due");
+      }
+      assertThat(kept.apply(ask(question).essence(name))).as("%s", question).isEqualTo(expected);
+    }
   }
 
   @Override

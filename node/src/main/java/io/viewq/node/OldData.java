@@ -1,6 +1,5 @@
 package io.viewq.node;
 
-import io.viewq.cluster.config.ConfigException;
 import io.viewq.cluster.config.NodeConfig;
 import io.viewq.cluster.config.Origin;
 import io.viewq.cluster.security.NodeSecurity;
@@ -80,7 +79,7 @@ final class OldData {
    *
    * @throws NeedsFrozenRelease if one has yet to pass its rise to level 2, and 0.4.0 may still run
    */
-  void checkGroups(NodeStorage storage) {
+  void checkGroups(NodeStorage storage) throws IOException {
     Optional<Integer> old = dataGroups(storage).filter(it -> isOld(storage, it)).findFirst();
     if (old.isEmpty()) {
       return;
@@ -90,9 +89,12 @@ final class OldData {
           "group %d has rows or entries from before level 2. Once this node is ready, stop it with SIGTERM and start it again"
               .formatted(old.get()));
     }
-    throw new ConfigException(
-        "%s is from before the cluster's upgrade to level 2, and the cluster has since gone on to level %d. Start the node on its present disk, or on an empty one, to which it copies its groups"
-            .formatted(data, level));
+    // The level could rise so far only once this node had run on a later disk, or an empty one.
+    String why =
+        "%s is from before the upgrade to level 2, and the cluster has since gone on to level %d. The next start sets it aside, and copies the groups from the other nodes"
+            .formatted(data, level);
+    storage.directory().log().foundOld(why);
+    throw new IOException(why);
   }
 
   private Stream<Integer> dataGroups(NodeStorage storage) {

@@ -19,6 +19,9 @@ import picocli.CommandLine.Option;
     description =
         "Turns a release's new formats and verbs on, once every node runs it. No node can go back after that.")
 final class UpgradeCommand extends DirectoryCommand {
+  private static final String ABOUT_OLD_DATA =
+      "A node with data from before level 2 runs 0.4.0 until that level is reached, and then needs another restart";
+
   /**
    * What {@code --json} prints.
    *
@@ -43,8 +46,8 @@ final class UpgradeCommand extends DirectoryCommand {
     if (planned == former && planned < Program.CURRENT.highestLevel()) {
       throw new CommandException(
           ExitCode.REFUSED,
-          "the cluster stays at level %s, since its nodes do not run viewq %s yet. Start each on it, one at a time, and run this again. One that runs 0.4.0 for the sake of older data needs only a restart"
-              .formatted(former, Program.CURRENT.version()));
+          "the cluster stays at level %s, since its nodes do not run viewq %s yet. Upgrade them one at a time, and run this again. %s"
+              .formatted(former, Program.CURRENT.version(), ABOUT_OLD_DATA));
     }
     if (dryRun) {
       output.print(
@@ -74,6 +77,9 @@ final class UpgradeCommand extends DirectoryCommand {
         throw new CommandException(
             ExitCode.REFUSED,
             "the nodes run a release before 0.3.0, which has no levels. Stop all of them, and start them on the new one");
+      }
+      if (!e.isDenial()) {
+        throw new CommandException(ExitCode.REFUSED, e.getMessage() + ". " + ABOUT_OLD_DATA);
       }
       throw e;
     }

@@ -13,6 +13,7 @@ import io.viewq.admin.text.Terminal;
 import io.viewq.api.backend.NodeVersion;
 import io.viewq.api.backend.SiteSummary;
 import io.viewq.cli.text.Table;
+import io.viewq.state.levels.Program;
 import java.io.PrintWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -119,6 +120,10 @@ final class HealthText {
     } else if (health.programs().anyMatch(program -> program.highestLevel() > level)) {
       advice =
           " Once every node runs the new version, run 'viewq cluster upgrade'. Until then any can go back.";
+    } else if (level < Program.CURRENT.highestLevel()) {
+      advice =
+          " For level %d, restart each node on viewq %s, and run 'viewq cluster upgrade'."
+              .formatted(Program.CURRENT.highestLevel(), Program.CURRENT.version());
     }
     out.println(Terminal.escape("It is at level " + level + "." + advice));
   }

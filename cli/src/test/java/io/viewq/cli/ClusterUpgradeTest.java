@@ -1,0 +1,55 @@
+package io.viewq.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.admin.local.LocalNode;
+import io.viewq.state.levels.Program;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Takes three nodes of each release to this one's level, with a kill after each step. */
+@Tag("slow")
+@Timeout(180)
+class ClusterUpgradeTest {
+  @TempDir private Path scratch;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0", "6ff92d9", "0.2.0", "0.3.0"})
+  void aClusterAtLevel1GoesThroughTheFrozenRelease(String release) throws Exception {
+    try (RunningSample running = RunningSample.start(release, scratch)) {
+      assertThat(running.steps.releases()).containsOnly("0.4.0");
+      running.crash("n1");
+
+      assertThat(running.steps.raiseTo(2)).contains("restart them on viewq");
+      running.crash("n2");
+
+      running.steps.restart(running.cluster.nodes().toArray(LocalNode[]::new));
+      finish(running);
+    }
+  }
+
+  @Test
+  void aClusterAtLevel2NeverRunsIt() throws Exception {
+    try (RunningSample running = RunningSample.start("0.4.0", scratch)) {
+      finish(running);
+      assertThat(Files.readString(running.cluster.node("n1").log())).doesNotContain("in place of");
+    }
+  }
+
+  private static void finish(RunningSample running) throws Exception {
+    assertThat(running.steps.releases()).containsOnly(Program.CURRENT.version());
+    running.steps.raiseTo(Program.CURRENT.highestLevel());
+    running.cluster.node("n1").kill();
+    running.wipe("n3");
+
+    running.cluster.node("n2").kill();
+    running.checkSequel("n3");
+    running.checkLogs();
+  }
+}

@@ -1,0 +1,71 @@
+package io.viewq.cli;
+
+import static io.viewq.cli.Sample.viewq;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.admin.local.LocalNode;
+import io.viewq.admin.local.Ports;
+import io.viewq.cli.SampleClient.Answer;
+import io.viewq.cluster.config.Address;
+import io.viewq.state.levels.Program;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The backup of any release restores, with no step that today's do not need. */
+@Timeout(180)
+class OldBackupsTest {
+  @TempDir private Path scratch;
+
+  @ParameterizedTest
+  @MethodSource("io.viewq.cli.Sample#releases")
+  void intoNewFiles(Path release) throws Exception {
+    Sample sample = Sample.unpack(release, scratch.resolve("sample"));
+    Path site = scratch.resolve("restored");
+    String nodes = Ports.free(3).stream().map(Address::toString).collect(Collectors.joining(","));
+    viewq("backup --check", sample.backup());
+    String options = sample.transcript().initOptions();
+    viewq("init", site, "--for-restore", options, "--nodes", nodes);
+
+    try (RunningSample running = restore(release, sample, site)) {
+      assertThat(running.steps.releases()).containsOnly(Program.CURRENT.version());
+      check(running);
+    }
+  }
+
+  /**
+   * An operator may have kept such files at hand. They set the level at which the cluster begins.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"0.3.0", "0.4.0"})
+  void intoFilesThatTheOldReleaseWrote(String release) throws Exception {
+    Path zip = Sample.CLUSTER_SHELF.resolve(release + ".zip");
+    Sample sample = Sample.unpack(zip, scratch.resolve("sample"));
+
+    try (RunningSample running = restore(zip, sample, sample.spareSite())) {
+      if (running.steps.level() == 1) {
+        running.steps.raiseTo(2);
+        running.steps.restart(running.cluster.nodes().toArray(LocalNode[]::new));
+      }
+      assertThat(running.steps.releases()).containsOnly(Program.CURRENT.version());
+      check(running);
+    }
+  }
+
+  private static RunningSample restore(Path zip, Sample sample, Path site) throws Exception {
+    RunningSample running = new RunningSample(zip, sample, site);
+    viewq("restore", sample.backup(), site);
+    running.cluster.start();
+    return running;
+  }
+
+  private static void check(RunningSample running) throws Exception {
+    viewq("resume --cluster", running.cluster.directory());
+    running.checkTasks(Answer::withoutEpisodes);
+    running.checkLogs();
+  }
+}
