@@ -80,6 +80,9 @@ public interface Machine {
     /** Delivers requests and timers as if an earlier release had logged them in that version. */
     Effects deliverAs(int version, List<byte[]> messages, byte[] checkpointAfter);
 
+    /** Counts those of split-off zones too, which no read shows. */
+    long unfinishedTasks();
+
     /** Returns what restoring a backup of a group without sites or splits would store. */
     Image restore(byte[] seedCheckpoint);
   }

@@ -124,7 +124,10 @@ final class MachinePair {
    */
   void restart() {
     List<Image> images = List.of(released.image(), current.image());
-    open(released, dice.oneOf(images));
+    long tasks = released.unfinishedTasks();
+    open(released, images.getLast());
+    expectSame("the number of stored tasks", tasks, released.unfinishedTasks());
+    dice.sometimes(50, () -> open(released, images.getFirst()));
     open(current, dice.oneOf(images));
     expectSameDigests();
   }

@@ -90,7 +90,7 @@ final class MixedGroupRun {
         case 2 -> pair.deliverView(log.nextView(View.Cause.RESUMED));
         case 3 -> recoverOrRestore();
         case 4, 5, 6 -> deliver(List.of(new Sent(log.map())));
-        case 7 -> deliver(List.of(new Sent(log.split())));
+        case 7, 8 -> split();
         default -> deliver(ordinaryEntry());
       }
       dice.sometimes(30, () -> pair.read(someZone().read(), log.nowMillis() + dice.below(3)));
@@ -116,6 +116,15 @@ final class MixedGroupRun {
     }
     deliver(List.of(new Sent(log.riseToLevel2())));
     pair.join();
+  }
+
+  /** Only the rows show how far a purge has got. */
+  private void split() {
+    deliver(List.of(new Sent(log.split())));
+    for (int left = dice.below(4); left > 0; left--) {
+      deliver(List.of(new Sent(log.timer())));
+      pair.restart();
+    }
   }
 
   private void recoverOrRestore() {

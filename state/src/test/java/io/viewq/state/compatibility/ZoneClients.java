@@ -152,15 +152,15 @@ final class ZoneClients {
     if (worker.session.isEmpty()) {
       return request().setOpenSession(OpenSession.newBuilder().setWorker(worker.name));
     }
-    NewTask.Builder task =
-        NewTask.newBuilder().setId("task-" + number + padding).setPayload(RareFields.json(9_000));
+    if (dice.chance(80)) {
+      return request().setWrite(write(worker, Configure.newBuilder().setQueue("idle-" + number)));
+    }
+    NewTask.Builder task = NewTask.newBuilder().setId("ancient-" + number);
+    Enqueue enqueue = Enqueue.newBuilder().setQueue("queue-0" + padding).build();
+    planned.add(enqueue.toBuilder().addTasks(task));
     return request()
         .setWrite(
-            write(
-                worker,
-                dice.chance(25)
-                    ? Enqueue.newBuilder().setQueue("queue-0" + padding).addTasks(task)
-                    : Configure.newBuilder().setQueue("idle-" + number)));
+            write(worker, enqueue.toBuilder().addTasks(task.setPayload(RareFields.json(9_000)))));
   }
 
   static boolean isCheap(Write write) {
