@@ -275,7 +275,7 @@ final class OrderedCalls {
     releaseDeferred(nowMillis);
     // Parked claims go first, as they have waited longer than any that is pending.
     if (waiters.hasPromisingQueues()) {
-      waiters.wake(state::claimable, call -> queue.add(call, nowMillis));
+      waiters.wake(state::claimableAfterRecalls, call -> queue.add(call, nowMillis));
     }
     sendQueued(nowMillis);
   }

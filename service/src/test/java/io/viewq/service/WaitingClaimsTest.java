@@ -2,10 +2,12 @@ package io.viewq.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.protocol.wire.Where;
 import io.viewq.state.Device;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +32,32 @@ class WaitingClaimsTest extends GroupScenario {
     assertThat(waiters).allMatch(Client::isWaiting);
     assertThat(group.logSize()).isEqualTo(logSize);
     assertThat(b.store.calls).isEqualTo(storeCalls);
+  }
+
+  @Test
+  void theStepsOfARecallWakeNobodyButATaskThatItSparesDoes() {
+    for (int i = 0; i < 1_000; i++) {
+      a.send(manager.enqueue(Device.QUEUE, Device.task("t" + i).setLock("pallet-" + i / 2)));
+    }
+    Cancel all = Cancel.newBuilder().setWhere(Where.newBuilder().setQueue(Device.QUEUE)).build();
+    a.sending = false;
+    b.send(Device.edit(manager.claim(), it -> it.setCancel(all)));
+    List<Client> waiters = waiters(b, 50);
+    b.sending = false;
+
+    a.sendOutbox();
+    group.settle();
+    assertThat(b.dispatcher.hasJobs()).isTrue();
+    assertThat(b.outbox).isEmpty();
+
+    b.sending = true;
+    b.send(manager.enqueue("spared"));
+    a.sending = true;
+    group.pass(500);
+    assertThat(waiters)
+        .filteredOn(it -> !it.isWaiting())
+        .flatMap(Client::taskIds)
+        .containsExactly("spared");
   }
 
   @Test

@@ -310,6 +310,11 @@ public final class StateMachine {
     return board.claimable(zone, queue);
   }
 
+  /** See {@link TaskBoard#claimableAfterRecalls}. */
+  public long claimableAfterRecalls(String zone, String queue) {
+    return board.claimableAfterRecalls(zone, queue);
+  }
+
   /**
    * Only a delivery moves the time on, so a group that falls quiet needs one more to drop its
    * results. They would otherwise pin files that are full of other groups' expired results.

@@ -6,6 +6,7 @@ import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.WorkerInfo;
 import io.viewq.rows.Changes;
@@ -245,6 +246,16 @@ public final class TaskBoard {
   public long claimable(String zone, String queue) {
     TaskQueue found = tables.queues().peek(zone, queue);
     return found == null ? 0 : tables.offers().claimable(found);
+  }
+
+  /** The same, less the tasks that are on offer only until a running recall reaches them. */
+  public long claimableAfterRecalls(String zone, String queue) {
+    long offers = claimable(zone, queue);
+    return offers > 0 && tables.bulk().hasRecallIn(zone)
+        ? Math.min(
+            offers,
+            tables.tallies().of(tables.queues().peek(Keys.queue(zone, queue))).of(TaskState.READY))
+        : offers;
   }
 
   /** Returns at least all zones with that prefix that have queues or events, some of them twice. */
