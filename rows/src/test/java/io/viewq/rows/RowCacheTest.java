@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.Checkpoint;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,6 +44,25 @@ class RowCacheTest {
   @BeforeEach
   void forgetTheLookUpOfCarriedRows() {
     store.resetCounts();
+  }
+
+  @Test
+  void firstTextsComeFromStoreAndCacheAndPassOverTheRestOfALargeOne() {
+    List<String> zones = List.of("a", "a-1", "a-10", "a-2", "a-deleted", "b", "");
+    for (String zone : zones) {
+      for (int i = 0; i < (zone.equals("a-deleted") ? 1 : 1_000); i++) {
+        rows.put(Key.of(1, zone, "row-" + i), "stored");
+      }
+    }
+    store.write(Checkpoint.ORIGIN, cache::writeBack);
+    cache.trim();
+    rows.delete(Key.of(1, "a-deleted", "row-0"));
+    rows.put(Key.of(1, "a-unwritten", "row"), "cached");
+    store.resetCounts();
+
+    assertThat(rows.firstTexts(1, "a", key -> rows.peek(key) != null).distinct())
+        .containsExactlyInAnyOrder("a", "a-1", "a-10", "a-2", "a-unwritten");
+    assertThat(store.scans).isEqualTo(4);
   }
 
   private static Key key(int number) {
