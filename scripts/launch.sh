@@ -10,6 +10,8 @@ source "${BASH_SOURCE[0]%/*}/java-options.sh"
 launch() {
   local launcher=$1 lib=$2 home given overrides words quoted tuning
   shift 2
+  # The copy of 0.4.0 has the commands for a cluster that cannot reach this release's levels yet.
+  if [[ ${1:-} == 0.4.0 ]]; then lib=$VIEWQ_FROZEN_LIB && shift; fi
   if [[ $lib == *:* ]]; then
     echo "viewq: Java cannot run from a path that has a colon. Move viewq out of $lib." >&2
     return 1

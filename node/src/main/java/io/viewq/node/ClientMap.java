@@ -12,7 +12,6 @@ import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.protocol.wire.Site;
 import io.viewq.protocol.wire.SplitGroup;
-import io.viewq.state.levels.Program;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
@@ -74,11 +73,6 @@ final class ClientMap {
     return topology.get().version();
   }
 
-  /** For any thread. */
-  boolean isAtFirstLevel() {
-    return topology.get().level() == Program.FIRST_LEVEL;
-  }
-
   /** Returns the site with its groups' present sequencers, or null if it has them already. */
   private @Nullable Site withSequencers(Site site) {
     Site.Builder changed = null;
@@ -99,7 +93,7 @@ final class ClientMap {
             .setClusterId(cluster.name())
             .setNode(config.self().number())
             .setKnowsAfterApplied(true)
-            .setRevision(source.level() == Program.FIRST_LEVEL ? 1 : Framing.REVISION)
+            .setRevision(Framing.REVISION)
             .setRetryWindowMs(cluster.retryWindow().toMillis())
             .setKeepFinishedMs(cluster.keepFinished().toMillis())
             .setVersion(source.version());

@@ -30,12 +30,8 @@ import io.viewq.node.host.HostedGroup;
 import io.viewq.node.host.NodeSuspicions;
 import io.viewq.node.relay.Rerouter;
 import io.viewq.node.relay.Router;
-import io.viewq.protocol.Replies;
-import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ClusterMap;
-import io.viewq.protocol.wire.ErrorCode;
-import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.service.Caller;
 import io.viewq.service.holders.HolderWaits;
@@ -53,11 +49,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What the client ports call. */
 final class NodeBackend implements Backend {
-  private static final Reply LEVEL_TOO_LOW =
-      Replies.failure(
-          ErrorCode.INVALID_REQUEST,
-          "The request has a field that needs level 2. Leave it out, or run 'viewq cluster upgrade'.");
-
   private final HostContext node;
   private final Host host;
   private final Router router;
@@ -119,9 +110,6 @@ final class NodeBackend implements Backend {
           request, groups.size(), relayed, caller, it -> readEvents(request, it, feed::read));
     } else if (request.hasReadEvents()) {
       readEvents(request, caller, this::readZonesEvents);
-    } else if (Requests.needsSecondLevel(request) && map.isAtFirstLevel()) {
-      // A node of the release before would drop its link to one that relayed this.
-      caller.reply(LEVEL_TOO_LOW);
     } else {
       rerouter.submit(valid, caller);
     }

@@ -1,5 +1,6 @@
 package io.viewq.node;
 
+import io.viewq.cluster.config.ConfigException;
 import io.viewq.cluster.config.NodeConfig;
 import io.viewq.cluster.config.Origin;
 import io.viewq.cluster.security.NodeSecurity;
@@ -55,8 +56,7 @@ final class OldData {
    * @throws io.viewq.state.levels.LevelException at any other that this release lacks
    */
   void checkLevel() {
-    Optional<Integer> saved =
-        savedMap.flatMap(TopologyJson::unpackAnyFormat).map(TopologyJson::levelOf);
+    Optional<Integer> saved = savedLevel();
     int founded = node.cluster().origin() instanceof Origin.Founding it ? it.level() : 0;
     level = Math.max(Math.max(saved.orElse(0), seed.level().orElse(0)), founded);
     if (level < FROZEN_LEVEL) {
@@ -89,12 +89,21 @@ final class OldData {
           "group %d has rows or entries from before level 2. Once this node is ready, stop it with SIGTERM and start it again"
               .formatted(old.get()));
     }
+    if (savedLevel().orElse(0) > FROZEN_LEVEL) {
+      throw new ConfigException(
+          "group %d in %s is from before level 2, unlike the rest of that directory. Put back the store that the node last ran on"
+              .formatted(old.get(), data));
+    }
     // The level could rise so far only once this node had run on a later disk, or an empty one.
     String why =
         "%s is from before the upgrade to level 2, and the cluster has since gone on to level %d. The next start sets it aside, and copies the groups from the other nodes"
             .formatted(data, level);
     storage.directory().log().foundOld(why);
     throw new IOException(why);
+  }
+
+  private Optional<Integer> savedLevel() {
+    return savedMap.flatMap(TopologyJson::unpackAnyFormat).map(TopologyJson::levelOf);
   }
 
   private Stream<Integer> dataGroups(NodeStorage storage) {

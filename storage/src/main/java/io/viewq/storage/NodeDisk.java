@@ -67,8 +67,12 @@ public interface NodeDisk {
     return CompletableFuture.completedFuture(List.of());
   }
 
-  /** Copies that backup into the group's store, which must not be in use. */
-  default CompletableFuture<Void> loadBackupSetAside(int group) {
+  /**
+   * Copies that backup into the group's store, which must not be in use.
+   *
+   * @param check sees the backup first, and throws if it is unfit
+   */
+  default CompletableFuture<Void> loadBackupSetAside(int group, Consumer<Store> check) {
     return CompletableFuture.failedFuture(new IllegalStateException("it keeps no copies"));
   }
 

@@ -199,9 +199,9 @@ public final class NodeStorage implements NodeDisk, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Void> loadBackupSetAside(int group) {
+  public CompletableFuture<Void> loadBackupSetAside(int group, Consumer<Store> check) {
     return outranked
-        .readBackup(group, state -> state.copyTo(store(group).restore(state.checkpoint())))
+        .readBackup(group, check, state -> state.copyTo(store(group).restore(state.checkpoint())))
         .thenAccept(_ -> {});
   }
 

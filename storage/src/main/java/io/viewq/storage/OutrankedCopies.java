@@ -89,7 +89,7 @@ public final class OutrankedCopies implements Closeable {
   }
 
   /** Gives a reader the latest of the group's {@link SetAsideBackups}, which stays where it is. */
-  CompletableFuture<Path> readBackup(int group, Consumer<Snapshot> reader) {
+  CompletableFuture<Path> readBackup(int group, Consumer<Store> check, Consumer<Snapshot> reader) {
     return onThread(
         () -> {
           SetAsideBackups.Found found = SetAsideBackups.in(home).get(group);
@@ -100,6 +100,7 @@ public final class OutrankedCopies implements Closeable {
           // A failure reaches the reader through the snapshot.
           try (RocksStores stores = RocksStores.open(storeIn(directory, _ -> {}));
               Snapshot state = stores.store(group).snapshot()) {
+            check.accept(stores.store(group));
             reader.accept(state);
           }
           return directory;

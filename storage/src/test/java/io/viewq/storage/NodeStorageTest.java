@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.viewq.group.Checkpoint;
 import io.viewq.group.NodeId;
+import io.viewq.group.Seed;
 import io.viewq.group.Snapshot;
+import io.viewq.group.Split;
+import io.viewq.rows.Store;
 import io.viewq.rows.Table;
 import io.viewq.storage.disk.DamageException;
 import io.viewq.storage.identity.DiskCondition;
@@ -22,6 +25,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +40,28 @@ class NodeStorageTest {
   @AfterEach
   void deleteWitness() throws IOException {
     MappedWitness.delete(owner);
+  }
+
+  @Test
+  void aBackupThatWasSetAsideIsLoadedOnlyIfItPassesTheCheck() throws IOException {
+    Checkpoint backup =
+        Split.checkpointOfBackup(new Seed(1, 1, 1, 1, 1).checkpointFor(List.of(owner.node())));
+    try (RealNode node = start()) {
+      node.storage
+          .setAside(0, it -> it.write(backup, rows -> rows.put(Table.ROWS, KEY, KEY)), List.of())
+          .join();
+
+      Consumer<Store> refusal =
+          copy -> {
+            throw new IllegalStateException("unfit: " + copy.get(Table.ROWS, KEY).length);
+          };
+      assertThatThrownBy(node.storage.loadBackupSetAside(0, refusal)::join)
+          .hasRootCauseMessage("unfit: 1");
+      assertThat(node.storage.store(0).get(Table.ROWS, KEY)).isNull();
+
+      node.storage.loadBackupSetAside(0, _ -> {}).join();
+      assertThat(node.storage.store(0).get(Table.ROWS, KEY)).isEqualTo(KEY);
+    }
   }
 
   private Path data() {

@@ -156,7 +156,7 @@ public interface Backend {
 
   /** Returns the level that this node's replica of the group has reached. */
   default int levelOf(int group) {
-    return Program.FIRST_LEVEL;
+    return Program.CURRENT.highestLevel();
   }
 
   Administration administration();

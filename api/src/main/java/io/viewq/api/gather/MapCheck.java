@@ -39,7 +39,7 @@ public final class MapCheck {
     this.clock = clock;
   }
 
-  /** Takes a group's answer. One from release 0.3.0 tells only of its children. */
+  /** Takes a group's answer. */
   public void note(int group, Reply answer) {
     GivenAway given =
         answer.hasGivenAway()

@@ -28,7 +28,7 @@ record LevelForRecovery(Health health) {
     if (!older.isEmpty()) {
       throw new CommandException(
           ExitCode.REFUSED,
-          "a recovery needs level %d, which the release on %s lacks, so nothing was changed. Start viewq %s there, and run this again."
+          "a recovery needs level %d, which the release on %s lacks, so nothing was changed. Start viewq %s there, and run this again. If they then still run 0.4.0, for data from before level 2, use 'viewq 0.4.0 recover'."
               .formatted(EraGrant.LEVEL, String.join(", ", older), Program.CURRENT.version()));
     }
     out.printf(

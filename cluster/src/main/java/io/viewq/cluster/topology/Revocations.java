@@ -4,7 +4,6 @@ import io.viewq.cluster.config.ConfigException;
 import io.viewq.cluster.security.RevocationText;
 import io.viewq.state.access.Revocation;
 import io.viewq.state.access.RevokedTokens;
-import io.viewq.state.levels.Program;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -44,15 +43,12 @@ public final class Revocations {
   }
 
   static List<String> adding(Topology map, List<String> entries) {
-    boolean isAtFirstLevel = map.level() == Program.FIRST_LEVEL;
-    if (!entries.stream()
-        .allMatch(it -> RevocationText.isWellFormed(it) && !(isAtFirstLevel && it.contains("/")))) {
+    if (!entries.stream().allMatch(RevocationText::isWellFormed)) {
       // Not quoted, since it may be the token itself.
       throw new ConfigException(
           "a token's id is the 16 hexadecimal digits that 'viewq token' printed with it");
     }
-    // A node of 0.3.0 proposes a lost entry until the map has it in the same form.
-    List<String> added = isAtFirstLevel ? entries : missingFrom(map.revoked(), entries);
+    List<String> added = missingFrom(map.revoked(), entries);
     List<String> list = Stream.concat(map.revoked().stream(), added.stream()).toList();
     RevokedTokens all = RevocationText.readAll(list);
     if (hasTooMany(all, Revocation::hasScope) || hasTooMany(all, it -> !it.hasScope())) {

@@ -94,7 +94,6 @@ record Splits(ClusterConfig cluster) {
     return map.splitOf(report.child())
         .filter(split -> split.version() == report.version() && !split.isDecided())
         .filter(split -> map.replicasOf(split.parent()).contains(report.node()))
-        .filter(_ -> map.level() >= MapChange.NoRoom.LEVEL)
         .map(split -> map.with(split.calledOff()))
         .orElse(map);
   }

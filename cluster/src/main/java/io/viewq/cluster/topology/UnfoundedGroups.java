@@ -13,16 +13,13 @@ import java.util.List;
  * them all, and only a founded group can move, so a dead one would keep it waiting for ever.
  */
 record UnfoundedGroups(ClusterConfig cluster) {
-  /** From this level on, no group has answered a client unless the map shows it founded. */
-  private static final int LEVEL = 2;
-
   Topology replaceLeavingFounders(Topology map) {
     List<NodeId> leaving =
         map.nodes().stream()
             .filter(it -> it.state() == Member.State.LEAVING)
             .map(Member::node)
             .toList();
-    if (leaving.isEmpty() || map.level() < LEVEL) {
+    if (leaving.isEmpty()) {
       return map;
     }
     List<Placement> groups = new ArrayList<>(map.groups());

@@ -203,19 +203,6 @@ class EditorTest {
         .isFalse();
   }
 
-  /** A node of 0.3.0 compares the text, and saves no map while it misses an entry. */
-  @Test
-  void aMapOfTheFirstLevelListsARevocationInEveryFormThatIsProposed() {
-    String id = "0123456789abcdef";
-    String digest = RevocationText.of(RevocationText.read(id));
-    Rehearsal cluster = new Rehearsal("...", 1, 3);
-    cluster.map = cluster.map.withLevel(1);
-
-    cluster.make(new MapChange.Revoke(List.of(digest))).make(new MapChange.Revoke(List.of(id)));
-
-    assertThat(cluster.map.revoked()).containsExactly(id, digest);
-  }
-
   @Test
   void aMapSurvivesPackingAndDamageIsNoticed() throws IOException {
     Rehearsal cluster =

@@ -128,14 +128,6 @@ class SplitsTest {
   }
 
   @Test
-  void aMapOfTheFirstLevelCallsNoSplitOff() {
-    cluster.map = cluster.map.withLevel(1);
-    cluster.make(move("b", "a-1"));
-
-    assertThat(cluster.make(noRoom(2)).map.splitsUnderWay()).hasSize(1);
-  }
-
-  @Test
   void movingAZoneBackEndsItsGroupsStepToANodeThatNeverTakesIt() {
     cluster.make(move("b", "a-1")).make(copied(1)).make(copied(2)).make(copied(3));
     found(7);

@@ -2,6 +2,8 @@ package io.viewq.node.host;
 
 import io.viewq.api.backend.RecoveryResult;
 import io.viewq.group.NodeId;
+import io.viewq.rows.Store;
+import io.viewq.state.former.OldFormats;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -67,7 +69,7 @@ final class BackupLoans {
     loading.add(group);
     var _ =
         node.storage()
-            .loadBackupSetAside(group)
+            .loadBackupSetAside(group, BackupLoans::requireServable)
             .whenCompleteAsync(
                 (_, failure) -> {
                   loading.remove(group);
@@ -79,6 +81,13 @@ final class BackupLoans {
                   }
                 },
                 node.threads().ordering());
+  }
+
+  /** Otherwise the replica would halt this node, and so all its other groups. */
+  private static void requireServable(Store backup) {
+    if (!OldFormats.isServable(backup)) {
+      throw new IllegalStateException("it is from before level 2, so only viewq 0.4.0 can run it");
+    }
   }
 
   private String describe(Throwable failure) {

@@ -91,14 +91,13 @@ final class Splitter {
           && writingBack.add(split.child())) {
         writeBack(parent, split);
       }
-      callOffIfWithoutRoom(map, split);
+      callOffIfWithoutRoom(split);
     }
   }
 
   /** The other replicas' copies would keep their space for as long as the split waits. */
-  private void callOffIfWithoutRoom(Topology map, GroupSplit split) {
+  private void callOffIfWithoutRoom(GroupSplit split) {
     if (split.stage() == GroupSplit.Stage.COPYING
-        && map.level() >= MapChange.NoRoom.LEVEL
         && node.storage().forks().failedCopies(split.parent(), split.child())
             >= MOST_FAILED_COPIES) {
       node.directory().report(new MapChange.NoRoom(split.child(), split.version(), node.self()));
