@@ -123,7 +123,7 @@ final class OldData {
     long fromIndex = Math.max(journal.firstIndex(), store.checkpoint().index() + 1);
     for (Iterator<byte[]> entries = journal.replay(fromIndex); entries.hasNext(); ) {
       if (Entry.decode(entries.next()) instanceof Entry.Messages entry
-          && !entry.bundle().allMatch(OldFormats::isServable)) {
+          && !entry.bundle().allMatch(it -> !OldFormats.isOutdated(it))) {
         return true;
       }
     }

@@ -62,14 +62,6 @@ public interface Store {
     return false;
   }
 
-  /**
-   * Runs long work on this store, on a thread that no group serves on and that ends before the
-   * store closes. The caller must keep off the store until that is done.
-   */
-  default CompletableFuture<Void> inBackground(Runnable work) {
-    return CompletableFuture.runAsync(work, Runnable::run);
-  }
-
   /** Freezes all tables as the last write left them. */
   Snapshot snapshot();
 

@@ -96,11 +96,6 @@ public final class WatchedStore implements Store {
   }
 
   @Override
-  public CompletableFuture<Void> inBackground(Runnable work) {
-    return CompletableFuture.runAsync(work, background);
-  }
-
-  @Override
   public Snapshot snapshot() {
     return use().snapshot();
   }

@@ -21,8 +21,8 @@ import io.viewq.state.Outcome;
 import io.viewq.state.Refusals;
 import io.viewq.state.ResultDigest;
 import io.viewq.state.StateMachine;
-import io.viewq.state.Upgrade;
 import io.viewq.state.access.RevocationSource;
+import io.viewq.state.former.OldFormats;
 import io.viewq.state.levels.LevelSource;
 import io.viewq.state.tasks.Stranded;
 import io.viewq.state.validation.ValidRequest;
@@ -57,7 +57,6 @@ public final class Dispatcher implements Application {
     void began(String session, long seq, long position);
   }
 
-  private final DispatchConfig config;
   private final Store store;
   private final Group group;
   private final Executor thread;
@@ -104,7 +103,6 @@ public final class Dispatcher implements Application {
       Clock clock,
       Executor thread,
       RequestMemory memory) {
-    this.config = config;
     this.store = store;
     this.group = group;
     this.thread = thread;
@@ -337,6 +335,11 @@ public final class Dispatcher implements Application {
   }
 
   @Override
+  public boolean isOutdated(ByteBuffer message) {
+    return OldFormats.isOutdated(message);
+  }
+
+  @Override
   public void deliver(Delivery delivery) {
     guard.notePosition(delivery.after().position());
     guard.run(() -> deliveries.add(delivery));
@@ -480,11 +483,8 @@ public final class Dispatcher implements Application {
     private CompletableFuture<Void> begin(Restore restore) {
       applyAll();
       standing.setRestoring(true);
-      restored =
-          restore
-              .commit()
-              .thenCompose(_ -> Upgrade.repairLocksInBackground(config, store))
-              .thenRunAsync(this::end, thread);
+      restored = restore.commit().thenRunAsync(this::end, thread);
+
       return restored;
     }
 

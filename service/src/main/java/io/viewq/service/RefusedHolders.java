@@ -69,7 +69,7 @@ final class RefusedHolders {
 
   private @Nullable Reply refuseOrSendNotices(Call call) {
     EndingLeases ending = endingLeasesOf(call);
-    if (ending.toBeRequeued().isEmpty() || state.level().isFirst() || !disk.admitsSlight()) {
+    if (ending.toBeRequeued().isEmpty() || !disk.admitsSlight()) {
       return refusalGiven(ending);
     }
     long lastTag = 0;

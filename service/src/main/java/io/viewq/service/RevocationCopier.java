@@ -49,9 +49,6 @@ final class RevocationCopier {
       return;
     }
     RevokedTokens change = state.revocations().changeTo(known);
-    if (change.hasScopes() && state.level().isFirst()) {
-      return; // They come from a map of a higher level, to which the group is about to rise.
-    }
     boolean isDue = completes || !change.isEmpty();
     copied = isDue ? null : known;
     if (isDue) {

@@ -3,7 +3,6 @@ package io.viewq.service;
 import io.viewq.group.Clock;
 import io.viewq.group.Group;
 import io.viewq.group.View;
-import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.rows.DiskRoom;
@@ -128,10 +127,7 @@ final class Service {
       caller.reply(foreign);
     } else if (caller.waitedMillis() >= STALE_MILLIS && !Call.isRead(request.request())) {
       caller.reply(Refusals.STALE);
-    } else if (state.level().isFirst()
-        && !state.level().isBehind()
-        && Requests.needsSecondLevel(request.request())) {
-      caller.reply(Refusals.LEVEL_UNKNOWN);
+
     } else if (!hasRoomFor(request.request())) {
       caller.reply(Refusals.OVERLOADED);
     } else if (diskLow && addsTasks(request.request())) {
@@ -265,7 +261,8 @@ final class Service {
   /** A group needs only a moment to hear from the directory, unless that is down. */
   private void routePending(long nowMillis) {
     if (!pending.isEmpty() && state.level().isBehind()) {
-      // Every group is founded at the first level, whose rules a new cluster must never show.
+      // No request may get the rules of a lower level than the cluster's, as it would in a new
+      // group.
       state.level().sendIfBehind(sentMessages::sendLevel);
       return;
     }

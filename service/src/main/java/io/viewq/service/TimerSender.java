@@ -196,7 +196,7 @@ final class TimerSender {
   private RequeuesDue requeuesDue() {
     // In this order, so that a pause between the two makes the result earlier.
     long nowMillis = standing.groupMillis();
-    return requeueLag.get().before(nowMillis).in(state.level().logVersion());
+    return requeueLag.get().before(nowMillis);
   }
 
   private boolean isDueBy(long groupMillis) {

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 class BackupRestoreLevelTest extends GroupScenario {
   @Test
   void aRestoredGroupHasItsLevelFromItsFirstEntryOn() {
-    b.dispatcher.setLevelSource(() -> 2);
     b.send(manager.enqueue("x"));
     group.settle();
     b.dispatcher.writeBack();

@@ -464,7 +464,6 @@ class DiskGateTest extends GroupScenario {
 
   @Test
   void aRefusedHolderKeepsAllItsOwnTasksAndOnlyDelaysOthers() {
-    group.nodes.forEach(node -> node.dispatcher.setLevelSource(() -> 2));
     group.watchHolders();
     Request completion = complete(claimInAQueueThatRequeues("x", "behind"), 1_000);
     loseATask();
@@ -486,7 +485,6 @@ class DiskGateTest extends GroupScenario {
       value = "the notice that keeps the task for the next try moves the lease's end",
       withExceptions = AssertionError.class)
   void aRefusalDoesNotLengthenTheLeaseThatReadsShow() {
-    group.nodes.forEach(node -> node.dispatcher.setLevelSource(() -> 2));
     group.watchHolders();
     Request completion = complete(claimInAQueueThatRequeues("x"), 1_000);
     room.refuseUpTo(Growth.LASTING);
@@ -571,7 +569,6 @@ class DiskGateTest extends GroupScenario {
   void aNoticeThatIsOrderedBehindASplitLeavesItsHolderToTheOtherGroup() {
     FakeZoneSource directory = new FakeZoneSource();
     group.nodes.forEach(node -> node.dispatcher.setZoneSource(directory));
-    group.nodes.forEach(node -> node.dispatcher.setLevelSource(() -> 2));
     Request completion = complete(claimInAQueueThatRequeues("x"), 1_000);
     room.refuseUpTo(Growth.LASTING);
     b.sending = false;

@@ -20,7 +20,7 @@ import io.viewq.service.holders.HolderWaits;
 import io.viewq.service.holders.Lag;
 import io.viewq.state.Device;
 import io.viewq.state.DispatchConfig;
-import io.viewq.state.Upgrade;
+import io.viewq.state.StateMachine;
 import io.viewq.state.levels.Program;
 import io.viewq.state.tasks.EntryLimits;
 import io.viewq.state.validation.InvalidRequestException;
@@ -61,6 +61,7 @@ final class FakeGroup implements Clock {
   private List<Checkpoint.DeliveredView> views = List.of();
   private Epoch epoch = Epoch.NONE;
   private final int groupNumber;
+  private int level = Program.CURRENT.highestLevel();
   private long position;
   private long groupMillis;
 
@@ -141,8 +142,14 @@ final class FakeGroup implements Clock {
 
   /** Has requeues wait for holders from now on, as they do on real nodes. */
   void watchHolders() {
-    holders = new HolderWaits(this, () -> ZoneTable.of(1), () -> true);
+    holders = new HolderWaits(this, () -> ZoneTable.of(1));
     intake = holders.newIntake();
+  }
+
+  /** Says that the cluster is at that level. Without this, it is at the highest. */
+  FakeGroup atLevel(int newLevel) {
+    level = newLevel;
+    return this;
   }
 
   int logSize() {
@@ -308,7 +315,7 @@ final class FakeGroup implements Clock {
     }
 
     long storedTasks() {
-      return Upgrade.countTasks(config, store);
+      return new StateMachine(config, store, new Waiters()).board().taskCount();
     }
 
     void sendOutbox() {
@@ -381,6 +388,7 @@ final class FakeGroup implements Clock {
     private void start() {
       era++;
       dispatcher = new Dispatcher(config, store, this, FakeGroup.this, tasks::add, memory);
+      dispatcher.setLevelSource(() -> level);
       dispatcher.setRequeueLag(() -> holders == null ? Lag.NONE : holders.requeueLag(0));
       resumeFrom(store.checkpoint());
       setServing(true);

@@ -221,7 +221,6 @@ class LateCopiesTest extends GroupScenario {
   }
 
   private void raiseLevel() {
-    a.dispatcher.setLevelSource(() -> 2);
     group.pass(Dispatcher.TICK_MILLIS);
   }
 

@@ -19,8 +19,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A token that is limited to one queue names a task that a running update is moving out of it. */
 class LimitedQueuesTest extends GroupScenario {
@@ -35,10 +33,9 @@ class LimitedQueuesTest extends GroupScenario {
         manager.enqueue(IntStream.range(0, 1_000).mapToObj(i -> "t" + i).toArray(String[]::new)));
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {2, 3})
-  void itCanNeitherClaimThatTaskNorMoveItBack(int level) {
-    stopJobsAt(level);
+  @Test
+  void itCanNeitherClaimThatTaskNorMoveItBack() {
+    stopJobs();
     b.send(move());
 
     Update.Builder back = Update.newBuilder().setTask(LAST).setQueue(Device.QUEUE);
@@ -49,7 +46,7 @@ class LimitedQueuesTest extends GroupScenario {
 
   @Test
   void norIfItsNodeHasYetToHearOfTheUpdate() {
-    stopJobsAt(2);
+    stopJobs();
     c.hearing = false;
     b.send(move());
     Client claim = c.send(claimLast());
@@ -61,7 +58,7 @@ class LimitedQueuesTest extends GroupScenario {
 
   @Test
   void norIfTheClaimIsHeldUpOnItsWay() {
-    stopJobsAt(2);
+    stopJobs();
     c.sending = false;
     Client claim = c.send(claimLast());
     b.send(move());
@@ -76,8 +73,8 @@ class LimitedQueuesTest extends GroupScenario {
     assertThat(c.send(claimLast()).taskIds()).containsExactly(LAST);
   }
 
-  private void stopJobsAt(int level) {
-    a.dispatcher.setLevelSource(() -> level);
+  private void stopJobs() {
+
     group.pass(Dispatcher.TICK_MILLIS);
     a.sending = false; // Only the sequencer's messages carry an operation on.
   }

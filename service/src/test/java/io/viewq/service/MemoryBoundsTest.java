@@ -23,7 +23,6 @@ import io.viewq.state.RequestTiming;
 import io.viewq.state.StateMachine;
 import io.viewq.state.sessions.OperationVerdict;
 import io.viewq.state.sessions.SessionTable;
-import io.viewq.state.tasks.LogVersion;
 import io.viewq.state.validation.InvalidRequestException;
 import io.viewq.state.validation.ValidRequest;
 import java.nio.ByteBuffer;
@@ -115,8 +114,7 @@ class MemoryBoundsTest {
   void onlyTheReplicaThatAnswersARetryReadsALargeResult() {
     MemoryStore store = new MemoryStore();
     SessionTable table = new SessionTable(store, "", 600_000, 0);
-    String name =
-        table.open("z", OpenSession.getDefaultInstance(), LogVersion.CURRENT, 1, 0).session();
+    String name = table.open("z", OpenSession.getDefaultInstance(), 1, 0).session();
     ByteString large = LARGEST;
     for (long seq = 1; seq <= 2; seq++) {
       table.remember(

@@ -262,7 +262,6 @@ class OwnedZonesTest extends GroupScenario {
     directory.isUp = false;
     group.recover();
 
-    b.dispatcher.setLevelSource(() -> 2);
     b.send(robot.claim());
     group.settle();
 

@@ -3,13 +3,35 @@ package io.viewq.service;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import io.viewq.group.Checkpoint;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Request;
+import io.viewq.rows.Key;
+import io.viewq.rows.Table;
 import io.viewq.state.Device;
+import io.viewq.state.levels.LevelException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class RebuildTest extends GroupScenario {
+  @Test
+  void aSnapshotFromBeforeLevel2IsKeptForTheReleaseThatCanServeIt() {
+    a.send(manager.enqueue("x"));
+    Checkpoint stored = b.dispatcher.writeBack();
+    b.store.write(stored, changes -> changes.delete(Table.ROWS, Key.tagged(0xFA).build().bytes()));
+
+    CompletableFuture<Void> installed = c.rebuildFrom(b);
+    group.settle();
+
+    assertThat(installed)
+        .failsWithin(Duration.ZERO)
+        .withThrowableThat()
+        .withCauseInstanceOf(LevelException.class);
+    assertThat(c.store.checkpoint()).isEqualTo(stored);
+    assertThat(c.send(Device.getTask("x")).isWaiting()).isTrue();
+  }
+
   @Test
   void aSnapshotCarriesTasksAndResultsFromOnePosition() {
     c.hearing = false;

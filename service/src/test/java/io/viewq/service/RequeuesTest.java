@@ -17,8 +17,6 @@ import io.viewq.service.holders.HolderWaits;
 import io.viewq.state.Device;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Leases that end in queues that requeue, while holders wait and while none does. */
@@ -44,10 +42,8 @@ class RequeuesTest extends GroupScenario {
     assertThat(stateOf("x")).isEqualTo(TaskState.READY);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void aRefusedHolderKeepsItsTaskAndFromLevel2OnStopsNoOtherZonesRequeues(int level) {
-    group.nodes.forEach(node -> node.dispatcher.setLevelSource(() -> level));
+  @Test
+  void aRefusedHolderKeepsItsTaskAndStopsNoOtherZonesRequeues() {
     ClaimedTask held = claim(LAPSING, "x");
     refuseFor(3_000, held);
     Device lost = new Device(inTheYard(Device.open("lost")).getSessionOpened().getSession());
@@ -58,8 +54,7 @@ class RequeuesTest extends GroupScenario {
     inTheYard(lost.claim(0, Claim.newBuilder().addQueues(LAPSING).setLeaseMs(LEASE_MILLIS)));
 
     refuseFor(LEASE_MILLIS + 1_000, held);
-    assertThat(inTheYard(Device.getTask("y")).getTask().getState())
-        .isEqualTo(level == 1 ? TaskState.CLAIMED : TaskState.READY);
+    assertThat(inTheYard(Device.getTask("y")).getTask().getState()).isEqualTo(TaskState.READY);
 
     int entries = group.logSize();
     refuseFor(20_000, held);

@@ -23,6 +23,11 @@ import io.viewq.state.tasks.StoredResult;
 import org.junit.jupiter.api.Test;
 
 class ResultDigestTest extends GroupScenario {
+  @Override
+  int level() {
+    return 2;
+  }
+
   /**
    * Replicas compare this digest, and one that differs stops. During a rolling upgrade, old and new
    * versions deliver the same messages, so a version that computes or encodes any result
@@ -67,7 +72,7 @@ class ResultDigestTest extends GroupScenario {
                 .tasks())
         .hasSize(3);
 
-    assertThat(a.dispatcher.resultDigest().hash()).isEqualTo(-7814451312736134758L);
+    assertThat(a.dispatcher.resultDigest().hash()).isEqualTo(6619811016882293712L);
   }
 
   @Test

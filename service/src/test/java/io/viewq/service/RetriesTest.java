@@ -11,13 +11,35 @@ import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolved;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.state.Device;
+import io.viewq.state.LogMessage;
+import io.viewq.state.RequestTiming;
 import io.viewq.state.ResultDigest;
+import io.viewq.state.validation.InvalidRequestException;
+import io.viewq.state.validation.ValidRequest;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RetriesTest extends GroupScenario {
   private static final long WINDOW = FakeGroup.RETRY_WINDOW_MILLIS;
+
+  @Test
+  void aWriteKeepsItsResultThoughItsFingerprintHasChangedSinceRelease010()
+      throws InvalidRequestException {
+    Request enqueue =
+        manager.enqueue(
+            Device.QUEUE,
+            Device.task("twice").setPayload(ByteString.copyFromUtf8("{\"a\":1,\"a\":2}")));
+    ValidRequest valid = ValidRequest.of(enqueue);
+    assertThat(valid.formerFingerprint()).isNotEqualTo(valid.fingerprint());
+    a.multicast(
+        new LogMessage(
+                LogMessage.Kind.REQUEST, -1, RequestTiming.NONE, valid.formerFingerprint(), enqueue)
+            .encode());
+    group.settle();
+
+    assertThat(b.send(enqueue).result().getReplayed()).isTrue();
+  }
 
   @Test
   void anOperationThatIsOrderedTwiceIsAppliedOnce() {

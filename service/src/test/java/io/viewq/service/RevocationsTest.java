@@ -56,6 +56,11 @@ class RevocationsTest extends GroupScenario {
 
   private final Directory directory = new Directory();
 
+  @Override
+  int level() {
+    return 2;
+  }
+
   @BeforeEach
   void copyOnce() {
     a.dispatcher.setRevocationSource(directory);
@@ -198,16 +203,13 @@ class RevocationsTest extends GroupScenario {
   }
 
   @Test
-  void aScopeWaitsForTheSecondLevelAndABlanketRevocationThenDropsItsTokenForGood() {
+  void aBlanketRevocationDropsAScopedTokenForGood() {
     RevokedTokens narrow =
         RevokedTokens.of(Stream.of(new Revocation(STOLEN.getToken(), Revocation.scopeOf(7, 100))));
     Revocation later = new Revocation(GOOD.getToken(), Revocation.scopeOf(7, 101));
     directory.known = narrow;
     tick();
-    assertThat(listed(gathering(1))).isEmpty();
-    a.dispatcher.setLevelSource(() -> 2);
-    tick();
-    tick();
+
     assertThat(listed(gathering(1))).containsExactly(STOLEN.getToken());
     b.dispatcher.writeBack();
     b.restart();
@@ -223,7 +225,6 @@ class RevocationsTest extends GroupScenario {
 
   @Test
   void aGroupRefusesTheTokensOfAVoidedKeyThatANodeHasLetThrough() {
-    group.nodes.forEach(node -> node.dispatcher.setLevelSource(() -> 2));
     tick();
     tick();
     Bearer voided = STOLEN.toBuilder().setScope(Revocation.scopeOf(7, 0)).build();

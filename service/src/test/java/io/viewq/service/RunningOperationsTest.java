@@ -28,6 +28,11 @@ class RunningOperationsTest extends GroupScenario {
   private static final int TASKS = 3_000;
   private static final Where WAVE = Where.newBuilder().setTag("wave").build();
 
+  @Override
+  int level() {
+    return 2;
+  }
+
   @BeforeEach
   void enqueueAWave() {
     for (int first = 0; first < TASKS; first += 1_000) {
@@ -268,7 +273,7 @@ class RunningOperationsTest extends GroupScenario {
     a.send(write(manager, it -> it.setUpdate(Update.newBuilder().setWhere(WAVE).setPriority(1))))
         .result();
     a.send(recall()).result();
-    assertThat(a.dispatcher.resultDigest().hash()).isEqualTo(8241134855917071347L);
+    assertThat(a.dispatcher.resultDigest().hash()).isEqualTo(9010918306138628873L);
   }
 
   @Test

@@ -7,6 +7,8 @@ import io.viewq.protocol.wire.Write;
 import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
 import io.viewq.state.access.RevokedTokens;
+import io.viewq.state.former.OldFormats;
+import io.viewq.state.levels.LevelException;
 import io.viewq.state.tasks.Instruction.Hold;
 import io.viewq.state.tasks.Instructions;
 import io.viewq.state.tasks.LogVersion;
@@ -50,7 +52,7 @@ public record LogMessage(
             .unsigned(timer.leasesDueByMillis())
             .unsigned(timer.graceEndMillis())
             .unsigned(timer.mostRequeues());
-    timer.requeuesDue().write(timer.version(), out).unsigned(timer.firstKeptEvent());
+    timer.requeuesDue().write(out).unsigned(timer.firstKeptEvent());
     writeWallOffset(timer.wallOffsetMillis(), out);
     return (timer.version().isAtLeast(LogVersion.V8) ? out.flag(timer.mayPurge()) : out).finish();
   }
@@ -115,12 +117,13 @@ public record LogMessage(
     int form = in.unsignedInt();
     out.unsigned(form).unsigned(in.unsigned());
     if (form == OPERATION || form == PROBING_OPERATION || form == ABOUT_SESSION) {
-      writeTerms(readTerms(LogVersion.CURRENT, in).backdated(lostMillis), out);
+      writeTerms(readTerms(in).backdated(lostMillis), out);
     }
     return out.raw(message.array(), base + message.limit() - in.remaining(), in.remaining())
         .finish();
   }
 
+  /** Whether {@link #decode} reads it. */
   public static boolean isInKnownFormat(ByteBuffer message) {
     return message.hasRemaining() && versionOf(message) != null;
   }
@@ -131,7 +134,9 @@ public record LogMessage(
    */
   public static @Nullable Ordered decode(ByteBuffer message) {
     LogVersion version = versionOf(message);
-    if (version == null) {
+    if (version == null && OldFormats.isOutdated(message)) {
+      throw LevelException.beforeLevel2("a group's log has an entry");
+    } else if (version == null) {
       throw new IllegalArgumentException(
           "a log message has format version %d, and this program reads only versions %d to %d"
               .formatted(
@@ -150,12 +155,13 @@ public record LogMessage(
   }
 
   private static @Nullable LogVersion versionOf(ByteBuffer message) {
+    int number = message.get(message.position());
     for (LogVersion version : VERSIONS) {
-      if (version.number == message.get(message.position())) {
+      if (version.number == number) {
         return version;
       }
     }
-    return null;
+    return OldFormats.isSameAtLevel2(message) ? LogVersion.V7 : null;
   }
 
   private static @Nullable Ordered read(LogVersion version, RowReader in) {
@@ -166,7 +172,7 @@ public record LogMessage(
           new Ordered.Operation(
               version,
               tag,
-              readTerms(version, in),
+              readTerms(in),
               form == PROBING_OPERATION,
               in.fixed(),
               in.text(),
@@ -174,49 +180,28 @@ public record LogMessage(
               in.text(),
               in.unsigned(),
               in.unsigned(),
-              version.isAtLeast(LogVersion.V5) && in.flag(),
-              version.isAtLeast(LogVersion.V6) && in.flag() ? readBearer(version, in) : null,
-              Instructions.read(version, in));
+              in.flag(),
+              in.flag() ? readBearer(version, in) : null,
+              Instructions.read(in));
       case REVOCATIONS ->
-          version.isAtLeast(LogVersion.V6)
-              ? new Ordered.Revocations(version, tag, in.signed(), RevokedTokens.read(in))
-              : null;
-      case ZONES ->
-          version.isAtLeast(LogVersion.V6)
-              ? new Ordered.Zones(version, tag, in.unsigned(), ZoneSet.read(in))
-              : null;
+          new Ordered.Revocations(version, tag, in.signed(), RevokedTokens.read(in));
+      case ZONES -> new Ordered.Zones(version, tag, in.unsigned(), ZoneSet.read(in));
       case TIMER ->
-          version.isAtLeast(LogVersion.V5)
-              ? new Ordered.Timer(
-                  version,
-                  tag,
-                  in.unsigned(),
-                  in.unsigned(),
-                  in.unsignedInt(),
-                  RequeuesDue.read(version, in),
-                  version.isAtLeast(LogVersion.V6) ? in.unsigned() : 0,
-                  readWallOffset(version, in),
-                  /* mayPurge= */ !version.isAtLeast(LogVersion.V8) || in.flag())
-              : new Ordered.Timer(
-                  version,
-                  tag,
-                  Long.MAX_VALUE,
-                  0,
-                  Integer.MAX_VALUE,
-                  RequeuesDue.by(Long.MAX_VALUE),
-                  0,
-                  WallClock.NO_OFFSET,
-                  /* mayPurge= */ true);
-      case LEVEL ->
-          version.isAtLeast(LogVersion.V6)
-              ? new Ordered.Level(version, tag, in.unsignedInt())
-              : null;
+          new Ordered.Timer(
+              version,
+              tag,
+              in.unsigned(),
+              in.unsigned(),
+              in.unsignedInt(),
+              RequeuesDue.read(in),
+              in.unsigned(),
+              readWallOffset(in),
+              /* mayPurge= */ !version.isAtLeast(LogVersion.V8) || in.flag());
+      case LEVEL -> new Ordered.Level(version, tag, in.unsignedInt());
       case LEASE_NOTICE ->
-          version == LogVersion.V5 || version.isAtLeast(LogVersion.V7)
-              ? new Ordered.LeaseNotice(version, tag, in.text(), new Hold(in.text(), in.unsigned()))
-              : null;
+          new Ordered.LeaseNotice(version, tag, in.text(), new Hold(in.text(), in.unsigned()));
       case ABOUT_SESSION -> {
-        RequestTiming terms = readTerms(version, in);
+        RequestTiming terms = readTerms(in);
         Request request = in.message(Request.parser());
         yield request.hasResolve() || request.hasOpenSession()
             ? new Ordered.AboutSession(version, tag, terms, requestUnder(version, request))
@@ -229,10 +214,7 @@ public record LogMessage(
   private void writeBearer(LogVersion version, RowWriter out) {
     out.flag(request.hasBearer());
     if (request.hasBearer()) {
-      out.fixed(request.getBearer().getToken());
-      if (version.isAtLeast(LogVersion.V7)) {
-        out.fixed(request.getBearer().getScope());
-      }
+      out.fixed(request.getBearer().getToken()).fixed(request.getBearer().getScope());
       if (version.isAtLeast(LogVersion.V8)) {
         out.fixed(request.getBearer().getName()).unsigned(request.getBearer().getIssuedSecond());
       }
@@ -248,15 +230,13 @@ public record LogMessage(
       return request;
     }
     Bearer.Builder bearer = request.getBearer().toBuilder().clearName().clearIssuedSecond();
-    return request.toBuilder()
-        .setBearer(version.isAtLeast(LogVersion.V7) ? bearer : bearer.clearScope())
-        .build();
+    return request.toBuilder().setBearer(bearer).build();
   }
 
   private static Bearer readBearer(LogVersion version, RowReader in) {
     return Bearer.newBuilder()
         .setToken(in.fixed())
-        .setScope(version.isAtLeast(LogVersion.V7) ? in.fixed() : 0)
+        .setScope(in.fixed())
         .setName(version.isAtLeast(LogVersion.V8) ? in.fixed() : 0)
         .setIssuedSecond(version.isAtLeast(LogVersion.V8) ? in.unsigned() : 0)
         .build();
@@ -267,18 +247,15 @@ public record LogMessage(
     return writeWallOffset(terms.wallOffsetMillis(), out);
   }
 
-  private static RequestTiming readTerms(LogVersion version, RowReader in) {
-    return version.isAtLeast(LogVersion.V5)
-        ? new RequestTiming(
-            in.unsigned(), in.unsigned(), in.unsigned(), readWallOffset(version, in))
-        : RequestTiming.NONE;
+  private static RequestTiming readTerms(RowReader in) {
+    return new RequestTiming(in.unsigned(), in.unsigned(), in.unsigned(), readWallOffset(in));
   }
 
   private static RowWriter writeWallOffset(long millis, RowWriter out) {
     return millis == WallClock.NO_OFFSET ? out.flag(false) : out.flag(true).signed(millis);
   }
 
-  private static long readWallOffset(LogVersion version, RowReader in) {
-    return version.isAtLeast(LogVersion.V6) && in.flag() ? in.signed() : WallClock.NO_OFFSET;
+  private static long readWallOffset(RowReader in) {
+    return in.flag() ? in.signed() : WallClock.NO_OFFSET;
   }
 }

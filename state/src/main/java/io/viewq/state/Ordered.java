@@ -78,7 +78,7 @@ public sealed interface Ordered {
       boolean mayPurge)
       implements Ordered {}
 
-  /** Keeps the lease of a holder whose command the disks had no room for. Not in version 6. */
+  /** Keeps the lease of a holder whose command the disks had no room for. */
   record LeaseNotice(LogVersion version, long tag, String zone, Instruction.Hold hold)
       implements Ordered {}
 }

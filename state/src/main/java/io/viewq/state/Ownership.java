@@ -6,7 +6,6 @@ import io.viewq.protocol.wire.Write;
 import io.viewq.state.sessions.SessionTable;
 import io.viewq.state.tasks.Instruction;
 import io.viewq.state.tasks.Instruction.Hold;
-import io.viewq.state.tasks.LogVersion;
 import io.viewq.state.tasks.TaskBoard;
 import org.jspecify.annotations.Nullable;
 
@@ -44,18 +43,13 @@ public final class Ownership {
         && isForeign(actingAs, board.holderWith(zone, hold.task(), hold.token()));
   }
 
-  /**
-   * Is asked as the write is applied, since the task may move to another queue until then. It goes
-   * by the group's version, as a write of level 1 can be ordered after the rise.
-   */
-  static boolean usesForeignQueue(
-      Ordered.Operation operation, LogVersion version, TaskBoard board) {
+  /** Is asked as the write is applied, since the task may move to another queue until then. */
+  static boolean usesForeignQueue(Ordered.Operation operation, TaskBoard board) {
     return operation.instruction() instanceof Instruction.Other(Write write)
-        && usesForeignQueue(operation.zone(), write, version, board);
+        && usesForeignQueue(operation.zone(), write, board);
   }
 
-  private static boolean usesForeignQueue(
-      String zone, Write write, LogVersion version, TaskBoard board) {
+  private static boolean usesForeignQueue(String zone, Write write, TaskBoard board) {
     if (!write.hasOnlyFrom()) {
       return false;
     }
@@ -63,10 +57,7 @@ public final class Ownership {
       return !covers(write.getOnlyFrom(), write.getUpdate().getWhere());
     }
     String task = write.hasUpdate() ? write.getUpdate().getTask() : write.getClaimTask().getTask();
-    String queue =
-        version.isAtLeast(LogVersion.V7)
-            ? board.comingQueueOf(zone, task)
-            : board.queueOf(zone, task);
+    String queue = board.comingQueueOf(zone, task);
     return queue != null && !covers(write.getOnlyFrom(), queue);
   }
 

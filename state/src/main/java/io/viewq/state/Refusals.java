@@ -32,11 +32,6 @@ public final class Refusals {
       Replies.failure(
           ErrorCode.FORBIDDEN,
           "The task is in a queue from which this token may not take tasks. Use a token that may.");
-  public static final Reply LEVEL_UNKNOWN =
-      Replies.retryAfter(
-          200,
-          ErrorCode.NO_QUORUM,
-          "The group has yet to learn of level 2, which the request needs. Retry the same ID.");
   static final Reply OUT_OF_ORDER =
       Replies.failure(
           ErrorCode.OUT_OF_ORDER,

@@ -14,7 +14,7 @@ import io.viewq.state.tasks.WallClock;
  */
 public record RequestTiming(
     long askedMillis, long expiresMillis, long follows, long wallOffsetMillis) {
-  /** Those of the messages that earlier releases logged. */
+  /** That of a request which never expires, and follows none. */
   public static final RequestTiming NONE =
       new RequestTiming(0, Long.MAX_VALUE, 0, WallClock.NO_OFFSET);
 

@@ -13,7 +13,6 @@ import io.viewq.state.sessions.RunningOperation;
 import io.viewq.state.sessions.Session;
 import io.viewq.state.tasks.Instruction;
 import io.viewq.state.tasks.Instruction.Hold;
-import io.viewq.state.tasks.LogVersion;
 import io.viewq.state.tasks.Result;
 import io.viewq.state.tasks.StoredResult;
 import io.viewq.state.tasks.TaskBoard;
@@ -96,7 +95,7 @@ final class SessionRules {
         return () -> Refusals.FOREIGN_CLAIM;
       }
     }
-    if (Ownership.usesForeignQueue(operation, state.level().logVersion(), state.board())) {
+    if (Ownership.usesForeignQueue(operation, state.board())) {
       return () -> Refusals.FOREIGN_QUEUE;
     }
     boolean isInOrder = isInOrder(session, operation.after(), operation.afterApplied());
@@ -218,7 +217,6 @@ final class SessionRules {
             .open(
                 zone,
                 request,
-                opening.version(),
                 StateMachine.numbersPassedOverAt(state.checkpoint()) + position,
                 state.checkpoint().elapsedMillis());
     if (!opened.replayed()) {
@@ -241,8 +239,7 @@ final class SessionRules {
               state.sessions().generationOf(zone, request.getWorker(), nowMillis))
           : null;
     }
-    return opening.version().isAtLeast(LogVersion.V5)
-            && state.sessions().isOvertaken(zone, request, rivalsFromMillis(opening), nowMillis)
+    return state.sessions().isOvertaken(zone, request, rivalsFromMillis(opening), nowMillis)
         ? Refusals.OVERTAKEN
         : null;
   }
@@ -253,10 +250,8 @@ final class SessionRules {
    */
   private long rivalsFromMillis(Ordered.AboutSession opening) {
     RequestTiming terms = opening.terms();
-    long errorMillis =
-        opening.version().isAtLeast(LogVersion.V7) ? PROMPT_ERROR_MILLIS : CLOCK_ERROR_MILLIS;
     boolean isPrompt = state.checkpoint().elapsedMillis() - terms.askedMillis() < PROMPT_MILLIS;
-    return terms.askedMillis() + (isPrompt ? errorMillis : -CLOCK_ERROR_MILLIS);
+    return terms.askedMillis() + (isPrompt ? PROMPT_ERROR_MILLIS : -CLOCK_ERROR_MILLIS);
   }
 
   private boolean hasExpired(RequestTiming terms) {

@@ -7,6 +7,8 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
 import io.viewq.rows.Store;
+import io.viewq.state.former.OldFormats;
+import io.viewq.state.levels.LevelException;
 import io.viewq.state.sessions.OperationVerdict;
 import io.viewq.state.sessions.SessionTable;
 import io.viewq.state.tasks.Stranded;
@@ -415,6 +417,10 @@ public final class StateMachine {
 
   private void load() {
     level.load(store);
+    if (!OldFormats.isServable(store)) {
+      // A recovery may have gone back to such a state. Refusing its snapshot would stop the group.
+      throw LevelException.beforeLevel2("group " + config.group() + " has a state");
+    }
     String cluster = Long.toUnsignedString(config.clusterId(), 36);
     LongFunction<String> namePrefix =
         number -> cluster + "-" + zones.lineage().groupOfSession(number, config.group()) + "-";

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import io.viewq.protocol.wire.Request;
 import io.viewq.rows.RowWriter;
+import io.viewq.state.access.RevokedTokens;
+import io.viewq.state.former.OldFormats;
 import io.viewq.state.tasks.Instruction;
 import io.viewq.state.tasks.LogVersion;
 import io.viewq.state.tasks.RequeuesDue;
 import io.viewq.state.tasks.UnusedIdsHint;
+import io.viewq.state.zones.ZoneSet;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -17,7 +20,6 @@ import java.util.Random;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class LogMessageTest {
@@ -26,7 +28,7 @@ class LogMessageTest {
     Request claim = new Device("s").claim();
     RequestTiming terms = new RequestTiming(4, 5, 6, -7);
     String hex =
-        "060203"
+        "070203"
             + "040506010d"
             + "feffffffffffffff"
             + "08667265657a6572"
@@ -39,13 +41,13 @@ class LogMessageTest {
             HexFormat.of()
                 .formatHex(
                     new LogMessage(LogMessage.Kind.PROBE, 3, terms, -2, claim)
-                        .encode(LogVersion.V6, UnusedIdsHint.UNKNOWN, new RowWriter())))
+                        .encode(LogVersion.V7, UnusedIdsHint.UNKNOWN, new RowWriter())))
         .isEqualTo(hex);
     Instruction take = new Instruction.Take(List.of("pick"), 1, Instruction.QUEUES_LEASE, false);
     assertThat(LogMessage.decode(ByteBuffer.wrap(HexFormat.of().parseHex("ff" + hex)).position(1)))
         .isEqualTo(
             new Ordered.Operation(
-                LogVersion.V6, 3, terms, true, -2, "freezer", "", "s", 1, 0, false, null, take));
+                LogVersion.V7, 3, terms, true, -2, "freezer", "", "s", 1, 0, false, null, take));
   }
 
   static List<Request> requests() {
@@ -72,7 +74,7 @@ class LogMessageTest {
   @ParameterizedTest
   @MethodSource("requests")
   void backdatingChangesOnlyItsTimes(Request request) {
-    for (LogVersion version : List.of(LogVersion.V6, LogVersion.V7)) {
+    for (LogVersion version : LogVersion.values()) {
       for (LogMessage.Kind kind : LogMessage.Kind.values()) {
         Function<RequestTiming, byte[]> encode =
             terms ->
@@ -88,16 +90,34 @@ class LogMessageTest {
 
   @Test
   void backdatingLeavesAMessageWithoutTermsAsItIs() {
-    byte[] rise = LogMessage.encode(new Ordered.Level(LogVersion.V6, 1, 2));
+    byte[] rise = LogMessage.encode(new Ordered.Level(LogVersion.V7, 1, 2));
 
     assertThat(LogMessage.backdate(ByteBuffer.wrap(rise), 7_000)).isEqualTo(rise);
   }
 
+  @Test
+  void backdatingStopsAtZero() {
+    assertThat(new RequestTiming(100, 4_000, 0, 0).backdated(7_000))
+        .isEqualTo(new RequestTiming(0, 0, 0, 0));
+  }
+
+  static List<byte[]> foundingMessages() {
+    return List.of(
+        LogMessage.encode(new Ordered.Level(LogVersion.V7, 1, 2)),
+        LogMessage.encode(new Ordered.Zones(LogVersion.V7, 1, 0, ZoneSet.ALL)),
+        LogMessage.encode(new Ordered.Revocations(LogVersion.V7, 1, 0, RevokedTokens.NONE)));
+  }
+
   @ParameterizedTest
-  @CsvSource({"0, 0", "1, 1", "4000, 2"})
-  void backdatingNeitherMakesNorChangesTheNoticeOfAMove(long expiry, long backdated) {
-    assertThat(new RequestTiming(100, expiry, 0, 0).backdated(7_000))
-        .isEqualTo(new RequestTiming(0, backdated, 0, 0));
+  @MethodSource("foundingMessages")
+  void whatTheLastReleaseLogsAsItFoundsAGroupIsStillRead(byte[] message) {
+    ByteBuffer atLevel1 = ByteBuffer.wrap(message.clone()).put(0, (byte) 6);
+
+    assertThat(OldFormats.isOutdated(atLevel1)).isFalse();
+    assertThat(LogMessage.isInKnownFormat(atLevel1)).isTrue();
+    assertThat(LogMessage.decode(atLevel1))
+        .usingRecursiveComparison()
+        .isEqualTo(LogMessage.decode(ByteBuffer.wrap(message)));
   }
 
   @Test

@@ -18,7 +18,6 @@ import io.viewq.service.Caller;
 import io.viewq.service.Dispatcher;
 import io.viewq.service.Unconfirmed;
 import io.viewq.service.holders.HolderWaits;
-import io.viewq.state.levels.Program;
 import io.viewq.state.validation.ValidRequest;
 import io.viewq.storage.NodeDisk;
 import io.viewq.storage.log.SharedLog;
@@ -74,9 +73,7 @@ public final class Host {
             node.tuning().memory(),
             node.cluster().mostGroupsOnANode(),
             new HolderWaits(
-                node.clock(),
-                new KnownZones(node.cluster().groups(), node.directory()::map),
-                () -> node.directory().map().level() > Program.FIRST_LEVEL));
+                node.clock(), new KnownZones(node.cluster().groups(), node.directory()::map)));
     running = new RunningReplicas(node, ordering, applying);
     groups = running.groups();
     detector =

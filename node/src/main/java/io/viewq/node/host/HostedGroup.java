@@ -116,7 +116,7 @@ public final class HostedGroup {
                   + " ("
                   + cause.cause()
                   + ")");
-          node.log().noteStopped(number(), node.tuning().unsyncedBytes());
+          node.log().noteStopped(number());
         });
   }
 

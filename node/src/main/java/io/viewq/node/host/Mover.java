@@ -9,7 +9,6 @@ import io.viewq.group.NodeId;
 import io.viewq.group.RosterStatus;
 import io.viewq.group.Status;
 import io.viewq.group.View;
-import io.viewq.state.levels.Program;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -81,9 +80,6 @@ final class Mover {
   /** Takes a map that is on this node's disk. */
   void follow(Topology saved) {
     map = saved;
-    if (saved.level() > Program.FIRST_LEVEL) {
-      node.log().allowCarryingInParts();
-    }
     assigned = map.groupsOf(node.self());
     start(this::seatsThisNode);
     ordering

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +61,6 @@ public final class HolderWaits implements WaitReports {
 
   private final Clock clock;
   private final Supplier<ZoneTable> zones;
-  private final BooleanSupplier namesZones;
   private final List<HolderCommands> intakes = new CopyOnWriteArrayList<>();
 
   /** When a holder's command was last refused here, by {@link #keyOf} or by group. */
@@ -85,18 +83,7 @@ public final class HolderWaits implements WaitReports {
   /** Of all nodes, including those that this one never hears from. */
   private final Reports<Scope> gathered = new Reports<>();
 
-  /** Makes one that takes each refusal for its whole group's. */
   public HolderWaits(Clock clock, Supplier<ZoneTable> zones) {
-    this(clock, zones, () -> false);
-  }
-
-  /**
-   * Makes a node's.
-   *
-   * @param namesZones whether all nodes understand a report of one zone. 0.3.0 would pass it over
-   */
-  public HolderWaits(Clock clock, Supplier<ZoneTable> zones, BooleanSupplier namesZones) {
-    this.namesZones = namesZones;
     this.clock = clock;
     this.zones = zones;
   }
@@ -271,8 +258,7 @@ public final class HolderWaits implements WaitReports {
 
   /** Returns the narrowest key in {@link Waits} that covers the zone. */
   int keyOf(String zone) {
-    int group = groupOf(zone);
-    return namesZones.getAsBoolean() ? Waits.keyOf(group, RequeuesDue.hashOf(zone)) : group;
+    return Waits.keyOf(groupOf(zone), RequeuesDue.hashOf(zone));
   }
 
   int groupOf(String zone) {

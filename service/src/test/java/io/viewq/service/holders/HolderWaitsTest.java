@@ -47,10 +47,8 @@ class HolderWaitsTest {
   private long process = 1;
   private boolean isReading = true;
   private boolean isHeard = true;
-  private boolean namesZones;
   private final Clock clock = Clock.following(() -> nowMillis);
-  private final HolderWaits node =
-      new HolderWaits(clock, () -> ZoneTable.of(GROUPS), () -> namesZones);
+  private final HolderWaits node = new HolderWaits(clock, () -> ZoneTable.of(GROUPS));
   private final HolderCommands intake = node.newIntake();
   private final HolderWaits sequencer = new HolderWaits(clock, () -> ZoneTable.of(GROUPS));
 
@@ -88,33 +86,19 @@ class HolderWaitsTest {
 
   @ParameterizedTest
   @EnumSource(names = {"OVERLOADED", "NO_QUORUM", "DISK_FULL", "OUTCOME_UNKNOWN"})
-  void aRefusalStopsItsGroupsRequeuesUntilTheRetryHasHadItsTime(ErrorCode code) {
+  void aRefusalStopsItsZonesRequeuesUntilTheRetryHasHadItsTime(ErrorCode code) {
     intake.watch(extension(), DEVICE).reply(Replies.failure(code, "again"));
 
     pass(HolderWaits.RETRY_MILLIS - 100);
-    assertStopped(GROUP);
+    assertThat(lagOf(ZONE)).isGreaterThanOrEqualTo(Waits.UNBOUNDED_MILLIS);
+    assertHealthy(GROUP);
     assertHealthy(OTHER_GROUP);
     pass(200);
-    assertHealthy(GROUP);
+    assertThat(lagOf(ZONE)).isLessThan(HEALTHY_MILLIS);
   }
 
   @Test
   void andForAsLongAsANodeThatMayHaveGotTheRetryCountsAsSilent() {
-    intake.refused(ZONE);
-    pass(5_000);
-    sequencer.heard(new NodeId(3), process, Waits.NONE);
-
-    pass(HolderWaits.SILENCE_MILLIS - 100);
-    assertStopped(GROUP);
-    assertThat(sequencer.requeueLag(OTHER_GROUP).millis()).isLessThan(Waits.UNBOUNDED_MILLIS);
-
-    pass(200);
-    assertHealthy(GROUP);
-  }
-
-  @Test
-  void onceAllNodesKnowOfZonesBothHoldForItsZoneAlone() {
-    namesZones = true;
     intake.refused(ZONE);
     pass(5_000);
     assertThat(lagOf(ZONE)).isGreaterThan(Waits.UNBOUNDED_MILLIS);
@@ -131,7 +115,6 @@ class HolderWaitsTest {
 
   @Test
   void aRetryBehindAWaitingClaimKeepsItsZoneStopped() {
-    namesZones = true;
     intake.refused(null);
     pass(4_000);
     var _ = intake.watchUndecoded(ZONE);
@@ -153,7 +136,7 @@ class HolderWaitsTest {
             .limit(zoneCount)
             .toList();
     for (int i = 0; i < relayCount; i++) {
-      HolderWaits relay = new HolderWaits(clock, () -> ZoneTable.of(GROUPS), () -> true);
+      HolderWaits relay = new HolderWaits(clock, () -> ZoneTable.of(GROUPS));
       zones
           .subList(i * zoneCount / relayCount, (i + 1) * zoneCount / relayCount)
           .forEach(relay::refused);
@@ -232,11 +215,11 @@ class HolderWaitsTest {
 
     node.heardOverRelay(relay, relay.ofClients(), /* isLast= */ false);
     pass(100);
-    assertStopped(GROUP);
+    assertThat(lagOf(ZONE)).isGreaterThanOrEqualTo(Waits.UNBOUNDED_MILLIS);
 
     node.heardOverRelay(relay, Waits.NONE, /* isLast= */ true);
     pass(100);
-    assertHealthy(GROUP);
+    assertThat(lagOf(ZONE)).isLessThan(HEALTHY_MILLIS);
   }
 
   @Test

@@ -208,7 +208,6 @@ class SharedLogTest {
       value = "only a stopped group's entries are carried forward in parts",
       withExceptions = AssertionError.class)
   void aWaitingGroupWithMoreThanItsShareOfEntriesDoesNotPinTheLog() {
-    machine.log().allowCarryingInParts();
     for (int i = 0; i < 30; i++) {
       machine.append(QUIET, 3_000);
     }
@@ -224,7 +223,7 @@ class SharedLogTest {
       journal(group).saveState(new byte[1]);
     }
     machine.append(QUIET, 30_000);
-    machine.log().noteStopped(QUIET, 0);
+    machine.log().noteStopped(QUIET);
     churn(Long.MAX_VALUE);
     churn(Long.MAX_VALUE);
     machine.start();
@@ -250,19 +249,6 @@ class SharedLogTest {
     assertThat(machine.log().syncs()).as("an idle log rests").isEqualTo(syncs);
     machine.start();
     assertThat(journal(QUIET).replay(1)).toIterable().containsExactlyElementsOf(entries);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "at level 1, entries can be carried forward only in one batch",
-      withExceptions = AssertionError.class)
-  void norDoesItAtTheFirstLevel() {
-    machine.append(QUIET, (int) LIMITS.hardBytes() / 3);
-    machine.log().noteStopped(QUIET, 0);
-    churn(Long.MAX_VALUE);
-    churn(Long.MAX_VALUE);
-
-    assertThat(machine.log().sizeBytes()).isLessThan(2 * LIMITS.hardBytes());
   }
 
   @Test
@@ -303,8 +289,7 @@ class SharedLogTest {
   }
 
   private void stopQuietGroup() {
-    machine.log().noteStopped(QUIET, 0);
-    machine.log().allowCarryingInParts();
+    machine.log().noteStopped(QUIET);
   }
 
   @Test

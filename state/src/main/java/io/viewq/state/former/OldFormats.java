@@ -40,11 +40,22 @@ public final class OldFormats {
     return fields.unsigned() == 0;
   }
 
-  /** Leaves the buffer as it is. */
-  public static boolean isServable(ByteBuffer message) {
-    int version = message.get(message.position());
-    return version > VERSION_OF_LEVEL_1
-        || (version == VERSION_OF_LEVEL_1
-            && TIMELESS_FORMS.contains((int) message.get(message.position() + 1)));
+  /**
+   * Whether only release 0.4.0 still knows what a log message did. It leaves the buffer as it is.
+   */
+  public static boolean isOutdated(ByteBuffer message) {
+    return message.hasRemaining()
+        && Byte.toUnsignedInt(message.get(message.position())) <= VERSION_OF_LEVEL_1
+        && !isSameAtLevel2(message);
+  }
+
+  /**
+   * Whether it is a message of level 1 whose form and meaning have not changed. Release 0.4.0
+   * founds each group at that level, and these are all that it logs there before the group serves.
+   */
+  public static boolean isSameAtLevel2(ByteBuffer message) {
+    return message.remaining() > 1
+        && message.get(message.position()) == VERSION_OF_LEVEL_1
+        && TIMELESS_FORMS.contains((int) message.get(message.position() + 1));
   }
 }

@@ -15,6 +15,14 @@ public final class LevelException extends RuntimeException {
     this.isProgramTooOld = isProgramTooOld;
   }
 
+  /** Takes what a running node has been given, such as "a group's log has an entry". */
+  public static LevelException beforeLevel2(String what) {
+    return new LevelException(
+        what
+            + " from before level 2, which needs viewq 0.4.0. Start the node again: it then runs that release, and nothing is lost",
+        /* isProgramTooOld= */ false);
+  }
+
   /** Otherwise it is too new. */
   public boolean isProgramTooOld() {
     return isProgramTooOld;

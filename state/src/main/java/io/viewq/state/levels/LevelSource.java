@@ -3,7 +3,7 @@ package io.viewq.state.levels;
 /** What a node's map says of the cluster's level. It is for one group's dispatcher. */
 public interface LevelSource {
   /** For a dispatcher without a node. */
-  LevelSource NONE = () -> Program.FIRST_LEVEL;
+  LevelSource NONE = Program.CURRENT::highestLevel;
 
   int wanted();
 

@@ -9,7 +9,6 @@ import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
 import io.viewq.rows.Store;
 import io.viewq.rows.Table;
-import io.viewq.state.tasks.LogVersion;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -59,10 +58,9 @@ public final class SessionTable {
   }
 
   /** Opens a session that supersedes the worker's last, unless the request's key is remembered. */
-  public Opened open(
-      String zone, OpenSession request, LogVersion version, long number, long nowMillis) {
+  public Opened open(String zone, OpenSession request, long number, long nowMillis) {
     cache.trim();
-    return sessions.open(zone, request, version, number, nowMillis);
+    return sessions.open(zone, request, number, nowMillis);
   }
 
   /** Returns what {@link #open} would if the request's key is remembered, and otherwise null. */

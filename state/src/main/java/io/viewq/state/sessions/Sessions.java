@@ -12,7 +12,6 @@ import io.viewq.rows.RowWriter;
 import io.viewq.rows.Rows;
 import io.viewq.rows.Store;
 import io.viewq.rows.Table;
-import io.viewq.state.tasks.LogVersion;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,13 +100,13 @@ final class Sessions {
   }
 
   /** A new session is named after the number, which no other opening may ever have. */
-  Opened open(String zone, OpenSession request, LogVersion version, long number, long nowMillis) {
+  Opened open(String zone, OpenSession request, long number, long nowMillis) {
     Opened earlier = replayOf(zone, request, nowMillis);
     if (earlier != null) {
       return earlier;
     }
     RecentIndex.Entry opening = new RecentIndex.Entry(nowMillis, number);
-    boolean isLasting = version.isAtLeast(LogVersion.V5) && !request.getWorker().isEmpty();
+    boolean isLasting = !request.getWorker().isEmpty();
     if (isLasting) {
       lastOpeningOfWorker.put(workerName(zone, request), opening);
     }

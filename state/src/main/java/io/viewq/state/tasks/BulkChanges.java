@@ -164,7 +164,7 @@ record BulkChanges(Tables tables, Lifecycle lifecycle, long nowMillis) {
 
   private void changeInOrder(Task task) {
     List<BulkOperation> operations = tables.bulk().newerThan(task);
-    if (task.isHeld() && tables.budget().version().isAtLeast(LogVersion.V7)) {
+    if (task.isHeld()) {
       // A recall gives a task the overdue event that it is owed. A release behind that recall would
       // take this for a sign that the lease had ended when the release began.
       operations.removeIf(it -> it.command.hasRelease() && !it.foundOverdue(task));

@@ -121,29 +121,8 @@ final class ClaimSearch {
    */
   ClaimSearch afterCompletion(Set<String> locks) {
     mustEnd = true;
-    freedLocks = tables.budget().version().isAtLeast(LogVersion.V6) ? locks : Set.of();
+    freedLocks = locks;
     return this;
-  }
-
-  /**
-   * Returns a queue's next task for an {@linkplain EntryBudget#isUnbounded unbounded} claim. Later
-   * entries' budgets depend on which lanes are parked, so this parks just those that its release
-   * did.
-   */
-  @Nullable Task firstUnbounded(String name) {
-    tables.room().make();
-    TaskQueue queue;
-    IndexEntry offer;
-    while ((queue = tables.queues().find(zone, name)) != null
-        && (offer = tables.offers().first(queue, Rank.LOWEST)) != null) {
-      Head head = head(queue, offer, tables.offers().noticeBefore(queue, offer));
-      if (!head.isStale()) {
-        return head.task();
-      }
-      tidy(head);
-      tables.room().make();
-    }
-    return null;
   }
 
   /** Like the next two, returns false if the budget has run out. */

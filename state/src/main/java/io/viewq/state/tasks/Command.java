@@ -31,13 +31,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One worker's write, with the rules of each verb. Every check comes before the first change. */
-record Command(
-    Tables tables,
-    Lifecycle lifecycle,
-    String zone,
-    String worker,
-    LogVersion version,
-    long nowMillis) {
+record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, long nowMillis) {
 
   /** Returns null, having changed no task, if the command must be deferred. */
   @Nullable Result apply(Instruction instruction) throws Refusal {
@@ -76,14 +70,6 @@ record Command(
   private Result.@Nullable Claimed claim(Instruction.Take claim, ClaimSearch search) {
     List<GrantedTask> granted = new ArrayList<>(1);
     ReplyRoom room = new ReplyRoom(claim.max());
-    if (tables.budget().isUnbounded()) {
-      for (String queue : claim.queues()) {
-        for (Task task; !room.isFull() && (task = search.firstUnbounded(queue)) != null; ) {
-          granted.add(take(task, claim, room));
-        }
-      }
-      return new Result.Claimed(granted);
-    }
     ClaimSearch.InRun lone = search.findInRun(claim);
     if (lone != null) {
       granted.add(take(tables.runs().takeOutUnlisted(lone.queue(), lone.slot()), claim, room));
@@ -137,7 +123,7 @@ record Command(
 
   private @Nullable Result complete(Instruction.Finish complete) throws Refusal {
     Cleared next = complete.next() == null ? null : new Cleared(complete.next(), Map.of());
-    if (next != null && !tables.budget().isUnbounded()) {
+    if (next != null) {
       String lock = heldWith(complete.task(), complete.token()).lock;
       // Once the task is completed, it is too late to defer.
       next =
@@ -252,8 +238,7 @@ record Command(
               expected.hasState()
                   || expected.hasHolder()
                   || expected.hasAttempt()
-                  || expected.hasEpisode()
-                  || !version.isAtLeast(LogVersion.V4);
+                  || expected.hasEpisode();
           default -> false;
         };
     if (!isReleasable || !meets(task, expected)) {
@@ -294,11 +279,7 @@ record Command(
     tables.forgetting().noteIfIdle(queue, nowMillis);
     tables.locks().noteConfigured(queue);
     tables.offers().announce(queue);
-    QueueSettings.Builder shown = queue.settings.toBuilder();
-    return Configured.newBuilder()
-        .setQueue(queue.name)
-        .setSettings(
-            version.isAtLeast(LogVersion.V6) ? shown : shown.clearBackoffMs().clearMaxBackoffMs());
+    return Configured.newBuilder().setQueue(queue.name).setSettings(queue.settings);
   }
 
   private static Result changed(Changed.Builder changed) {

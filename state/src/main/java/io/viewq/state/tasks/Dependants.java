@@ -94,7 +94,7 @@ final class Dependants {
   void settleAfterCommand(long nowMillis) {
     if (!noted.isEmpty()) {
       tables.budget().allowSteps(Integer.MAX_VALUE);
-      doLinksTakeSteps = !tables.budget().version().isAtLeast(LogVersion.V7);
+      doLinksTakeSteps = false;
       settle(nowMillis);
       doLinksTakeSteps = true;
     }
@@ -102,10 +102,8 @@ final class Dependants {
 
   /** Keeps a completion's steps for its own dependants, after it has met recalled tasks. */
   void leaveNotedToJobs() {
-    if (tables.budget().version().isAtLeast(LogVersion.V7)) {
-      noted.forEach(tables.jobs()::add);
-      noted.clear();
-    }
+    noted.forEach(tables.jobs()::add);
+    noted.clear();
   }
 
   /** The same, with the steps that the message has left. */

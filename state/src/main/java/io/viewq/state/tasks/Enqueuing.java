@@ -80,7 +80,7 @@ record Enqueuing(
         create(
             new Task(key, queue),
             given,
-            plan.isEmpty() ? AwaitedIds.Verdict.FREE : corrected(plan.get(added.size())));
+            plan.isEmpty() ? AwaitedIds.Verdict.FREE : plan.get(added.size()));
       }
       added.add(entry);
     }
@@ -99,27 +99,10 @@ record Enqueuing(
 
   /** Returns the request's own ids that look made up. No other task of it may get one of them. */
   private Set<String> reservedIds() {
-    return version().isAtLeast(LogVersion.V7)
-        ? enqueue.tasks().stream()
-            .map(Instruction.Add.Entry::id)
-            .filter(id -> id != null && TaskIds.looksMadeUp(id))
-            .collect(Collectors.toSet())
-        : Set.of();
-  }
-
-  /**
-   * Without {@link #reservedIds}, an id can go to an earlier task than was foreseen. If that one is
-   * cancelled at once, so are those that await the id, and those that await them.
-   */
-  private AwaitedIds.Verdict corrected(AwaitedIds.Verdict foreseen) {
-    if (!version().isAtLeast(LogVersion.V7)) {
-      for (String id : foreseen.unfinished()) {
-        if (tables.peek(Keys.task(zone, id)) == null) {
-          return new AwaitedIds.Verdict(List.of(), id, AwaitedIds.NEVER);
-        }
-      }
-    }
-    return foreseen;
+    return enqueue.tasks().stream()
+        .map(Instruction.Add.Entry::id)
+        .filter(id -> id != null && TaskIds.looksMadeUp(id))
+        .collect(Collectors.toSet());
   }
 
   /** Returns the answer for a task whose id may be taken. */
@@ -141,15 +124,13 @@ record Enqueuing(
   /** It compares only the lock and the payload, and only of an unfinished task. */
   private Result.Added.Entry answerAtLevel2(Key key, IdUse use, Instruction.Add.Entry given) {
     Task live = use.live();
-    if (!version().isAtLeast(LogVersion.V4)) {
-      return new Result.Added.Entry(key, use.state() == null, null, false);
-    } else if (live != null && use.state() == TaskState.CANCELLED) {
+    if (live != null && use.state() == TaskState.CANCELLED) {
       lifecycle.catchUp(Linked.row(tables.find(key), key), nowMillis);
     } else if (live != null) {
       tables.budget().spendOnBytes(PayloadComparison.usualBytes(given.payload()));
       boolean isAlike =
           Objects.equals(live.lock, given.lock())
-              && new PayloadComparison(tables, version()).isLike(live, given.payload());
+              && new PayloadComparison(tables).isLike(live, given.payload());
       return new Result.Added.Entry(key, false, use.state(), !isAlike);
     }
     return use.isFreeFor(enqueue)
@@ -171,7 +152,7 @@ record Enqueuing(
         tables.earlierSteps().watchNew(task, after.completedDueMillis(), nowMillis);
       }
     } else {
-      task.payloadHash = PayloadComparison.hashToStore(given.payload(), version());
+      task.payloadHash = PayloadComparison.hashToStore(given.payload());
     }
     Lifecycle.Arrival arrival =
         new Lifecycle.Arrival(

@@ -82,20 +82,14 @@ final class EntryBudget {
     stepsLeft = 0;
   }
 
-  /** Whether the operation was logged by a release without limits, and must do all it did then. */
-  boolean isUnbounded() {
-    return !version.isAtLeast(LogVersion.V4);
-  }
-
   LogVersion version() {
     return version;
   }
 
   /** Whether an operation may begin. */
   boolean hasRoom() {
-    return isUnbounded()
-        || (workOfZone.done < limits.workPerZone()
-            && workOfEntry < (long) ZONES_PER_ENTRY * limits.workPerZone());
+    return workOfZone.done < limits.workPerZone()
+        && workOfEntry < (long) ZONES_PER_ENTRY * limits.workPerZone();
   }
 
   void spendOnTask() {
@@ -104,7 +98,7 @@ final class EntryBudget {
 
   /** Taking a task rewrites index pages, which are as large as their keys are long. */
   void spendOnPagesOf(Key task) {
-    spend(version.isAtLeast(LogVersion.V5) ? task.length() / KEY_BYTES_PER_WORK : 0);
+    spend(task.length() / KEY_BYTES_PER_WORK);
   }
 
   void spendOnBytes(int bytes) {
@@ -144,7 +138,7 @@ final class EntryBudget {
 
   /** Returns how many lanes have been allowed for a lock that is being taken or freed. */
   int earnLanesOfLock() {
-    earnedLanes = isUnbounded() || lanesOfLocks > 0 ? limits.lanesPerLock() : 0;
+    earnedLanes = lanesOfLocks > 0 ? limits.lanesPerLock() : 0;
     return earnedLanes;
   }
 
@@ -154,7 +148,7 @@ final class EntryBudget {
   }
 
   boolean hasLane() {
-    return isUnbounded() || earnedLanes + sharedLanes > 0;
+    return earnedLanes + sharedLanes > 0;
   }
 
   /**

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.viewq.rows.Key;
 import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
+import io.viewq.state.former.FormerTask;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +38,7 @@ record FinishedTask(
   }
 
   RowWriter write(RowWriter out) {
-    TaskCodec.writeUnranked(task, out.unsigned(FormerRows.NOT_FORMER).unsigned(deadlineMillis));
+    TaskCodec.writeUnranked(task, out.unsigned(FormerTask.NOT_FORMER).unsigned(deadlineMillis));
     boolean isRenewed = deadlineMillis != firstDeadlineMillis;
     out.optionalBytes(result)
         .unsigned((isResultApart ? IS_RESULT_APART : 0) | (isRenewed ? IS_RENEWED : 0));
@@ -47,8 +48,9 @@ record FinishedTask(
   /** Takes the key that the task had while it was unfinished. */
   static FinishedTask read(Key key, RowReader in) {
     long first = in.unsigned();
-    if (first != FormerRows.NOT_FORMER) {
-      return FormerRows.readFinished(key, first, in);
+    if (first != FormerTask.NOT_FORMER) {
+      FormerTask former = FormerTask.readFinished(in);
+      return new FinishedTask(first, TaskCodec.withFieldsOf(former, key), former.content(), false);
     }
     long deadlineMillis = in.unsigned();
     Task task = TaskCodec.readUnranked(key, in);

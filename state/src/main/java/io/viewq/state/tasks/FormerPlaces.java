@@ -34,12 +34,10 @@ record FormerPlaces(Tables tables) {
 
   /** Like {@link #trim}, it lets no row leave the cache. */
   void add(TaskQueue queue, Place place) {
-    if (tables.ledger().hasLeftFirstLevel()) {
-      tables.indexes().add(Keys.formerPlaces(queue.number), place.rank(), place.task());
-      queue.formerPlaces++;
-      tables.queues().changed(queue);
-      trim(queue);
-    }
+    tables.indexes().add(Keys.formerPlaces(queue.number), place.rank(), place.task());
+    queue.formerPlaces++;
+    tables.queues().changed(queue);
+    trim(queue);
   }
 
   /** Must follow each change that leaves the queue with fewer waiting tasks. */

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  */
 record IdleQueueSearch(Rank from) implements Job {
   /** Must come before each operation and timer message. */
-  static void beginIfDue(Tables tables, LogVersion version) {
-    if (!tables.ledger().forgetsQueues && version.isAtLeast(LogVersion.V6)) {
+  static void beginIfDue(Tables tables) {
+    if (!tables.ledger().forgetsQueues) {
       tables.ledger().forgetsQueues = true;
       if (!tables.indexes().isEmpty(Keys.allQueues())) {
         tables.jobs().add(new IdleQueueSearch(Rank.LOWEST));

@@ -49,20 +49,16 @@ public final class Instructions {
   }
 
   /** Fails as {@link RowReader} does if the instruction is malformed. */
-  public static Instruction read(LogVersion version, RowReader in) {
+  public static Instruction read(RowReader in) {
     return switch (in.unsignedInt()) {
-      case ADD -> readAdd(version, in);
-      case TAKE -> readTake(version, in);
+      case ADD -> readAdd(in);
+      case TAKE -> readTake(in);
       case FINISH ->
           new Instruction.Finish(
-              in.text(),
-              in.unsigned(),
-              in.optionalBytes(),
-              in.flag() ? readTake(version, in) : null);
+              in.text(), in.unsigned(), in.optionalBytes(), in.flag() ? readTake(in) : null);
       case FINISH_MANY ->
           new Instruction.FinishMany(
-              in.list(_ -> in.message(Completion.parser())),
-              in.flag() ? readTake(version, in) : null);
+              in.list(_ -> in.message(Completion.parser())), in.flag() ? readTake(in) : null);
       case OTHER -> readOther(in);
       default -> throw RowReader.malformed("an instruction is of an unknown kind");
     };
@@ -130,29 +126,26 @@ public final class Instructions {
     }
   }
 
-  private static Instruction.Add readAdd(LogVersion version, RowReader in) {
+  private static Instruction.Add readAdd(RowReader in) {
     long freeAtTicket = in.unsigned();
     String queue = in.text();
     int count = in.upTo(in.remaining());
     List<Instruction.Add.Entry> tasks = new ArrayList<>(count);
     while (tasks.size() < count) {
-      tasks.add(readEntry(version, in));
+      tasks.add(readEntry(in));
     }
-    int bits = version.isAtLeast(LogVersion.V4) ? in.upTo(REOPENS_CANCELLED | HAS_LABEL) : 0;
+    int bits = in.upTo(REOPENS_CANCELLED | HAS_LABEL);
     Label label = (bits & HAS_LABEL) == 0 ? null : in.message(Label.parser());
     return new Instruction.Add(queue, tasks, (bits & REOPENS_CANCELLED) != 0, freeAtTicket, label);
   }
 
-  private static Instruction.Add.Entry readEntry(LogVersion version, RowReader in) {
+  private static Instruction.Add.Entry readEntry(RowReader in) {
     String id = in.optionalText();
     ByteString payload = in.bytes();
     long priority = in.signed();
     long delayMillis = in.unsigned();
     String lock = in.optionalText();
-    int bits =
-        version.isAtLeast(LogVersion.V4)
-            ? in.upTo(IS_LOCK_UNUSED | HAS_TAG | HAS_AFTER | HAS_DIGEST)
-            : 0;
+    int bits = in.upTo(IS_LOCK_UNUSED | HAS_TAG | HAS_AFTER | HAS_DIGEST);
     return new Instruction.Add.Entry(
         id,
         payload,
@@ -166,12 +159,9 @@ public final class Instructions {
         (bits & HAS_DIGEST) != 0 ? in.fixedInt() : RepeatCheck.NO_DIGEST);
   }
 
-  private static Instruction.Take readTake(LogVersion version, RowReader in) {
+  private static Instruction.Take readTake(RowReader in) {
     return new Instruction.Take(
-        in.list(RowReader::text),
-        in.unsignedInt(),
-        in.unsigned(),
-        version.isAtLeast(LogVersion.V6) && in.flag());
+        in.list(RowReader::text), in.unsignedInt(), in.unsigned(), in.flag());
   }
 
   private static Instruction.Other readOther(RowReader in) {

@@ -175,11 +175,6 @@ final class Keys {
     return Key.tagged(0x26).number(queue).build();
   }
 
-  /** An index that only release 0.2.0 kept, of a queue's shortened leases. */
-  static Key formerShortened(long queue) {
-    return Key.tagged(0x27).number(queue).build();
-  }
-
   /** A queue's {@link ImportLabels}. */
   static Key labelsOf(long queue) {
     return Key.tagged(0x28).number(queue).build();

@@ -7,6 +7,7 @@ import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
 import io.viewq.rows.Store;
 import io.viewq.rows.Table;
+import io.viewq.state.former.FormerUpgrades;
 import io.viewq.state.zones.SplitHistory;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -14,15 +15,6 @@ import org.jspecify.annotations.Nullable;
 /** The board's one row of counters and marks, which also names the format of all its rows. */
 final class Ledger {
   private static final int FORMAT = 11;
-
-  /** That of release 0.2.0. Up to this one, a store {@link #lacksHeldIndex}. */
-  private static final int FORMAT_OF_0_2 = 10;
-
-  /** That of the build 6ff92d9, whose rows are all still valid. */
-  private static final int PREVIOUS_FORMAT = 9;
-
-  /** That of release 0.1.0, whose rows are all still valid. */
-  private static final int FORMER_FORMAT = 7;
 
   final long keepFinishedMillis;
 
@@ -51,12 +43,13 @@ final class Ledger {
 
   long countedDowntimeMillis;
 
-  /** Whether {@link Forgetting} has begun, as it does with {@link LogVersion#V6}. */
+  /**
+   * Whether {@link Forgetting} has begun. A store from before release 0.3.0 may still await that.
+   */
   boolean forgetsQueues;
 
   /**
-   * The last ticket before the first message of {@link LogVersion#V7}, if there has been one. Older
-   * messages can still follow that, so indexes that begin with level 2 go by this instead.
+   * The last ticket before the first operation or timer of level 2. Some indexes begin only there.
    */
   long lastTicketOfFirstLevel = Long.MAX_VALUE;
 
@@ -68,23 +61,8 @@ final class Ledger {
   long liveRuns;
   long tasksInRuns;
 
-  /** Null unless tasks of release 0.1.0 wait for their {@link Conversion}. */
-  Conversion.@Nullable Progress conversion;
-
-  /** Not stored: whether the store awaits the {@link HeldIndexUpgrade}. */
-  boolean lacksHeldIndex;
-
-  /**
-   * Whether release 0.3.0 was the last to write the store, which then awaits a {@link LockRepair}.
-   * Later releases end this row with fields that 0.3.0 passes over, and drops when it writes.
-   */
-  boolean needsLockRepair;
-
-  /** Whether that repair has found damage. */
-  boolean hadDamagedLocks;
-
-  /** Whether an entry has been applied of the kind by which 0.3.0 can damage locks. */
-  boolean mayBeDamagedElsewhere;
+  /** Only release 0.4.0 acts on these, if a node goes back to it. */
+  private FormerUpgrades formerUpgrades = FormerUpgrades.NONE;
 
   /** Not stored here: see {@link TaskBoard#noteSplits}. */
   SplitHistory splits = SplitHistory.NONE;
@@ -124,15 +102,12 @@ final class Ledger {
     lastTicket = Math.max(lastTicket, ticket);
   }
 
-  void noteVersion(LogVersion version) {
-    countsDowntime |= version.isAtLeast(LogVersion.V5);
-    if (version.isAtLeast(LogVersion.V7) && !hasLeftFirstLevel()) {
-      lastTicketOfFirstLevel = lastTicket;
-    }
-  }
-
-  boolean hasLeftFirstLevel() {
-    return lastTicketOfFirstLevel != Long.MAX_VALUE;
+  /**
+   * The rise to level 2 converts nothing, so an upgraded store gets these marks with its next use.
+   */
+  void noteOperation() {
+    countsDowntime = true;
+    lastTicketOfFirstLevel = Math.min(lastTicketOfFirstLevel, lastTicket);
   }
 
   /** Returns the token of a held task. */
@@ -191,28 +166,27 @@ final class Ledger {
         .signed(newestFormerGeneration)
         .unsigned(lastRunNumber)
         .unsigned(liveRuns)
-        .unsigned(tasksInRuns)
-        .flag(conversion != null);
-    if (conversion != null) {
-      conversion.write(out);
-    }
+        .unsigned(tasksInRuns);
+    formerUpgrades.writeConversion(out);
     out.unsigned(downtimeMillis).flag(countsDowntime).unsigned(countedDowntimeMillis);
     wallClock.write(restoredTokens.write(out)).flag(forgetsQueues).flag(purge != null);
-    (purge == null ? out : purge.write(out)).flag(true); // See needsLockRepair.
+    (purge == null ? out : purge.write(out)).flag(true); // Release 0.3.0 ended the row before this.
     return wallClock
         .writeBreaks(out)
         .unsigned(lastTicketOfFirstLevel)
         .unsigned(eventsOfDroppedZonesEnd)
         .unsigned(sitesGivenTo)
-        .flag(mayBeDamagedElsewhere)
-        .flag(hadDamagedLocks)
+        .flag(formerUpgrades.mayBeDamagedElsewhere())
+        .flag(formerUpgrades.hadDamagedLocks())
         .finish();
   }
 
   private void decode(RowReader in) {
     long format = in.unsigned();
-    if (format != FORMER_FORMAT && format != PREVIOUS_FORMAT && format != FORMAT_OF_0_2) {
-      expect("format version", FORMAT, format);
+    if (format != FORMAT) {
+      throw new IllegalStateException(
+          "the stored tasks' format version is %s, but this node's is %s"
+              .formatted(format, FORMAT));
     }
     // Generations are cut by this setting, so another value would miss finished tasks.
     ChangedSettingException.check(
@@ -226,43 +200,25 @@ final class Ledger {
     lastQueueNumber = in.unsigned();
     lastPageNumber = in.unsigned();
     stranded = new Stranded(in.unsigned(), in.unsigned());
-    if (format == FORMER_FORMAT) {
-      newestFormerGeneration = newestGeneration;
-      conversion = Conversion.Progress.start(lastTicket);
-    } else {
-      newestFormerGeneration = in.signed();
-      lastRunNumber = in.unsigned();
-      liveRuns = in.unsigned();
-      tasksInRuns = in.unsigned();
-      conversion = in.flag() ? Conversion.Progress.read(in) : null;
+    newestFormerGeneration = in.signed();
+    lastRunNumber = in.unsigned();
+    liveRuns = in.unsigned();
+    tasksInRuns = in.unsigned();
+    byte[] conversion = FormerUpgrades.readConversion(in);
+    downtimeMillis = in.unsigned();
+    countsDowntime = in.flag();
+    countedDowntimeMillis = in.unsigned();
+    restoredTokens = RestoredTokens.read(in);
+    wallClock.read(in);
+    forgetsQueues = in.flag();
+    purge = in.flag() ? Purge.read(in) : null;
+    if (!in.hasMore() || !in.flag()) {
+      return; // Release 0.3.0 wrote it, for a group that has never had a queue.
     }
-    lacksHeldIndex = format <= FORMAT_OF_0_2;
-    if (format >= FORMAT_OF_0_2) {
-      downtimeMillis = in.unsigned();
-      countsDowntime = in.flag();
-      countedDowntimeMillis = in.unsigned();
-    }
-    if (format == FORMAT) {
-      restoredTokens = RestoredTokens.read(in);
-      wallClock.read(in);
-      forgetsQueues = in.flag();
-      purge = in.flag() ? Purge.read(in) : null;
-      needsLockRepair = !in.hasMore() || !in.flag();
-      if (in.hasMore()) {
-        wallClock.readBreaks(in);
-        lastTicketOfFirstLevel = in.unsigned();
-        eventsOfDroppedZonesEnd = in.unsigned();
-        sitesGivenTo = in.unsigned();
-        mayBeDamagedElsewhere = in.flag();
-        hadDamagedLocks = in.flag();
-      }
-    }
-  }
-
-  private static void expect(String what, long ours, long stored) {
-    if (ours != stored) {
-      throw new IllegalStateException(
-          "the stored tasks' %s is %s, but this node's is %s".formatted(what, stored, ours));
-    }
+    wallClock.readBreaks(in);
+    lastTicketOfFirstLevel = in.unsigned();
+    eventsOfDroppedZonesEnd = in.unsigned();
+    sitesGivenTo = in.unsigned();
+    formerUpgrades = new FormerUpgrades(conversion, in.flag(), in.flag());
   }
 }

@@ -198,8 +198,7 @@ final class Lifecycle {
   /** Does the same to a task whose lease has run out. Nobody has spoken, so its reason stays. */
   void lapse(Task task, long nowMillis) {
     Comeback comeback = new Comeback(task.priority, Comeback.BACKOFF, null, Attempt.COUNTED);
-    String kept = explainsDeaths() ? task.reason : null;
-    takeBack(task, comeback, kept, "Its lease ran out on its last attempt.", nowMillis);
+    takeBack(task, comeback, task.reason, "Its lease ran out on its last attempt.", nowMillis);
   }
 
   /** A dead task waits for a person, who must be told why even if its holder gave no reason. */
@@ -217,7 +216,7 @@ final class Lifecycle {
       finishAsCancelled(task, comeback.reason(), nowMillis);
     } else if (comeback.attempt() == Attempt.LAST
         || (isCounted && task.countedAttempts() >= queue.settings.getMaxAttempts())) {
-      if (isBlank(comeback.reason()) && explainsDeaths()) {
+      if (isBlank(comeback.reason())) {
         task.reason = isBlank(earlier) ? causeOfDeath : causeOfDeath + " Before that: " + earlier;
       }
       bury(task, nowMillis);
@@ -228,10 +227,6 @@ final class Lifecycle {
       long delayMillis = hasDelay ? comeback.delayMillis() : backoffMillis;
       waitAgain(task, delayMillis, /* mayJoinRun= */ true, nowMillis);
     }
-  }
-
-  private boolean explainsDeaths() {
-    return tables.budget().version().isAtLeast(LogVersion.V6);
   }
 
   private static boolean isBlank(@Nullable String reason) {
@@ -253,8 +248,6 @@ final class Lifecycle {
     if (task.state == TaskState.DEAD) {
       task.attempt = 0;
       task.uncountedAttempts = 0;
-      tables.ledger().mayBeDamagedElsewhere |=
-          task.lock != null && !mayJoinRun && !tables.budget().version().isAtLeast(LogVersion.V7);
     }
     events.record(task, Kind.RELEASED, reason, null, nowMillis);
     waitAgain(task, 0, mayJoinRun, nowMillis);
@@ -280,9 +273,6 @@ final class Lifecycle {
   }
 
   private void noteInflow(Task task, Consumer<ArrivalTimes> note) {
-    if (!tables.budget().version().isAtLeast(LogVersion.V7)) {
-      return;
-    }
     TaskQueue queue = tables.queues().of(task);
     note.accept(queue.inflow);
     tables.queues().changed(queue);

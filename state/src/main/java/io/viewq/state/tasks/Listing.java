@@ -97,9 +97,8 @@ final class Listing {
     if (rest == null) {
       return page;
     }
-    // A held task's rank has its claim token. Release 0.3.0 reads only plain cursors.
-    return page.setNext(
-        tables.ledger().hasLeftFirstLevel() ? rest.formatOpaque(kind) : rest.format(kind));
+    // A held task's rank has its claim token.
+    return page.setNext(rest.formatOpaque(kind));
   }
 
   private Rank firstFrame(boolean isByToken) {
@@ -109,9 +108,7 @@ final class Listing {
       return Rank.after(lastTicket);
     }
     long event = tables.events().log().end();
-    return tables.ledger().hasLeftFirstLevel()
-        ? new Updates(event, event, lastTicket).frameAt(event)
-        : Rank.ofTicket(0);
+    return new Updates(event, event, lastTicket).frameAt(event);
   }
 
   /** Returns the cursor of the next page, if there is one. */

@@ -59,8 +59,7 @@ final class LockUrgency {
   boolean isNeededBefore(Key lanes, long priority) {
     // Tasks that were unblocked since `prepare` may have begun a ranking, and left it unfilled.
     // They are few, and so are the lanes then.
-    boolean isRanked =
-        budget.version().isAtLeast(LogVersion.V7) ? hasWholeRanking(lanes) : hasRanking(lanes);
+    boolean isRanked = hasWholeRanking(lanes);
     Key index = isRanked ? Keys.ranking(lanes) : lanes;
     IndexEntry entry = firstReady(index, Rank.LOWEST);
     while (entry != null) {
@@ -108,7 +107,7 @@ final class LockUrgency {
   void noteAdded(Key lanes, TaskQueue queue, Rank task, boolean isNewLane) {
     if (hasRanking(lanes)) {
       rankFirstOf(lanes, queue.number, task.value());
-    } else if (isNewLane && budget.version().isAtLeast(LogVersion.V6) && !hasFewLanes(lanes)) {
+    } else if (isNewLane && !hasFewLanes(lanes)) {
       unrankedFrom.create(Keys.unrankedFrom(lanes), Rank.LOWEST);
       int[] steps = {0};
       var _ = fill(lanes, () -> steps[0]++ <= 2 * budget.lanesPerLock());

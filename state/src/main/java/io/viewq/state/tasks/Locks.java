@@ -174,21 +174,6 @@ final class Locks {
       return !indexes.isEmpty(lanes) || holders.peek(holder) != null;
     }
 
-    /** Returns all of a free lock's tasks, if they are so few and in that queue, or else none. */
-    List<IndexEntry> onlyLane(TaskQueue queue, int most) {
-      List<IndexEntry> all = indexes.list(lanes, Rank.LOWEST, most + 1);
-      if (all.size() > most
-          || all.stream().anyMatch(task -> task.rank().queue() != queue.number)
-          || holder() != null
-          || urgency.hasRanking(lanes)
-          || isParked(queue)) {
-        return List.of();
-      }
-      return all.stream()
-          .map(task -> new IndexEntry(task.rank().inQueue(0), task.target()))
-          .toList();
-    }
-
     void take(String worker, String task) {
       Invariant.check(holder() == null, "a lock is taken twice");
       holders.create(holder, new Holder(worker, task, reopening.remove(zone, name)));
@@ -213,7 +198,7 @@ final class Locks {
         indexes.forgetIfEmpty(lanes);
         return;
       }
-      if (budget.version().isAtLeast(LogVersion.V5) && indexes.isEmpty(parkedLanes())) {
+      if (indexes.isEmpty(parkedLanes())) {
         return; // It must earn no lanes, or the budget would depend on what this replica knew.
       }
       budget.earnLanesOfLock();
@@ -233,39 +218,9 @@ final class Locks {
       return shown == null || isParked(queue) ? null : shown;
     }
 
-    /** For {@link LockRepair}: puts a waiting task in its lane, and returns whether it was lost. */
-    boolean restoreToLane(TaskQueue queue, IndexEntry task) {
-      boolean isLost = !indexes.contains(lanes, task.rank().inQueue(queue.number));
-      if (isLost) {
-        lane(queue).add(task);
-      }
-      if (isLost || urgency.hasWholeRanking(lanes)) {
-        urgency.noteAdded(lanes, queue, task.rank(), /* isNewLane= */ false);
-      }
-      return isLost;
-    }
-
-    /** For the same: whether a lane is marked as parked, or as having a notice, and is not so. */
-    boolean hasStaleMarks(TaskQueue queue) {
-      LockQueue.Front front = frontIn(queue);
-      return isMarkedParked(queue) != isParked(queue)
-          || (noticeTimeOf(queue) != null && (front == null || front.notice() == null));
-    }
-
-    /** For the same: shows or parks a lane whose offers and notice have all been withdrawn. */
-    void showAfresh(TaskQueue queue) {
-      if (noticeTimeOf(queue) != null) {
-        noticeTimes.delete(noticeTime(queue));
-      }
-      if (isMarkedParked(queue)) {
-        indexes.remove(parkedLanes(), Rank.ofTicket(queue.number));
-      }
-      parkOrShow(queue);
-    }
-
     /** Readies a held lock for the next two methods. Returns false if the budget runs out first. */
     boolean prepareToCompare() {
-      return !budget.version().isAtLeast(LogVersion.V6) || urgency.prepare(lanes);
+      return urgency.prepare(lanes);
     }
 
     /** Whether a ready task of an unpaused queue needs it, and has a lower priority than that. */

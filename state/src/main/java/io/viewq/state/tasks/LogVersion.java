@@ -8,33 +8,15 @@ import java.util.stream.Stream;
  * must always give the result, to the byte, that it gave under the release that logged it.
  */
 public enum LogVersion {
-  /** That of release 0.1.0. */
-  V3(3, 0),
-
   /**
-   * That of the build 6ff92d9. A release spares a running lease unless it expects one. An enqueue
-   * describes the task that has a repeated id, and can reopen a cancelled one. An entry keeps to
-   * the {@link EntryLimits}.
+   * Level 2, which is release 0.4.0. The comments of this module describe it unless they name
+   * another.
    */
-  V4(4, 0),
-
-  /**
-   * That of release 0.2.0. Downtime counts towards forgetting finished tasks. A holder's command
-   * that is deferred keeps its lease. Payloads are compared exactly. Freeing a lock without parked
-   * lanes earns no lanes, and claiming a task with long names costs more. A request has terms, by
-   * which a late copy expires, a write waits its turn, and an opening yields to a newer one. A
-   * named worker's key outlasts the retry window. A timer says which leases may end. A write can
-   * ask that an aborted operation does not satisfy its {@code after}.
-   */
-  V5(5, 0),
-
-  /** That of release 0.3.0. Each place that asks for it says what it changes. */
-  V6(6, 1),
-
-  /** That of release 0.4.0. Each place that asks for it says what it changes. */
   V7(7, 2),
 
-  /** That of release 0.5.0. Each place that asks for it says what it changes. */
+  /**
+   * Level 3, which is release 0.5.0. The manual's page on the state machine lists what it changes.
+   */
   V8(8, 3);
 
   /** The newest. A group sends the one {@linkplain #at at its level}. */
@@ -43,7 +25,7 @@ public enum LogVersion {
   /** A message's first byte. */
   public final int number;
 
-  /** The level from which groups send it; 0 if it is older than levels. */
+  /** The level from which groups send it. */
   private final int level;
 
   LogVersion(int number, int level) {
@@ -51,8 +33,11 @@ public enum LogVersion {
     this.level = level;
   }
 
+  /** A new group sends the oldest until it has logged its level. */
   public static LogVersion at(int level) {
-    return Stream.of(values()).filter(version -> version.level <= level).toList().getLast();
+    return Stream.of(values())
+        .filter(version -> version.level <= level)
+        .reduce(V7, (_, newer) -> newer);
   }
 
   public boolean isAtLeast(LogVersion other) {

@@ -21,9 +21,6 @@ record OverdueEvents(Tables tables) {
 
   /** Must come before the queue passes the lease of its alarm. */
   void beforePassing(TaskQueue queue) {
-    if (!tables.events().isRecording()) {
-      return;
-    }
     IndexEntry waiting =
         tables.indexes().ceiling(unrecorded().key, Rank.startOfQueue(queue.number));
     if (waiting == null || waiting.rank().queue() != queue.number) {
@@ -58,10 +55,8 @@ record OverdueEvents(Tables tables) {
 
   /** Must come before any change of a task that may be held. */
   void recordIfOwed(Task task, long nowMillis) {
-    if (task.isHeld()
-        && !task.hasOverdueEvent
-        && tables.events().isRecording()
-        && tables.queues().of(task).isOverdue(task)) {
+    if (task.isHeld() && !task.hasOverdueEvent && tables.queues().of(task).isOverdue(task)) {
+
       task.hasOverdueEvent = true;
       tables.events().record(task, Event.Kind.OVERDUE, nowMillis);
       tables.live().changed(task);

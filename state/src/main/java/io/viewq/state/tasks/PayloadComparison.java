@@ -7,7 +7,7 @@ import io.viewq.state.validation.JsonText;
  * Tells whether a task's payload means the same as that of an enqueue which repeats its id. A small
  * request can name a thousand large payloads, so those are compared by a stored hash.
  */
-record PayloadComparison(Tables tables, LogVersion version) {
+record PayloadComparison(Tables tables) {
   /** A payload up to this size is quick to read and parse, and is stored without a hash. */
   private static final int UNHASHED_BYTES = 4 << 10;
 
@@ -15,10 +15,8 @@ record PayloadComparison(Tables tables, LogVersion version) {
   private static final int RESPELLING_FACTOR = 4;
 
   /** Returns what to keep in {@link Task#payloadHash}. */
-  static long hashToStore(ByteString payload, LogVersion version) {
-    return version.isAtLeast(LogVersion.V5) && payload.size() > UNHASHED_BYTES
-        ? JsonText.meaningOf(payload)
-        : 0;
+  static long hashToStore(ByteString payload) {
+    return payload.size() > UNHASHED_BYTES ? JsonText.meaningOf(payload) : 0;
   }
 
   /** Returns the bytes that the caller charges for a comparison. This class charges any more. */
@@ -27,25 +25,11 @@ record PayloadComparison(Tables tables, LogVersion version) {
   }
 
   boolean isLike(Task task, ByteString given) {
-    if (!version.isAtLeast(LogVersion.V5)) {
-      return wasLike(task, given);
-    } else if (task.payloadHash != 0) {
+    if (task.payloadHash != 0) {
       return task.payloadHash == JsonText.meaningOf(given);
     }
     ByteString stored = tables.live().payload(task);
     tables.budget().spendOnBytes(Math.max(0, stored.size() - usualBytes(given)));
     return stored.equals(given) || JsonText.meaningOf(stored) == JsonText.meaningOf(given);
-  }
-
-  /** {@link LogVersion#V4} takes a payload that is far larger for different, without reading it. */
-  private boolean wasLike(Task task, ByteString given) {
-    if (task.separatePayloadBytes > usualBytes(given)) {
-      return false;
-    }
-    // Not every replica need know the size of an old task's payload, and all must answer alike.
-    ByteString stored = tables.live().payload(task);
-    return stored.size() <= usualBytes(given)
-        && (stored.equals(given)
-            || JsonText.formerMeaningOf(stored) == JsonText.formerMeaningOf(given));
   }
 }

@@ -55,7 +55,7 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, String zone, long nowM
         int most = MOST_DEPENDANTS + 1 - dependants.size();
         dependants.addAll(
             tables.indexes().list(Keys.dependants(task.dependants), Rank.LOWEST, most));
-        if (!isExact() || dependants.size() > MOST_DEPENDANTS) {
+        if (dependants.size() > MOST_DEPENDANTS) {
           claim.queues().forEach(queue -> refilled.put(queue, ANY_PRIORITY));
         }
       }
@@ -63,20 +63,15 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, String zone, long nowM
         refilled.merge(task.replyTo, REPLY_PRIORITY, Math::max);
       }
       String lock = task.lock;
-      if (lock != null && !(isExact() ? clearLock(lock, claim) : clearFrontsOf(lock))) {
+      if (lock != null && !clearLock(lock, claim)) {
         return null;
       }
     }
-    if (isExact() && dependants.size() <= MOST_DEPENDANTS) {
+    if (dependants.size() <= MOST_DEPENDANTS) {
       Set<String> ids = Set.copyOf(completing);
       dependants.forEach(link -> noteRefills(link, ids, claim, refilled));
     }
     return rehearse(claim, refilled);
-  }
-
-  /** Earlier entries also wait for many recalled tasks that are in no ready task's way. */
-  private boolean isExact() {
-    return tables.budget().version().isAtLeast(LogVersion.V7);
   }
 
   /** Adds the queues that may get a task as the completions reach that dependant. */
@@ -113,7 +108,7 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, String zone, long nowM
                   .toList());
       Map<String, Rank> ends = Map.of();
       List<IndexEntry> offers = new ClaimSearch(tables, zone, ends).find(claim);
-      if (isExact() && (offers == null || offers.stream().anyMatch(this::isRecalled))) {
+      if (offers == null || offers.stream().anyMatch(this::isRecalled)) {
         ends = endsOf(claim, refilled);
         offers = ends.isEmpty() ? offers : new ClaimSearch(tables, zone, ends).find(claim);
       }
@@ -211,21 +206,6 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, String zone, long nowM
             : new LockQueue(tables.indexes(), lock.lanes, queue)
                 .front(tables.ledger().delaysEndedMillis);
     return front == null ? null : front.task();
-  }
-
-  /** The same before {@link LogVersion#V7}, with a step for each of the lock's lanes. */
-  private boolean clearFrontsOf(String lock) {
-    Key lanes = Keys.lanes(zone, lock);
-    IndexEntry next = tables.indexes().first(lanes);
-    while (next != null && tables.budget().takeStep()) {
-      long number = next.rank().queue();
-      LockQueue lane =
-          new LockQueue(tables.indexes(), lanes, tables.queues().numbered(zone, number));
-      boolean wasRecalled =
-          cancelIfRecalled(Linked.row(lane.front(tables.ledger().delaysEndedMillis), lanes).task());
-      next = tables.indexes().ceiling(lanes, Rank.startOfQueue(wasRecalled ? number : number + 1));
-    }
-    return next == null;
   }
 
   /**

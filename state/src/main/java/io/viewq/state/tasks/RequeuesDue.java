@@ -29,30 +29,20 @@ public record RequeuesDue(long millis, Map<Integer, Long> zoneMillis) {
     return Zones.groupOf(zone, HASHES);
   }
 
-  /** Returns what a message of that version can say in its place. */
-  public RequeuesDue in(LogVersion version) {
-    return version.isAtLeast(LogVersion.V7)
-        ? this
-        : by(zoneMillis.values().stream().reduce(millis, Math::min));
-  }
-
   long millisIn(String zone) {
     return zoneMillis.isEmpty() ? millis : zoneMillis.getOrDefault(hashOf(zone), millis);
   }
 
-  public RowWriter write(LogVersion version, RowWriter out) {
-    out.unsigned(in(version).millis);
-    if (version.isAtLeast(LogVersion.V7)) {
-      out.unsigned(zoneMillis.size());
-      new TreeMap<>(zoneMillis).forEach((hash, due) -> out.unsigned(hash).unsigned(due));
-    }
+  public RowWriter write(RowWriter out) {
+    out.unsigned(millis).unsigned(zoneMillis.size());
+    new TreeMap<>(zoneMillis).forEach((hash, due) -> out.unsigned(hash).unsigned(due));
     return out;
   }
 
-  public static RequeuesDue read(LogVersion version, RowReader in) {
-    long millis = version.isAtLeast(LogVersion.V6) ? in.unsigned() : Long.MAX_VALUE;
+  public static RequeuesDue read(RowReader in) {
+    long millis = in.unsigned();
     Map<Integer, Long> zoneMillis = new HashMap<>();
-    for (int left = version.isAtLeast(LogVersion.V7) ? in.unsignedInt() : 0; left > 0; left--) {
+    for (int left = in.unsignedInt(); left > 0; left--) {
       zoneMillis.put(in.unsignedInt(), in.unsigned());
     }
     return new RequeuesDue(millis, zoneMillis);

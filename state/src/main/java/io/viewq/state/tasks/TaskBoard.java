@@ -19,7 +19,6 @@ import io.viewq.state.zones.SplitHistory;
 import io.viewq.state.zones.ZoneSet;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -86,14 +85,6 @@ public final class TaskBoard {
     reads = new BoardReads(tables);
     timers = new Timers(tables, lifecycle);
     waitingHolders = new WaitingHolders(tables, lifecycle);
-    if (ledger.lacksHeldIndex && new HeldIndexUpgrade(tables.indexes(), tables.room()).run()) {
-      store.write(store.checkpoint(), this::writeBack);
-    }
-    if (ledger.needsLockRepair) {
-      ledger.hadDamagedLocks = new LockRepair(tables).run();
-      settleClaims();
-      store.write(store.checkpoint(), this::writeBack);
-    }
   }
 
   /** Begins a log entry, whose commands and timers share the {@link EntryLimits}. */
@@ -112,12 +103,12 @@ public final class TaskBoard {
   public @Nullable Result apply(
       String zone, String worker, Instruction instruction, LogVersion version, long nowMillis) {
     beginOperation(zone, version, worker);
-    Command command = new Command(tables, lifecycle, zone, worker, version, nowMillis);
+    Command command = new Command(tables, lifecycle, zone, worker, nowMillis);
     try {
       Result result = tables.budget().hasRoom() ? command.apply(instruction) : null;
       lifecycle.dependants().settleAfterCommand(nowMillis);
       if (result == null) {
-        keepLeaseOfDeferred(zone, instruction.holds(), version, nowMillis);
+        keepLeaseOfDeferred(zone, instruction.holds(), nowMillis);
       }
       return result;
     } catch (Refusal refusal) {
@@ -128,18 +119,14 @@ public final class TaskBoard {
 
   /** Must hear of each new session, but not of a repeated opening. */
   public void noteOpening(String zone, String worker, LogVersion version) {
-    if (version.isAtLeast(LogVersion.V6)) {
-      beginOperation(zone, version, worker);
-      Resumption.begin(tables, zone, worker);
-    }
+    beginOperation(zone, version, worker);
+    Resumption.begin(tables, zone, worker);
   }
 
   /** Keeps the lease of a holder whose command must wait its turn, as if it had been deferred. */
   public void putOff(String zone, List<Hold> holds, LogVersion version, long nowMillis) {
-    if (version.isAtLeast(LogVersion.V5)) {
-      beginOperation(zone, version, null);
-      keepLeaseOfDeferred(zone, holds, version, nowMillis);
-    }
+    beginOperation(zone, version, null);
+    keepLeaseOfDeferred(zone, holds, nowMillis);
   }
 
   public EndingLeases endingLeasesOf(String zone, List<String> workers, long nowMillis) {
@@ -147,13 +134,10 @@ public final class TaskBoard {
     return waitingHolders.endingLeasesOf(zone, workers, nowMillis);
   }
 
-  private void keepLeaseOfDeferred(
-      String zone, List<Hold> holds, LogVersion version, long nowMillis) {
-    if (version.isAtLeast(LogVersion.V5)) {
-      for (Hold hold : holds) {
-        waitingHolders.keepLease(zone, hold, version, nowMillis);
-        tables.room().make();
-      }
+  private void keepLeaseOfDeferred(String zone, List<Hold> holds, long nowMillis) {
+    for (Hold hold : holds) {
+      waitingHolders.keepLease(zone, hold, nowMillis);
+      tables.room().make();
     }
   }
 
@@ -205,14 +189,10 @@ public final class TaskBoard {
     return found == null ? null : found.holder;
   }
 
-  /** Returns the queue of a task, or null unless it is unfinished. */
-  public @Nullable String queueOf(String zone, String task) {
-    cache.trim();
-    Task found = tables.peek(Keys.task(zone, task));
-    return found == null ? null : found.queue;
-  }
-
-  /** The same, after the moves that running updates owe it. A command that names it makes those. */
+  /**
+   * Returns an unfinished task's queue, after the moves that running updates owe it. A command that
+   * names it makes those.
+   */
   public @Nullable String comingQueueOf(String zone, String task) {
     cache.trim();
     Task found = tables.peek(Keys.task(zone, task));
@@ -462,29 +442,6 @@ public final class TaskBoard {
         .run();
   }
 
-  /** Whether opening the store takes a {@link LockRepair}. */
-  public static boolean needsLockRepair(Store store, long keepFinishedMillis) {
-    return new Ledger(store, keepFinishedMillis).needsLockRepair;
-  }
-
-  /** Whether the store has tasks that {@link #convertSome} has yet to pass. */
-  public static boolean needsConversion(Store store, long keepFinishedMillis) {
-    return new Ledger(store, keepFinishedMillis).conversion != null;
-  }
-
-  /**
-   * Takes a step of the {@link Conversion}, tells how many tasks it passed, and returns whether any
-   * was left to take. This object must not apply commands, before or after.
-   */
-  public boolean convertSome(LongConsumer passed) {
-    cache.trim();
-    Conversion.Progress progress = tables.ledger().conversion;
-    if (progress != null) {
-      passed.accept(new Conversion(tables, indexing).step(progress));
-    }
-    return progress != null;
-  }
-
   /** Changes the bound on the heap for its cache. */
   public void resize(long cacheBytes) {
     cache.resize(cacheBytes);
@@ -562,10 +519,10 @@ public final class TaskBoard {
   }
 
   private void beginOperation(String zone, LogVersion version, @Nullable String worker) {
-    tables.events().begin(version, worker);
+    tables.events().actAs(worker);
     tables.room().make();
     tables.budget().beginOperation(zone, version);
-    tables.ledger().noteVersion(version);
-    IdleQueueSearch.beginIfDue(tables, version);
+    tables.ledger().noteOperation();
+    IdleQueueSearch.beginIfDue(tables);
   }
 }

@@ -5,6 +5,7 @@ import io.viewq.rows.Key;
 import io.viewq.rows.RowCodec;
 import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
+import io.viewq.state.former.FormerTask;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,15 +47,18 @@ final class TaskCodec implements RowCodec<Task> {
 
   @Override
   public void write(Task task, RowWriter out) {
-    out.unsigned(FormerRows.NOT_FORMER).unsigned(task.ticket).unsigned(task.dueMillis);
+    out.unsigned(FormerTask.NOT_FORMER).unsigned(task.ticket).unsigned(task.dueMillis);
     writeUnranked(task, out);
   }
 
   @Override
   public Task read(Key key, RowReader in) {
     long first = in.unsigned();
-    if (first != FormerRows.NOT_FORMER) {
-      return FormerRows.readTask(key, first, in);
+    if (first != FormerTask.NOT_FORMER) {
+      FormerTask former = FormerTask.readUnfinished(first, in);
+      Task task = withFieldsOf(former, key);
+      task.inlinePayload = former.content();
+      return task;
     }
     long ticket = in.unsigned();
     long dueMillis = in.unsigned();
@@ -173,6 +177,22 @@ final class TaskCodec implements RowCodec<Task> {
     task.waits = (bits & HAS_WAITS) == 0 ? null : Waits.read(in);
     task.firstQueue = (bits & HAS_FIRST_QUEUE) == 0 ? null : in.text();
     task.stepsAlarm = (bits & HAS_STEPS_ALARM) == 0 ? null : Rank.of(in.unsigned(), in.unsigned());
+  }
+
+  /** Leaves out the payload or result. */
+  static Task withFieldsOf(FormerTask former, Key key) {
+    Task task = new Task(key, former.queue());
+    task.state = former.state();
+    task.ticket = former.ticket();
+    task.priority = former.priority();
+    task.dueMillis = former.dueMillis();
+    task.attempt = former.attempt();
+    task.cancelRequested = former.cancelRequested();
+    task.lock = former.lock();
+    task.replyTo = former.replyTo();
+    task.holder = former.holder();
+    task.reason = former.reason();
+    return task;
   }
 
   @Override

@@ -6,10 +6,7 @@ import io.viewq.state.events.EventLog;
 import io.viewq.state.events.StoredEvent;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Gives each change of a task its event, and the task its times. Messages from before {@link
- * LogVersion#V6} give neither, since replicas replay those from different checkpoints.
- */
+/** Gives each change of a task its event, and the task its times. */
 final class TaskEvents {
   private final EventLog log;
   private final Ledger ledger;
@@ -17,7 +14,7 @@ final class TaskEvents {
   private final TaskBoard.Listener listener;
 
   // These are about the present message.
-  private boolean isRecording;
+
   private long position;
   private @Nullable String by;
 
@@ -36,12 +33,6 @@ final class TaskEvents {
     this.position = position;
   }
 
-  /** Takes the worker whose session sent the message. A timer has none. */
-  void begin(LogVersion version, @Nullable String by) {
-    this.isRecording = version.isAtLeast(LogVersion.V6);
-    this.by = by;
-  }
-
   /** Puts the following events down to that worker, or to none, and returns the one before. */
   @Nullable String actAs(@Nullable String worker) {
     String before = by;
@@ -51,10 +42,6 @@ final class TaskEvents {
 
   @Nullable String by() {
     return by;
-  }
-
-  boolean isRecording() {
-    return isRecording;
   }
 
   /** The task must still have its holder, if the event is to name one. The caller saves it. */
@@ -69,9 +56,6 @@ final class TaskEvents {
       @Nullable String reason,
       @Nullable ByteString result,
       long nowMillis) {
-    if (!isRecording) {
-      return;
-    }
     long atMillis = ledger.wallClock.at(nowMillis);
     stamp(task, kind, atMillis);
     long resultPlace = finished.placeOfLarge(result, nowMillis);

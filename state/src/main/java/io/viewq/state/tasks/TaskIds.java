@@ -36,17 +36,15 @@ final class TaskIds {
         id ->
             !reserved.contains(id)
                 && !(tables.ledger().idImitated && tables.isTaken(Keys.task(zone, id), nowMillis));
-    String id;
-    do {
-      id =
-          MADE_UP
-              + Integer.toUnsignedString(zone.hashCode(), Character.MAX_RADIX)
-              + '-'
-              + Long.toString(tables.ledger().nextTicket(), Character.MAX_RADIX);
-      if (isFree.test(id)) {
-        return id;
-      }
-    } while (tables.budget().isUnbounded());
+    String id =
+        MADE_UP
+            + Integer.toUnsignedString(zone.hashCode(), Character.MAX_RADIX)
+            + '-'
+            + Long.toString(tables.ledger().nextTicket(), Character.MAX_RADIX);
+    if (isFree.test(id)) {
+      return id;
+    }
+
     String timed = id + '-' + Long.toString(nowMillis, Character.MAX_RADIX);
     return isFree.test(timed) ? timed : id + RESERVED;
   }

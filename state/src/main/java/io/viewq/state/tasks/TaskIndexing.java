@@ -96,16 +96,6 @@ final class TaskIndexing {
         || tables.runs().takeOutLock(zone, lock, sinceTicket);
   }
 
-  /** Moves ready tasks that {@link Runs#add} would take out of their rows. */
-  void moveToRun(List<Task> tasks) {
-    TaskQueue queue = tables.queues().of(tasks.getFirst());
-    for (Task task : tasks.reversed()) {
-      removeWaiting(queue, task);
-      tables.live().removeRow(task);
-    }
-    tables.offers().offerInRun(queue, tasks);
-  }
-
   /** Undoes {@link #file}. */
   void unfile(Task task) {
     TaskQueue queue = tables.queues().of(task);
@@ -198,7 +188,7 @@ final class TaskIndexing {
 
   private void addBlocked(TaskQueue queue, Task task) {
     tables.indexes().add(queue.indexOf(task.state), byTicket(task), task.key);
-    if (task.lock != null && tables.ledger().hasLeftFirstLevel()) {
+    if (task.lock != null) {
       tables.indexes().add(Keys.blockedWith(task.zone, task.lock), byTicket(task), task.key);
     }
   }

@@ -52,7 +52,7 @@ record WaitingHolders(Tables tables, Lifecycle lifecycle) {
     return new EndingLeases(toBeRequeued, hasOthers, isHolder);
   }
 
-  void keepLease(String zone, Hold hold, LogVersion version, long nowMillis) {
+  void keepLease(String zone, Hold hold, long nowMillis) {
     Task task = tables.live().findHeld(Keys.task(zone, hold.task()), hold.token());
     if (task == null) {
       return;
@@ -60,8 +60,7 @@ record WaitingHolders(Tables tables, Lifecycle lifecycle) {
     TaskQueue queue = tables.queues().of(task);
     // A queue that holds may begin to requeue before the next copy. But a task that is overdue by
     // then stays with its holder anyway.
-    if ((version.isAtLeast(LogVersion.V6) || queue.settings.getOnOverdue() == OnOverdue.REQUEUE)
-        && !queue.isOverdue(task)
+    if (!queue.isOverdue(task)
         && Deadlines.remainingMillis(task.dueMillis, nowMillis) < KEPT_LEASE_MILLIS) {
       lifecycle.catchUp(task, nowMillis); // No release takes it, as it is not overdue.
       lifecycle.extend(task, KEPT_LEASE_MILLIS, nowMillis);

@@ -6,7 +6,6 @@ import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.rows.RowWriter;
 import io.viewq.rows.WatchedStore;
-import io.viewq.state.tasks.LogVersion;
 import java.util.List;
 
 /** A session table with its store and its clock. */
@@ -26,7 +25,7 @@ final class StoredTable {
   }
 
   Opened open(OpenSession.Builder request) {
-    return table.open(ZONE, request.build(), LogVersion.CURRENT, ++position, nowMillis);
+    return table.open(ZONE, request.build(), ++position, nowMillis);
   }
 
   String open(String worker) {

@@ -55,13 +55,13 @@ class AttemptsTest {
   }
 
   @Test
-  void aRestoreKeepsTheFlagAndAnEarlierReleasesOpeningCountsNothing() {
+  void aRestoreKeepsTheFlag() {
     board.apply(Configure.newBuilder().setQueue("q").setMaxAttempts(1));
     board.enqueue("q", task("t"));
     board.take("q");
     open();
     open();
-    board.board.noteOpening(board.zone, board.worker, LogVersion.V5);
+
     board.board.quarantine(() -> {});
     assertThat(board.search(Sought.CRASH_LOOPING_TASKS, "", 10).getFirst().getTasks(0).getResumed())
         .isEqualTo(2);

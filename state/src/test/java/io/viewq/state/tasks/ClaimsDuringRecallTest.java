@@ -118,25 +118,23 @@ class ClaimsDuringRecallTest {
     board.apply(Update.newBuilder().setWhere(all).setQueue("pack"));
     board.apply(Cancel.newBuilder().setWhere(all));
 
-    assertThat(applyOnce(claimOf("pick", "ship"), LogVersion.V7)).isNotNull();
+    assertThat(applyOnce(claimOf("pick", "ship"))).isNotNull();
   }
 
   private void recall() {
     board.apply(Cancel.newBuilder().setWhere(Where.newBuilder().setTag("wave")));
   }
 
-  /** An entry of the former version is still deferred. */
   private List<String> takenBy(MessageLite.Builder command) {
     recall();
-    assertThat(applyOnce(command, LogVersion.V6)).isNull();
-    Reply reply = applyOnce(command, LogVersion.V7);
+    Reply reply = applyOnce(command);
     assertThat(reply).isNotNull();
     return ids(
         (reply.hasClaims() ? reply.getClaims() : reply.getCompleted().getNext()).getTasksList());
   }
 
-  private Reply applyOnce(MessageLite.Builder command, LogVersion version) {
-    board.version = version;
+  private Reply applyOnce(MessageLite.Builder command) {
+
     board.board.beginEntry();
     return board.applyInThisEntry(board.send(command));
   }

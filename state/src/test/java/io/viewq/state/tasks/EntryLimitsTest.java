@@ -108,20 +108,6 @@ class EntryLimitsTest {
         .isLessThanOrEqualTo(2 * accessesOfTheDearestEntry(trap, 50) + 10);
   }
 
-  @ParameterizedTest
-  @EnumSource
-  void anEntryOfTheFirstReleaseStillDoesAllItsWorkAtOnce(Trap trap) {
-    TestBoard board = newBoard();
-    MessageLite.Builder command = trap.set(board, 500);
-    board.version = LogVersion.V3;
-
-    assertThat(accessesOf(board, () -> board.applyInThisEntry(board.send(command))).reply())
-        .isNotNull();
-    board.runTimers();
-
-    assertThat(board.board.nextTimerMillis()).isGreaterThan(board.nowMillis);
-  }
-
   @Test
   void aDeferredCompletionChangesNothing() {
     TestBoard board = newBoard();
@@ -215,14 +201,10 @@ class EntryLimitsTest {
   /** A replica that has such a row from 0.1.0 must do the same as one that replayed the claim. */
   @Test
   void theBudgetDoesNotDependOnWhetherAHoldersRowSaysThatNoLaneIsParked() {
-    assertThat(lanesReopenedAfterALapse(LogVersion.CURRENT, true))
-        .isEqualTo(lanesReopenedAfterALapse(LogVersion.CURRENT, false));
-    assertThat(lanesReopenedAfterALapse(LogVersion.V4, true))
-        .as("as it was logged")
-        .isGreaterThan(lanesReopenedAfterALapse(LogVersion.V4, false));
+    assertThat(lanesReopenedAfterALapse(true)).isEqualTo(lanesReopenedAfterALapse(false));
   }
 
-  private static long lanesReopenedAfterALapse(LogVersion version, boolean hasFormerRow) {
+  private static long lanesReopenedAfterALapse(boolean hasFormerRow) {
     TestBoard board = newBoard();
     board.apply(
         Configure.newBuilder().setQueue("job").setOnOverdue(OnOverdue.REQUEUE).setLeaseMs(5));
@@ -237,7 +219,6 @@ class EntryLimitsTest {
           changes -> changes.put(Table.ROWS, Keys.lockHolder(board.zone, "bay").bytes(), row));
     }
     board.open();
-    board.version = version;
     board.nowMillis += 10;
     board.runTimers();
     return IntStream.range(0, 50)

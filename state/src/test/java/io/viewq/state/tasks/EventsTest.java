@@ -5,7 +5,6 @@ import static io.viewq.protocol.wire.Event.Kind.COMPLETED;
 import static io.viewq.protocol.wire.Event.Kind.ENQUEUED;
 import static io.viewq.protocol.wire.Event.Kind.OVERDUE;
 import static io.viewq.protocol.wire.Event.Kind.REQUEUED;
-import static io.viewq.state.tasks.TestBoard.WALL_MILLIS;
 import static io.viewq.state.tasks.TestBoard.claimOf;
 import static io.viewq.state.tasks.TestBoard.completion;
 import static io.viewq.state.tasks.TestBoard.jsonOfBytes;
@@ -236,22 +235,6 @@ class EventsTest {
     assertThat(board.history(held.getLast().getId()))
         .map(Event::getKind)
         .containsExactly(ENQUEUED, CLAIMED, OVERDUE, COMPLETED);
-  }
-
-  @Test
-  void aTaskFromAnEarlierReleaseHasOnlyTheTimesAndEventsThatCameLater() {
-    board.version = LogVersion.V5;
-    board.enqueue("pick", task("a"));
-    assertThat(board.board.eventDigest()).isZero();
-    board.version = LogVersion.V6;
-    board.pass(500);
-    assertThat(board.queue("pick").getOldestReadyMs()).isEqualTo(500);
-    assertThat(board.take("pick").hasEnqueuedAtMs()).isFalse();
-    board.restart();
-
-    assertThat(board.lookUp("a").getTask().hasEnqueuedAtMs()).isFalse();
-    assertThat(board.lookUp("a").getTask().getClaimedAtMs()).isEqualTo(WALL_MILLIS + 500);
-    assertThat(board.history("a")).map(Event::getKind).containsExactly(CLAIMED);
   }
 
   @Test

@@ -37,7 +37,8 @@ class FormerRowsTest {
   @BeforeEach
   void open() throws IOException {
     HexFormat hex = HexFormat.of();
-    for (String line : Files.readAllLines(Path.of("src/test/resources/rows/0.1.0.txt"))) {
+    for (String line :
+        Files.readAllLines(Path.of("src/test/resources/rows/0.1.0-opened-by-0.4.0.txt"))) {
       if (!line.startsWith("#")) {
         String[] row = line.split(" ", -1);
         board.store.write(
@@ -74,17 +75,6 @@ class FormerRowsTest {
     board.pass(5_001);
     assertThat(ids(board.claim(9, "pick"))).containsExactly("ready", "large", "dead", "delayed");
     assertThat(ids(board.claim(1_000, "lift"))).hasSize(500).noneMatch(id -> id.startsWith("new"));
-  }
-
-  @Test
-  void theirConversionIsDueOnceAndChangesNoAnswer() {
-    List<TaskInfo> before = board.list("pick", TaskState.READY, 9);
-    assertThat(TaskBoard.needsConversion(board.store, 60_000)).isTrue();
-    board.convert(Integer.MAX_VALUE);
-
-    assertThat(TaskBoard.needsConversion(board.store, 60_000)).isFalse();
-    assertThat(board.store.contents(Table.RUNS)).isNotEmpty();
-    assertThat(board.list("pick", TaskState.READY, 9)).isEqualTo(before);
   }
 
   @Test

@@ -12,8 +12,6 @@ import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Reply;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class FreedLockTest {
   private static final int QUEUES = 5_000;
@@ -54,29 +52,14 @@ class FreedLockTest {
   }
 
   @Test
-  void nextSeesAllTheQueuesThatAnEarlierReleaseFilled() {
-    board.version = LogVersion.V5;
-    ClaimedTask held = holdAisleNeededInAllQueues(task());
-    board.enqueue("rush", task().setLock("aisle").setPriority(-1));
-    board.board.beginEntry();
-    Reply logged = board.applyInThisEntry(board.send(completion(held).setNext(claimOf("pick"))));
-
-    board.version = LogVersion.V6;
-    assertThat(next(logged.getCompleted().getNext().getTasks(0))).isEmpty();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"V6, 1", "V7, 0"})
-  void nextSeesAnUrgentTaskThoughItsCompletionGivesTheLockANinthQueue(
-      LogVersion version, int taken) {
-    board.version = version;
+  void nextSeesAnUrgentTaskThoughItsCompletionGivesTheLockANinthQueue() {
     board.enqueue("pick", task("first").setLock("aisle"));
     ClaimedTask held = board.take("pick");
     for (int i = 0; i < 24; i++) {
       board.enqueue("other-" + i / 3, task().setLock("aisle").setPriority(i == 23 ? 0 : 6 + i));
     }
     board.enqueue("pick", task().setLock("aisle").setPriority(5).addAfter("first"));
-    assertThat(next(held)).hasSize(taken);
+    assertThat(next(held)).isEmpty();
   }
 
   private ClaimedTask holdAisleNeededInAllQueues(NewTask.Builder other) {
@@ -103,16 +86,13 @@ class FreedLockTest {
     return reply.getCompleted().getNext().getTasksList();
   }
 
-  @ParameterizedTest
-  @CsvSource({"V5, routine", "V6, unlocked"})
-  void nextLeavesTheLockToAMoreUrgentTaskUnlessAnEarlierReleaseLoggedIt(
-      LogVersion version, String taken) {
-    board.version = version;
+  @Test
+  void nextLeavesTheLockToAMoreUrgentTask() {
     board.enqueue(
         "pick", task("first").setLock("aisle"), task("routine").setLock("aisle"), task("unlocked"));
     ClaimedTask first = board.take("pick");
     board.enqueue("rush", task("urgent").setLock("aisle").setPriority(-1));
     Reply reply = board.apply(completion(first).setNext(claimOf("pick")));
-    assertThat(ids(reply.getCompleted().getNext().getTasksList())).containsExactly(taken);
+    assertThat(ids(reply.getCompleted().getNext().getTasksList())).containsExactly("unlocked");
   }
 }

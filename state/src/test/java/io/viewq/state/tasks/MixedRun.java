@@ -55,7 +55,7 @@ final class MixedRun {
     harried = new TestBoard(keepMillis, limits, dice.chance(50) ? 0 : dice.below(60_000));
     harried.overrunBytes = dice.chance(30) ? 0 : harried.overrunBytes;
     both = List.of(calm, harried);
-    LogVersion version = dice.chance(60) ? LogVersion.V6 : LogVersion.CURRENT;
+    LogVersion version = dice.chance(60) ? LogVersion.V7 : LogVersion.CURRENT;
     for (TestBoard board : both) {
       board.version = version;
       board.keepEventsMillis = KEEP_MILLIS;

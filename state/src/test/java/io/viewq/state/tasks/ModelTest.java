@@ -256,7 +256,7 @@ class ModelTest {
               .isEqualTo(reference.queues());
       case 12 -> checkSearch(Sought.OVERDUE_TASKS, TaskState.OVERDUE);
       case 13 -> checkSearch(Sought.DEAD_TASKS, TaskState.DEAD);
-      case 14 -> convertSome();
+
       case 23 -> checkListing(commands.queue(), TaskState.BLOCKED);
       case 15 -> checkFeed(commands.oneOf(1, 7));
       case 16, 17, 18 -> harried.draft(random.nextInt(20_000));
@@ -273,15 +273,6 @@ class ModelTest {
   private void carry() {
     harried.draft(0);
     harried.endWriteBack();
-  }
-
-  private void convertSome() {
-    harried.writeBack();
-    if (harried.store.contents(Table.RUNS).isEmpty()) {
-      harried.markForConversion();
-    }
-    harried.convert(random.nextInt(4));
-    beginEntry();
   }
 
   private void checkTask(String id) {

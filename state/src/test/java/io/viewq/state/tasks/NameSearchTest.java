@@ -17,6 +17,9 @@ import io.viewq.rows.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,23 +30,23 @@ class NameSearchTest {
 
   @Test
   void aBlockedTaskIsFoundByItsLock() {
-    findBlockedTaskOf(LogVersion.V7);
+    findBlockedTask(_ -> {});
   }
 
   @Test
   void soIsOneThatWasEnqueuedAtTheFirstLevel() {
-    findBlockedTaskOf(LogVersion.V6);
+    findBlockedTask(it -> unindex(it, Stream.of("pallet-7")));
   }
 
   @Test
-  void soIsOneBehindPagesOfOthersWhileTheLevelStays() {
-    board.version = LogVersion.V6;
+  void soIsOneBehindPagesOfOthers() {
     board.enqueue("q", task("dead"));
     board.apply(TestBoard.requeueOf(board.take("q")).setDead(true));
     board.enqueue("q", task("pick"));
     for (int i = 0; i < 2 * NameSearch.STEPS_PER_PAGE; i++) {
       board.enqueue("q", task("pack-" + i).setLock("pallet-" + i).addAfter("pick"));
     }
+    unindex(board, IntStream.range(0, 2 * NameSearch.STEPS_PER_PAGE).mapToObj(i -> "pallet-" + i));
     Search.Builder search =
         Search.newBuilder().setSought(Sought.NAMED_TASKS).setName("PALLET-1999");
     Found page = board.read(search).getFound();
@@ -55,11 +58,20 @@ class NameSearchTest {
     assertThat(page.hasNext()).isFalse();
   }
 
-  private static void findBlockedTaskOf(LogVersion version) {
+  /** Leaves the blocked task of each lock as level 1 stored it. */
+  private static void unindex(TestBoard steps, Stream<String> locks) {
+    Tables tables = steps.board.tables();
+    locks
+        .map(lock -> Keys.blockedWith(steps.zone, lock))
+        .forEach(index -> tables.indexes().remove(index, tables.indexes().first(index).rank()));
+    tables.ledger().lastTicketOfFirstLevel = tables.ledger().lastTicket();
+  }
+
+  private static void findBlockedTask(Consumer<TestBoard> afterEnqueue) {
     TestBoard steps = new TestBoard(1_000, 1 << 20);
-    steps.version = version;
+
     steps.enqueue("q", task("pick"), task("pack").setLock("pallet-7").addAfter("pick"));
-    steps.version = LogVersion.CURRENT;
+    afterEnqueue.accept(steps);
     steps.runTimers();
     Search.Builder search = Search.newBuilder().setSought(Sought.NAMED_TASKS).setName("pallet-7");
     assertThat(steps.read(search).getFound().getTasksList())

@@ -194,16 +194,14 @@ class OverlappingOperationsTest {
     assertThat(board.state("later")).isEqualTo(TaskState.DEAD);
   }
 
-  @ParameterizedTest
-  @CsvSource({"V6, CANCELLED", "V7, OVERDUE"})
-  void aReleaseBehindARecallSparesALeaseThatEndsLater(LogVersion version, TaskState state) {
+  @Test
+  void aReleaseBehindARecallSparesALeaseThatEndsLater() {
     TestBoard board = boardWithBacklog();
-    board.version = version;
     claim(board, "t0", 100);
     board.apply(Cancel.newBuilder().setWhere(in("q")));
     board.apply(Release.newBuilder().setWhere(in("q")).setState(TaskState.OVERDUE));
     board.pass(1_000);
-    assertThat(board.state("t0")).isEqualTo(state);
+    assertThat(board.state("t0")).isEqualTo(TaskState.OVERDUE);
   }
 
   @Test

@@ -20,7 +20,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class QuarantineTest {
   private static final int QUEUES = 300;
@@ -150,19 +149,6 @@ class QuarantineTest {
         Configure.newBuilder().setQueue("pick").setPaused(false).setIfPausedByRestore(true);
     board.apply(Configure.newBuilder().setQueue("pick").setPaused(true));
     board.apply(resume);
-    assertThat(board.claim(1, "pick")).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "at level 1 the write can have no condition",
-      withExceptions = AssertionError.class)
-  void soDoesOneAtTheFirstLevel() {
-    board.version = LogVersion.V6;
-    board.enqueue("pick", task());
-    quarantine();
-    board.apply(Configure.newBuilder().setQueue("pick").setPaused(true));
-    board.apply(Configure.newBuilder().setQueue("pick").setPaused(false));
     assertThat(board.claim(1, "pick")).isEmpty();
   }
 

@@ -51,15 +51,9 @@ class StepsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "V6, true, CANCELLED",
-    "V6, false, CANCELLED",
-    "V7, true, BLOCKED",
-    "V7, false, CANCELLED"
-  })
+  @CsvSource({"true, BLOCKED", "false, CANCELLED"})
   void anEnqueueMayGiveAndAwaitTheIdThatIsAboutToBeMadeUp(
-      LogVersion version, boolean isFirstCancelled, TaskState ofSteps) {
-    board.version = version;
+      boolean isFirstCancelled, TaskState ofSteps) {
     String gone = board.enqueue("pick", task()).getFirst().getId();
     board.cancel(gone);
     String coming = gone.replaceAll("1$", "3");
@@ -72,27 +66,23 @@ class StepsTest {
             task("pack").addAfter(coming),
             task("ship").addAfter("pack"));
 
-    assertThat(added.get(0).getId().equals(coming)).isEqualTo(version == LogVersion.V6);
-    assertThat(added.get(1).getCreated()).isEqualTo(version != LogVersion.V6);
+    assertThat(added.get(0).getId()).isNotEqualTo(coming);
+    assertThat(added.get(1).getCreated()).isTrue();
     assertThat(List.of(board.state("pack"), board.state("ship"))).containsOnly(ofSteps);
   }
 
-  @ParameterizedTest
-  @CsvSource({"V6, 256", "V7, 1000"})
-  void aCancellationCountsItsDependantsAndNotTheirOtherLinks(LogVersion version, long reached) {
-    board.version = version;
+  @Test
+  void aCancellationCountsItsDependantsAndNotTheirOtherLinks() {
     board.enqueue("pick", task("a"), task("b"), task("c"), task("d"));
     for (int i = 0; i < 1_000; i++) {
       board.enqueue("pack", task().addAllAfter(List.of("a", "b", "c", "d")));
     }
     board.cancel("a");
-    assertThat(board.queue("pack").getCancelled()).isEqualTo(reached);
+    assertThat(board.queue("pack").getCancelled()).isEqualTo(1_000);
   }
 
-  @ParameterizedTest
-  @CsvSource({"V6, routine", "V7, pack"})
-  void aCompletionReachesItsDependantBeforeThoseOfARecalledTask(LogVersion version, String next) {
-    board.version = version;
+  @Test
+  void aCompletionReachesItsDependantBeforeThoseOfARecalledTask() {
     for (int i = 0; i < 2 * EntryLimits.FIRST_STEPS; i++) {
       board.enqueue("count", task().setTag("w"));
     }
@@ -110,7 +100,7 @@ class StepsTest {
 
     Reply reply = board.apply(completion(pick).setNext(TestBoard.claimOf("work")));
 
-    assertThat(reply.getCompleted().getNext().getTasks(0).getId()).isEqualTo(next);
+    assertThat(reply.getCompleted().getNext().getTasks(0).getId()).isEqualTo("pack");
     board.pass(0);
     assertThat(board.queue("ship").getCancelled()).isEqualTo(1_100);
   }

@@ -41,7 +41,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.LongAdder;
 
 /** A board with its store and its time, and short ways to call it. */
 final class TestBoard {
@@ -134,28 +133,6 @@ final class TestBoard {
     open();
   }
 
-  /** Has the store pass for one that release 0.1.0 left. It must have no runs. */
-  void markForConversion() {
-    writeBack();
-    Ledger ledger = new Ledger(store, keepFinishedMillis);
-    ledger.conversion = Conversion.Progress.start(ledger.lastTicket());
-    store.write(Checkpoint.ORIGIN, ledger::writeBack);
-    open();
-  }
-
-  /** Takes up to so many steps between two restarts, and returns how many tasks they passed. */
-  long convert(int steps) {
-    LongAdder passed = new LongAdder();
-    restart();
-    for (int step = 0; step < steps && board.convertSome(passed::add); step++) {
-      if (board.needsWriteBack()) {
-        writeBack();
-      }
-    }
-    restart();
-    return passed.sum();
-  }
-
   void runTimers() {
     board.beginEntry();
     board.runTimers(
@@ -207,7 +184,7 @@ final class TestBoard {
 
   /** Returns null if the command is deferred. */
   Reply applyInThisEntry(byte[] sent) {
-    Instruction instruction = Instructions.read(LogVersion.CURRENT, new RowReader(sent));
+    Instruction instruction = Instructions.read(new RowReader(sent));
     Result result = board.apply(zone, worker, instruction, version, nowMillis);
     if (result == null) {
       return null;

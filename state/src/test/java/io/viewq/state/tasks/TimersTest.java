@@ -86,13 +86,13 @@ class TimersTest {
   }
 
   @Test
-  void downtimeCountsTowardsForgettingFromTheFirstOperationOfThisRelease() {
+  void downtimeCountsTowardsForgettingFromTheFirstOperationAfterAnUpgrade() {
     TestBoard kept = new TestBoard(1_000, 1 << 20);
-    kept.version = LogVersion.V4;
+
     kept.enqueue("pick", task("old"), task("new"));
     kept.cancel("old");
+    kept.board.tables().ledger().countsDowntime = false; // As in a store of release 0.1.0.
     kept.board.noteDowntime(5_000);
-    kept.version = LogVersion.CURRENT;
     kept.pass(400);
     kept.apply(TestBoard.completion(kept.take("pick")).setResult(TestBoard.jsonOfBytes(2_000)));
     kept.restart();

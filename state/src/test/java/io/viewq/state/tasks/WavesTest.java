@@ -188,20 +188,4 @@ class WavesTest {
     assertThat(queues()).containsExactly("paused");
     assertThat(wave()).isEqualTo(TagInfo.newBuilder().setTag("wave").build());
   }
-
-  @Test
-  void queuesThatAnEarlierReleaseLeftIdleAreForgottenToo() {
-    board.version = LogVersion.V5;
-    IntStream.range(0, 20)
-        .forEach(n -> board.cancel(board.enqueue("q" + n, task()).getFirst().getId()));
-    board.pass(2 * KEEP_MILLIS);
-    assertThat(queues()).hasSize(20);
-
-    board.version = LogVersion.V6;
-    enqueueWave(1);
-    board.pass(0);
-    board.pass(KEEP_MILLIS + 1_000);
-
-    assertThat(queues()).containsExactly("pick");
-  }
 }

@@ -322,19 +322,14 @@ public final class SharedLog {
   }
 
   /**
-   * Says that a group will save none of its entries. Up to that many bytes of them may be held in
-   * memory to be carried forward, so that they do not pin the other groups' entries.
+   * Says that a group will save none of its entries, so that they are carried forward and do not
+   * pin the other groups'.
    */
-  public void noteStopped(int group, long mostCarriedBytes) {
+  public void noteStopped(int group) {
     GroupJournal journal = journals.get(group);
     if (journal != null) {
-      trimmer.noteStopped(journal, mostCarriedBytes);
+      trimmer.noteStopped(journal);
     }
-  }
-
-  /** Lifts that limit, by means of records that release 0.3.0 cannot read. */
-  public void allowCarryingInParts() {
-    trimmer.allowCarryingInParts();
   }
 
   /** Returns whether writes are waiting for disk space. For any thread. */

@@ -1,9 +1,8 @@
 package io.viewq.storage.log;
 
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
@@ -20,9 +19,8 @@ final class Trimmer {
   private final SegmentChain chain;
   private final Collection<GroupJournal> journals;
   private final LogLimits limits;
-  private final Map<GroupJournal, Long> carriedBytesOfStopped = new HashMap<>();
+  private final Set<GroupJournal> stopped = new HashSet<>();
   private Set<Integer> withoutReprieve = Set.of();
-  private boolean mayCarryInParts;
 
   /** The collection is a live view of all the log's groups. */
   Trimmer(SegmentChain chain, Collection<GroupJournal> journals, LogLimits limits) {
@@ -50,13 +48,9 @@ final class Trimmer {
     return tookWanted;
   }
 
-  void allowCarryingInParts() {
-    mayCarryInParts = true;
-  }
-
-  void noteStopped(GroupJournal journal, long mostCarriedBytes) {
-    carriedBytesOfStopped.keySet().retainAll(journals); // Some may have been dropped.
-    carriedBytesOfStopped.put(journal, Math.max(MAX_CARRIED_BYTES, mostCarriedBytes));
+  void noteStopped(GroupJournal journal) {
+    stopped.retainAll(journals); // Some may have been dropped.
+    stopped.add(journal);
   }
 
   void forgoReprieveIn(Set<Integer> groups) {
@@ -105,43 +99,22 @@ final class Trimmer {
           .limit(MAX_CARRIED_BYTES / Math.max(1, maxBytes))
           .forEach(journal -> journal.carryForward(journal.keptIndex(sparingWanted)));
     } else if (!sparingWanted) {
-      carryStoppedForward(pinning, budgetBytes);
+      carryStoppedForward(pinning);
     }
   }
 
-  private void carryStoppedForward(List<GroupJournal> pinning, long budgetBytes) {
-    if (!mayCarryInParts) {
-      pinning.stream()
-          .filter(journal -> isStoppedAndFits(journal, budgetBytes))
-          .limit(1)
-          .forEach(journal -> journal.carryForward(journal.keptIndex(/* sparingWanted= */ false)));
-      return;
-    }
+  private void carryStoppedForward(List<GroupJournal> pinning) {
     long stoppedBytes =
-        journals.stream().filter(this::isStopped).mapToLong(GroupJournal::sizeBytes).sum();
+        journals.stream().filter(stopped::contains).mapToLong(GroupJournal::sizeBytes).sum();
     // Or the copies would fill the log again by themselves, and be carried without end.
     if (2 * (stoppedBytes + limits.segmentBytes()) < chain.sizeBytes()) {
       pinning.stream()
-          .filter(this::isStopped)
+          .filter(stopped::contains)
           .limit(1)
           .forEach(
               journal ->
                   journal.carryForwardInParts(
                       journal.keptIndex(/* sparingWanted= */ false), limits.firstSegmentBytes()));
     }
-  }
-
-  private boolean isStopped(GroupJournal journal) {
-    return carriedBytesOfStopped.containsKey(journal);
-  }
-
-  private boolean isStoppedAndFits(GroupJournal journal, long budgetBytes) {
-    Long memoryBytes = carriedBytesOfStopped.get(journal);
-    return memoryBytes != null
-        && journal
-            .synced()
-            .fits(
-                journal.keptIndex(/* sparingWanted= */ false),
-                Math.min(memoryBytes, budgetBytes / CARRIED_SHARE / carriedBytesOfStopped.size()));
   }
 }

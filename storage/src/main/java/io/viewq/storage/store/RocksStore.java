@@ -187,11 +187,6 @@ final class RocksStore implements Store {
   }
 
   @Override
-  public CompletableFuture<Void> inBackground(Runnable work) {
-    return CompletableFuture.runAsync(work, threads.background());
-  }
-
-  @Override
   public Snapshot snapshot() {
     return freeze(Chunk.TABLES);
   }
