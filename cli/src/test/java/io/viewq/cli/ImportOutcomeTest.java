@@ -4,9 +4,14 @@ import static io.viewq.cli.InProcessCluster.succeed;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.viewq.admin.ExitCode;
 import io.viewq.admin.text.Json;
 import io.viewq.cli.CommandTest.Outcome;
+import io.viewq.client.ViewqClient;
+import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.Label;
+import io.viewq.protocol.wire.NewTask;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -181,6 +186,52 @@ class ImportOutcomeTest {
     assertAnotherFile(
         loadAsItSays(options + " --zone lone-1", "{\"queue\": \"pick\", \"payload\": 2}\n"));
     succeed(loadAsItSays(options, row.formatted("lone-1", "pikc", 1)));
+  }
+
+  /** The ids and hashes are those that release 0.4.0 makes for this file. */
+  @Test
+  void anImportThatRelease040BeganIsFinished() throws IOException {
+    Enqueue firstBatch =
+        Enqueue.newBuilder()
+            .setQueue("pick")
+            .setLabel(
+                Label.newBuilder()
+                    .setName(6386504431805311516L)
+                    .setFile(900412067966744280L)
+                    .setQueues(2)
+                    .setQueuesHash(7377631223625583953L))
+            .addTasks(
+                NewTask.newBuilder()
+                    .setId("f8fd57ed25c6f27856eb94e0-1")
+                    .setPayload(ByteString.copyFromUtf8("1")))
+            .build();
+    try (ViewqClient client = cluster.operator().javaClient(List.of(cluster.address(1))).build()) {
+      client.zone("begun").openSession().run().enqueue(firstBatch).run();
+    }
+    String options = "--zone begun --label morning --format jsonl";
+    String row = "{\"queue\": \"%s\", \"payload\": %d}\n";
+    String file = row.formatted("pick", 1).repeat(2) + row.formatted("pack", 2);
+
+    assertAnotherFile(loadAsItSays(options, file.replace('1', '3')));
+    assertThat(succeed(loadAsItSays(options, file)).out())
+        .contains("2 tasks were added. 1 task was there already");
+    assertThat(succeed(loadAsItSays(options, file)).out()).contains("3 tasks were there already");
+  }
+
+  @Test
+  void aRowThatIsOtherWorkThanItsIdsTaskIsNamedEvenOnceThatIsCompleted() throws IOException {
+    String table = "id,sku\no-1,S-1\n";
+    succeed(load("other", table));
+    succeed(cluster.viewq("update other o-1 --queue rush"));
+    succeed(load("other", table));
+    assertRefused(loadAsItSays("--zone other --queue pack", table), "line 2:", "differs");
+
+    succeed(cluster.viewq("update other o-1 --queue q"));
+    succeed(cluster.viewq("complete other o-1 " + claim("other")));
+
+    succeed(load("other", table));
+    assertRefused(load("other", table.replace("S-1", "S-2")), "a completed task that differs");
+    assertRefused(cluster.viewq("enqueue other q 1 --id o-1"), "a completed task with another");
   }
 
   @Test
