@@ -2,7 +2,7 @@
 
 Topic: Feeds and searches
 
-Left open by the model that [first mended this](feed-after-moves-and-sites.md).
+Left open by the model that [first mended this](feed-after-moves-and-sites.md). Readers are [no longer dated](../decisions/feed-cursors.md), which closed it.
 
 **How it showed.** A reader of all zones began at a node with a fast clock, while a group was away. That group dropped events, and returned while the group whose clock the cursor names was away. Wall clocks made the reader seem younger than the drop, so it got no 410.
 

@@ -32,9 +32,11 @@ import io.viewq.node.relay.Rerouter;
 import io.viewq.node.relay.Router;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Request;
 import io.viewq.service.Caller;
 import io.viewq.service.holders.HolderWaits;
+import io.viewq.state.events.CursorFormat;
 import io.viewq.state.levels.Program;
 import io.viewq.state.validation.ValidRequest;
 import java.util.List;
@@ -137,7 +139,10 @@ final class NodeBackend implements Backend {
   }
 
   private void readEvents(Request request, Caller caller, BiConsumer<Request, Caller> source) {
-    new WaitingRead(request, caller, source, node.config().cluster().keepEvents(), node.clock())
+    boolean isProtobuf = node.directory().map().level() >= CursorFormat.PROTOBUF_LEVEL;
+    ReadEvents.Builder read = request.getReadEvents().toBuilder().setProtobufCursors(isProtobuf);
+    Request ofLevel = request.toBuilder().setReadEvents(read).build();
+    new WaitingRead(ofLevel, caller, source, node.config().cluster().keepEvents(), node.clock())
         .begin();
   }
 

@@ -56,6 +56,9 @@ final class Feeds {
     private Request request;
     private boolean mayWait = true;
 
+    /** Once a read from the oldest event has passed over other zones' events: where it stands. */
+    private String start = "";
+
     Reader(Call call) {
       this.call = call;
       this.scope = Scope.of(call.request());
@@ -86,6 +89,9 @@ final class Feeds {
     private @Nullable Reply answer(boolean isCurrent) {
       Reply reply = read.apply(call, request);
       EventPage page = reply.getEvents();
+      if (!start.isEmpty() && reply.hasEvents()) {
+        reply = reply.toBuilder().setEvents(page.toBuilder().setStart(start)).build();
+      }
       long nowMillis = clock.monotonicMillis();
       if (!isCurrent && reply.getFailure().getCode() == ErrorCode.EVENTS_EXPIRED) {
         readBehindBarrier(); // The cursor may only be ahead of this replica.
@@ -97,6 +103,7 @@ final class Feeds {
               >= call.waitEndMillis() + (scope.isPrefix() ? PART_SCAN_MILLIS : SCAN_MILLIS)) {
         return reply;
       }
+      start = page.getStart().isEmpty() && start.isEmpty() ? "" : page.getNext();
       request =
           request.toBuilder()
               .setReadEvents(request.getReadEvents().toBuilder().setAfter(page.getNext()))

@@ -87,15 +87,29 @@ class FeedsTest extends GroupScenario {
 
   @Test
   void aQuietZonesPageIsEmptyOnlyAtThePresent() {
+    addManyEvents();
+
+    assertThat(b.send(feed("quiet", ReadEvents.newBuilder())).result().getEvents().getMore())
+        .isFalse();
+  }
+
+  @Test
+  void aNewReadersPartSaysWhereItStartsAlsoBehindManyEventsOfOtherZones() {
+    addManyEvents();
+
+    EventPage part =
+        b.send(feed("", ReadEvents.newBuilder().setZonePrefix("quiet"))).result().getEvents();
+
+    assertThat(part.getStart()).isNotEmpty();
+  }
+
+  private void addManyEvents() {
     for (int batch = 0; batch < 70; batch++) {
       String prefix = batch + "-";
       a.send(
           manager.enqueue(
               IntStream.range(0, 1_000).mapToObj(i -> prefix + i).toArray(String[]::new)));
     }
-
-    assertThat(b.send(feed("quiet", ReadEvents.newBuilder())).result().getEvents().getMore())
-        .isFalse();
   }
 
   private static ReadEvents.Builder after(String cursor) {

@@ -202,7 +202,6 @@ public final class StateMachine {
   public void beginZones(ZoneSource source) {
     zones.begin(source.first(), store, (owned, position) -> source.owned(position, owned));
     board.noteSplits(zones.splits());
-    board.noteSite(zones.share().site());
   }
 
   public long eventsEnd() {
@@ -439,7 +438,6 @@ public final class StateMachine {
     revocations = new RevocationTable(store);
     zones.load(store);
     board.noteSplits(zones.splits());
-    board.noteSite(zones.share().site());
     checkpoint = store.checkpoint();
     writtenBack = checkpoint;
   }

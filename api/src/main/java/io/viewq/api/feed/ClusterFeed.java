@@ -85,8 +85,7 @@ public final class ClusterFeed {
   public void read(Request request, Caller caller) {
     loop.execute(
         () -> {
-          ReaderPlaces places =
-              ReaderPlaces.of(Scope.of(request), request.getReadEvents(), clock.wallMillis());
+          ReaderPlaces places = ReaderPlaces.of(Scope.of(request), request.getReadEvents());
           if (places == null) {
             caller.reply(Reply.newBuilder().setFailure(EventRefusals.BAD_CURSOR).build());
             return;

@@ -17,7 +17,6 @@ import io.viewq.state.events.Scope;
 import io.viewq.state.validation.ValidRequest;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
@@ -32,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A group's place moves only when its events go on the page. So any answer may be dropped, be
  * late or never come, and the next page asks for the same events again.
+ *
+ * <p>A reader's first page fixes its place in every group, or fails. So a later page always knows
+ * which events the reader is owed, and no clock has to tell.
  */
 final class FeedPage {
   /** A round waits this long for a group, which is longer than a failover usually takes. */
@@ -100,15 +102,14 @@ final class FeedPage {
     this.waitEndMillis = beganMillis + read.getWaitMs();
     this.gathered = new Gathered(feed.memory);
     this.places = places;
-    this.sources =
-        new Sources(feed.map, feed.clock, scope, places, child -> ask(child, share(), 0));
+    this.sources = new Sources(feed.map, feed.clock, scope, places);
   }
 
   void begin() {
     if (places.dropGroupsOfOtherCluster(feed.map)) {
       expiry = EventRefusals.LOST;
     }
-    sources.choose(!Requests.lacksCursor(request));
+    sources.choose();
     sources.stream().filter(source -> source.state == State.BEHIND).forEach(this::takeLatePart);
     if (waitEndMillis > beganMillis && sources.size() >= MANY_GROUPS) {
       feed.timer.after(PROMPT_PATIENCE_MILLIS, this::losePatience);
@@ -198,7 +199,8 @@ final class FeedPage {
     }
   }
 
-  private void hear(Source source, Request asked, Reply reply, long heldBytes) {
+  private void hear(Source source, Request asked, Reply answer, long heldBytes) {
+    Reply reply = places.has(source.group) ? answer : withoutExpiry(answer);
     boolean hasFailed = Replies.asksForRetry(reply.getFailure().getCode());
     if (hasFailed || isLate(source)) {
       feed.noteFailed(source.group);
@@ -222,6 +224,11 @@ final class FeedPage {
     }
     if (source.state == State.PASSED_OVER) {
       gathered.giveBack(heldBytes);
+    } else if (source.isAskedForPlace && reply.hasEvents()) {
+      gathered.giveBack(heldBytes);
+      places.placeBy(source.group, reply.getEvents());
+      source.isAskedForPlace = false;
+      source.state = State.BEHIND_PARENT;
     } else if (hasAskedForTooMany && reply.getEvents().getEventsCount() > 0) {
       source.state = State.OFFERED;
       offers.add(new Offer(source, reply.getEvents(), heldBytes));
@@ -232,10 +239,20 @@ final class FeedPage {
     } else if (hasFailed && places.has(source.group)) {
       source.state = State.FAILED;
     } else {
-      end(reply.toBuilder().clearGivenAway().build());
+      end(hasFailed ? cannotBegin(source, reply) : reply.toBuilder().clearGivenAway().build());
       return;
     }
     advance();
+  }
+
+  /** A new reader has missed nothing, and begins behind what is gone. */
+  private static Reply withoutExpiry(Reply reply) {
+    if (reply.getFailure().getCode() != ErrorCode.EVENTS_EXPIRED) {
+      return reply;
+    }
+    String next = reply.getFailure().getNext();
+    EventPage.Builder empty = EventPage.newBuilder().setStart(next).setNext(next).setMore(true);
+    return reply.toBuilder().setEvents(empty).build();
   }
 
   /**
@@ -244,8 +261,7 @@ final class FeedPage {
    * reader gets the page, and the expiry with the next.
    */
   private void noteGone(Source source, Failure gone) {
-    if (places.isFinished(source.group)
-        && gone.getMessage().equals(EventRefusals.DROPPED.getMessage())) {
+    if (places.in(source.group).isFinished() && gone.getOnlyDropped()) {
       places.moveTo(source.group, gone.getNext());
       source.state = State.LEVEL;
     } else if (sources.mayBeNeedless(source)) {
@@ -261,13 +277,12 @@ final class FeedPage {
   }
 
   private void take(Source source, EventPage part, long heldBytes) {
-    if (places.missesEventsIn(source.group, part, feed.clock.wallMillis())) {
-      gathered.giveBack(heldBytes);
-      noteGone(source, EventRefusals.DROPPED.toBuilder().setNext(part.getStart()).build());
-      return;
-    }
-    if (!part.getStart().isEmpty()) {
-      places.moveTo(source.group, part.getStart());
+    if (!places.has(source.group)) {
+      places.placeBy(source.group, part);
+      places.begin(source.group);
+      if (source.mergedWith == source.group) { // An expiry then undoes no passing of its split.
+        places.update(source.group, it -> it.withBegun(true));
+      }
     }
     if (heldBytes == Gathered.NO_ROOM || gathered.count() + part.getEventsCount() > limit) {
       gathered.giveBack(heldBytes);
@@ -331,7 +346,7 @@ final class FeedPage {
     boolean awaitsMap = sources.awaitsMap();
     SortedSet<Integer> inDoubt = sources.groupsInDoubt();
     addNewGroups();
-    if (!beginRound() && !awaitsMap) {
+    if (!beginRound() && !askForPlaces() && !awaitsMap) {
       end(page(inDoubt));
     }
   }
@@ -343,7 +358,8 @@ final class FeedPage {
   private void endWithoutSlowGroups() {
     List<Source> slow = sources.stream().filter(this::isAwaited).toList();
     if (!sources.awaitsMap()
-        && slow.stream().allMatch(it -> places.has(it.group) && feed.isUsuallyPrompt(it.group))) {
+        && sources.areAllPlaced()
+        && slow.stream().allMatch(it -> feed.isUsuallyPrompt(it.group))) {
       slow.forEach(source -> source.state = State.BEHIND);
       end(page(sources.groupsInDoubt()));
     }
@@ -358,7 +374,7 @@ final class FeedPage {
   private boolean mayWait() {
     return !hasEvents()
         && expiry == null
-        && sources.stream().allMatch(source -> places.has(source.group))
+        && sources.areAllPlaced()
         && feed.clock.monotonicMillis() < waitEndMillis;
   }
 
@@ -376,6 +392,25 @@ final class FeedPage {
     long dueMillis = source.state == State.WAITING ? waitEndMillis : source.sinceMillis;
     return (source.state == State.ASKED || source.state == State.WAITING)
         && feed.clock.monotonicMillis() >= dueMillis + PATIENCE_MILLIS;
+  }
+
+  /** Asks the groups that a reader's first page has not read. Returns whether there are any. */
+  private boolean askForPlaces() {
+    List<Source> unplaced = sources.areAllPlaced() ? List.of() : sources.toAskForPlaces();
+    for (Source source : unplaced) {
+      source.isAskedForPlace = source.state == State.BEHIND_PARENT;
+      ask(source, 1, 0);
+    }
+    return !unplaced.isEmpty();
+  }
+
+  private static Reply cannotBegin(Source source, Reply failed) {
+    String message =
+        "A feed begins only when all its groups answer, and group %s did not. %s"
+            .formatted(source.group, failed.getFailure().getMessage());
+    return Reply.newBuilder()
+        .setFailure(failed.getFailure().toBuilder().setMessage(message))
+        .build();
   }
 
   /** Returns whether it has asked any group. */
@@ -421,18 +456,10 @@ final class FeedPage {
 
   /** Returns the request for a group's next events, without what differs from page to page. */
   private Request requestFor(Source source) {
-    ReadEvents.Builder read =
-        ReadEvents.newBuilder()
-            .setZonePrefix(scope.name())
-            .setGroup(source.group)
-            .setAfter(places.cursorFor(source.group));
-    return request.toBuilder().clearId().setReadEvents(read).build();
+    return request.toBuilder().clearId().setReadEvents(places.readOf(source.group)).build();
   }
 
   private Reply page(Set<Integer> inDoubt) {
-    if (!places.partsThatMissEvents().isEmpty()) {
-      return expired(EventRefusals.DROPPED);
-    }
     SortedSet<Integer> unavailable = new TreeSet<>(inDoubt);
     EventPage.Builder page =
         EventPage.newBuilder().addAllEvents(gathered.inOrderOfTime()).setNext(places.next());
@@ -447,15 +474,8 @@ final class FeedPage {
   }
 
   private Reply expired(Failure ofGroup) {
-    Map<Integer, EventPage> missing = places.partsThatMissEvents();
-    for (Source source : sources) {
-      EventPage part = missing.get(source.group);
-      if (part != null && source.mergedWith == source.group) {
-        places.noteGone(source.group, part.getStart());
-      }
-    }
-    String next = places.nextAfterExpiry();
-    return Reply.newBuilder().setFailure(ofGroup.toBuilder().setNext(next)).build();
+    Failure.Builder failure = ofGroup.toBuilder();
+    return Reply.newBuilder().setFailure(failure.setNext(places.nextAfterExpiry())).build();
   }
 
   private void end(Reply reply) {

@@ -9,14 +9,18 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.service.Caller;
 import io.viewq.service.ForwardingCaller;
+import io.viewq.state.events.CursorFormat;
 import io.viewq.state.events.EventCursor;
+import io.viewq.state.events.EventRefusals;
 import io.viewq.state.events.Place;
 import io.viewq.state.events.Scope;
 import io.viewq.state.validation.ValidRequest;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +35,7 @@ public final class FormerOwnerCheck implements ForwardingCaller {
   private final BiConsumer<ValidRequest, Caller> router;
   private final Queue<Integer> unasked = new ArrayDeque<>(0);
   private @Nullable Reply held;
-  private int siteLength;
+  private String site = "";
 
   public FormerOwnerCheck(
       Request request,
@@ -51,13 +55,11 @@ public final class FormerOwnerCheck implements ForwardingCaller {
     Failure failure = reply.getFailure();
     if (held == null) {
       held = reply;
-      findFormerOwners(reply.getEvents().getNext());
-      askNext(reply);
+      findFormerOwners(reply);
     } else if (failure.getCode() == ErrorCode.EVENTS_EXPIRED) {
-      String next = EventCursor.format(scope, siteLength, Place.ORIGIN);
-      caller.reply(Reply.newBuilder().setFailure(failure.toBuilder().setNext(next)).build());
-    } else if (reply.hasEvents() || failure.getCode() == ErrorCode.INVALID_REQUEST) {
-      askNext(held); // A replica of release 0.3.0 does not understand the question.
+      refuse(failure);
+    } else if (reply.hasEvents()) {
+      askNext(held);
     } else {
       caller.reply(reply);
     }
@@ -68,17 +70,31 @@ public final class FormerOwnerCheck implements ForwardingCaller {
     return caller;
   }
 
-  private void findFormerOwners(String next) {
-    String zone = scope.name();
-    siteLength = EventCursor.siteLengthOf(scope, next).orElse(0);
-    int readersLength =
-        EventCursor.siteLengthOf(scope, request.getReadEvents().getAfter()).orElse(siteLength);
-    for (int length = readersLength; length < siteLength; length++) {
-      String site = zone.substring(0, length);
-      if (Zones.isWithin(zone, site)) {
-        zones.get().groupWithin(site, zone).ifPresent(unasked::add);
-      }
+  private void findFormerOwners(Reply page) {
+    EventCursor.InGroup readers = CursorFormat.parseOne(scope, request.getReadEvents().getAfter());
+    EventCursor.InGroup present = CursorFormat.parseOne(scope, page.getEvents().getNext());
+    if (readers == null || present == null || present.site().equals(readers.site())) {
+      caller.reply(page);
+      return;
     }
+    site = present.site();
+    ZoneTable table = zones.get();
+    List<String> sites = Stream.concat(Stream.of(""), table.sites().keySet().stream()).toList();
+    if (sites.contains(site) && !sites.contains(readers.site())) {
+      refuse(EventRefusals.LOST); // A restore has undone the reader's site.
+      return;
+    }
+    sites.stream()
+        .filter(it -> Zones.isWithin(it, readers.site()) && Zones.isWithin(site, it))
+        .filter(it -> !it.equals(site))
+        .forEach(it -> table.groupWithin(it, scope.name()).ifPresent(unasked::add));
+    askNext(page);
+  }
+
+  private void refuse(Failure gone) {
+    EventCursor origin = new EventCursor.InGroup(site, Place.ORIGIN);
+    String next = CursorFormat.of(request.getReadEvents()).format(scope, origin);
+    caller.reply(Reply.newBuilder().setFailure(gone.toBuilder().setNext(next)).build());
   }
 
   /** It asks as if for a prefix, since a group refuses any request for another's zone. */

@@ -1,133 +1,75 @@
 package io.viewq.api.feed;
 
-import io.viewq.api.feed.ReaderAge.Beginning;
 import io.viewq.api.gather.NodeMap;
 import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.ReadEvents;
+import io.viewq.state.events.CursorFormat;
 import io.viewq.state.events.EventCursor;
+import io.viewq.state.events.GroupPlace;
 import io.viewq.state.events.Place;
 import io.viewq.state.events.Scope;
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Where the reader of one {@link FeedPage} stands in each group. */
+/**
+ * Where the reader of one {@link FeedPage} stands in each group. On its first page it has no place
+ * in a group until that has answered.
+ */
 final class ReaderPlaces {
-  /** What may have become of the reader's places in groups that it no longer needs. */
-  enum Doubt {
-    NONE,
-    /** A restore may have undone events that it has passed. */
-    UNDONE,
-    /** A new site has taken its zones, whose last events it may also have missed. */
-    UNDONE_OR_DROPPED
+  private enum Start {
+    OLDEST,
+    NOW,
+    CURSOR
   }
 
-  // A cursor says more things, as its places in groups that no cluster has. Release 0.3.0
-  // passes those on unread.
-
-  /** While it has {@link Place#OLDEST}: the wall time at which the reader began. */
-  private static final int BEGAN_AT = 60_000;
-
-  /** While {@link #unjudged} has any groups: an index of {@link #DOUBTS}. */
-  private static final int DOUBT = 60_001;
-
-  /** The {@link NodeMap#clusterMark} of the cluster whose groups it names. */
-  private static final int CLUSTER = 60_002;
-
-  // With BEGAN_AT: a group's number plus one, and the time by its clock.
-  private static final int BEGAN_BY_GROUP = 60_003;
-  private static final int BEGAN_AT_GROUP_TIME = 60_004;
-
-  /** The first of those that hold {@link #finished}, as a word of bits each. */
-  private static final int FINISHED = 60_005;
-
-  private static final List<Doubt> DOUBTS =
-      List.of(Doubt.NONE, Doubt.UNDONE, Doubt.UNDONE_OR_DROPPED);
-
-  private record LateStart(EventPage part, long wallMillis) {}
-
   private final Scope scope;
-
-  /** With {@code after=now}, a group has none until it has answered. */
-  private final SortedMap<Integer, Place> places;
+  private final CursorFormat format;
+  private final Start start;
+  private final SortedMap<Integer, GroupPlace> places;
 
   /** The places at which the page began, but past the events that have turned out to be gone. */
-  private final SortedMap<Integer, Place> pastGone;
-
-  /** The place in a group that the cursor lacks. */
-  private final @Nullable Place initial;
-
-  private final ReaderAge age;
-
-  /** The first answers of the groups that have dropped events, and missed the first page. */
-  private final Map<Integer, LateStart> lateStarts = new HashMap<>();
-
-  /** The groups that have yet to judge the reader's place, since there is a doubt. */
-  private final Set<Integer> unjudged = new HashSet<>();
-
-  /** The groups that the reader's zones have left, and in which it has had all their events. */
-  private final BitSet finished;
+  private final SortedMap<Integer, GroupPlace> pastGone;
 
   /** The groups that the cursor lacked. */
-  private final BitSet added = new BitSet();
+  private final Set<Integer> added = new HashSet<>();
 
-  private Doubt doubt;
-  private long cluster;
+  private int cluster;
+  private boolean isFromOtherCluster;
   private boolean isAheadOfMap;
 
-  private ReaderPlaces(
-      Scope scope, SortedMap<Integer, Place> given, @Nullable Place initial, ReaderAge age) {
+  private ReaderPlaces(Scope scope, CursorFormat format, Start start, EventCursor.InGroups given) {
     this.scope = scope;
-    this.doubt = DOUBTS.get(Math.clamp(takeNote(given, DOUBT), 0, DOUBTS.size() - 1));
-    this.cluster = takeNote(given, CLUSTER);
-    long[] words = new long[given.tailMap(FINISHED).size()];
-    Arrays.setAll(words, word -> takeNote(given, FINISHED + word));
-    this.finished = BitSet.valueOf(words);
-    this.places = given;
-    this.pastGone = new TreeMap<>(given);
-    this.initial = initial;
-    this.age = age;
+    this.format = format;
+    this.start = start;
+    this.cluster = given.cluster();
+    this.places = new TreeMap<>(given.places());
+    this.pastGone = new TreeMap<>(given.places());
   }
 
   /** Returns null if the read's cursor is not one of this feed. */
-  static @Nullable ReaderPlaces of(Scope scope, ReadEvents read, long wallMillis) {
+  static @Nullable ReaderPlaces of(Scope scope, ReadEvents read) {
+    CursorFormat format = CursorFormat.of(read);
     if (!read.hasAfter() || read.getAfter().equals(EventCursor.NOW)) {
-      return new ReaderPlaces(
-          scope,
-          new TreeMap<>(),
-          read.hasAfter() ? null : Place.OLDEST,
-          new ReaderAge(Beginning.at(wallMillis), wallMillis));
+      Start start = read.hasAfter() ? Start.NOW : Start.OLDEST;
+      return new ReaderPlaces(scope, format, start, new EventCursor.InGroups(0, new TreeMap<>()));
     }
-    SortedMap<Integer, Place> given = EventCursor.parse(scope, read.getAfter());
-    if (given == null) {
-      return null;
-    }
-
-    Beginning began =
-        new Beginning(
-            takeNote(given, BEGAN_AT),
-            (int) takeNote(given, BEGAN_BY_GROUP) - 1,
-            takeNote(given, BEGAN_AT_GROUP_TIME));
-    // A group that the cursor lacks has been made since, so all its events are to come.
-    return new ReaderPlaces(scope, given, Place.ORIGIN, new ReaderAge(began, wallMillis));
+    return CursorFormat.parse(scope, read.getAfter()) instanceof EventCursor.InGroups given
+        ? new ReaderPlaces(scope, format, Start.CURSOR, given)
+        : null;
   }
 
-  private static long takeNote(SortedMap<Integer, Place> given, int key) {
-    Place note = given.remove(key);
-    return note == null ? 0 : note.mark();
+  boolean hasCursor() {
+    return start == Start.CURSOR;
   }
 
-  private static Place noteOf(long value) {
-    return new Place(value, Place.ORIGIN.start(), Place.ORIGIN.next());
+  boolean beginsNow() {
+    return start == Start.NOW;
   }
 
   /**
@@ -136,46 +78,56 @@ final class ReaderPlaces {
    */
   boolean dropGroupsOfOtherCluster(NodeMap map) {
     int present = map.clusterMark();
+    isFromOtherCluster = present != 0 && cluster != 0 && cluster != present;
+    cluster = present == 0 ? cluster : present;
     boolean hadPassedEvents = false;
-    if (present != 0 && cluster != 0 && cluster != present) {
-      raise(Doubt.UNDONE);
-      finished.clear();
+    for (int group : isFromOtherCluster ? groups() : List.<Integer>of()) {
       // After several restores, even a group of the backup may have another split behind it.
-      places.replaceAll((_, place) -> beforeSplit(place));
-      pastGone.replaceAll((_, place) -> beforeSplit(place));
-      for (int group : List.copyOf(places.keySet())) {
-        if (!map.isFirstGroup(group)) {
-          hadPassedEvents |= hasPassedEvents(group);
-          places.remove(group);
-          pastGone.remove(group);
-        } else if (isPassedOver(group)
-            && !map.childrenOf(group).stream().allMatch(map::isFirstGroup)) {
-          // The zones may have been back in it, until this cluster's split.
-          hadPassedEvents = true;
-          places.remove(group);
-          pastGone.remove(group);
-        }
+      update(group, it -> it.withBegun(it.isBegun() && it.place().isBegun()));
+      // The zones are back in such a group, or may have been until this cluster's split.
+      boolean isNeededAgain =
+          map.isFirstGroup(group)
+              && isPassedOver(group)
+              && (map.presentGroupsWithPrefix(scope.name()).contains(group)
+                  || !map.childrenOf(group).stream().allMatch(map::isFirstGroup));
+      if (isNeededAgain || !map.isFirstGroup(group)) {
+        hadPassedEvents |= isNeededAgain || hasPassedEvents(group);
+        places.remove(group);
+        pastGone.remove(group);
       }
     }
-    cluster = present == 0 ? cluster : present;
     return hadPassedEvents;
   }
 
-  /** Gives the group its first place, unless the cursor had one. */
+  boolean isFromOtherCluster() {
+    return isFromOtherCluster;
+  }
+
+  /** A group that the cursor lacks has been made since, so all its events are to come. */
   void include(int group) {
-    if (initial != null && !has(group)) {
-      added.set(group);
-      putIfAbsent(group, initial);
+    if (hasCursor() && !has(group)) {
+      added.add(group);
+      placeAtOrigin(group);
     }
   }
 
-  void putIfAbsent(int group, Place place) {
-    places.putIfAbsent(group, place);
-    pastGone.putIfAbsent(group, place);
+  void placeAtOrigin(int group) {
+    fix(group, GroupPlace.unbegunAt(Place.ORIGIN));
+  }
+
+  /** Takes the first answer of a group in which the reader has no place. */
+  void placeBy(int group, EventPage answer) {
+    String cursor = beginsNow() ? answer.getNext() : answer.getStart();
+    // A replica of release 0.4.0 gives no start once it has passed many events of other zones.
+    fix(group, GroupPlace.unbegunAt(cursor.isEmpty() ? Place.ORIGIN : placeIn(cursor)));
+  }
+
+  void passOver(int group) {
+    fix(group, GroupPlace.unbegunAt(Place.OF_LOST_GROUP).withBegun(true));
   }
 
   boolean isNew(int group) {
-    return added.get(group);
+    return added.contains(group);
   }
 
   void compareWith(NodeMap map) {
@@ -187,107 +139,63 @@ final class ReaderPlaces {
     return isAheadOfMap;
   }
 
-  Doubt doubt() {
-    return doubt;
-  }
-
-  void raise(Doubt raised) {
-    doubt = Collections.max(List.of(doubt, raised));
-  }
-
-  /** Keeps the doubt in the cursor until the group has answered. */
-  void awaitJudgement(int group) {
-    unjudged.add(group);
-  }
-
-  void setFinished(int group, boolean isFinished) {
-    finished.set(group, isFinished);
-  }
-
-  boolean isFinished(int group) {
-    return finished.get(group);
-  }
-
-  Set<Integer> groups() {
-    return Collections.unmodifiableSet(places.keySet());
+  List<Integer> groups() {
+    return List.copyOf(places.keySet());
   }
 
   boolean has(int group) {
     return places.containsKey(group);
   }
 
-  boolean isBegun(int group) {
-    return places.getOrDefault(group, Place.ORIGIN).isBegun();
+  /** Returns what holds for a group without events if the reader has no place there. */
+  GroupPlace in(int group) {
+    return places.getOrDefault(group, GroupPlace.unbegunAt(Place.ORIGIN));
+  }
+
+  /** Changes what holds whether the page ends with events or with an expiry. */
+  void update(int group, UnaryOperator<GroupPlace> change) {
+    places.computeIfPresent(group, (_, it) -> change.apply(it));
+    pastGone.computeIfPresent(group, (_, it) -> change.apply(it));
   }
 
   boolean isPassedOver(int group) {
-    return Place.OF_LOST_GROUP.equals(places.get(group));
+    return in(group).isPassedOver();
   }
 
   boolean hasPassedEvents(int group) {
-    return places.getOrDefault(group, Place.ORIGIN).next() > Place.ORIGIN.next()
-        && !isPassedOver(group);
+    return in(group).isBegun() && in(group).place().hasEra();
   }
 
-  /** Returns the {@code after} with which to ask the group. */
-  String cursorFor(int group) {
-    Place place = places.get(group);
-    return place == null ? EventCursor.NOW : EventCursor.format(scope, beforeSplit(place));
-  }
-
-  /** Undoes {@link #passSplitOf}. */
-  private static Place beforeSplit(Place place) {
-    if (place.equals(Place.OLDEST_PAST_SPLIT)) {
-      return Place.OLDEST;
+  /** Returns the read of the group's next events. */
+  ReadEvents.Builder readOf(int group) {
+    ReadEvents.Builder read =
+        ReadEvents.newBuilder()
+            .setZonePrefix(scope.name())
+            .setGroup(group)
+            .setProtobufCursors(format == CursorFormat.PROTOBUF);
+    if (has(group)) {
+      return read.setAfter(format.format(scope, new EventCursor.InGroup(in(group).place())));
     }
-    return place.equals(Place.PAST_SPLIT) ? Place.ORIGIN : place;
-  }
-
-  /** Whether a group's first answer begins behind events that it had when the reader began. */
-  boolean missesEventsIn(int group, EventPage part, long wallMillis) {
-    if (part.hasClockMs()) {
-      age.noteClock(group, part.getClockMs(), wallMillis);
-    }
-    if (!part.hasDroppedAgoMs() || Place.OLDEST.equals(initial)) {
-      return false;
-    } else if (part.getDroppedAgoMs() <= age.millisAt(wallMillis)) {
-      return true;
-    }
-    lateStarts.put(group, new LateStart(part.toBuilder().clearEvents().build(), wallMillis));
-    return false;
-  }
-
-  /** Returns the answers that may do so, as only the end of the page shows. */
-  Map<Integer, EventPage> partsThatMissEvents() {
-    Map<Integer, EventPage> parts = new HashMap<>();
-    lateStarts.forEach(
-        (group, late) -> {
-          if (age.isUnknown() || late.part().getDroppedAgoMs() <= age.millisAt(late.wallMillis())) {
-            parts.put(group, late.part());
-          }
-        });
-    return parts;
+    return beginsNow() ? read.setAfter(EventCursor.NOW) : read;
   }
 
   /** Takes a cursor from the group's answer. */
   void moveTo(int group, String cursor) {
-    unjudged.remove(group);
+    update(group, it -> it.withConfirmed(true));
     Place given = placeIn(cursor);
     Place place = given.equals(Place.ORIGIN) ? Place.BEGUN_EMPTY : given;
-    places.put(group, place);
-    pastGone.putIfAbsent(group, place);
+    places.put(group, in(group).withPlace(place).withBegun(true));
   }
 
-  /** Later pages then ask the child in their first round, even if this one has no room for it. */
-  void passSplitOf(int child) {
-    places.replace(child, Place.ORIGIN, Place.PAST_SPLIT);
-    places.replace(child, Place.OLDEST, Place.OLDEST_PAST_SPLIT);
+  /** Later pages then ask the group in their first round, even if this one has no room for it. */
+  void begin(int group) {
+    places.computeIfPresent(group, (_, it) -> it.withBegun(true));
   }
 
   /** Takes the cursor with which the group has said that events are gone. */
   void noteGone(int group, String cursor) {
-    unjudged.remove(group);
-    pastGone.put(group, placeIn(cursor));
+    Place place = placeIn(cursor);
+    pastGone.put(group, in(group).withPlace(place).withBegun(place.isBegun()).withConfirmed(true));
   }
 
   /** Takes a group that does not exist. */
@@ -296,12 +204,12 @@ final class ReaderPlaces {
   }
 
   String next() {
-    return format(places, age.beginning());
+    return format(places);
   }
 
-  /** The reader begins afresh, and the events that have been gathered come again. */
+  /** The events that have been gathered then come again. */
   String nextAfterExpiry() {
-    return format(pastGone, age.present());
+    return format(pastGone);
   }
 
   void clear() {
@@ -309,29 +217,22 @@ final class ReaderPlaces {
     pastGone.clear();
   }
 
-  private String format(SortedMap<Integer, Place> byGroup, Beginning began) {
-    SortedMap<Integer, Place> all = new TreeMap<>(byGroup);
+  private void fix(int group, GroupPlace first) {
+    places.put(group, first);
+    pastGone.put(group, first);
+  }
+
+  private String format(SortedMap<Integer, GroupPlace> byGroup) {
+    SortedMap<Integer, GroupPlace> all = new TreeMap<>(byGroup);
     if (isAheadOfMap) {
       // It means the same without those, and a newer map does not take them for former owners.
-      all.keySet().removeIf(group -> isNew(group) && Place.ORIGIN.equals(byGroup.get(group)));
+      all.entrySet()
+          .removeIf(it -> isNew(it.getKey()) && it.getValue().place().equals(Place.ORIGIN));
     }
-    if (all.containsValue(Place.OLDEST) || all.containsValue(Place.OLDEST_PAST_SPLIT)) {
-      all.put(BEGAN_AT, noteOf(began.wallMillis()));
-      all.put(BEGAN_BY_GROUP, noteOf(began.group() + 1L));
-      all.put(BEGAN_AT_GROUP_TIME, noteOf(began.groupMillis()));
-    }
-    if (!unjudged.isEmpty()) {
-      all.put(DOUBT, noteOf(DOUBTS.indexOf(doubt)));
-    }
-    all.put(CLUSTER, noteOf(cluster));
-    long[] words = finished.toLongArray();
-    for (int word = 0; word < words.length; word++) {
-      all.put(FINISHED + word, noteOf(words[word]));
-    }
-    return EventCursor.format(scope, all);
+    return format.format(scope, new EventCursor.InGroups(cluster, all));
   }
 
   private Place placeIn(String cursorOfGroup) {
-    return Objects.requireNonNull(EventCursor.parseOne(scope, cursorOfGroup));
+    return Objects.requireNonNull(CursorFormat.parseOne(scope, cursorOfGroup)).place();
   }
 }

@@ -32,6 +32,12 @@ final class Source {
   /** How many of its own splits the reader has passed, as of its last answer. */
   int childrenPassed;
 
+  /** How many splits it had made by that answer. */
+  int childrenMade;
+
+  /** Whether it is {@link State#ASKED} only for a place, and is still behind its parent. */
+  boolean isAskedForPlace;
+
   /** The group behind whose events on this page its own must come, or else itself. */
   int mergedWith;
 

@@ -7,7 +7,6 @@ import io.viewq.api.gather.MapCheck;
 import io.viewq.api.gather.NodeMap;
 import io.viewq.group.Clock;
 import io.viewq.protocol.wire.Reply;
-import io.viewq.state.events.Place;
 import io.viewq.state.events.Scope;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -15,7 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
-import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -24,13 +23,15 @@ import java.util.stream.Stream;
  * <p>A zone that has moved has its earlier events in the parent, and its later ones in the child.
  * So a reader begins a child only once it has passed the split in the parent. One that begins at
  * the present can do without a parent that all its zones have left.
+ *
+ * <p>A group that no longer has the reader's zones is asked again if a restore may have undone the
+ * reader's place there, or a new site has taken the zones, whose last events it may have missed.
  */
 final class Sources implements Iterable<Source> {
   private final NodeMap map;
   private final Clock clock;
   private final Scope scope;
   private final ReaderPlaces places;
-  private final Consumer<Source> askForPlace;
   private final MapCheck mapCheck;
   private final List<Source> sources = new ArrayList<>();
   private final Set<Integer> known = new HashSet<>();
@@ -38,35 +39,35 @@ final class Sources implements Iterable<Source> {
   /** The groups that the map lacks, and of which the reader has passed events. */
   private final List<Integer> unmapped = new ArrayList<>();
 
-  /** Takes what asks a child at once, for a reader that begins at the present. */
-  Sources(
-      NodeMap map, Clock clock, Scope scope, ReaderPlaces places, Consumer<Source> askForPlace) {
+  Sources(NodeMap map, Clock clock, Scope scope, ReaderPlaces places) {
     this.map = map;
     this.clock = clock;
     this.scope = scope;
     this.places = places;
-    this.askForPlace = askForPlace;
     this.mapCheck = new MapCheck(map, clock);
   }
 
-  void choose(boolean hasCursor) {
+  void choose() {
     places.compareWith(map);
     List<Integer> groups = map.groupsWithPrefix(scope.name());
     known.addAll(groups);
     places.groups().stream()
         .filter(group -> !map.hasGroup(group) && places.hasPassedEvents(group))
         .forEach(unmapped::add);
-    if (hasCursor && meetsNewSite(groups)) {
-      places.raise(ReaderPlaces.Doubt.UNDONE_OR_DROPPED);
-    } else if (!unmapped.isEmpty()) {
-      places.raise(ReaderPlaces.Doubt.UNDONE);
-    }
+    boolean meetsNewSite = places.hasCursor() && meetsNewSite(groups);
     groups.forEach(places::include);
     Set<Integer> present = Set.copyOf(map.presentGroupsWithPrefix(scope.name()));
     groups.stream()
         .filter(group -> present.contains(group) || leadsToUnbegun(group, present))
         .forEach(this::addSource);
     holdBackChildrenAmong(sources);
+    noteFinishedGroups(meetsNewSite);
+    if (places.isFromOtherCluster() || !unmapped.isEmpty()) {
+      askToConfirm(group -> places.in(group).isDoneWith());
+    }
+    if (meetsNewSite) {
+      askToConfirm(this::mayHaveGivenZonesAway);
+    }
     addFormerOwners();
   }
 
@@ -93,6 +94,7 @@ final class Sources implements Iterable<Source> {
   void noteAnswer(Source source, Reply reply) {
     mapCheck.note(source.group, reply);
     source.hasSaidWhatItGaveAway |= reply.hasGivenAway();
+    source.childrenMade = reply.getGivenAway().getChildren();
   }
 
   /** See {@link MapCheck#isPending}. */
@@ -103,9 +105,7 @@ final class Sources implements Iterable<Source> {
   /** Whether the reader has done without the group, and only an old map may have led to it. */
   boolean mayBeNeedless(Source source) {
     int group = source.group;
-    if (places.isPassedOver(group)
-        && places.doubt() == ReaderPlaces.Doubt.NONE
-        && !places.isAheadOfMap()) {
+    if (places.isPassedOver(group) && places.in(group).isConfirmed() && !places.isAheadOfMap()) {
       return true; // This map has all its children, though it may take one for unfinished.
     }
     return (places.isPassedOver(group) || (places.isAheadOfMap() && places.isNew(group)))
@@ -150,10 +150,7 @@ final class Sources implements Iterable<Source> {
   void addNewGroups() {
     int before = sources.size();
     List<Integer> groups = map.groupsWithPrefix(scope.name());
-    if (!known.containsAll(groups) && meetsNewSite(groups)) {
-      places.raise(ReaderPlaces.Doubt.UNDONE_OR_DROPPED);
-      sources.forEach(source -> places.awaitJudgement(source.group));
-    }
+    boolean meetsNewSite = !known.containsAll(groups) && meetsNewSite(groups);
     for (int group : groups) {
       if (!known.contains(group)) {
         places.include(group);
@@ -161,6 +158,10 @@ final class Sources implements Iterable<Source> {
       }
     }
     holdBackChildrenAmong(sources.subList(before, sources.size()));
+    if (meetsNewSite) {
+      askToConfirm(this::mayHaveGivenZonesAway);
+      addFormerOwners();
+    }
     sources.stream().filter(source -> source.childrenPassed > 0).forEach(this::beginChildrenOf);
   }
 
@@ -168,32 +169,49 @@ final class Sources implements Iterable<Source> {
     List<Integer> children = map.childrenOf(parent.group);
     for (Source child : children.isEmpty() ? List.<Source>of() : sources) {
       int index = children.indexOf(child.group);
-      if (index < 0 || child.state != State.BEHIND_PARENT) {
-        continue;
-      }
-      if (index >= parent.childrenPassed) {
-        // A reader that begins at the present gets all events of a group that is yet to be made.
-        places.putIfAbsent(child.group, Place.ORIGIN);
-        beginChildrenOf(child);
-        continue;
-      }
-      child.mergedWith = parent.mergedWith;
-      child.state = State.BEHIND;
-      places.passSplitOf(child.group);
-      if (!places.has(child.group)) {
-        askForPlace.accept(child);
+      if (index >= 0 && index < parent.childrenPassed && child.state == State.BEHIND_PARENT) {
+        child.mergedWith = parent.mergedWith;
+        child.state = State.BEHIND;
+        places.begin(child.group);
       }
     }
   }
 
-  /** A site that is cut off can then begin its feed. */
+  boolean areAllPlaced() {
+    return sources.stream().allMatch(source -> places.has(source.group));
+  }
+
+  /**
+   * Returns the groups to ask next for a new reader's place. One that is yet to be made cannot
+   * answer, and all its events are to come.
+   */
+  List<Source> toAskForPlaces() {
+    for (Source parent : sources) { // Each comes before its children.
+      List<Integer> children = map.childrenOf(parent.group);
+      if (places.has(parent.group) && parent.childrenMade < children.size()) {
+        children.subList(parent.childrenMade, children.size()).stream()
+            .filter(child -> isHeldBack(child) && !places.has(child))
+            .forEach(places::placeAtOrigin);
+      }
+    }
+    List<Source> unplaced = sources.stream().filter(it -> !places.has(it.group)).toList();
+    Set<Integer> theirChildren = childrenOfAll(unplaced.stream().map(it -> it.group));
+    return unplaced.stream().filter(it -> !theirChildren.contains(it.group)).toList();
+  }
+
+  /** A site that is cut off can then begin its feed at the present. */
   void passOverIfLeft(Source source) {
-    if (!places.has(source.group) && !isPresent(source)) {
+    if (places.beginsNow() && !places.has(source.group) && !isPresent(source)) {
       source.state = State.PASSED_OVER;
-      places.putIfAbsent(source.group, Place.OF_LOST_GROUP);
+      places.passOver(source.group);
       source.childrenPassed = map.childrenOf(source.group).size();
+      source.childrenMade = source.childrenPassed;
       beginChildrenOf(source);
     }
+  }
+
+  private boolean isHeldBack(int group) {
+    return sources.stream().anyMatch(it -> it.group == group && it.state == State.BEHIND_PARENT);
   }
 
   private boolean meetsNewSite(List<Integer> groups) {
@@ -201,40 +219,68 @@ final class Sources implements Iterable<Source> {
     return groups.stream().anyMatch(group -> !places.has(group) && !children.contains(group));
   }
 
+  /** The reader has finished a group that it no longer needs, unless a new site is the reason. */
+  private void noteFinishedGroups(boolean meetsNewSite) {
+    Set<Integer> needed = groupsOfSources();
+    for (int group : places.groups()) {
+      boolean mayHaveHadZonesBack = meetsNewSite && places.isFromOtherCluster();
+      if (mayHaveHadZonesBack || (needed.contains(group) && !places.isAheadOfMap())) {
+        places.update(group, it -> it.withFinished(false));
+      } else if (!meetsNewSite && isFormerOwner(group, needed) && places.in(group).isConfirmed()) {
+        places.update(group, it -> it.withFinished(true));
+      }
+    }
+  }
+
+  /**
+   * That includes groups that are needed, since by a newer map any may be a former owner. But an
+   * old map also leads to groups that never had the reader's zones in its time.
+   */
+  private boolean mayHaveGivenZonesAway(int group) {
+    return !places.in(group).isFinished() && !(places.isAheadOfMap() && places.isNew(group));
+  }
+
+  private void askToConfirm(IntPredicate isConcerned) {
+    places.groups().stream()
+        .filter(group -> map.hasGroup(group) && isConcerned.test(group))
+        .forEach(group -> places.update(group, it -> it.withConfirmed(false)));
+  }
+
   private void addFormerOwners() {
-    boolean hasDoubt = places.doubt() != ReaderPlaces.Doubt.NONE;
-    Set<Integer> needed = sources.stream().map(source -> source.group).collect(toSet());
-    if (!places.isAheadOfMap()) {
-      needed.forEach(group -> places.setFinished(group, false));
-    }
-    for (int group : List.copyOf(places.groups())) {
-      if (needed.contains(group) || !map.hasGroup(group) || places.isPassedOver(group)) {
-        continue;
-      }
-      if (places.doubt() != ReaderPlaces.Doubt.UNDONE_OR_DROPPED) {
-        places.setFinished(group, true);
-      }
-      if (hasDoubt) {
-        addFormerOwner(group);
+    Set<Integer> needed = groupsOfSources();
+    for (int group : places.groups()) {
+      if (places.isPassedOver(group) && !needed.contains(group)) {
+        places.update(group, it -> it.withConfirmed(true));
+      } else if (!places.in(group).isConfirmed() && isFormerOwner(group, needed)) {
+        addSource(group);
       }
     }
-    if (hasDoubt) {
-      // By a newer map, any of them may be a former owner.
-      sources.forEach(source -> places.awaitJudgement(source.group));
+    for (Source source : List.copyOf(sources)) {
+      addUnknownChildrenOf(source.group);
     }
   }
 
   /** The reader's zones may also have been in children that it has never heard of. */
-  private void addFormerOwner(int group) {
-    addSource(group);
+  private void addUnknownChildrenOf(int group) {
+    if (!places.hasCursor() || places.in(group).isConfirmed() || places.in(group).isFinished()) {
+      return;
+    }
     for (int child : map.childrenOf(group)) {
-      if (!places.isFinished(group)
-          && !places.has(child)
-          && map.table().mayHaveTaken(child, scope.name())) {
+      if (!places.has(child) && map.table().mayHaveTaken(child, scope.name())) {
         places.include(child);
-        addFormerOwner(child);
+        places.update(child, it -> it.withConfirmed(false));
+        addSource(child);
+        addUnknownChildrenOf(child);
       }
     }
+  }
+
+  private boolean isFormerOwner(int group, Set<Integer> needed) {
+    return !needed.contains(group) && map.hasGroup(group) && !places.isPassedOver(group);
+  }
+
+  private Set<Integer> groupsOfSources() {
+    return sources.stream().map(source -> source.group).collect(toSet());
   }
 
   private Set<Integer> childrenOfAll(Stream<Integer> groups) {
@@ -252,14 +298,14 @@ final class Sources implements Iterable<Source> {
         && map.childrenOf(group).stream()
             .anyMatch(
                 child ->
-                    !places.isBegun(child)
+                    !places.in(child).isBegun()
                         && (present.contains(child) || leadsToUnbegun(child, present)));
   }
 
   private void holdBackChildrenAmong(List<Source> added) {
     Set<Integer> children = childrenOfAll(sources.stream().map(source -> source.group));
     for (Source source : added) {
-      if (children.contains(source.group) && !places.isBegun(source.group)) {
+      if (children.contains(source.group) && !places.in(source.group).isBegun()) {
         source.state = State.BEHIND_PARENT;
       }
     }

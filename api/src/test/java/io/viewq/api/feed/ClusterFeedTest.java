@@ -18,6 +18,7 @@ import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.service.Caller;
+import io.viewq.state.events.CursorFormat;
 import io.viewq.state.events.EventCursor;
 import io.viewq.state.events.Place;
 import io.viewq.state.events.Scope;
@@ -69,17 +70,17 @@ class ClusterFeedTest {
       if (refuses) {
         return Replies.failure(ErrorCode.NO_QUORUM, "down");
       }
-      Place place = EventCursor.parseOne(SCOPE, read.getAfter());
-      int from =
-          place == null
-              ? events.size()
-              : place.equals(Place.OLDEST) ? dropped : (int) (place.next() - FIRST);
+      int from = read.hasAfter() ? events.size() : dropped;
+      if (CursorFormat.parse(SCOPE, read.getAfter()) instanceof EventCursor.InGroup cursor) {
+        from = (int) (cursor.place().next() - FIRST);
+      }
       if (from < dropped) {
         Failure.Builder gone = Failure.newBuilder().setCode(ErrorCode.EVENTS_EXPIRED);
         return Reply.newBuilder().setFailure(gone.setNext(cursorAt(dropped))).build();
       }
       int to = Math.min(events.size(), from + read.getLimit());
       EventPage.Builder page = EventPage.newBuilder().addAllEvents(events.subList(from, to));
+      page.setStart(read.hasAfter() ? "" : cursorAt(from));
       page.setChildren((int) splitAt.stream().filter(at -> at <= to).count());
       return from == to && mayWait && page.getChildren() <= read.getChildren()
           ? null
@@ -89,7 +90,8 @@ class ClusterFeedTest {
     }
 
     private static String cursorAt(int index) {
-      return EventCursor.format(SCOPE, new Place(1, FIRST, FIRST + index));
+      return CursorFormat.PROTOBUF.format(
+          SCOPE, new EventCursor.InGroup(new Place(1, FIRST, FIRST + index)));
     }
   }
 
@@ -174,7 +176,7 @@ class ClusterFeedTest {
   void aReaderGetsEveryEventOnceWhateverIsSlowOrDown(int seed) {
     Random random = new Random(seed * 7_919L);
     List<Event> got = new ArrayList<>();
-    ReadEvents.Builder read = ReadEvents.newBuilder();
+    ReadEvents.Builder read = afterFirstPage();
     for (int step = 0; step < 1_000; step++) {
       for (Group group : groups.values()) {
         boolean isCalm = step >= 100;
@@ -208,10 +210,11 @@ class ClusterFeedTest {
 
   @Test
   void aSilentGroupDelaysOnePageAndItsEventsComeWhenItIsBack() {
+    ReadEvents.Builder read = afterFirstPage();
     a.add(1, 0);
     b.add(1, 0);
     b.delayMillis = 4_000;
-    EventPage first = page(ReadEvents.newBuilder());
+    EventPage first = page(read);
     a.add(1, 0);
     long beganMillis = nowMillis;
     EventPage second = page(after(first.getNext()));
@@ -228,10 +231,10 @@ class ClusterFeedTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 30_000})
   void aGroupThatIsLateForEveryPageIsAskedOnceAtATimeAndStillDelivers(int waitMillis) {
+    ReadEvents.Builder read = afterFirstPage().setWaitMs(waitMillis);
     c.add(2_000, 0);
     c.delayMillis = 3 * FeedPage.PATIENCE_MILLIS;
     List<Event> got = new ArrayList<>();
-    ReadEvents.Builder read = ReadEvents.newBuilder().setWaitMs(waitMillis);
     while (nowMillis < 30_000) {
       a.add(1, 0);
       EventPage page = page(read);
@@ -285,6 +288,17 @@ class ClusterFeedTest {
   }
 
   @Test
+  void soIsTheOldestEventButASlowGroupIsWaitedFor() {
+    c.add(1, 0);
+    c.delayMillis = 2_000;
+    assertThat(page(ReadEvents.newBuilder()).getEventsList()).isEqualTo(c.events);
+
+    c.refuses = true;
+    assertThat(answer(ReadEvents.newBuilder()).getFailure().getCode())
+        .isEqualTo(ErrorCode.NO_QUORUM);
+  }
+
+  @Test
   void anExpiredCursorSkipsOnlyWhatIsGone() {
     String start = page(after("now")).getNext();
     groups.values().forEach(group -> group.add(3, 0));
@@ -335,7 +349,7 @@ class ClusterFeedTest {
     Random random = new Random(seed * 7_919L);
     List<Group> owners = new ArrayList<>(List.of(a));
     List<Event> got = new ArrayList<>();
-    ReadEvents.Builder read = ReadEvents.newBuilder();
+    ReadEvents.Builder read = afterFirstPage();
     for (int step = 0; step < 600; step++) {
       boolean isCalm = step >= 100;
       if (!isCalm && random.nextInt(12) == 0) {
@@ -570,6 +584,10 @@ class ClusterFeedTest {
         .isEqualTo(ErrorCode.INVALID_REQUEST);
   }
 
+  private ReadEvents.Builder afterFirstPage() {
+    return after(page(ReadEvents.newBuilder()).getNext());
+  }
+
   private static ReadEvents.Builder after(String cursor) {
     return ReadEvents.newBuilder().setAfter(cursor);
   }
@@ -591,7 +609,10 @@ class ClusterFeedTest {
   private Reader submit(ReadEvents.Builder read) {
     Reader reader = new Reader();
     feed.read(
-        Request.newBuilder().setReadEvents(read).setBearer(Bearer.getDefaultInstance()).build(),
+        Request.newBuilder()
+            .setReadEvents(read.setProtobufCursors(true))
+            .setBearer(Bearer.getDefaultInstance())
+            .build(),
         reader);
     return reader;
   }

@@ -9,10 +9,16 @@ import io.viewq.protocol.Replies;
 import io.viewq.protocol.ZoneChoice;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Event;
+import io.viewq.protocol.wire.EventPage;
+import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.service.Caller;
+import io.viewq.state.events.CursorFormat;
+import io.viewq.state.events.EventCursor.InGroup;
+import io.viewq.state.events.Place;
 import io.viewq.state.events.Scope;
 import io.viewq.state.validation.ValidRequest;
 import java.util.ArrayDeque;
@@ -24,16 +30,18 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A reader of many zones is told of dropped events just if they may have been its own. */
 class FeedExpiryTest {
   private static final long LONG_MILLIS = 2 * ModelGroups.KEEP_MILLIS;
 
-  private final ModelGroups groups = new ModelGroups();
+  private ModelGroups groups = new ModelGroups();
   private final Set<Integer> cutOff = new HashSet<>();
-  private final ReadEvents.Builder read = ReadEvents.newBuilder();
+  private final ReadEvents.Builder read = ReadEvents.newBuilder().setProtobufCursors(true);
   private long nowMillis = 1;
+  private int cluster = 1;
   private int answers;
 
   @Test
@@ -67,26 +75,21 @@ class FeedExpiryTest {
     assertThat(page().getEvents().getEventsList()).hasSize(1);
   }
 
-  @Test
-  void aFastClockAtItsFirstNodeHidesNoGap() {
-    groups.add("office", "unread", nowMillis);
-    cutOff.add(groups.table().groupOf("office"));
-    pageAt(groups::table, 2 * LONG_MILLIS);
-    dropEventsOfOffice();
-    cutOff.clear();
-
-    assertThat(page().getFailure().getCode()).isEqualTo(ErrorCode.EVENTS_EXPIRED);
-    assertThat(page().hasEvents()).isTrue();
-  }
-
-  @Test
-  void norIfTheGroupsThatAnsweredItsFirstPageAreCutOffInTurn() {
+  @ParameterizedTest
+  @ValueSource(longs = {-LONG_MILLIS, 0, LONG_MILLIS + 5_000, 2 * LONG_MILLIS})
+  void itBeginsOnlyOnceAllGroupsAnswerSoNoClockCanHideAGap(long clockErrorMillis) {
+    groups.add("office", "read", nowMillis);
     groups.add("office", "unread", nowMillis);
     int late = groups.table().groupOf("office");
     cutOff.add(late);
-    pageAt(groups::table, 2 * LONG_MILLIS);
+    Failure refusal = pageAt(groups::table, clockErrorMillis).getFailure();
+    assertThat(refusal.getCode()).isEqualTo(ErrorCode.NO_QUORUM);
+    assertThat(refusal.getMessage()).contains("group " + late);
+
+    cutOff.clear();
+    read.setLimit(1);
+    assertThat(pageAt(groups::table, clockErrorMillis).getEvents().getEventsList()).hasSize(1);
     dropEventsOfOffice();
-    cutOff.remove(late);
     cutOff.add(1 - late);
 
     assertThat(page().getFailure().getCode()).isEqualTo(ErrorCode.EVENTS_EXPIRED);
@@ -94,43 +97,89 @@ class FeedExpiryTest {
   }
 
   @Test
-  void aLateGroupThatDroppedNothingSinceItBeganGivesItsEventsThoughAnotherIsAway() {
+  void itsFirstPageAlsoFixesItsPlaceInChildrenThatItHasYetToReach() {
+    groups.add("a-1", "gone", nowMillis);
+    groups.split("a-1", /* isInHalf= */ false);
+    groups.add("a-1", "gone too", nowMillis);
+    groups.split("a-1", /* isInHalf= */ false);
+    groups.add("a-1", "and this", nowMillis);
+    nowMillis += LONG_MILLIS;
+    List.of("a-1", "a-2", "a-3", "b-1", "office").forEach(it -> groups.add(it, it, nowMillis));
+    read.setLimit(1);
+    List<Event> got = new ArrayList<>(page().getEvents().getEventsList());
+    String first = read.getAfter();
+
+    IntStream.range(0, 10).forEach(_ -> got.addAll(requirePage().getEventsList()));
+    assertThat(got).map(Event::getTask).hasSize(5).contains("a-1");
+
+    nowMillis += LONG_MILLIS;
+    read.setAfter(first);
+    assertThat(page().getFailure().getCode()).isEqualTo(ErrorCode.EVENTS_EXPIRED);
+  }
+
+  @Test
+  void aGroupThatItPassedOverIsReadAfterARestoreThoughItIsAwayUntilItsZoneLeavesAgain() {
+    groups.add("a-1", "kept", nowMillis);
+    groups.addSite("a", List.of("a-1"));
+    ModelGroups restored = new ModelGroups(groups, 1);
+    cutOff.add(groups.table().groupOf("a-1"));
+    groups.split("a-1", /* isInHalf= */ false);
+    read.setZonePrefix("a-").setAfter("now");
+    requirePage();
+
+    groups = restored;
+    cluster++;
+    assertThat(page().getFailure().getCode()).isEqualTo(ErrorCode.EVENTS_EXPIRED);
+    groups.add("a-1", "unread", nowMillis);
+    groups.split("a-1", /* isInHalf= */ false);
+    cutOff.clear();
+
+    assertThat(requirePage().getEventsList()).map(Event::getTask).contains("unread");
+  }
+
+  @Test
+  void aSitesFeedBeginsWhileAllOtherGroupsAreCutOff() {
+    groups.addSite("a", List.of());
+    groups.addSite("b", List.of());
+    groups.add("a-1", "first", nowMillis);
+    cutOff.addAll(List.of(0, 1, groups.table().groupOf("b-1")));
+    read.setZonePrefix("a-");
+
+    EventPage page = requirePage();
+
+    assertThat(page.getEventsList()).hasSize(1);
+    assertThat(page.getUnavailableGroupsList()).isEmpty();
+  }
+
+  @Test
+  void aZonesReaderIsToldThatARestoreUndidItsSiteThoughAnInnerOneHasTheZoneNow() {
+    Scope zone = new Scope("a-annex-1", false);
+    read.setAfter(CursorFormat.of(read.build()).format(zone, new InGroup("a", Place.ORIGIN)));
+    groups.addSite("a-annex", List.of());
+    List<Reply> replies = new ArrayList<>();
+    Request request = Request.newBuilder().setZone(zone.name()).setReadEvents(read).build();
+
+    new FormerOwnerCheck(request, collecting(replies), groups::table, this::answer)
+        .reply(groups.read(groups.table().groupOf(zone.name()), zone, read.build(), nowMillis));
+
+    assertThat(replies.getFirst().getFailure().getCode()).isEqualTo(ErrorCode.EVENTS_EXPIRED);
+  }
+
+  @Test
+  void aNodeOfTheLastReleaseLearnsThatAGroupWhichMissedItsFirstPageHasDroppedEvents() {
+    Scope all = new Scope("", true);
     groups.add("office", "gone", nowMillis);
-    dropEventsOfOffice();
-    groups.add("office", "kept", nowMillis);
-    int late = groups.table().groupOf("office");
-    cutOff.add(late);
-    page();
-    cutOff.remove(late);
-    cutOff.add(1 - late);
+    int group = groups.table().groupOf("office");
+    ReadEvents oldest =
+        ReadEvents.newBuilder()
+            .setAfter(CursorFormat.FORMER.format(all, new InGroup(Place.OLDEST)))
+            .build();
+    assertThat(groups.read(group, all, oldest, nowMillis).getEvents().hasDroppedAgoMs()).isFalse();
 
-    assertThat(page().getEvents().getEventsList()).hasSize(1);
-  }
+    EventPage late = groups.read(group, all, oldest, nowMillis + LONG_MILLIS).getEvents();
 
-  @Test
-  void norIfNoGroupAnsweredAndItSeemsToBeginInTheFuture() {
-    groups.add("office", "unread", nowMillis);
-    cutOff.addAll(List.of(0, 1));
-    pageAt(groups::table, 2 * LONG_MILLIS);
-    dropEventsOfOffice();
-    cutOff.clear();
-
-    assertThat(page().getFailure().getCode()).isEqualTo(ErrorCode.EVENTS_EXPIRED);
-    assertThat(page().hasEvents()).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "only that node's clock dates the reader",
-      withExceptions = AssertionError.class)
-  void norIfNoGroupAnsweredAndItSeemsToHaveBegunLater() {
-    groups.add("office", "unread", nowMillis);
-    cutOff.addAll(List.of(0, 1));
-    pageAt(groups::table, LONG_MILLIS + 5_000);
-    dropEventsOfOffice();
-    cutOff.clear();
-
-    assertThat(page().getFailure().getCode()).isEqualTo(ErrorCode.EVENTS_EXPIRED);
+    assertThat(late.hasDroppedAgoMs() && late.getDroppedAgoMs() == 0).isTrue();
+    assertThat(late.getStart()).startsWith("e1");
   }
 
   @Test
@@ -233,6 +282,12 @@ class FeedExpiryTest {
     nowMillis += LONG_MILLIS;
   }
 
+  private EventPage requirePage() {
+    Reply reply = page();
+    assertThat(reply.hasEvents()).as("%s", reply).isTrue();
+    return reply.getEvents();
+  }
+
   private Reply page() {
     return pageAt(groups::table, 0);
   }
@@ -241,7 +296,12 @@ class FeedExpiryTest {
     Queue<Runnable> tasks = new ArrayDeque<>();
     List<Reply> replies = new ArrayList<>();
     new ClusterFeed(
-            new TestMap(map),
+            new TestMap(map) {
+              @Override
+              public int clusterMark() {
+                return cluster;
+              }
+            },
             this::answer,
             new SharedBudget(1 << 24),
             Clock.following(() -> nowMillis + clockErrorMillis),
@@ -252,7 +312,9 @@ class FeedExpiryTest {
       tasks.remove().run();
     }
     Reply reply = replies.getFirst();
-    read.setAfter(reply.getEvents().getNext() + reply.getFailure().getNext());
+    if (reply.getFailure().getCode() != ErrorCode.NO_QUORUM) {
+      read.setAfter(reply.getEvents().getNext() + reply.getFailure().getNext());
+    }
     return reply;
   }
 

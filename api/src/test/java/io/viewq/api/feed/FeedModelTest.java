@@ -16,7 +16,7 @@ import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.service.Caller;
-import io.viewq.state.events.EventCursor;
+import io.viewq.state.events.CursorFormat;
 import io.viewq.state.events.Scope;
 import io.viewq.state.validation.ValidRequest;
 import java.util.ArrayDeque;
@@ -34,7 +34,9 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Compares readers by zone, by prefix and of all zones with the groups' own events, through splits,
- * new sites, restores, recoveries, expiry, cuts and old maps. {@code -Dseeds=N} makes it longer.
+ * new sites, restores, recoveries, expiry, cuts, old maps and the rise of the level. A reader is
+ * excused only the events that were gone as it began, or as it was told so. {@code -Dseeds=N} makes
+ * it longer.
  */
 class FeedModelTest {
   private static final List<String> ZONES = List.of("a-1", "a-2", "a-3", "b-1", "b-2", "office");
@@ -44,8 +46,8 @@ class FeedModelTest {
   @Test
   void noReaderMissesOrRepeatsAnEventUntold() {
 
-    // In the rare one, a restore gives zones back to a group that a reader had passed over.
-    IntStream rare = IntStream.of(10_373);
+    // In the rare one, a node that lacks a site twice leads its reader to an old child.
+    IntStream rare = IntStream.of(17_390);
     for (int seed :
         IntStream.concat(rare, IntStream.range(0, Integer.getInteger("seeds", 1_000))).toArray()) {
       Story story = new Story(seed);
@@ -56,7 +58,8 @@ class FeedModelTest {
             "seed %d: %s%n%s".formatted(seed, e.getMessage(), story.told()), e);
       }
     }
-    assertThat(seen).contains("event", "whole page", "named group", "expiry", "undone event");
+    assertThat(seen)
+        .contains("event", "whole page", "named group", "expiry", "undone event", "no beginning");
   }
 
   private record Line(Caller reader, String text) {}
@@ -76,6 +79,14 @@ class FeedModelTest {
     private long nowMillis = 1;
     private ZoneTable firstTable = table;
     private int cluster = 1;
+    private boolean isAtLevel3;
+
+    /** Counts the steps at which any group has dropped events, or lost them. */
+    private int losses;
+
+    /** For how many more of the groups' answers the node keeps its map. */
+    private int answersUntilNewMap;
+
     private final TestMap map =
         new TestMap(() -> table) {
           @Override
@@ -93,6 +104,7 @@ class FeedModelTest {
     Story(int seed) {
       this.random = new SplittableRandom(seed);
       this.losesEvents = seed % 4 != 0;
+      this.isAtLevel3 = seed % 3 == 0;
     }
 
     /** Returns the changes, and the pages of the reader that read last. */
@@ -113,7 +125,17 @@ class FeedModelTest {
           map,
           this::answer,
           new SharedBudget(1 << 24),
-          Clock.following(() -> nowMillis),
+          new Clock() {
+            @Override
+            public long monotonicMillis() {
+              return nowMillis;
+            }
+
+            @Override
+            public long wallMillis() {
+              throw new AssertionError("a node's wall clock may be wrong");
+            }
+          },
           tasks::add,
           (_, _) -> {});
     }
@@ -127,7 +149,13 @@ class FeedModelTest {
       }
       for (int step = 1; step <= 80; step++) {
         change(step);
-        Reader reader = readers.get(random.nextInt(readers.size()));
+        isAtLevel3 |= random.nextInt(100) == 0;
+        int index = random.nextInt(readers.size());
+        if (random.nextInt(10) == 0) {
+          readers.set(index, new Reader(readers.get(index).scope, random.nextBoolean()));
+        }
+        Reader reader = readers.get(index);
+        answersUntilNewMap = random.nextInt(12);
         table = random.nextInt(4) == 0 ? oldTable : groups.table();
         IntStream.range(0, random.nextInt(4)).forEach(_ -> reader.readPage());
       }
@@ -142,17 +170,18 @@ class FeedModelTest {
 
     private void change(int step) {
       String zone = ZONES.get(random.nextInt(ZONES.size()));
-      nowMillis += 10;
+      passTime(10);
       switch (random.nextInt(losesEvents ? 0 : 3, 20)) {
         case 0 -> {
           tell("time passes");
-          nowMillis += ModelGroups.KEEP_MILLIS * 2 / 5;
+          passTime(ModelGroups.KEEP_MILLIS * 2 / 5);
         }
         case 1 -> {
           tell("restore");
           groups = new ModelGroups(backup, step);
           firstTable = groups.table();
           cluster++;
+          losses++;
           feed = newNode();
           oldTable = groups.table();
         }
@@ -161,6 +190,7 @@ class FeedModelTest {
             int group = random.nextInt(2);
             tell("start empty", group);
             groups.startEmpty(group, step, nowMillis);
+            losses++;
             feed = newNode();
             // An earlier backup would bring undone events back, which rightly come again.
             backUp(step);
@@ -186,12 +216,19 @@ class FeedModelTest {
       }
     }
 
+    private void passTime(long millis) {
+      long before = groups.firstEvents(nowMillis);
+      nowMillis += millis;
+      losses += groups.firstEvents(nowMillis) > before ? 1 : 0;
+    }
+
     private void backUp(int step) {
       tell("back up");
       backup = new ModelGroups(groups, step);
     }
 
     private void answer(ValidRequest request, Caller caller) {
+      table = answersUntilNewMap-- == 0 ? groups.table() : table;
       ReadEvents read = request.request().getReadEvents();
       caller.reply(readFrom(read.getGroup(), Scope.of(request.request()), read));
     }
@@ -212,6 +249,9 @@ class FeedModelTest {
       private final Set<Made> excused = new HashSet<>();
       private Reply reply;
 
+      /** The {@link #losses} as it began, unless its first cursor could not hold all its places. */
+      private int lossesAtFirst = -1;
+
       Reader(Scope scope, boolean isFromNow) {
         this.scope = scope;
         if (isFromNow) {
@@ -223,7 +263,10 @@ class FeedModelTest {
       boolean readPage() {
         ask();
         trace.add(new Line(this, describe()));
+        boolean isFirst = Requests.lacksCursor(Request.newBuilder().setReadEvents(read).build());
         if (reply.getFailure().getCode() == ErrorCode.NO_QUORUM) {
+          assertThat(isFirst || !scope.isPrefix()).as("only a first page fails").isTrue();
+          seen.add("no beginning");
           return false;
         }
         List<Made> truth = eventsOf(scope.isPrefix());
@@ -233,16 +276,14 @@ class FeedModelTest {
         if (read.getAfter().equals("now")) {
           excused.addAll(truth);
         } else if (!read.hasAfter() || reply.hasFailure()) {
-          truth.stream()
-              .filter(event -> nowMillis - event.atMillis() > ModelGroups.KEEP_MILLIS)
-              .forEach(excused::add);
+          excused.addAll(groups.dropped(scope, nowMillis));
         }
-        if (Requests.lacksCursor(Request.newBuilder().setReadEvents(read).build())
-            || reply.hasFailure()) {
+        if (isFirst || reply.hasFailure()) {
           inForce.stream().filter(event -> !truth.contains(event)).forEach(excused::add);
         }
         if (reply.hasFailure()) {
           assertThat(reply.getFailure().getCode()).isEqualTo(ErrorCode.EVENTS_EXPIRED);
+          assertThat(losses).as("the losses since %s began", scope).isGreaterThan(lossesAtFirst);
           assertThat(losesEvents).as("a cause for the expiry of %s", scope).isTrue();
           seen.add(believed.retainAll(inForce) ? "undone event" : "expiry");
           read.setAfter(reply.getFailure().getNext());
@@ -251,6 +292,9 @@ class FeedModelTest {
         EventPage page = reply.getEvents();
         page.getEventsList().forEach(event -> take(event, truth));
         read.setAfter(page.getNext());
+        if (isFirst && isAtLevel3 && page.getUnavailableGroupsCount() == 0) {
+          lossesAtFirst = losses;
+        }
         if (page.getMore() || page.getUnavailableGroupsCount() > 0) {
           seen.add(page.getMore() ? "more" : "named group");
           return false;
@@ -277,10 +321,11 @@ class FeedModelTest {
                 page.getEventsList().stream().map(Event::getTask).toList(),
                 page.getMore(),
                 page.getUnavailableGroupsList(),
-                EventCursor.parse(scope, page.getNext() + reply.getFailure().getNext()));
+                CursorFormat.parse(scope, page.getNext() + reply.getFailure().getNext()));
       }
 
       private void ask() {
+        read.setProtobufCursors(isAtLevel3);
         read.setLimit(random.nextBoolean() ? 1 + random.nextInt(3) : 100);
         if (scope.isPrefix()) {
           reply = null;

@@ -21,6 +21,7 @@ import io.viewq.state.zones.ZoneHandover;
 import io.viewq.state.zones.ZoneSet;
 import io.viewq.state.zones.ZoneSplit;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,7 +40,8 @@ final class ModelGroups {
 
   private static final class Group {
     final List<Made> history = new ArrayList<>();
-    final EventLog log = new EventLog(new RowCache(new MemoryStore(), 1 << 20), 1, KEEP_MILLIS, 0);
+    final Map<Made, Long> numbers = new HashMap<>();
+    final EventLog log = new EventLog(new RowCache(new MemoryStore(), 1 << 20), 1, KEEP_MILLIS);
     ZoneSet share;
     SplitCounters lineage;
     long era;
@@ -56,11 +58,11 @@ final class ModelGroups {
       this.share = share;
       this.lineage = lineage;
       this.era = era;
-      log.noteSite(share.site());
       events.forEach(this::add);
     }
 
     void add(Made event) {
+      numbers.put(event, log.end());
       history.add(event);
       log.noteEra(event.cluster(), event.era());
       Key task = Key.of(2, event.zone(), event.id());
@@ -185,6 +187,25 @@ final class ModelGroups {
     return events.filter(event -> event.zone().equals(zone)).toList();
   }
 
+  /** Returns the events that the groups from which a feed would get them no longer have. */
+  List<Made> dropped(Scope scope, long nowMillis) {
+    List<Made> dropped = new ArrayList<>();
+    Group owner = scope.isPrefix() ? null : groups.get(table().groupOf(scope.name()));
+    for (Group group : owner == null ? groups.values() : List.of(owner)) {
+      group.log.dropExpired(nowMillis - group.originMillis);
+      (owner == null ? ownEventsOf(group) : group.history.stream())
+          .filter(event -> group.numbers.get(event) < group.log.first())
+          .forEach(dropped::add);
+    }
+    return dropped;
+  }
+
+  /** Returns a number that rises whenever any group drops events, and also with new groups. */
+  long firstEvents(long nowMillis) {
+    groups.values().forEach(it -> it.log.dropExpired(nowMillis - it.originMillis));
+    return groups.values().stream().mapToLong(it -> it.log.first() - Place.ORIGIN.next()).sum();
+  }
+
   private static Stream<Made> ownEventsOf(Group group) {
     return group.history.stream()
         .skip(Math.max(0, group.lineage.firstOwnEvent() - Place.ORIGIN.next()));
@@ -195,7 +216,7 @@ final class ModelGroups {
     group.log.dropExpired(nowMillis - group.originMillis);
     SplitHistory splits = new SplitHistory(group.share, group.lineage);
     return new EventReads(group.log, (_, _, _) -> ByteString.EMPTY)
-        .page(scope, read, splits, nowMillis - group.originMillis)
+        .page(scope, read, splits)
         .setGivenAway(splits.givenAway(scope.name()))
         .build();
   }

@@ -24,9 +24,6 @@ public final class EventLog {
   /** The number of a group's first event. */
   static final long FIRST = Block.SLOTS;
 
-  /** The time of a drop, until the next {@link #dropExpired} gives it one. */
-  private static final long UNDATED = Long.MAX_VALUE;
-
   /** With n, events are kept up to 1/n longer than they must be. */
   private static final int SPANS_PER_WINDOW = 32;
 
@@ -55,11 +52,7 @@ public final class EventLog {
   private final Block.Writer open = new Block.Writer();
   private long mark = EventRanges.markOf(0, 0);
   private long end = FIRST;
-  private int siteLength;
   private long digestOfFullBlocks;
-
-  /** No event has been dropped after this time. */
-  private long lastDropMillis;
 
   // What the store has.
   private long writtenFirst;
@@ -69,10 +62,8 @@ public final class EventLog {
    * Resumes from the store. All times that it is given are on one clock, which never goes back.
    *
    * @param tag begins all of its keys
-   * @param storedMillis when the store was last written
    */
-  public EventLog(RowCache cache, int tag, long keepMillis, long storedMillis) {
-    this.lastDropMillis = storedMillis;
+  public EventLog(RowCache cache, int tag, long keepMillis) {
     this.blocks = cache.rows(Table.ARCHIVE, new EncodedRows());
     this.tag = tag;
     this.headKey = Key.tagged(tag).build();
@@ -83,15 +74,6 @@ public final class EventLog {
     }
     writtenFirst = first();
     writtenEnd = end;
-  }
-
-  /** Takes the name of the site for which the group was founded. See {@link EventCursor#format}. */
-  public void noteSite(String site) {
-    siteLength = site.length();
-  }
-
-  int siteLength() {
-    return siteLength;
   }
 
   /** Takes the cluster and the group's era, to which the following events belong. */
@@ -129,10 +111,8 @@ public final class EventLog {
   }
 
   public void dropExpired(long nowMillis) {
-    lastDropMillis = lastDropMillisAt(nowMillis);
     while (nextDropMillis() <= nowMillis) {
       spans.removeFirst();
-      lastDropMillis = nowMillis;
     }
   }
 
@@ -140,15 +120,10 @@ public final class EventLog {
   public void dropBefore(long number) {
     while (first() < number) {
       Span oldest = spans.removeFirst();
-      lastDropMillis = UNDATED;
       if (first() > number) {
         spans.addFirst(new Span(number, oldest.fromMillis, oldest.toMillis));
       }
     }
-  }
-
-  long lastDropMillisAt(long nowMillis) {
-    return lastDropMillis == UNDATED ? nowMillis : lastDropMillis;
   }
 
   /** Returns the time of the oldest event that is kept, or {@link Long#MAX_VALUE}. */

@@ -74,7 +74,11 @@ final class EventRanges {
     all.addAll(in.list(_ -> new Stretch(in.unsigned(), in.unsigned())));
   }
 
-  private static long eraOf(long mark) {
-    return mark >>> CLUSTER_BITS;
+  static int clusterOf(long mark) {
+    return (int) (mark & ((1 << CLUSTER_BITS) - 1));
+  }
+
+  static long eraOf(long mark) {
+    return (mark >>> CLUSTER_BITS) - 1;
   }
 }

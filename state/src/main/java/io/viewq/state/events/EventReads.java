@@ -2,6 +2,7 @@ package io.viewq.state.events;
 
 import io.viewq.group.Invariant;
 import io.viewq.protocol.Limits;
+import io.viewq.protocol.Zones;
 import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.Failure;
@@ -41,18 +42,19 @@ public record EventReads(EventLog log, StoredEvent.LargeResults largeResults) {
    * sides of a split have the events before it. A zone's feed gets those from the zone's owner, and
    * that of a prefix from the parent.
    */
-  public Reply.Builder page(Scope scope, ReadEvents request, SplitHistory splits, long nowMillis) {
-    Place place = placeOf(scope, request);
+  public Reply.Builder page(Scope scope, ReadEvents request, SplitHistory splits) {
+    Place place = placeOf(scope, request, splits);
     if (place == null) {
       // A node asks a zone's former owner about the zone's own cursor in this way.
       return scope.isPrefix()
-          ? page(new Scope(scope.name(), /* isPrefix= */ false), request, splits, nowMillis)
+          ? page(new Scope(scope.name(), /* isPrefix= */ false), request, splits)
           : Reply.newBuilder().setFailure(EventRefusals.BAD_CURSOR);
     }
     if (!scope.isPrefix() && splits.zones().keptByOthers().contains(scope.name())) {
       // This group is asked as a former owner, but the zone has passed its site by.
       return Reply.newBuilder().setEvents(EventPage.newBuilder().setNext(request.getAfter()));
     }
+    CursorFormat format = CursorFormat.of(request);
     long unread =
         place.equals(Place.OLDEST) ? log.first() : log.stretches().firstUnread(place, log.end());
     long firstOwn = scope.isPrefix() ? splits.lineage().firstOwnEvent() : 0;
@@ -62,7 +64,8 @@ public record EventReads(EventLog log, StoredEvent.LargeResults largeResults) {
       // reader has then yet to pass this one's split in the parent.
       return Reply.newBuilder()
           .setFailure(
-              EventRefusals.LOST.toBuilder().setNext(EventCursor.format(scope, Place.ORIGIN)));
+              EventRefusals.LOST.toBuilder()
+                  .setNext(format.format(scope, new EventCursor.InGroup(Place.ORIGIN))));
     }
     boolean isLost = isUndone || (scope.isPrefix() && isUnawareOfLoss(place, splits));
     unread = Math.max(unread, firstOwn);
@@ -70,13 +73,14 @@ public record EventReads(EventLog log, StoredEvent.LargeResults largeResults) {
       Failure.Builder failure =
           isLost ? EventRefusals.LOST.toBuilder() : EventRefusals.DROPPED.toBuilder();
       return Reply.newBuilder()
-          .setFailure(failure.setNext(cursorAt(scope, splits, Math.max(unread, log.first()))));
+          .setFailure(
+              failure.setNext(cursorAt(format, scope, splits, Math.max(unread, log.first()))));
     }
     EventPage.Builder page = EventPage.newBuilder();
     if (scope.isPrefix() && place.equals(Place.OLDEST)) {
-      page.setStart(cursorAt(scope, splits, unread));
+      page.setStart(cursorAt(format, scope, splits, unread));
       if (log.first() > Math.max(firstOwn, EventLog.FIRST) || splits.childrenBeforeLoss() > 0) {
-        page.setDroppedAgoMs(nowMillis - log.lastDropMillisAt(nowMillis));
+        page.setDroppedAgoMs(0); // A node of 0.4.0 then gives 410, unless the reader is new.
       }
     }
     long next =
@@ -87,10 +91,10 @@ public record EventReads(EventLog log, StoredEvent.LargeResults largeResults) {
             unread,
             request.hasLimit() ? request.getLimit() : Limits.DEFAULT_EVENTS_PER_PAGE);
     if (scope.isPrefix()) {
-      page.setChildren(splits.childrenBefore(next)).setClockMs(nowMillis);
+      page.setChildren(splits.childrenBefore(next));
     }
     return Reply.newBuilder()
-        .setEvents(page.setNext(cursorAt(scope, splits, next)).setMore(next < log.end()));
+        .setEvents(page.setNext(cursorAt(format, scope, splits, next)).setMore(next < log.end()));
   }
 
   /**
@@ -113,13 +117,23 @@ public record EventReads(EventLog log, StoredEvent.LargeResults largeResults) {
     return splits.hasLostInheritance() ? Place.BEGUN_EMPTY : Place.ORIGIN;
   }
 
-  private @Nullable Place placeOf(Scope scope, ReadEvents request) {
+  private @Nullable Place placeOf(Scope scope, ReadEvents request, SplitHistory splits) {
     if (!request.hasAfter()) {
       return Place.OLDEST;
     }
-    return request.getAfter().equals(EventCursor.NOW)
-        ? log.stretches().placeBefore(log.end())
-        : EventCursor.parseOne(scope, siteLength(scope), request.getAfter());
+    if (request.getAfter().equals(EventCursor.NOW)) {
+      return log.stretches().placeBefore(log.end());
+    }
+    EventCursor.InGroup cursor = CursorFormat.parseOne(scope, request.getAfter());
+    if (cursor == null) {
+      return null;
+    }
+    String site = siteIn(scope, splits);
+    if (cursor.site().equals(site)) {
+      return cursor.place();
+    }
+    // A zone passes only inwards, from one site to a new one within it.
+    return Zones.isWithin(site, cursor.site()) ? Place.ORIGIN : Place.OF_LOST_GROUP;
   }
 
   /** Returns the number of the first event that it has not looked at, or else the log's end. */
@@ -145,14 +159,14 @@ public record EventReads(EventLog log, StoredEvent.LargeResults largeResults) {
     return next;
   }
 
-  private String cursorAt(Scope scope, SplitHistory splits, long number) {
+  private String cursorAt(CursorFormat format, Scope scope, SplitHistory splits, long number) {
     Place place = log.stretches().placeBefore(number);
-    return EventCursor.format(
-        scope, siteLength(scope), place.equals(Place.ORIGIN) ? originIn(splits) : place);
+    Place known = place.equals(Place.ORIGIN) ? originIn(splits) : place;
+    return format.format(scope, new EventCursor.InGroup(siteIn(scope, splits), known));
   }
 
-  /** The cursor of a prefix names its groups. */
-  private int siteLength(Scope scope) {
-    return scope.isPrefix() ? 0 : log.siteLength();
+  /** The cursor of a prefix names its groups instead. */
+  private static String siteIn(Scope scope, SplitHistory splits) {
+    return scope.isPrefix() ? "" : splits.zones().site();
   }
 }

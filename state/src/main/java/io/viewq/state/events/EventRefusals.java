@@ -13,9 +13,12 @@ public final class EventRefusals {
 
   public static final Failure DROPPED =
       of(
-          ErrorCode.EVENTS_EXPIRED,
-          "Events after this cursor are older than `keep_events`, and have been dropped. Read the"
-              + " tasks' present state, and go on from this error's `next`.");
+              ErrorCode.EVENTS_EXPIRED,
+              "Events after this cursor are older than `keep_events`, and have been dropped. Read the"
+                  + " tasks' present state, and go on from this error's `next`.")
+          .toBuilder()
+          .setOnlyDropped(true)
+          .build();
 
   public static final Failure LOST =
       of(

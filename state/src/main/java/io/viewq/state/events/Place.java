@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * the group goes on from them. But after a recovery or a restore, lost events' numbers are given
  * out again. So a place also names the {@link Stretches stretch} of the event before it.
  *
- * @param mark that stretch's, or 0 if there was no event before it
+ * @param mark that stretch's, or a lower number than any if there was no event before it
  * @param start the number with which that stretch began
  * @param next the reader has passed all events with lower numbers
  * @param before the end of the stretch before that one, if there was any and the cursor has it
@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public record Place(long mark, long start, long next, @Nullable Place before) {
   /** A cursor names at most so many stretches before the last. */
   static final int MOST_BEFORE = 8;
+
+  /** The marks up to this one mean other things in {@link FormerCursors}. */
+  private static final int MARKS_BEFORE_LOSSES = 3;
 
   /** Before every event that the group has ever had. */
   public static final Place ORIGIN = new Place(0, EventLog.FIRST, EventLog.FIRST);
@@ -27,14 +30,8 @@ public record Place(long mark, long start, long next, @Nullable Place before) {
    */
   public static final Place BEGUN_EMPTY = new Place(1, EventLog.FIRST, EventLog.FIRST);
 
-  /** The same, in a child that the reader has not read, but whose split it has passed. */
-  public static final Place PAST_SPLIT = new Place(2, EventLog.FIRST, EventLog.FIRST);
-
-  /** Stands for the oldest event that was kept when the reader began, until the group answers. */
+  /** Stands for the oldest event that is kept. It is only asked for, and never answered. */
   public static final Place OLDEST = new Place(0, 0, 0);
-
-  /** The same, in a child whose split the reader has passed. */
-  public static final Place OLDEST_PAST_SPLIT = new Place(3, EventLog.FIRST, EventLog.FIRST);
 
   /**
    * No group has it, so a read from here is told that events are gone. It stands for a place in a
@@ -44,6 +41,16 @@ public record Place(long mark, long start, long next, @Nullable Place before) {
 
   public Place(long mark, long start, long next) {
     this(mark, start, next, null);
+  }
+
+  /** Whether there is an event before it. */
+  public boolean hasEra() {
+    return mark >= EventRanges.markOf(0, 0);
+  }
+
+  /** Counts the stretches before the last that a cursor may name. */
+  int earlierEras() {
+    return withEarlier(MOST_BEFORE).size() - 1;
   }
 
   /** Returns the ends of at most so many earlier stretches, oldest first, and then this place. */
@@ -60,7 +67,7 @@ public record Place(long mark, long start, long next, @Nullable Place before) {
    * many splits, which are at least one.
    */
   static Place emptiedAfter(int splits) {
-    return new Place(OLDEST_PAST_SPLIT.mark + splits, EventLog.FIRST, EventLog.FIRST);
+    return new Place(MARKS_BEFORE_LOSSES + splits, EventLog.FIRST, EventLog.FIRST);
   }
 
   /** If not, and the group is a child, the reader must first pass the split in the parent. */

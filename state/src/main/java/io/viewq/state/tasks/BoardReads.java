@@ -58,17 +58,15 @@ final class BoardReads {
               .setGivenAway(tables.ledger().splits.givenAway(request.getSearch().getZonePrefix()));
       case GET_HISTORY ->
           reply.setHistory(history(zone, request.getGetHistory().getTask(), nowMillis));
-      case READ_EVENTS -> feed(request, nowMillis);
+      case READ_EVENTS -> feed(request);
       default -> throw new Invariant.Violation(request.getKindCase() + " is not a read");
     };
   }
 
-  private Reply.Builder feed(Request request, long nowMillis) {
+  private Reply.Builder feed(Request request) {
     Scope scope = Scope.of(request);
     Ledger ledger = tables.ledger();
-    Reply.Builder reply =
-        events.page(
-            scope, request.getReadEvents(), ledger.splits, ledger.keepingClockAt(nowMillis));
+    Reply.Builder reply = events.page(scope, request.getReadEvents(), ledger.splits);
     return scope.isPrefix() ? reply.setGivenAway(ledger.splits.givenAway(scope.name())) : reply;
   }
 

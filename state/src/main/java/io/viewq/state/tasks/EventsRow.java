@@ -17,6 +17,6 @@ public final class EventsRow {
   public static long keptMillis(byte[] row, long groupMillis) {
     MemoryStore store = new MemoryStore();
     store.write(Checkpoint.ORIGIN, changes -> changes.put(Table.ROWS, KEY.bytes(), row));
-    return new EventLog(new RowCache(store, 0), Keys.EVENTS, 0, 0).keptMillisAt(groupMillis);
+    return new EventLog(new RowCache(store, 0), Keys.EVENTS, 0).keptMillisAt(groupMillis);
   }
 }

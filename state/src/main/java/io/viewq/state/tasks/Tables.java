@@ -48,8 +48,7 @@ record Tables(
     Timetable leases = new Timetable(TaskState.CLAIMED, indexes);
     HeldTasks held = new HeldTasks(live, queues, leases, indexes);
     HeapRoom room = new HeapRoom(cache, overrunBytes, undo, ledger, runs, held.fresh);
-    long storedMillis = ledger.keepingClockAt(cache.store().checkpoint().timeMillis());
-    EventLog log = new EventLog(cache, Keys.EVENTS, keepEventsMillis, storedMillis);
+    EventLog log = new EventLog(cache, Keys.EVENTS, keepEventsMillis);
     FinishedTasks finished = new FinishedTasks(cache, indexes, ledger, log, hashSalt);
     return new Tables(
         ledger,

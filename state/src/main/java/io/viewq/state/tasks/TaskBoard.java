@@ -256,11 +256,6 @@ public final class TaskBoard {
         .map(queue -> requireNonNull(queue).target().fields().text());
   }
 
-  /** See {@link io.viewq.state.events.EventLog#noteSite}. */
-  public void noteSite(String site) {
-    tables.events().log().noteSite(site);
-  }
-
   /** Must hear of the group's splits at its start, and of each further one. */
   public void noteSplits(SplitHistory splits) {
     ZoneSet known = tables.ledger().splits.zones();

@@ -5,11 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
+@ParameterizedClass
+@EnumSource(CursorFormat.class)
 class EventRangesTest {
   private static final Scope ZONE = new Scope("z", /* isPrefix= */ false);
   private static final long MONDAY = 300;
   private static final long TUESDAY = 400;
+  private static final Scope ALL = new Scope("", /* isPrefix= */ true);
+
+  @Parameter private CursorFormat format;
 
   @Test
   void historiesPartAtTheEarlierBackupWhateverWasRestoredSince() {
@@ -28,7 +36,7 @@ class EventRangesTest {
 
   @Test
   void aReaderOfHundredsOfGroupsIsToldWhereTheHistoriesPartToo() {
-    SortedMap<Integer, Place> places = EventCursor.parse(ZONE, cursorOfManyGroups());
+    SortedMap<Integer, Place> places = placesIn(cursorOfManyGroups());
 
     assertThat(places.values())
         .hasSize(500)
@@ -44,7 +52,7 @@ class EventRangesTest {
       all.put(group, past.placeBefore(600));
     }
 
-    assertThat(EventCursor.parse(ZONE, EventCursor.format(ZONE, all)).values())
+    assertThat(placesIn(cursorOf(all)).values())
         .allMatch(place -> history(1, MONDAY).firstUnread(place, 600) <= MONDAY)
         .allMatch(place -> past.firstUnread(place, 600) == 600);
   }
@@ -55,18 +63,18 @@ class EventRangesTest {
     all.put(0, history(1, MONDAY).placeBefore(600));
     all.put(1, new Place(EventRanges.markOf(1, 1), MONDAY, 600));
     all.put(2, history(1, MONDAY).placeBefore(600));
-    all.put(3, Place.OLDEST);
+    all.put(3, Place.ORIGIN);
     all.put(4, history(1, TUESDAY).placeBefore(600));
 
-    assertThat(EventCursor.parse(ZONE, EventCursor.format(ZONE, all))).isEqualTo(all);
+    assertThat(placesIn(cursorOf(all))).isEqualTo(all);
   }
 
-  private static String cursorOfManyGroups() {
+  private String cursorOfManyGroups() {
     SortedMap<Integer, Place> all = new TreeMap<>();
     for (int group = 0; group < 500; group++) {
       all.put(group, history(1_800_000_000, TUESDAY).placeBefore(600));
     }
-    return EventCursor.format(ZONE, all);
+    return cursorOf(all);
   }
 
   private static EventRanges history(long era, long restoredAt) {
@@ -76,7 +84,23 @@ class EventRangesTest {
     return stretches;
   }
 
-  private static Place readerAtTheEndOf(EventRanges history) {
-    return EventCursor.parseOne(ZONE, EventCursor.format(ZONE, history.placeBefore(600)));
+  private Place readerAtTheEndOf(EventRanges history) {
+    return CursorFormat.parseOne(
+            ZONE, format.format(ZONE, new EventCursor.InGroup(history.placeBefore(600))))
+        .place();
+  }
+
+  private String cursorOf(SortedMap<Integer, Place> places) {
+    SortedMap<Integer, GroupPlace> all = new TreeMap<>();
+    places.forEach((group, it) -> all.put(group, GroupPlace.unbegunAt(it).withBegun(true)));
+    return format.format(ALL, new EventCursor.InGroups(1, all));
+  }
+
+  private static SortedMap<Integer, Place> placesIn(String cursor) {
+    SortedMap<Integer, Place> places = new TreeMap<>();
+    ((EventCursor.InGroups) CursorFormat.parse(ALL, cursor))
+        .places()
+        .forEach((group, it) -> places.put(group, it.place()));
+    return places;
   }
 }
