@@ -76,7 +76,7 @@ public final class EditedRegistry extends Registry {
     return () -> {
       int before = map.level();
       try {
-        change(new MapChange.Upgrade(answers));
+        change(Proposal.of(new MapChange.Upgrade(answers)));
       } catch (ConfigException _) {
         world.trace().reach("upgrade refused");
       }
