@@ -126,7 +126,7 @@ class BurstsTest {
     calls.forEach(call -> call.reply(Reply.newBuilder().setEnqueued(Enqueued.newBuilder())));
     assertThat(calls).anyMatch(call -> call.request().getWrite().hasClaim());
     assertThat(calls).anyMatch(call -> call.request().getWrite().hasComplete());
-    assertThat(node.backend.holders.own().millisOf(ZoneTable.of(FakeBackend.GROUPS).groupOf("z")))
+    assertThat(node.backend.longestWaitIn(ZoneTable.of(FakeBackend.GROUPS).groupOf("z")))
         .as("the holder, which was refused with the rest of its session, stops requeues")
         .isEqualTo(Waits.UNBOUNDED_MILLIS);
     assertThat(calls).anyMatch(call -> call.request().getWrite().getSession().startsWith("other"));

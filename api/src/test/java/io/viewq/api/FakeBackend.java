@@ -8,6 +8,7 @@ import io.viewq.api.backend.Backend;
 import io.viewq.api.backend.RecoveryOrder;
 import io.viewq.api.backend.RecoveryResult;
 import io.viewq.group.Snapshot;
+import io.viewq.group.detector.Waits;
 import io.viewq.loop.SystemClock;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.Bearer;
@@ -142,5 +143,14 @@ final class FakeBackend implements Backend {
   @Override
   public Administration administration() {
     throw new UnsupportedOperationException("it has no directory");
+  }
+
+  /** Returns the longest wait that the node reports for the group, or for any of its zones. */
+  int longestWaitIn(int group) {
+    Waits waits = holders.own();
+    return waits.groupMillis().keySet().stream()
+        .filter(key -> Waits.isPartOf(group, key))
+        .mapToInt(waits::millisOf)
+        .reduce(waits.millisOf(group), Math::max);
   }
 }

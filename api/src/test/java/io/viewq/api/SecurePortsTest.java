@@ -439,7 +439,7 @@ class SecurePortsTest {
   }
 
   private int holdersWait() {
-    return node.backend.holders.own().millisOf(ZoneTable.of(FakeBackend.GROUPS).groupOf("z"));
+    return node.backend.longestWaitIn(ZoneTable.of(FakeBackend.GROUPS).groupOf("z"));
   }
 
   private static String completion(String authorization) {

@@ -373,7 +373,7 @@ class WaitingHoldersTest {
   }
 
   private int waitOf(int group) {
-    return node.backend.holders.own().millisOf(group);
+    return node.backend.longestWaitIn(group);
   }
 
   private static Request.Builder completion(long id) {

@@ -42,6 +42,7 @@ import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.Write;
 import io.viewq.service.Caller;
 import io.viewq.service.holders.HolderWaits;
+import io.viewq.state.tasks.RequeuesDue;
 import io.viewq.state.validation.InvalidRequestException;
 import io.viewq.state.validation.ValidRequest;
 import java.io.IOException;
@@ -255,9 +256,10 @@ class RouterTest {
   @Test
   void anOutsiderThatRefusesAHolderTellsAReplicaThoughItHasPassedNothingOn() throws Exception {
     node(4).holders.refused("wh");
+    int key = Waits.keyOf(0, RequeuesDue.hashOf("wh"));
 
-    while (node(1).holders.own().millisOf(0) != Waits.UNBOUNDED_MILLIS) {
-      assertThat(node(4).holders.own().millisOf(0)).as("time to tell").isPositive();
+    while (node(1).holders.own().millisOf(key) != Waits.UNBOUNDED_MILLIS) {
+      assertThat(node(4).holders.own().millisOf(key)).as("time to tell").isPositive();
       Thread.sleep(5);
     }
     assertThat(node(1).holders.ofClients()).isEqualTo(Waits.NONE);
@@ -266,7 +268,7 @@ class RouterTest {
   @Test
   void aReplicaNoticesThatAnOutsiderHasGoneThoughItPassedNothingOn() throws Exception {
     node(4).holders.refused("other");
-    TestClusters.await("its report", () -> node(2).holders.requeueLag(0).millis() > 10_000);
+    TestClusters.await("its report", () -> !node(2).holders.requeueLag(0).zoneMillis().isEmpty());
 
     node(4).close();
     Thread.sleep(1_200);
