@@ -211,6 +211,12 @@ class PythonClientTest(unittest.TestCase):
             self.office.enqueue("q", NewTask(0, id="a"))
             self.assertEqual([task.id for task in waiting.result(timeout=50)], ["a"])
 
+    def test_a_wait_among_very_many_priorities_is_a_bound(self) -> None:
+        self.office.enqueue("q", *(NewTask(0, priority=n) for n in range(100)))
+        self.assertFalse(self.zone.queue("q").oldest_ready_is_bound)
+        self.office.enqueue("q", NewTask(0, priority=100))
+        self.assertTrue(self.zone.queue("q").oldest_ready_is_bound)
+
     def test_a_tasks_times_and_history(self) -> None:
         before = datetime.now(UTC) - timedelta(seconds=1)
         robot = self.zone.open_session("robot")
