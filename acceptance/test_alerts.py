@@ -29,7 +29,9 @@ class AlertsTest(unittest.TestCase):
 
         for rule in RULES:
             with self.subTest(rule.get("alert") or rule["record"]):
-                metrics = set(re.findall(r'(?<!")\b(up\b|(?:viewq|jvm|process)[_:]\w+)', rule["expr"]))
+                metrics = set(
+                    re.findall(r'(?<!")\b(up\b|(?:viewq|jvm|process)[_:]\w+)', rule["expr"])
+                )
                 self.assertTrue(metrics)
                 self.assertLessEqual(metrics, exported.keys())
                 grouped = " ".join(re.findall(r"by \((.*?)\)", rule["expr"]))
