@@ -6,6 +6,7 @@ import io.viewq.admin.local.LocalNode;
 import io.viewq.state.levels.Program;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -40,6 +41,26 @@ class ClusterUpgradeTest {
       finish(running);
       assertThat(Files.readString(running.cluster.node("n1").log())).doesNotContain("in place of");
     }
+  }
+
+  @Test
+  void cursorsThatTheLastReleaseCannotReadComeOnlyWithLevel3() throws Exception {
+    try (RunningSample running = RunningSample.start("0.4.0", scratch);
+        SampleClient client =
+            new SampleClient(running.cluster.directory(), running.cluster.node("n1").address())) {
+      String ofAll = nextOf(client, "/v1/events?after=now");
+      String ofZone = nextOf(client, "/v1/zones/z/events?after=now");
+      assertThat(List.of(ofAll, ofZone)).allMatch(cursor -> cursor.startsWith("e1"));
+
+      running.steps.raiseTo(Program.CURRENT.highestLevel());
+
+      assertThat(nextOf(client, "/v1/events?after=" + ofAll)).startsWith("e2");
+      assertThat(nextOf(client, "/v1/zones/z/events?after=" + ofZone)).startsWith("e2");
+    }
+  }
+
+  private static String nextOf(SampleClient client, String path) throws Exception {
+    return client.ask(SampleClient.Question.get(path)).body().required("next").asString();
   }
 
   private static void finish(RunningSample running) throws Exception {

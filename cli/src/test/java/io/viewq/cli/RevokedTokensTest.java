@@ -81,6 +81,8 @@ class RevokedTokensTest {
     Path good = token("good");
     String zone = zoneOn(other);
     int group = cluster.get(other, zone).required("group").asInt();
+    String feed =
+        "/v1/events?after=" + cluster.get(other, "/v1/events").required("next").asString();
     Path map = cluster.data(other).resolve("map");
     await(() -> Files.exists(map));
     byte[] oldMap = Files.readAllBytes(map);
@@ -94,8 +96,8 @@ class RevokedTokensTest {
 
     assertThat(cluster.mapAt(other).revoked()).isEmpty();
     assertThat(status(stolen, other, zone + "/queues")).isEqualTo(401);
-    assertThat(status(good, other, "/v1/events")).isEqualTo(200);
-    assertThat(status(stolen, other, "/v1/events")).isEqualTo(401);
+    assertThat(status(good, other, feed)).isEqualTo(200);
+    assertThat(status(stolen, other, feed)).isEqualTo(401);
     assertThat(status(good, other, zone + "/events")).isEqualTo(200);
     assertThat(status(stolen, other, zone + "/events")).isEqualTo(401);
     assertThat(post(stolen, other, zone + "/sessions", "{}")).isEqualTo(401);
