@@ -56,6 +56,7 @@ final class ArchitectureTest {
             "cluster",
             "api",
             "node",
+            "migrate",
             "client",
             "admin",
             "importer",
@@ -86,6 +87,8 @@ final class ArchitectureTest {
             "group", "rows", "state", "service", "storage", "protocol", "loop", "cluster", "api")
         .whereLayer("client")
         .mayOnlyAccessLayers("protocol")
+        .whereLayer("migrate")
+        .mayOnlyBeAccessedByLayers("cli")
         .whereLayer("admin")
         .mayOnlyBeAccessedByLayers("importer", "cli")
         .whereLayer("importer")

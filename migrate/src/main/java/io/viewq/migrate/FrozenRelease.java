@@ -16,6 +16,10 @@ public final class FrozenRelease {
   /** The launcher sets it to the folder with the jars. */
   private static final String LIB_VARIABLE = "VIEWQ_FROZEN_LIB";
 
+  private static final int STANDARD_ERROR = 2;
+  private static final int F_SETFD = 2;
+  private static final int FD_CLOEXEC = 1;
+
   private final Path lib;
 
   private FrozenRelease(Path lib) {
@@ -44,6 +48,7 @@ public final class FrozenRelease {
             .skip(1)
             .takeWhile(word -> !word.equals("-cp"));
     List<String> command = command(options.toList(), "", "io.viewq.cli.Viewq", arguments);
+    closeFilesOnExec();
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment words = arena.allocate(ADDRESS, command.size() + 1);
       for (int i = 0; i < command.size(); i++) {
@@ -52,6 +57,15 @@ public final class FrozenRelease {
       CLibrary.call("execv", words.get(ADDRESS, 0).address(), words.address());
     }
     return new IOException("cannot execute " + command.getFirst());
+  }
+
+  /** The JVM leaves its own open, and the next one could then not listen for JMX or a debugger. */
+  private static void closeFilesOnExec() throws IOException {
+    try (Stream<Path> open = Files.list(Path.of("/proc/self/fd"))) {
+      open.mapToInt(it -> Integer.parseInt(it.getFileName().toString()))
+          .filter(descriptor -> descriptor > STANDARD_ERROR)
+          .forEach(descriptor -> CLibrary.call("fcntl", descriptor, F_SETFD, FD_CLOEXEC));
+    }
   }
 
   /**

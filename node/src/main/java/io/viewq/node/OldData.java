@@ -110,10 +110,10 @@ final class OldData {
     return storage.recoveredGroups().stream().filter(it -> it != node.cluster().directory());
   }
 
-  /** Every node has passed this check before the level rose above 2, so the log is then spared. */
+  /** A disk has passed this check before it gets a map above level 2, so its log is then spared. */
   private boolean isOld(NodeStorage storage, int group) {
     return !OldFormats.isServable(storage.store(group))
-        || (level <= FROZEN_LEVEL && hasOldMessages(storage, group));
+        || (savedLevel().orElse(0) <= FROZEN_LEVEL && hasOldMessages(storage, group));
   }
 
   /** Also counts those that may never be committed, since no single node can tell. */

@@ -33,15 +33,6 @@ public final class Requests {
     return contentBytes(request) + PART_BYTES * (tasksIn(write) + queues);
   }
 
-  /** Whether it has a field that nodes take only from level 2 on. */
-  public static boolean needsSecondLevel(Request request) {
-    Write write = request.getWrite();
-    return write.getEnqueue().hasLabel()
-        || write.getConfigure().getIfPausedByRestore()
-        || request.getGetQueue().hasLabel()
-        || whereOf(write).filter(where -> where.hasArrivals() || where.hasDeaths()).isPresent();
-  }
-
   /** Returns how many small operations take about as long as the request. */
   public static int work(Request request) {
     Write write = request.getWrite();

@@ -7,7 +7,6 @@ import io.viewq.cluster.security.RevocationText;
 import io.viewq.cluster.topology.Revocations;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.state.access.Revocation;
-import io.viewq.state.levels.Program;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +21,7 @@ public record RevocationEntries(Topology map, List<Entry> issued, Instant now) {
   private static final int PLAIN_IDS = 10_000;
 
   public List<String> forIds(List<String> ids) {
-    if (map.level() == Program.FIRST_LEVEL || map.revoked().size() + ids.size() <= PLAIN_IDS) {
+    if (map.revoked().size() + ids.size() <= PLAIN_IDS) {
       return ids;
     }
     Map<String, Long> scopes =

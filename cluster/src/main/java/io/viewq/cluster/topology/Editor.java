@@ -8,7 +8,6 @@ import io.viewq.cluster.config.Origin;
 import io.viewq.cluster.topology.Member.State;
 import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
-import io.viewq.state.levels.Program;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -247,11 +246,8 @@ public final class Editor {
           member.rack(),
           member.site()); // Another node may have its address by now.
     }
-    // Maps of the first level cannot hold the mark.
     boolean marks =
-        map.level() > Program.FIRST_LEVEL
-            && map.groups().stream()
-                .anyMatch(it -> it.founded() && it.replicas().equals(List.of(node)));
+        map.groups().stream().anyMatch(it -> it.founded() && it.replicas().equals(List.of(node)));
     return without.with((marks ? member.asEmptied() : member).in(state));
   }
 

@@ -80,10 +80,7 @@ public sealed interface MapChange {
    * Shows a recovered directory an older map, and revokes what that lists. See {@link Relearning}.
    */
   @JsonTypeName("remind")
-  record Remind(Topology map) implements MapChange {
-    /** Programs without this level take it for a malformed frame. */
-    public static final int LEVEL = 2;
-  }
+  record Remind(Topology map) implements MapChange {}
 
   /** What a node runs. */
   record NodeProgram(NodeId node, Program program) {}
@@ -134,10 +131,7 @@ public sealed interface MapChange {
 
   /** A replica keeps finding no room for its copy, in the split that began with that version. */
   @JsonTypeName("no_room")
-  record NoRoom(int child, long version, NodeId node) implements Report {
-    /** Programs without this level know neither it nor a split that is called off. */
-    public static final int LEVEL = 2;
-  }
+  record NoRoom(int child, long version, NodeId node) implements Report {}
 
   /**
    * A group's replicas should prefer to be its sequencer in another order. It is dropped unless the

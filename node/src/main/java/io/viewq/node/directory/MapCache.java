@@ -65,7 +65,9 @@ public final class MapCache implements Supplier<Topology> {
     this.program = node.program();
     this.seed = seed;
     this.file = file;
-    Topology implied = lifted(Topology.of(node.cluster()));
+    // An added node's own list says nothing of the level, and its hellos must not claim one.
+    Topology listed = Topology.of(node.cluster());
+    Topology implied = listed.groups().isEmpty() ? listed : lifted(listed);
     this.seeded = seed.read().map(MapCache::lifted).filter(this::isRecentEnough).orElse(implied);
     Optional<Topology> saved = read(file).map(MapCache::lifted);
     Topology copy = saved.orElse(seeded);

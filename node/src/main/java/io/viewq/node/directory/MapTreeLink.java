@@ -1,6 +1,5 @@
 package io.viewq.node.directory;
 
-import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.Proposal;
 import io.viewq.cluster.topology.ProposalResult;
 import io.viewq.group.NodeId;
@@ -56,7 +55,7 @@ final class MapTreeLink implements DirectoryLinks.Listener {
 
   private final End end;
   private final DirectoryLinks.Link link;
-  private final int theirLevel;
+
   // Bounded by the directory, which gives up on each after a few seconds.
   private final Map<Long, CompletableFuture<ProposalResult>> asked = new HashMap<>();
   private long theirVersion = UNKNOWN;
@@ -68,7 +67,7 @@ final class MapTreeLink implements DirectoryLinks.Listener {
 
   MapTreeLink(DirectoryLinks.Link link, End end) {
     this.end = end;
-    this.theirLevel = link.program().highestLevel();
+
     this.link = link;
     link.open(this);
     new DirectoryFrame.Has(end.newest().version()).sendOn(link);
@@ -124,10 +123,6 @@ final class MapTreeLink implements DirectoryLinks.Listener {
   }
 
   void ask(Proposal proposal, int hops, CompletableFuture<ProposalResult> verdict) {
-    if (proposal.change() instanceof MapChange.Remind && theirLevel < MapChange.Remind.LEVEL) {
-      verdict.complete(new ProposalResult.Unavailable());
-      return;
-    }
     long id = ++lastId;
     asked.put(id, verdict);
     var _ = verdict.whenComplete((_, _) -> asked.remove(id));

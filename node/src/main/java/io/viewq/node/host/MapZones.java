@@ -7,7 +7,6 @@ import io.viewq.group.Checkpoint;
 import io.viewq.node.directory.MapSource;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Changes;
-import io.viewq.state.levels.Program;
 import io.viewq.state.zones.SurrenderedTask;
 import io.viewq.state.zones.ZoneHandover;
 import io.viewq.state.zones.ZoneSet;
@@ -70,8 +69,8 @@ final class MapZones implements ZoneSource {
 
   @Override
   public void report(String site, ZoneHandover cession, long lastNumber) {
-    boolean isKnownToAll = maps.map().level() > Program.FIRST_LEVEL;
-    maps.report(new MapChange.Ceded(group, site, cession, isKnownToAll ? lastNumber : 0));
+
+    maps.report(new MapChange.Ceded(group, site, cession, lastNumber));
   }
 
   @Override
