@@ -6,10 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewq.admin.local.LocalNode;
 import io.viewq.admin.local.Ports;
 import io.viewq.cli.SampleClient.Answer;
-import io.viewq.cluster.config.Address;
 import io.viewq.state.levels.Program;
 import java.nio.file.Path;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,10 +24,10 @@ class OldBackupsTest {
   void intoNewFiles(Path release) throws Exception {
     Sample sample = Sample.unpack(release, scratch.resolve("sample"));
     Path site = scratch.resolve("restored");
-    String nodes = Ports.free(3).stream().map(Address::toString).collect(Collectors.joining(","));
+
     viewq("backup --check", sample.backup());
     String options = sample.transcript().initOptions();
-    viewq("init", site, "--for-restore", options, "--nodes", nodes);
+    viewq("init", site, "--for-restore", options, "--nodes", Ports.free(1).getFirst());
 
     try (RunningSample running = restore(release, sample, site)) {
       assertThat(running.steps.releases()).containsOnly(Program.CURRENT.version());
@@ -39,6 +37,7 @@ class OldBackupsTest {
 
   /**
    * An operator may have kept such files at hand. They set the level at which the cluster begins.
+   * Each of their three nodes repairs the rows by itself, and all must then agree.
    */
   @ParameterizedTest
   @ValueSource(strings = {"0.3.0", "0.4.0"})

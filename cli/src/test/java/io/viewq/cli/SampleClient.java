@@ -159,6 +159,10 @@ final class SampleClient implements AutoCloseable {
     for (Exchange exchange : exchanges) {
       Question question = exchange.question();
       Answer expected = kept.apply(exchange.answer().essence(name));
+      if (isSupersededOpening(exchange, exchanges)) {
+        // Releases before 0.5.0 listed the tasks of the worker's later session.
+        ((ObjectNode) expected.body()).putArray("held");
+      }
       if (question.path().endsWith("?state=claimed") && LISTED_BY_LEASE.contains(name)) {
         assertThat(kept.apply(ask(question).essence(name)).body().path("tasks"))
             .containsExactlyInAnyOrderElementsOf(expected.body().path("tasks"));
@@ -166,6 +170,19 @@ final class SampleClient implements AutoCloseable {
       }
       assertThat(kept.apply(ask(question).essence(name))).as("%s", question).isEqualTo(expected);
     }
+  }
+
+  private static boolean isSupersededOpening(Exchange one, List<Exchange> all) {
+    Question opening = one.question();
+    return opening.path().endsWith("/sessions")
+        && all.stream()
+            .skip(all.indexOf(one) + 1L)
+            .map(Exchange::question)
+            .anyMatch(
+                later ->
+                    later.path().equals(opening.path())
+                        && later.body().equals(opening.body())
+                        && !later.operation().equals(opening.operation()));
   }
 
   @Override
