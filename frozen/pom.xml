@@ -104,12 +104,15 @@
             <configuration>
               <outputDirectory>${project.build.directory}/lib/native</outputDirectory>
               <includes>librocksdbjni-linux64.so,META-INF/native/*_x86_64.so</includes>
-              <fileMappers>
-                <fileMapper implementation="org.codehaus.plexus.components.io.filemappers.FlattenFileMapper"/>
-              </fileMappers>
               <artifactItems>
-                <artifactItem><groupId>io.netty</groupId><artifactId>netty-tcnative-boringssl-static</artifactId><version>2.0.86.Final</version><classifier>linux-x86_64</classifier></artifactItem>
-                <artifactItem><groupId>io.netty</groupId><artifactId>netty-transport-native-epoll</artifactId><version>4.2.22.Final</version><classifier>linux-x86_64</classifier></artifactItem>
+                <artifactItem>
+                  <groupId>io.netty</groupId><artifactId>netty-tcnative-boringssl-static</artifactId><version>2.0.86.Final</version><classifier>linux-x86_64</classifier>
+                  <fileMappers><fileMapper implementation="org.codehaus.plexus.components.io.filemappers.FlattenFileMapper"/></fileMappers>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>io.netty</groupId><artifactId>netty-transport-native-epoll</artifactId><version>4.2.22.Final</version><classifier>linux-x86_64</classifier>
+                  <fileMappers><fileMapper implementation="org.codehaus.plexus.components.io.filemappers.FlattenFileMapper"/></fileMappers>
+                </artifactItem>
                 <artifactItem><groupId>org.rocksdb</groupId><artifactId>rocksdbjni</artifactId><version>11.14.0</version><classifier>linux64</classifier></artifactItem>
               </artifactItems>
             </configuration>
