@@ -115,6 +115,16 @@ class ForkTest(ScriptedTest):
         tenure.tell("stopping")
         self.assertEqual(outcome_of(handle, viewq.Job(tenure)), UNWANTED)
 
+    def test_the_jobs_that_a_program_keeps_hold_no_shared_memory(self) -> None:
+        maps, jobs = Path("/proc/self/maps"), list[viewq.Job]()
+        before = maps.read_text().count("\n")
+
+        for _ in range(1000):
+            outcome_of(jobs.append, viewq.Job(held()))
+
+        self.assertLess(maps.read_text().count("\n"), before + 500)
+        self.assertEqual({job.stop_reason for job in jobs}, {"lost"})
+
     def test_a_child_that_makes_no_call_keeps_no_connection_of_its_parent_open(self) -> None:
         seen = self.play(OPENED)
         self.zone.open_session("parent")

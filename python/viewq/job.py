@@ -6,7 +6,7 @@ import math
 import mmap
 import threading
 import time
-from typing import Any, Literal, get_args
+from typing import Any, Literal, cast, get_args
 
 from viewq import clock, process, waits, watchdog
 from viewq.records import Claim
@@ -38,7 +38,11 @@ class _SharedReasons:
     _GRAVEST_FIRST: tuple[StopReason, ...] = get_args(StopReason)
 
     def __init__(self) -> None:
-        self._flags = mmap.mmap(-1, len(self._GRAVEST_FIRST))  # A byte each, so no lock is needed.
+        # A byte each, so no lock is needed.
+        self._flags: mmap.mmap | bytearray = mmap.mmap(-1, len(self._GRAVEST_FIRST))
+
+    def stop_sharing(self) -> None:
+        self._flags = bytearray(self._flags[:])
 
     def add(self, reason: StopReason) -> None:
         self._flags[self._GRAVEST_FIRST.index(reason)] = 1
@@ -83,6 +87,9 @@ class Tenure:
         alarm.set_result(None)
 
 
+_NO_TENURE = Tenure(cast(Claim, None), is_begun=False)
+
+
 class Job:
     """One run of a handler. With `is_resumed`, an earlier run may have done a part of the task.
 
@@ -96,7 +103,7 @@ class Job:
         self._process = process.current()
         self._given = _SharedReasons()
         self._raised_in_children = _SharedReasons()
-        self._has_ended = mmap.mmap(-1, 1)
+        self._told = _SharedReasons()  # To this run alone.
 
     @property
     def stop_reason(self) -> StopReason | None:
@@ -107,19 +114,25 @@ class Job:
 
     def _end(self) -> None:
         """A thread or child that the handler has left must not go on beside the task's next run."""
-        if not self._is_in_child():
-            self._has_ended[0] = 1
-            self._tenure.wake_handler()
+        if self._is_in_child():
+            return
+        self._told.add("lost")
+        self._tenure.wake_handler()
+        # A program may keep its jobs, and a process can have only some 65,000 mappings.
+        self._tenure = _NO_TENURE
+        for reasons in self._told, self._given, self._raised_in_children:
+            reasons.stop_sharing()
 
     def _is_in_child(self) -> bool:
         return process.current() != self._process
 
     def _gravest_reason(self) -> StopReason | None:
-        told = self._tenure.told.gravest()
-        if told == "lost" or self._has_ended[0]:
+        tenure = self._tenure  # First, since `_end` replaces it after it has told the job.
+        told = tenure.told.gravest()
+        if told == "lost" or "lost" in self._told:
             return "lost"
         # By the clock, since the worker's own thread may not have woken from a pause yet.
-        return "lapsed" if clock.now() >= self._tenure.sure_until else told
+        return "lapsed" if clock.now() >= tenure.sure_until else told
 
     def check(self) -> None:
         """Raises `JobStoppedError` if there is a reason to stop. Call it before each move."""
