@@ -100,14 +100,15 @@ class OpenApiTest(unittest.TestCase):
         self.tour_lost_history()
         self.tour_a_revocation()
         self.tour_outage()
-        # These need disks that 0.3.0 has damaged, or a forgotten site. `CheckupsTest` and
-        # `ForgetfulDirectoryTest` have them.
+        # These need disks that 0.3.0 has damaged, or a recovery at level 2. `CheckupsTest` and
+        # `AdoptionTest` have them.
         self.assertEqual(
             [field.rpartition("/properties/")[2] for field in self.contract.uncovered()],
             [
                 "damaged_groups/items/group",
                 "damaged_groups/items/older_replicas",
-                "sites/items/replaced_nodes",
+                "map/skipped_numbers",
+                "map/next_group",
             ],
         )
 
@@ -338,6 +339,8 @@ class OpenApiTest(unittest.TestCase):
             cluster.start("n1")
             viewq("cluster", "recover", *there)
             eventually(lambda: "unheard" in str(self.call("getMap")))
+            self.assertFalse(self.call("getForgotten")["fenced"])
+            self.call("discardForgotten", {})
 
     def tour_a_revocation(self) -> None:
         with Cluster(1, "--secure") as cluster, patch.object(self, "cluster", cluster):

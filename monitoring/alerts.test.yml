@@ -245,6 +245,21 @@ tests:
             exp_annotations:
               summary: "1 group(s) do not serve, so their zones are at a standstill."
 
+  - name: one node is fenced for a moment, and one until an operator decides
+    interval: 1m
+    input_series:
+      - series: 'viewq_fenced{job="viewq", instance="n1"}'
+        values: 0 1x5
+      - series: 'viewq_fenced{job="viewq", instance="n2"}'
+        values: 0 0 0 1 0 0
+    alert_rule_test:
+      - alertname: ViewqNodeFenced
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: { job: viewq, instance: n1, severity: critical }
+            exp_annotations:
+              summary: "n1 is fenced, since the directory was recovered without it."
+
   - name: a node sets its data aside, and an operator deletes that later
     interval: 1m
     input_series:

@@ -102,6 +102,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} runs, but has not caught up in 15 minutes."
 
+      - alert: ViewqNodeFenced
+        expr: viewq_fenced == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} is fenced, since the directory was recovered without it."
+
       - alert: ViewqDataSetAside
         expr: viewq_data_set_aside == 1
         labels: { severity: warning }

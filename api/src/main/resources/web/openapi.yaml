@@ -1291,6 +1291,46 @@ paths:
               schema: { $ref: "#/components/schemas/History" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/node/forgotten:
+    get:
+      tags: [Inspection]
+      operationId: getForgotten
+      summary: List what this node knows and a recovered directory does not
+      responses:
+        "200":
+          description: Both lists are empty unless the directory has been recovered.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [node, fenced, histories, strangers]
+                properties:
+                  node: { type: string }
+                  fenced: { type: boolean, description: Whether it answers no client for that reason. }
+                  histories:
+                    type: array
+                    description: Each forgotten `map`, with its `grants` in words, any `obstacle` to adopting it, and its `second_owners`.
+                  strangers: { type: array, description: The addresses of forgotten nodes that have lately called this one. }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/node/forgotten/discard:
+    post:
+      tags: [Inspection]
+      operationId: discardForgotten
+      summary: Give that up, as `viewq cluster discard` does after its checks
+      requestBody: { $ref: "#/components/requestBodies/Empty" }
+      responses:
+        "200":
+          description: A fenced node has saved its tasks, now stops, and sets its data aside at its next start.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [task_files]
+                properties:
+                  task_files: { type: array, description: Their paths in the data directory. }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/node/directory/found:
     post:
       tags: [Inspection]
@@ -1795,9 +1835,9 @@ components:
                   state: { enum: [joining, active, draining, leaving] }
                   unheard: { type: boolean, description: Since the directory was recovered. }
                   emptied: { type: boolean, description: It has been drained of groups' only copies. }
-            last_number: { type: integer, format: int32, description: No node's number is used twice. }
+            last_number: { type: integer, format: int32, description: A new node gets the next. }
             skipped_numbers: { type: array, description: "The `first` and `last` of those that nodes may have which a recovery forgot." }
-            next_group: { type: integer, format: int32, description: "New groups skip the numbers below this, which groups may have that a recovery forgot." }
+            next_group: { type: integer, format: int32, description: "At level 2, new groups skip the numbers below this, which groups may have that a recovery forgot." }
             level: { type: integer, format: int32, description: Absent at level 1. }
             ring: { $ref: "#/components/schemas/Nodes" }
             sites:
@@ -1813,10 +1853,6 @@ components:
                   added: { type: integer, format: int64, description: "The version that added it, if any did." }
                   kept_zones: { type: object, description: The group of each zone that stayed outside. }
                   last_number: { type: integer, format: int64, description: Its positions and claim tokens begin above this. }
-                  replaced_nodes:
-                    description: The `node` and `address` of each node of a forgotten site whose name it has taken.
-                    type: array
-                    items: { type: object }
             planned_sites:
               description: Those that have been added, and have no groups yet.
               type: array
@@ -1853,7 +1889,7 @@ components:
                   stage: { enum: [copying, decided, called_off] }
                   copied: { $ref: "#/components/schemas/Nodes" }
             groups:
-              description: "By number: the shared groups, the directory, and those of sites and splits. A number that was skipped names only n999999999, which is no node."
+              description: "By number: the shared groups, the directory, and those of sites and splits. A number that was skipped names only n999999999, which is no node. An adopted group lists the `second_owners` that have yet to give up its zones."
               type: array
               items:
                 type: object

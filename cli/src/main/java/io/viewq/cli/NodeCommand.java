@@ -10,6 +10,7 @@ import io.viewq.cluster.config.NodeConfig;
 import io.viewq.cluster.config.NodeFile;
 import io.viewq.cluster.config.Sizing;
 import io.viewq.migrate.FrozenRelease;
+import io.viewq.node.DiscardedException;
 import io.viewq.node.NeedsFrozenRelease;
 import io.viewq.node.Node;
 import io.viewq.node.directory.MapSeed;
@@ -134,6 +135,10 @@ final class NodeCommand implements Callable<Integer> {
         log.error("halting: {}", unfit.get().getMessage());
         // The next start hands old data to 0.4.0, but no restart mends a program that is too old.
         halt(unfit.get().isProgramTooOld() ? ExitCode.USAGE : ExitCode.FAILED);
+      }
+      if (cause instanceof DiscardedException) {
+        log.warn("halting: {}", cause.getMessage());
+        halt(ExitCode.FAILED); // So that the systemd unit starts it again.
       }
       log.error("halting: thread {} failed", Thread.currentThread().getName(), cause);
     } finally {

@@ -16,6 +16,7 @@ import io.viewq.cluster.config.NodeConfig;
 import io.viewq.cluster.config.NodeFile;
 import io.viewq.cluster.config.Sizing;
 import io.viewq.cluster.topology.Topology;
+import io.viewq.node.DiscardedException;
 import io.viewq.node.Node;
 import io.viewq.node.directory.MapSeed;
 import io.viewq.storage.identity.MappedWitness;
@@ -104,6 +105,14 @@ final class InProcessCluster implements AutoCloseable {
     for (int number : numbers) {
       MappedWitness.delete(ownerOf(NodeFile.read(home(number))));
     }
+  }
+
+  /** Waits for so many nodes to ask for their end, as discarded ones do, and ends those named. */
+  void awaitDiscarded(int... numbers) throws Exception {
+    await(() -> failures.size() == numbers.length);
+    assertThat(failures).hasOnlyElementsOfType(DiscardedException.class);
+    crash(numbers);
+    failures.clear();
   }
 
   void awaitReady() throws Exception {

@@ -15,6 +15,7 @@ import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.cluster.config.Origin;
 import io.viewq.cluster.config.Protection;
 import io.viewq.cluster.topology.Editor;
+import io.viewq.cluster.topology.ForgottenPage;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.MapPage;
 import io.viewq.cluster.topology.Proposal;
@@ -205,6 +206,17 @@ final class ScriptedNode implements Backend, AutoCloseable {
                   Checkpoint.ORIGIN,
                   logEnd.filter(_ -> !isDirectoryEmpty),
                   List.of())));
+    }
+
+    @Override
+    public CompletableFuture<ForgottenPage> forgotten() {
+      return CompletableFuture.completedFuture(
+          new ForgottenPage(new NodeId(map.getNode()), /* fenced= */ false, List.of(), List.of()));
+    }
+
+    @Override
+    public CompletableFuture<List<String>> discard() {
+      throw new UnsupportedOperationException();
     }
 
     @Override

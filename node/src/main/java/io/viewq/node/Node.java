@@ -153,7 +153,7 @@ public final class Node implements AutoCloseable {
     SetAsideWatch setAside = new SetAsideWatch(storage, data);
     NodeSecurity security = loading.await();
 
-    MapCache cache = new MapCache(config, seed, storage.mapFile());
+    MapCache cache = new MapCache(config, seed, storage.files());
     if (cache.get().find(config.self()).isEmpty()) {
       throw new ConfigException(
           config.self() + " has been removed from the cluster. " + Member.ADVICE_IF_REMOVED);

@@ -4,6 +4,7 @@ import io.viewq.api.backend.Administration;
 import io.viewq.api.backend.Backend;
 import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.cluster.config.Origin;
+import io.viewq.cluster.topology.ForgottenPage;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.MapPage;
 import io.viewq.cluster.topology.Proposal;
@@ -15,15 +16,23 @@ import io.viewq.node.directory.Directory;
 import io.viewq.node.directory.Founders;
 import io.viewq.node.host.Host;
 import io.viewq.node.relay.Router;
-import io.viewq.state.levels.Program;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** What the client ports call to read or change the cluster's map. */
-record NodeAdministration(ClusterConfig cluster, Directory directory, Host host, Router router)
+record NodeAdministration(
+    ClusterConfig cluster,
+    Directory directory,
+    Host host,
+    Router router,
+    Consumer<Throwable> failed)
     implements Administration {
+  /** Time enough for the answer to reach the operator. */
+  private static final int LAST_ANSWER_MILLIS = 1_000;
+
   @Override
   public MapPage map() {
     return MapPage.of(cluster, directory.map());
@@ -65,7 +74,7 @@ record NodeAdministration(ClusterConfig cluster, Directory directory, Host host,
    * All nodes once had that map's level, but hosts may since have been installed from old images.
    */
   private CompletableFuture<Topology> atALevelOfAllNodes(Topology older) {
-    Topology unraised = older.withLevel(Program.FIRST_LEVEL);
+    Topology unraised = older.withLevel(Math.min(older.level(), directory.map().level()));
     if (older.level() <= directory.map().level()) {
       return CompletableFuture.completedFuture(unraised);
     }
@@ -136,6 +145,26 @@ record NodeAdministration(ClusterConfig cluster, Directory directory, Host host,
   @Override
   public CompletableFuture<List<String>> tasksSetAside() {
     return host.tasksSetAside();
+  }
+
+  @Override
+  public CompletableFuture<ForgottenPage> forgotten() {
+    return directory.forgotten();
+  }
+
+  @Override
+  public CompletableFuture<List<String>> discard() {
+    return directory
+        .discard(host::setTasksAside)
+        .thenCompose(
+            mustEnd -> {
+              if (mustEnd) {
+                directory
+                    .scheduler()
+                    .after(LAST_ANSWER_MILLIS, () -> failed.accept(new DiscardedException()));
+              }
+              return host.tasksSetAside();
+            });
   }
 
   @Override

@@ -95,7 +95,8 @@ final class NodeBackend implements Backend {
 
     this.map = new ClientMap(config, directory::map, router::sequencerOf);
     this.recoveries = new Recoveries(host, directory, config.cluster().directory());
-    this.administration = new NodeAdministration(config.cluster(), directory, host, router);
+    this.administration =
+        new NodeAdministration(config.cluster(), directory, host, router, node.failed());
   }
 
   @Override
@@ -259,6 +260,9 @@ final class NodeBackend implements Backend {
 
   @Override
   public CompletableFuture<Snapshot> backUp(int group, Optional<Bearer> bearer) {
+    if (host.isFenced()) {
+      return CompletableFuture.failedFuture(new IllegalStateException("This node is fenced."));
+    }
     HostedGroup hosted = router.zones().hasGroup(group) ? host.group(group) : null;
     return hosted == null
         ? CompletableFuture.failedFuture(

@@ -88,6 +88,10 @@ final class NodeMetrics {
         "The version of the cluster's map here.",
         () -> directory.map().version());
     gauge(
+        "viewq_fenced",
+        "1 while the node answers no client, since it runs what a recovered directory lacks.",
+        () -> flag(directory.isFenced()));
+    gauge(
         "viewq_groups",
         "The cluster's groups, without the directory. It is 0 until a new node has the map.",
         () -> directory.map().dataGroups().count());

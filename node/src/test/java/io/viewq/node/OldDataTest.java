@@ -24,6 +24,7 @@ import io.viewq.state.levels.LevelException;
 import io.viewq.state.levels.Program;
 import io.viewq.storage.NodeStorage;
 import io.viewq.storage.StorageConfig;
+import io.viewq.storage.WholeFile;
 import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.Owner;
 import io.viewq.storage.log.SharedLog;
@@ -101,7 +102,7 @@ class OldDataTest {
             new SystemClock(),
             ordering::add,
             failures::add)) {
-      storage.mapFile().write(TopologyJson.pack(Topology.of(cluster).withLevel(2)));
+      WholeFile.map(storage.files()).write(TopologyJson.pack(Topology.of(cluster).withLevel(2)));
       OldData data = check(Program.CURRENT);
 
       append(storage, 1, riseToLevel2, ordering);
@@ -116,7 +117,7 @@ class OldDataTest {
       assertThatThrownBy(() -> data.checkGroups(storage)).isInstanceOf(NeedsFrozenRelease.class);
 
       // Whatever put that group there, the rest of this disk is current, and must not be set aside.
-      storage.mapFile().write(TopologyJson.pack(Topology.of(cluster).withLevel(3)));
+      WholeFile.map(storage.files()).write(TopologyJson.pack(Topology.of(cluster).withLevel(3)));
       assertThatThrownBy(() -> check(Program.CURRENT).checkGroups(storage))
           .isInstanceOf(ConfigException.class);
       assertThat(failures).isEmpty();

@@ -1,5 +1,7 @@
 package io.viewq.service;
 
+import static java.util.Objects.requireNonNull;
+
 import io.viewq.group.Application;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
@@ -192,6 +194,14 @@ public final class Dispatcher implements Application {
   public void passWaitsTo(BiConsumer<ValidRequest, Caller> other) {
     applyAll();
     service.passWaitsTo(other);
+  }
+
+  /**
+   * Gives all unfinished tasks to the zone source, as if it gave up every zone. It changes nothing.
+   */
+  public void saveAllTasks() {
+    applyAll();
+    state.saveAllTasksTo(requireNonNull(zoneSource));
   }
 
   /**

@@ -18,6 +18,7 @@ import io.viewq.state.tasks.WallClock;
 import io.viewq.state.zones.SplitCounters;
 import io.viewq.state.zones.ZoneSource;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
@@ -107,6 +108,12 @@ public final class StateMachine {
       zones.notePurgeBegun();
       board.beginPurge();
     }
+  }
+
+  /** Lists the unfinished tasks of the zones that it owns. */
+  public void saveAllTasksTo(ZoneSource source) {
+    OwnedZones.Loss all = new OwnedZones.Loss(Set.of(""), zones.share()::owns);
+    new SurrenderedZones(board, checkpoint, all).saveTasksTo(source);
   }
 
   /** Must follow each entry's messages. See {@link OwnedZones#forkIfDue}. */

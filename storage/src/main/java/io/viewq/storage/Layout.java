@@ -38,6 +38,10 @@ final class Layout {
           DiskIdentity.DRAFT_FILE,
           WholeFile.MAP,
           WholeFile.MAP + WholeFile.DRAFT_SUFFIX,
+          WholeFile.OTHER_MAPS,
+          WholeFile.OTHER_MAPS + WholeFile.DRAFT_SUFFIX,
+          WholeFile.DISCARDED,
+          WholeFile.DISCARDED + WholeFile.DRAFT_SUFFIX,
           WholeFile.ADDRESSES,
           WholeFile.HOLDER_ZONES,
           WholeFile.HOLDER_ZONES + WholeFile.DRAFT_SUFFIX,
@@ -79,13 +83,12 @@ final class Layout {
     return CONTENTS.stream().anyMatch(disk::exists);
   }
 
-  /**
-   * Deletes what an interrupted blank start had made, and any mark of the damage that led to it.
-   */
+  /** Deletes what an interrupted blank start had made, and any mark of what led to it. */
   static void clear(Disk disk) throws IOException {
     disk.delete(SharedLog.DIRECTORY);
     disk.delete(STORE);
     disk.delete(DAMAGE_MARK);
+    disk.delete(WholeFile.DISCARDED);
     disk.syncDirectory(Disk.ROOT);
   }
 

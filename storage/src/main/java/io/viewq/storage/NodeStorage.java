@@ -45,7 +45,7 @@ public final class NodeStorage implements NodeDisk, AutoCloseable {
   private final RocksState state;
   private final DataDirectory directory;
   private final SpaceWatch space;
-  private final WholeFile mapFile;
+
   private final OutrankedCopies outranked;
   private final WholeFile addressFile;
   private final RealDisk disk;
@@ -68,7 +68,7 @@ public final class NodeStorage implements NodeDisk, AutoCloseable {
     own(disk);
     Headroom headroom = own(new Headroom(disk));
     headroom.lend();
-    mapFile = WholeFile.map(disk);
+
     addressFile = WholeFile.addresses(disk);
     state = own(new RocksState(storeSetup(config, disk, failed)));
     IoThreads threads = own(new IoThreads(failed));
@@ -205,8 +205,9 @@ public final class NodeStorage implements NodeDisk, AutoCloseable {
         .thenAccept(_ -> {});
   }
 
-  public WholeFile mapFile() {
-    return mapFile;
+  /** Returns the data directory, for the node's maps. */
+  public Disk files() {
+    return disk;
   }
 
   public WholeFile addressFile() {

@@ -69,6 +69,9 @@ final class Startup {
     if (identity.get().incarnation().equals(Incarnation.NONE)) {
       return startBlank("the last start was blank, and did not finish");
     }
+    if (disk.exists(WholeFile.DISCARDED)) {
+      return distrust("an operator has discarded the data");
+    }
     LogRecovery recovery = new LogRecovery(logSetup);
     long notedSince;
     try {

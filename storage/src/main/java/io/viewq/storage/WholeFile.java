@@ -9,6 +9,8 @@ import java.util.Optional;
 /** A small file of the data directory that is read and replaced whole, by one thread at a time. */
 public final class WholeFile {
   static final String MAP = "map";
+  static final String OTHER_MAPS = "other-maps";
+  static final String DISCARDED = "discarded";
   static final String ADDRESSES = "addresses";
   static final String HOLDER_ZONES = "holder-zones";
   static final String RESTORED = "restored";
@@ -25,6 +27,16 @@ public final class WholeFile {
   /** Returns the file in which a node keeps the cluster's map. */
   public static WholeFile map(Disk disk) {
     return new WholeFile(disk, MAP);
+  }
+
+  /** Returns the file of the maps that it knows, and does not go by. */
+  public static WholeFile otherMaps(Disk disk) {
+    return new WholeFile(disk, OTHER_MAPS);
+  }
+
+  /** Returns the file that, once written, has the next start set the directory's contents aside. */
+  public static WholeFile discarded(Disk disk) {
+    return new WholeFile(disk, DISCARDED);
   }
 
   /** Returns the file in which a node notes where its peers' host names led. */
@@ -54,5 +66,10 @@ public final class WholeFile {
   /** Replaces the file, atomically and durably. */
   public void write(byte[] bytes) throws IOException {
     disk.replace(name, name + DRAFT_SUFFIX, ByteBuffer.wrap(bytes));
+  }
+
+  @Override
+  public String toString() {
+    return disk + "/" + name;
   }
 }

@@ -4,10 +4,10 @@ import io.viewq.admin.connect.DirectoryClient;
 import io.viewq.cluster.config.Address;
 import io.viewq.cluster.config.ClusterDirectory;
 import io.viewq.cluster.config.ConfigException;
+import io.viewq.cluster.topology.Adoption;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.Member;
 import io.viewq.cluster.topology.Proposal;
-import io.viewq.cluster.topology.Relearning;
 import io.viewq.cluster.topology.Revocations;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
@@ -24,7 +24,7 @@ import java.util.function.Consumer;
  * The maps under {@code --cluster}. Commands record each revocation, site and split there, so these
  * may know what all the nodes that take part in a recovery have forgotten.
  */
-public record FiledMaps(List<Topology> maps, Consumer<String> warn) {
+public record FiledMaps(List<Topology> maps) {
   /** Reads them, and warns of those that cannot be read. */
   public static FiledMaps of(Optional<Path> directory, String clusterId, Consumer<String> warn)
       throws IOException {
@@ -40,7 +40,7 @@ public record FiledMaps(List<Topology> maps, Consumer<String> warn) {
         }
       }
     }
-    return new FiledMaps(List.copyOf(byVersion.values()), warn);
+    return new FiledMaps(List.copyOf(byVersion.values()));
   }
 
   public boolean knowMoreThan(Topology present) {
@@ -80,22 +80,11 @@ public record FiledMaps(List<Topology> maps, Consumer<String> warn) {
 
   private Topology remindOf(DirectoryClient directory, Topology filed)
       throws IOException, InterruptedException {
-    try {
-      return directory.propose(Proposal.of(new MapChange.Remind(filed))).map();
-    } catch (DirectoryClient.Refusal e) {
-      if (!e.isNotUnderstood()) {
-        throw e;
-      }
-    }
-    warn.accept(
-        "nodes of viewq 0.3.0 take back only revocations. Upgrade them, so that the directory also learns of added nodes, sites and moved zones");
-    return filed.revoked().isEmpty()
-        ? directory.map(0).map()
-        : directory.propose(Proposal.of(new MapChange.Revoke(filed.revoked()))).map();
+    return directory.propose(Proposal.of(new MapChange.Remind(filed))).map();
   }
 
   private static boolean knowsMore(Topology filed, Topology present) {
-    return Relearning.isDue(present, filed) || !lostRevocations(filed, present).isEmpty();
+    return new Adoption(present, filed).isDue() || !lostRevocations(filed, present).isEmpty();
   }
 
   private static List<String> lostRevocations(Topology filed, Topology present) {

@@ -52,7 +52,7 @@ public record Health(
       List<String> suspected,
       String arrivalObstacle,
       @Nullable NodeVersion program) {
-    boolean answered() {
+    public boolean answered() {
       return state.equals("ready") || state.equals("not ready");
     }
 

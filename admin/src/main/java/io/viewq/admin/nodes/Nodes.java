@@ -15,9 +15,10 @@ import io.viewq.admin.text.Json;
 import io.viewq.api.backend.LogEnds;
 import io.viewq.api.backend.NodeVersion;
 import io.viewq.cluster.config.Address;
+import io.viewq.cluster.topology.ForgottenPage;
 import io.viewq.cluster.topology.MapPage;
-import io.viewq.cluster.topology.ReplacedSite;
 import io.viewq.cluster.topology.Topology;
+import io.viewq.cluster.topology.TopologyJson;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.NodeAddress;
@@ -32,6 +33,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,6 +53,9 @@ public final class Nodes implements AutoCloseable {
 
   /** The node may first have to ask the directory, and other nodes. */
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(5);
+
+  /** The node writes all its unfinished tasks first. */
+  private static final Duration DISCARD_TIMEOUT = Duration.ofHours(1);
 
   /** A thousand handshakes at once would take this process so long that nodes seemed silent. */
   private static final int AT_ONCE = 32;
@@ -77,6 +82,8 @@ public final class Nodes implements AutoCloseable {
       String node, List<Copy> groups, List<String> taskFiles, @Nullable List<Integer> underWay) {
     record Copy(int group, long timeMs, String logEnd) {}
   }
+
+  private record DiscardPage(List<String> taskFiles) {}
 
   private record VitalsPage(String node, Overview.Vitals vitals) {}
 
@@ -110,9 +117,6 @@ public final class Nodes implements AutoCloseable {
   private final HttpClient http;
   private final Semaphore turns = new Semaphore(AT_ONCE);
   private final OwnDelay ownDelay = new OwnDelay();
-
-  /** As of the last survey. To ask again could fail a command that has its answer already. */
-  private List<ReplacedSite.Node> replacedNodes = List.of();
 
   private Nodes(Reached reached) {
     this.reached = reached;
@@ -204,9 +208,7 @@ public final class Nodes implements AutoCloseable {
 
   /** The clients' map leaves out the directory, and where groups are going. */
   private Topology wholeMap() {
-    Topology whole = MapPage.readKnownPart(mapPage()).map();
-    replacedNodes = whole.sites().stream().flatMap(site -> site.replacedNodes().stream()).toList();
-    return whole;
+    return MapPage.readKnownPart(mapPage()).map();
   }
 
   private JsonNode mapPage() {
@@ -266,16 +268,9 @@ public final class Nodes implements AutoCloseable {
         .collect(toSet());
   }
 
-  /**
-   * Returns the files of tasks that the named nodes and those of replaced sites have set aside, and
-   * who has each.
-   */
+  /** Returns the files of tasks that the named nodes have set aside, and who has each. */
   public Map<String, List<String>> taskFilesAt(List<String> names) {
-    List<CompletableFuture<Optional<SetAsidePage>>> ofReplaced =
-        replacedNodes.stream().map(this::setAsideAt).toList();
-    List<SetAsidePage> pages =
-        new ArrayList<>(askEach(names::contains, "/v1/node/set-aside", SetAsidePage.class));
-    ofReplaced.forEach(page -> page.join().ifPresent(pages::add));
+    List<SetAsidePage> pages = askEach(names::contains, "/v1/node/set-aside", SetAsidePage.class);
     Map<String, List<String>> holders = new TreeMap<>();
     for (SetAsidePage page : pages) {
       page.taskFiles()
@@ -284,14 +279,45 @@ public final class Nodes implements AutoCloseable {
     return holders;
   }
 
-  /** The node may be long gone, and another may have its address. */
-  private CompletableFuture<Optional<SetAsidePage>> setAsideAt(ReplacedSite.Node node) {
-    return fetch(
-            credentials.request(node.address(), "/v1/node/set-aside").timeout(TIMEOUT),
-            SetAsidePage.class)
-        .handle(
-            (page, _) ->
-                Optional.ofNullable(page).filter(it -> it.node().equals(node.node().toString())));
+  /** Returns the pages that are given, in that order. Release 0.4.0 has none. */
+  public Map<Address, ForgottenPage> forgottenAt(List<Address> addresses) {
+    Map<Address, CompletableFuture<JsonNode>> asked = new LinkedHashMap<>();
+    for (Address address : addresses) {
+      asked.put(
+          address,
+          fetch(
+              credentials.request(address, "/v1/node/forgotten").timeout(TIMEOUT), JsonNode.class));
+    }
+    Map<Address, ForgottenPage> pages = new LinkedHashMap<>();
+    asked.forEach(
+        (address, answer) ->
+            answer
+                .handle((page, _) -> Optional.ofNullable(page))
+                .join()
+                .ifPresent(
+                    it ->
+                        pages.put(
+                            address, TopologyJson.MAPPER.treeToValue(it, ForgottenPage.class))));
+    return pages;
+  }
+
+  /** Has a node give up what the directory has forgotten, and returns its files of tasks. */
+  public List<String> discardAt(Address address) {
+    HttpRequest.Builder post =
+        credentials
+            .request(address, "/v1/node/forgotten/discard")
+            .header("Content-Type", "application/json")
+            .timeout(DISCARD_TIMEOUT)
+            .POST(BodyPublishers.ofString("{}"));
+    try {
+      return fetch(post, DiscardPage.class).join().taskFiles();
+    } catch (CompletionException e) {
+      rethrowDenial(e);
+      throw new CommandException(
+          ExitCode.OUTCOME_UNKNOWN,
+          "%s did not say that it has discarded its data (%s). See its log, and 'viewq status'"
+              .formatted(address, describe(e)));
+    }
   }
 
   /** Asks all nodes for a page, and returns those that are given. */

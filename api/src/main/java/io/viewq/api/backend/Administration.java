@@ -1,6 +1,7 @@
 package io.viewq.api.backend;
 
 import io.viewq.cluster.config.Origin;
+import io.viewq.cluster.topology.ForgottenPage;
 import io.viewq.cluster.topology.MapPage;
 import io.viewq.cluster.topology.Proposal;
 import io.viewq.cluster.topology.ProposalResult;
@@ -38,6 +39,17 @@ public interface Administration {
   default CompletableFuture<List<String>> tasksSetAside() {
     return CompletableFuture.completedFuture(List.of());
   }
+
+  /** Returns what this node knows, and a recovered directory does not. */
+  CompletableFuture<ForgottenPage> forgotten();
+
+  /**
+   * Takes an operator's word that none of that is to be adopted. A fenced node saves its tasks,
+   * ends a moment later, and sets its data aside at its next start.
+   *
+   * @return the {@link #tasksSetAside} afterwards
+   */
+  CompletableFuture<List<String>> discard();
 
   /**
    * Takes an operator's word that the cluster has never served. Any sign that it has still wins.

@@ -17,6 +17,12 @@ public final class RoutingRefusals {
           "This node cannot reach a replica of the zone's group. Retry with the same operation ID,"
               + " on another node if possible.");
 
+  public static final Reply FENCED =
+      retry(
+          ErrorCode.NO_QUORUM,
+          "This node is fenced, since the cluster's directory was recovered without it. Retry with"
+              + " the same operation ID on another node. An operator must see 'viewq status'.");
+
   public static final Reply OUTCOME_UNKNOWN =
       retry(
           ErrorCode.OUTCOME_UNKNOWN,

@@ -1,6 +1,7 @@
 package io.viewq.api.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -128,6 +129,23 @@ final class DirectoryPages {
                         .put("refusal", result.refusals().getOrDefault(directory, ""))));
   }
 
+  CompletableFuture<Response> forgotten() {
+    return NodePages.inTime(backend.administration().forgotten(), DirectoryPages::page);
+  }
+
+  /** It takes as long as the tasks take to write. */
+  CompletableFuture<Response> discard() {
+    return backend
+        .administration()
+        .discard()
+        .thenApply(files -> Response.ok(json -> json.strings("task_files", files)))
+        .exceptionally(
+            failure ->
+                Errors.notReady(
+                    "The node could not discard its data (%s). It is safe to ask again."
+                        .formatted(requireNonNullElse(failure.getCause(), failure).getMessage())));
+  }
+
   CompletableFuture<Response> found() {
     backend.administration().permitFounding();
     boolean isFounded = backend.administration().map().map().isPublished();
@@ -170,7 +188,7 @@ final class DirectoryPages {
             sites.isEmpty() ? "" : " Their sites are: %s.".formatted(String.join(", ", sites)));
   }
 
-  private static Response page(MapPage page) {
+  private static Response page(Record page) {
     return Response.json(
         HttpResponseStatus.OK,
         (TopologyJson.MAPPER.writeValueAsString(page) + "\n").getBytes(UTF_8));

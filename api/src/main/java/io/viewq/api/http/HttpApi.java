@@ -240,6 +240,8 @@ public final class HttpApi {
       case "v1/node/recover" ->
           new Endpoint(Permission.ADMINISTER, HttpMethod.POST, pages::recover);
 
+      case "v1/node/forgotten" -> monitoring(name, directory::forgotten);
+      case "v1/node/forgotten/discard" -> action(Permission.ADMINISTER, directory::discard);
       case "v1/node/directory" -> monitoring(name, directory::replica);
       case "v1/node/directory/recover" -> action(Permission.ADMINISTER, directory::recover);
       case "v1/node/directory/found" -> action(Permission.ADMINISTER, directory::found);

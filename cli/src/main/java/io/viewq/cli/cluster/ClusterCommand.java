@@ -18,6 +18,8 @@ import picocli.CommandLine.Command;
       SplitCommands.HalveCommand.class,
       MapCommands.WaitCommand.class,
       MapCommands.RecoverCommand.class,
+      ForgottenCommands.AdoptCommand.class,
+      ForgottenCommands.DiscardCommand.class,
       FoundCommand.class,
     })
 public final class ClusterCommand {}

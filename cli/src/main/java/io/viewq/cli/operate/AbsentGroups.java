@@ -9,6 +9,7 @@ import io.viewq.admin.nodes.Nodes;
 import io.viewq.admin.nodes.RecoveryPlan;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.Proposal;
+import io.viewq.cluster.topology.Site;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.cluster.topology.UnheardNodes;
 import io.viewq.group.NodeId;
@@ -27,7 +28,7 @@ public final class AbsentGroups {
   private static final String RISK =
       " cannot be asked, and may know what the recovered directory has forgotten. Until one of"
           + " their nodes is back, a revoked token can work again, and a zone that has moved there"
-          + " can be served here too. Its tasks here are then set aside, for you to import."
+          + " can be served here too. You must then choose between the two sides."
           + " A group that has moved to absent nodes, and is listed to be recovered, loses what they hold.";
 
   @Option(
@@ -78,7 +79,7 @@ public final class AbsentGroups {
   }
 
   private static Predicate<NodeId> unheardIn(Topology map) {
-    return node -> UnheardNodes.mayInclude(map, node);
+    return UnheardNodes.in(map)::contains;
   }
 
   private static List<Integer> absent(RecoveryPlan plan, Predicate<NodeId> isUnheard) {
@@ -94,6 +95,14 @@ public final class AbsentGroups {
 
   private void requireConsent(
       RecoveryPlan plan, Predicate<NodeId> isUnheard, boolean recoversGroups, PrintWriter out) {
+    if (recoversGroups && (plan.recoversDirectory() || plan.map().directoryEra() > 0)) {
+      // No answer can show such a site, so only the operator can rule it out.
+      out.printf(
+          "The directory's map is a recovered one, and has the sites %s. If the cluster has another, or"
+              + " a move that 'viewq cluster show' lacks, its nodes may be serving zones that these groups"
+              + " will take for their own. Then stop those nodes, or mend the link to them, first.%n%n",
+          plan.map().sites().stream().map(Site::name).toList());
+    }
     List<Integer> absent = absent(plan, isUnheard);
     // Any other group goes by its own log.
     boolean isWordAwaited =

@@ -173,7 +173,7 @@ public final class RecoverCommand implements Callable<Integer> {
       if (lacksSome) {
         absentGroups.requireConsentToForget();
       }
-      planAndRecover(cluster.reach(output), new FiledMaps(List.of(), output::warn));
+      planAndRecover(cluster.reach(output), new FiledMaps(List.of()));
     } catch (CommandException e) {
       // That code would say that nothing has changed.
       throw e.exitCode() == ExitCode.USAGE

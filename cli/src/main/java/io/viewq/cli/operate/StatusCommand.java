@@ -1,11 +1,13 @@
 package io.viewq.cli.operate;
 
 import io.viewq.admin.ExitCode;
+import io.viewq.admin.nodes.ForgottenNodes;
 import io.viewq.admin.nodes.Health;
 import io.viewq.admin.nodes.HiddenNodes;
 import io.viewq.admin.nodes.Nodes;
 import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.text.Output;
+import io.viewq.cluster.config.Address;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Optional;
@@ -38,8 +40,17 @@ public final class StatusCommand implements Callable<Integer> {
           hidden.map(it -> it.overview().asHealth()).orElseGet(() -> completed(surveyed, nodes));
       output.print(health, out -> print(out, health));
       nodes.taskFilesAt(surveyed.running()).forEach(this::warnOfTasks);
+      ForgottenNodes.find(nodes, addressesThatAnswer(surveyed)).describe().forEach(output::warn);
       return (health.waiting().isEmpty() ? ExitCode.OK : ExitCode.UNAVAILABLE).number();
     }
+  }
+
+  private static List<Address> addressesThatAnswer(Health health) {
+    return health.nodes().stream()
+        .filter(Health.Node::answered)
+        .map(node -> Address.parse(node.address()))
+        .distinct()
+        .toList();
   }
 
   private void warnOfTasks(String file, List<String> holders) {

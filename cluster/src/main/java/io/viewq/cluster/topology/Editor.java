@@ -46,12 +46,14 @@ public final class Editor {
           case MapChange.Rebalance() ->
               each(map, Pool.allOf(map), (m, pool) -> replan(m, pool, Double.POSITIVE_INFINITY));
           case MapChange.Revoke(var tokens) -> revoke(map, tokens);
-          case MapChange.Remind(var older) -> relearn(map, older);
+          case MapChange.Remind(var older) -> adopt(map, older);
           case MapChange.Upgrade(var programs) -> Upgrades.raise(map, programs, proposal.force());
           case MapChange.MoveZones move -> new Splits(cluster).move(map, move, proposal.force());
           case MapChange.Halve halve -> new Splits(cluster).halve(map, halve, proposal.force());
           case MapChange.Copied report -> Splits.record(map, report);
           case MapChange.NoRoom report -> Splits.callOff(map, report);
+          case MapChange.Yielded(int group, var heirs) ->
+              each(map, heirs, (m, heir) -> recordYield(m, group, heir));
           case MapChange.Ask() -> map;
           case MapChange.Reorder report -> reorder(map, report);
           case MapChange.Started(var node) -> start(map, node);
@@ -69,7 +71,7 @@ public final class Editor {
   }
 
   private void requireSafe(Proposal proposal, Topology map, Topology next) {
-    UnheardNodes.requireNoNewGroups(map, next);
+    DirectoryRecovery.requireNoNewGroups(map, next);
     if (!next.nodes().equals(map.nodes())) {
       requireMajoritiesCanRun(map, next);
     }
@@ -80,10 +82,10 @@ public final class Editor {
     }
   }
 
-  private Topology relearn(Topology map, Topology older) {
+  private Topology adopt(Topology map, Topology older) {
     MapShape.require(older, cluster);
-    Topology merged = Relearning.merge(remove(map, Relearning.needlessNodes(map, older)), older);
-    merged = remove(merged, ForgottenRemovals.of(merged, older));
+    Topology merged = new Adoption(map, older).adopted();
+    merged = remove(merged, new Adoption(merged, older).removedNodes());
     return older.revoked().isEmpty() ? merged : revoke(merged, older.revoked());
   }
 
@@ -307,6 +309,11 @@ public final class Editor {
             placement.assignment().wish().version() == wish && !placement.arriving().isEmpty()
                 ? placement.calledOff()
                 : placement);
+  }
+
+  private static Topology recordYield(Topology map, int group, int heir) {
+    return edit(
+        map, heir, it -> it.withSecondOwners(Placement.without(it.secondOwners(), List.of(group))));
   }
 
   private static Topology reorder(Topology map, MapChange.Reorder report) {

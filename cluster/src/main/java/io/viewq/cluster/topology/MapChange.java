@@ -77,7 +77,7 @@ public sealed interface MapChange {
   record Revoke(List<String> tokens) implements MapChange {}
 
   /**
-   * Shows a recovered directory an older map, and revokes what that lists. See {@link Relearning}.
+   * Shows a recovered directory an older map, and revokes what that lists. See {@link Adoption}.
    */
   @JsonTypeName("remind")
   record Remind(Topology map) implements MapChange {}
@@ -124,6 +124,10 @@ public sealed interface MapChange {
   /** The newcomer of the wish with that version has long heard from no sequencer of the group. */
   @JsonTypeName("stalled")
   record Stalled(int group, long wish) implements Report {}
+
+  /** A group owns no zone of those any more. See {@link Placement#secondOwners}. */
+  @JsonTypeName("yielded")
+  record Yielded(int group, List<Integer> to) implements Report {}
 
   /** A replica of a group that is being split has its copy for the child ready. */
   @JsonTypeName("copied")

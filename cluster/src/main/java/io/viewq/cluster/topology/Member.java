@@ -47,6 +47,11 @@ public record Member(
     return state == State.JOINING || state == State.ACTIVE;
   }
 
+  /** Whether both are one node. A recovered directory may have given its name to another. */
+  public boolean isSameAs(Member other) {
+    return node.equals(other.node) && address.equals(other.address) && site.equals(other.site);
+  }
+
   Member in(State next) {
     return new Member(node, address, rack, site, next, unheard, emptied);
   }

@@ -155,8 +155,7 @@ record NewSites(ClusterConfig cluster) {
                 site.keptZones(),
                 site.lastNumber(),
                 /* learnedBack= */ 0,
-                null,
-                List.of()));
+                null));
   }
 
   private static boolean isAwaited(Topology map, MapChange.Ceded report) {

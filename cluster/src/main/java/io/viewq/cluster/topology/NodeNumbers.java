@@ -2,21 +2,11 @@ package io.viewq.cluster.topology;
 
 import io.viewq.group.NodeId;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
-/**
- * Which numbers nodes have had. A recovered directory may have forgotten the newest nodes, and
- * could never take one back whose name it had given to another. So it skips the next numbers.
- */
+/** Which numbers nodes have had, and which are kept for nodes that the directory has forgotten. */
 public final class NodeNumbers {
-  /** So many nodes can have been added since the map from which the directory is recovered. */
-  private static final int SKIPPED_AT_A_RECOVERY = 1_000;
-
-  /** Maps of a lower level cannot hold the gaps. */
-  private static final int LEVEL = 2;
-
   /** Numbers that no node is known to have had, both ends included. */
   public record Gap(int first, int last) {}
 
@@ -32,26 +22,11 @@ public final class NodeNumbers {
     return isUsed(map, node) && map.find(node).isEmpty();
   }
 
-  /** Whether no other node can have had that number. A map without gaps cannot tell. */
-  static boolean isFromBeforeARecovery(Topology map, NodeId node) {
-    return map.skippedNumbers().stream().anyMatch(gap -> node.number() < gap.first());
-  }
-
-  /** Returns the map as if it had never had those nodes. */
-  static Topology without(Topology map, List<Member> members) {
-    Stream<Gap> theirs =
-        members.stream().map(it -> new Gap(it.node().number(), it.node().number()));
-    return map.withNodes(map.nodes().stream().filter(it -> !members.contains(it)).toList())
-        .withNumbers(
-            map.lastNumber(),
-            Stream.concat(map.skippedNumbers().stream(), theirs)
-                .sorted(Comparator.comparingInt(Gap::first))
-                .toList());
-  }
-
-  static Topology skipping(Topology map) {
-    Gap gap = new Gap(map.lastNumber() + 1, map.lastNumber() + SKIPPED_AT_A_RECOVERY);
-    return map.level() < LEVEL ? map : map.withNumbers(gap.last(), withGap(map, gap));
+  /** Gives no new node a number up to that one. */
+  static Topology reserving(Topology map, int last) {
+    return last <= map.lastNumber()
+        ? map
+        : map.withNumbers(last, withGap(map, new Gap(map.lastNumber() + 1, last)));
   }
 
   /** Counts the other map's numbers as used too, so that no node comes back that it has removed. */
@@ -64,7 +39,7 @@ public final class NodeNumbers {
           .forEach(unused::add);
     }
     int lastNumber = unused.removeLast().first() - 1;
-    return map.withNumbers(lastNumber, map.level() < LEVEL ? List.of() : unused);
+    return map.withNumbers(lastNumber, unused);
   }
 
   /** Whether the gaps are in order, every node's number is used, and numbers are left. */

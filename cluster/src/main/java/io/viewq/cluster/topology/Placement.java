@@ -21,13 +21,17 @@ import org.jspecify.annotations.Nullable;
  * @param founded whether it has reported that it exists. Until then it takes no step, so a map that
  *     moves a group always forbids founding it again
  * @param grant the last one, if there has been any
+ * @param secondOwners the groups that must give up its zones before it serves them again, since an
+ *     {@link Adoption} has brought it back
  */
 public record Placement(
     Assignment assignment,
     List<NodeId> target,
     boolean founded,
     @JsonInclude(JsonInclude.Include.NON_NULL) @JsonSetter(nulls = Nulls.SET)
-        @Nullable EraGrant grant) {
+        @Nullable EraGrant grant,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Integer> secondOwners) {
   /**
    * That of a number which was {@linkplain GroupNumbers skipped}. Nothing is ever due for it. It
    * names a node that no cluster can have, since the commands of 0.3.0 cannot read an empty one.
@@ -36,11 +40,12 @@ public record Placement(
 
   public Placement {
     target = List.copyOf(target);
+    secondOwners = List.copyOf(secondOwners);
   }
 
   /** Makes that of a group which has never been granted an era. */
   public Placement(Assignment assignment, List<NodeId> target, boolean founded) {
-    this(assignment, target, founded, null);
+    this(assignment, target, founded, null, List.of());
   }
 
   static Placement at(List<NodeId> replicas) {
@@ -123,7 +128,11 @@ public record Placement(
   }
 
   Placement withGrant(EraGrant newGrant) {
-    return new Placement(assignment, target, founded, newGrant);
+    return new Placement(assignment, target, founded, newGrant, secondOwners);
+  }
+
+  Placement withSecondOwners(List<Integer> groups) {
+    return new Placement(assignment, target, founded, grant, groups);
   }
 
   boolean isVacant() {
@@ -131,15 +140,15 @@ public record Placement(
   }
 
   Placement asFounded() {
-    return new Placement(assignment, target, /* founded= */ true, grant);
+    return new Placement(assignment, target, /* founded= */ true, grant, secondOwners);
   }
 
   Placement towards(List<NodeId> newTarget) {
-    return new Placement(assignment, newTarget, founded, grant);
+    return new Placement(assignment, newTarget, founded, grant, secondOwners);
   }
 
   Placement wishing(List<NodeId> replicas) {
-    return new Placement(assignment.wishing(replicas), target, founded, grant);
+    return new Placement(assignment.wishing(replicas), target, founded, grant, secondOwners);
   }
 
   /** Returns it without the step under way, and with the same target. */
@@ -153,10 +162,14 @@ public record Placement(
     // A recovered directory may have used a version again, and the group would never heed that.
     boolean isTie = merged.wish().version() == heeded.version() && !merged.wish().equals(heeded);
     return new Placement(
-        isTie ? merged.wishing(heeded.replicas()) : merged, target, /* founded= */ true, grant);
+        isTie ? merged.wishing(heeded.replicas()) : merged,
+        target,
+        /* founded= */ true,
+        grant,
+        secondOwners);
   }
 
-  static List<NodeId> without(List<NodeId> nodes, List<NodeId> others) {
-    return nodes.stream().filter(node -> !others.contains(node)).toList();
+  static <T> List<T> without(List<T> items, List<T> others) {
+    return items.stream().filter(item -> !others.contains(item)).toList();
   }
 }

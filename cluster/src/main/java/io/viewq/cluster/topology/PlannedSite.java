@@ -3,7 +3,6 @@ package io.viewq.cluster.topology;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-import io.viewq.state.levels.Program;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -39,14 +38,8 @@ public record PlannedSite(
     this(name, version, calledOff, awaited, Map.of(), 0, /* mayHaveServed= */ false);
   }
 
-  PlannedSite afterRecovery(int level) {
+  PlannedSite afterRecovery() {
     return new PlannedSite(
-        name,
-        version,
-        calledOff,
-        awaited,
-        keptZones,
-        lastNumber,
-        /* mayHaveServed= */ !calledOff && level > Program.FIRST_LEVEL);
+        name, version, calledOff, awaited, keptZones, lastNumber, /* mayHaveServed= */ !calledOff);
   }
 }

@@ -2,6 +2,7 @@ package io.viewq.cluster.topology;
 
 import static java.util.stream.Collectors.toMap;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -22,12 +23,12 @@ import org.jspecify.annotations.Nullable;
  * @param keptZones the group of each of its zones that had state by then, and so stayed there
  * @param lastNumber no position or token of its zones' former owners was higher, so its groups
  *     count on from there
- * @param learnedBack the version of the map that took it back after a recovery, if that map had
- *     given its zones to a newer site meanwhile. Otherwise 0
- * @param foundedBeside the {@link #innerSitesAtFounding}, if a recovery has changed which sites are
- *     older than this one
- * @param replacedNodes those of each {@link ReplacedSite} of its name, which are not in the map
+ * @param learnedBack the version of the map in which release 0.4.0 took it back after a recovery,
+ *     if its zones had gone to a newer site meanwhile. Otherwise 0
+ * @param foundedBeside the {@link #innerSitesAtFounding}, if that release's taking back has changed
+ *     which sites are older than this one
  */
+@JsonIgnoreProperties("replaced_nodes") // That release's note of a forgotten site of this name.
 public record Site(
     String name,
     int firstGroup,
@@ -41,11 +42,9 @@ public record Site(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
         long learnedBack,
     @JsonInclude(JsonInclude.Include.NON_NULL) @JsonSetter(nulls = Nulls.SET)
-        @Nullable Map<String, Long> foundedBeside,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<ReplacedSite.Node> replacedNodes) {
+        @Nullable Map<String, Long> foundedBeside) {
   public Site {
-    replacedNodes = List.copyOf(replacedNodes);
+
     ring = List.copyOf(ring);
     keptZones = Collections.unmodifiableMap(new TreeMap<>(keptZones));
   }
@@ -66,8 +65,7 @@ public record Site(
         keptZones,
         /* lastNumber= */ 0,
         /* learnedBack= */ 0,
-        null,
-        List.of());
+        null);
   }
 
   /** Returns the version of the last word that gave it its zones. */
@@ -75,18 +73,9 @@ public record Site(
     return Math.max(added, learnedBack);
   }
 
-  Site learnedBackIn(long version) {
-    return new Site(
-        name,
-        firstGroup,
-        groups,
-        ring,
-        added,
-        keptZones,
-        lastNumber,
-        version,
-        foundedBeside,
-        replacedNodes);
+  /** Whether the two, which have one name, come from the same word of the directory. */
+  boolean hasGrantOf(Site other) {
+    return added == other.added && firstGroup == other.firstGroup;
   }
 
   /** Returns the {@link #cessionVersion} of each site whose zones its groups never had. */
@@ -99,24 +88,6 @@ public record Site(
         .collect(toMap(Site::name, Site::cessionVersion));
   }
 
-  /** Returns it for the merged map, so that its groups' logs begin as they did by their own. */
-  Site foundedAsIn(Topology origin, Topology merged) {
-    Map<String, Long> inner = innerSitesAtFounding(origin);
-    return inner.equals(innerSitesAtFounding(merged))
-        ? this
-        : new Site(
-            name,
-            firstGroup,
-            groups,
-            ring,
-            added,
-            keptZones,
-            lastNumber,
-            learnedBack,
-            inner,
-            replacedNodes);
-  }
-
   Site withRing(List<NodeId> newRing) {
     return new Site(
         name,
@@ -127,35 +98,11 @@ public record Site(
         keptZones,
         lastNumber,
         learnedBack,
-        foundedBeside,
-        replacedNodes);
+        foundedBeside);
   }
 
   Site keeping(Map<String, Integer> zones) {
     return new Site(
-        name,
-        firstGroup,
-        groups,
-        ring,
-        added,
-        zones,
-        lastNumber,
-        learnedBack,
-        foundedBeside,
-        replacedNodes);
-  }
-
-  Site withReplacedNodes(List<ReplacedSite.Node> nodes) {
-    return new Site(
-        name,
-        firstGroup,
-        groups,
-        ring,
-        added,
-        keptZones,
-        lastNumber,
-        learnedBack,
-        foundedBeside,
-        nodes);
+        name, firstGroup, groups, ring, added, zones, lastNumber, learnedBack, foundedBeside);
   }
 }

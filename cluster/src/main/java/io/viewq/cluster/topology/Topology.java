@@ -33,13 +33,13 @@ import org.jspecify.annotations.Nullable;
  * @param version 1 as a first node's configuration implies it. It is 0, with no groups, at a node
  *     that has been added and has not yet heard from the cluster
  * @param nodes in ascending order
- * @param lastNumber the highest that a node has ever had, or that was skipped. None is used twice
+ * @param lastNumber the highest that a node has ever had, or that is reserved
  * @param skippedNumbers see {@link NodeNumbers}
  * @param ring the nodes that take replicas of the shared groups, in the order that {@link NodeRing}
  *     explains
  * @param groups by number: the shared ones, then the directory, which keeps this map, then each
  *     site's, and those that splits have made. Some numbers may have no group
- * @param nextGroup no new group gets a lower number: see {@link GroupNumbers}
+ * @param nextGroup at level 2, no new group gets a lower number: see {@link DirectoryRecovery}
  * @param sites in the order of their groups
  * @param plannedSites those that have been added, and have no groups
  * @param splits in the order of their children
@@ -180,6 +180,11 @@ public record Topology(
     return isSkipped(last) ? groups.indexOf(Placement.VACANT) - 1 : last;
   }
 
+  /** Returns the era of the directory's last recovery, or 0. Maps of one era are of one history. */
+  public long directoryEra() {
+    return isPublished() && !groups.isEmpty() ? group(directory()).assignment().lineup().era() : 0;
+  }
+
   /** Whether that number has been given to a group, or reserved for one. */
   public boolean hasGroup(int number) {
     return number >= 0 && number < groups.size() && !isSkipped(number);
@@ -314,6 +319,11 @@ public record Topology(
     return nodes.stream().filter(member -> member.node().equals(node)).findFirst();
   }
 
+  /** Whether it has the node that the other map means by that name. */
+  public boolean lists(NodeId node, Topology other) {
+    return other.find(node).flatMap(meant -> find(node).filter(meant::isSameAs)).isPresent();
+  }
+
   /** Returns the group's replicas, or none if this map does not have the group. */
   public List<NodeId> replicasOf(int group) {
     return hasGroup(group) ? group(group).replicas() : List.of();
@@ -444,6 +454,11 @@ public record Topology(
         splits,
         revoked,
         level);
+  }
+
+  /** Returns it as a node keeps it that has no place in it, though another may have its name. */
+  public Topology without(NodeId node) {
+    return withNodes(nodes.stream().filter(member -> !member.node().equals(node)).toList());
   }
 
   Topology withNodes(List<Member> newNodes) {

@@ -1,31 +1,26 @@
 package io.viewq.cluster.topology;
 
-import io.viewq.cluster.config.ConfigException;
 import io.viewq.group.NodeId;
 import java.util.Collection;
 import java.util.List;
 
 /**
  * The nodes that have not been heard since the directory was recovered. They may know of groups
- * that it has forgotten, so it makes no new ones meanwhile: a number that was used twice could
- * never be {@linkplain Relearning learned back}.
+ * that it has forgotten, so it makes no new ones meanwhile: those would rule out an {@link
+ * Adoption}.
  */
 public final class UnheardNodes {
-  /** Maps of a lower level cannot hold the mark. */
-  private static final int LEVEL = 2;
 
   private static final int MOST_NAMED = 10;
 
   private UnheardNodes() {}
 
-  /** Returns the map with those nodes marked, if its level allows that. */
+  /** Returns the map with those nodes marked. */
   public static Topology marking(Topology map, Collection<NodeId> nodes) {
-    return map.level() < LEVEL || nodes.isEmpty()
-        ? map
-        : map.withNodes(
-            map.nodes().stream()
-                .map(member -> nodes.contains(member.node()) ? member.withUnheard(true) : member)
-                .toList());
+    return map.withNodes(
+        map.nodes().stream()
+            .map(member -> nodes.contains(member.node()) ? member.withUnheard(true) : member)
+            .toList());
   }
 
   /** Returns them, but for those that an operator has given up by removing or replacing them. */
@@ -34,13 +29,6 @@ public final class UnheardNodes {
         .filter(member -> member.unheard() && member.state() != Member.State.LEAVING)
         .map(Member::node)
         .toList();
-  }
-
-  /** Whether the node may be one of them. A map without marks shows only that it was recovered. */
-  public static boolean mayInclude(Topology map, NodeId node) {
-    return map.level() < LEVEL
-        ? map.group(map.directory()).assignment().lineup().era() > 0
-        : in(map).contains(node);
   }
 
   /** Whether they are enough to be serving a group that the map lacks. */
@@ -55,15 +43,5 @@ public final class UnheardNodes {
         .formatted(
             nodes.stream().limit(MOST_NAMED).toList(),
             nodes.size() > MOST_NAMED ? " and others" : "");
-  }
-
-  /** Throws {@link ConfigException} if a change begins a split or a site too soon. */
-  static void requireNoNewGroups(Topology before, Topology after) {
-    boolean addsGroups =
-        after.splitsUnderWay().size() > before.splitsUnderWay().size()
-            || after.sitesUnderWay().size() > before.sitesUnderWay().size();
-    if (addsGroups && !in(before).isEmpty()) {
-      throw new ConfigException(describe(before) + ", and run this again");
-    }
   }
 }

@@ -68,7 +68,7 @@ public final class ZoneSets {
     return zones;
   }
 
-  /** Takes a group's {@link SplitLineage#line}. One of a {@link ReplacedSite} is to own nothing. */
+  /** Takes a group's {@link SplitLineage#line}. */
   private static ZoneSet beforeSplits(Topology map, List<Integer> line) {
     int group = line.getFirst();
     Site home = homeOf(map, group);
@@ -87,8 +87,7 @@ public final class ZoneSets {
           site.name(), new ZoneHandover(site.version(), state, keptBy(line, site.keptZones())));
     }
     cessions.keySet().removeIf(site -> !takesFrom(site, home));
-    map.plannedSite(map.siteOf(line.getLast()))
-        .ifPresent(heir -> cessions.put(home.name(), new ZoneHandover(heir.version(), State.MADE)));
+
     return of(home, group, home.keptZones().keySet(), cessions);
   }
 

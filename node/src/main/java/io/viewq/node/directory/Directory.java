@@ -1,16 +1,22 @@
 package io.viewq.node.directory;
 
+import static java.util.Objects.requireNonNull;
+
 import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.cluster.config.NodeConfig;
 import io.viewq.cluster.config.Origin;
+import io.viewq.cluster.topology.Adoption;
+import io.viewq.cluster.topology.DirectoryRecovery;
 import io.viewq.cluster.topology.Editor;
+import io.viewq.cluster.topology.ForgottenPage;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.Member;
 import io.viewq.cluster.topology.Proposal;
 import io.viewq.cluster.topology.ProposalResult;
-import io.viewq.cluster.topology.Relearning;
 import io.viewq.cluster.topology.Topology;
+import io.viewq.cluster.topology.UnheardNodes;
 import io.viewq.group.Clock;
+import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
 import io.viewq.group.Status;
 import io.viewq.loop.Pauses;
@@ -29,6 +35,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +75,8 @@ public final class Directory implements MapSource {
   private final FoundingGuard founding;
   private final RecoveryInquiries inquiries;
   private final ProgramPoll programs;
-  private final RelearningSender relearningSender;
+  private final ReminderSender reminderSender;
+  private final Strangers strangers;
   private final MapQuestions questions = new MapQuestions();
   private final MapTreeLink.End end = new ThisEnd();
   private final Set<MapTreeLink> branches = new LinkedHashSet<>();
@@ -106,12 +114,12 @@ public final class Directory implements MapSource {
     this.tree = treeOf(cache, cluster);
     this.comparer = new MapComparer(links, loop, this::open);
     this.programs = new ProgramPoll(node, links);
-    this.relearningSender = new RelearningSender(cache, this::pass);
+    this.reminderSender = new ReminderSender(cache, this::pass);
+    this.strangers = new Strangers(clock);
     this.permit = permit;
     this.founding = new FoundingGuard(node, cache, permit);
     this.inquiries = new RecoveryInquiries(self, clock, cache.get());
-    loop.every(
-        MapComparer.PERIOD_MILLIS, () -> comparer.visitAbsent(tree.childrenOf(self), branches));
+    loop.every(MapComparer.PERIOD_MILLIS, this::visit);
     if (cluster.origin() instanceof Origin.Added added && added.founder().isPresent()) {
       FounderCaller founderCaller =
           new FounderCaller(self, links, added.founder().get(), this::open);
@@ -162,7 +170,7 @@ public final class Directory implements MapSource {
     loop.every(TICK_MILLIS, () -> tick(saved));
     loop.every(REPORT_MILLIS, this::reportStart);
     loop.every(TICK_MILLIS / 2, this::askIfDue);
-    loop.every(REPORT_MILLIS, relearningSender::tick);
+    loop.every(REPORT_MILLIS, reminderSender::tick);
     loop.every(MapCache.RETRY_MILLIS, cache::renewSeed);
   }
 
@@ -184,6 +192,38 @@ public final class Directory implements MapSource {
   @Override
   public boolean isInTouch() {
     return isInTouch;
+  }
+
+  @Override
+  public boolean isFenced() {
+    return cache.standing() == MapStanding.FENCED;
+  }
+
+  public CompletableFuture<ForgottenPage> forgotten() {
+    return CompletableFuture.supplyAsync(
+        () ->
+            new ForgottenPage(
+                self,
+                isFenced(),
+                cache.forgottenMaps().stream()
+                    .map(it -> ForgottenPage.History.of(cache.newest(), it))
+                    .toList(),
+                strangers.recent()),
+        loop);
+  }
+
+  /**
+   * Takes an operator's word that what the directory has forgotten is not to be adopted.
+   *
+   * @param saveTasks is first given a fenced node's groups that the directory lacks or has
+   *     recovered
+   * @return whether the node is fenced, and so must now end. See {@link MapCache#discard}
+   */
+  public CompletableFuture<Boolean> discard(
+      Function<List<Integer>, CompletableFuture<?>> saveTasks) {
+    return CompletableFuture.supplyAsync(this::supersededGroups, loop)
+        .thenCompose(
+            groups -> saveTasks.apply(groups).thenApplyAsync(_ -> discardNow(groups), loop));
   }
 
   @Override
@@ -237,6 +277,7 @@ public final class Directory implements MapSource {
   }
 
   /** Returns the verdict, within a few seconds. */
+  @Override
   public CompletableFuture<ProposalResult> propose(Proposal proposal) {
     CompletableFuture<ProposalResult> verdict = new CompletableFuture<>();
     loop.execute(
@@ -253,7 +294,7 @@ public final class Directory implements MapSource {
   public void report(MapChange.Report report) {
     loop.execute(
         () -> {
-          if (reporting.add(report)) {
+          if (cache.standing() == MapStanding.FOLLOWS && reporting.add(report)) {
             var _ = pass(Proposal.of(report)).thenRun(() -> reporting.remove(report));
           }
         });
@@ -279,6 +320,42 @@ public final class Directory implements MapSource {
         });
   }
 
+  private List<Integer> supersededGroups() {
+    Adoption adoption = new Adoption(cache.newest(), map());
+    List<Integer> unknown = adoption.unknown().groups().boxed().toList();
+    return map()
+        .dataGroups()
+        .filter(
+            group -> isFenced() && (unknown.contains(group) || adoption.isRecoveredSince(group)))
+        .boxed()
+        .toList();
+  }
+
+  private boolean discardNow(List<Integer> saved) {
+    if (!saved.containsAll(supersededGroups())) {
+      throw new IllegalStateException("the cluster's map has changed meanwhile");
+    }
+    if (!isFenced()) {
+      cache.dropForgottenMaps();
+      return false;
+    }
+    try {
+      cache.discard();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return true;
+  }
+
+  /** A fenced node also calls its neighbours, since they may not reach anyone else who knows. */
+  private void visit() {
+    comparer.visitAbsent(tree.childrenOf(self), branches);
+    if (isFenced()) {
+      comparer.visitAbsent(map().neighboursOf(self), branches);
+    }
+    branches.forEach(branch -> branch.stranger().ifPresent(strangers::saw));
+  }
+
   private CompletableFuture<ProposalResult> pass(Proposal proposal) {
     return end.pass(proposal, 0);
   }
@@ -287,6 +364,7 @@ public final class Directory implements MapSource {
     founding.linkedTo(link.peer());
     MapTreeLink branch = new MapTreeLink(link, end);
     branches.add(branch);
+    branch.stranger().ifPresent(strangers::saw);
     return branch;
   }
 
@@ -359,12 +437,19 @@ public final class Directory implements MapSource {
     @Override
     public void learn(Register.Content content) throws IOException {
       Topology before = map();
+      boolean wasFenced = isFenced();
       if (cache.offer(content)) {
         MapLog.changed(self, before, map());
         tree = treeOf(cache, cluster);
         branches.forEach(MapTreeLink::update);
         watchers.forEach(watcher -> watcher.accept(mapWithAllRevocations()));
-        loop.execute(relearningSender::tick);
+        if (map().directoryEra() != before.directoryEra()) {
+          loop.execute(uplink::renew);
+        }
+        if (isFenced() && !wasFenced) {
+          loop.execute(Directory.this::visit);
+        }
+        loop.execute(reminderSender::tick);
       }
     }
 
@@ -384,6 +469,11 @@ public final class Directory implements MapSource {
         uplink.ask(proposal, hops, verdict);
       }
       return verdict.whenComplete((_, _) -> proposals--);
+    }
+
+    @Override
+    public long directoryEra() {
+      return cache.newest().directoryEra();
     }
 
     @Override
@@ -431,6 +521,7 @@ public final class Directory implements MapSource {
     private volatile long clockOffsetMillis;
     private volatile long downtimeMillis;
     private long firstVersionOfEra;
+    private @Nullable Lineup lineup;
     private @Nullable NewestMapSearch newestMapSearch;
 
     Office(Register.Seat seat) {
@@ -467,10 +558,7 @@ public final class Directory implements MapSource {
 
     /** Whether the directory has been recovered without this replica. */
     boolean isOutranked() {
-      return cache.newest().isPublished()
-          && cache.newest().group(cluster.directory()).assignment().lineup().era()
-                  * VERSIONS_PER_ERA
-              > firstVersionOfEra;
+      return cache.newest().directoryEra() * VERSIONS_PER_ERA > firstVersionOfEra;
     }
 
     /**
@@ -486,16 +574,20 @@ public final class Directory implements MapSource {
       if (!newestMapSearch.isOver(newest)) {
         comparer.visitAbsent(newestMapSearch.nextToCall(newest), branches);
       } else if (isServing) {
-        Topology known = handler.withAll(reminders, newest);
-        handler.publishFirst(Relearning.afterRecovery(known, newestMapSearch.absentFrom(known)));
+        Topology marked = UnheardNodes.marking(newest, newestMapSearch.absentFrom(newest));
+        Topology known = handler.withAll(reminders, marked);
+        handler.publishFirst(
+            DirectoryRecovery.firstMap(
+                known, requireNonNull(lineup), newestMapSearch.absentFrom(known)));
       }
     }
 
     /** Absent nodes may hold versions that a recovery has lost, so none of those is used again. */
     @Override
-    public void inEra(long era) {
+    public void inEra(long era, Lineup newLineup) {
       loop.execute(
           () -> {
+            lineup = newLineup;
             if (era * VERSIONS_PER_ERA > firstVersionOfEra) {
               firstVersionOfEra = era * VERSIONS_PER_ERA;
               handler.leapTo(firstVersionOfEra);

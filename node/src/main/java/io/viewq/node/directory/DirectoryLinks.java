@@ -2,6 +2,7 @@ package io.viewq.node.directory;
 
 import io.viewq.cluster.config.Address;
 import io.viewq.group.NodeId;
+import io.viewq.node.peer.Introduction;
 import io.viewq.state.levels.Program;
 import java.nio.ByteBuffer;
 
@@ -12,7 +13,11 @@ import java.nio.ByteBuffer;
 public interface DirectoryLinks {
   /** A link whose hellos have been exchanged. Open or close it at once, or frames are lost. */
   interface Link {
-    NodeId peer();
+    Introduction introduction();
+
+    default NodeId peer() {
+      return introduction().name();
+    }
 
     Program program();
 

@@ -1,13 +1,15 @@
 package io.viewq.node.directory;
 
+import static java.util.Comparator.comparingLong;
+
+import io.viewq.cluster.config.Address;
 import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.cluster.config.ConfigException;
 import io.viewq.cluster.config.NodeConfig;
-import io.viewq.cluster.topology.GroupSplit;
+import io.viewq.cluster.config.Origin;
+import io.viewq.cluster.topology.Adoption;
 import io.viewq.cluster.topology.Member;
 import io.viewq.cluster.topology.NodeNumbers;
-import io.viewq.cluster.topology.Relearning;
-import io.viewq.cluster.topology.ReplacedSite;
 import io.viewq.cluster.topology.Revocations;
 import io.viewq.cluster.topology.Site;
 import io.viewq.cluster.topology.Topology;
@@ -15,9 +17,12 @@ import io.viewq.cluster.topology.TopologyJson;
 import io.viewq.group.NodeId;
 import io.viewq.state.levels.Program;
 import io.viewq.storage.WholeFile;
+import io.viewq.storage.disk.Disk;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -27,8 +32,8 @@ import org.slf4j.LoggerFactory;
  * The newest map that this node has heard of, and its copy in the data directory, from which the
  * node starts whether or not the directory group is up. Any thread may {@link #get} it.
  *
- * <p>A recovered directory may have forgotten what can never be undone. The node then goes by its
- * own map until the directory has {@linkplain Relearning learned that back}.
+ * <p>A recovered directory may have forgotten what can never be undone. {@link MapStanding} says
+ * what the node then does. It keeps each such map until that is adopted or discarded.
  */
 public final class MapCache implements Supplier<Topology> {
   /** How often to call {@link #renewSeed}, which tries a write that has failed again. */
@@ -36,12 +41,21 @@ public final class MapCache implements Supplier<Topology> {
 
   private static final int SERVED_LEVEL = 2;
 
+  /** Each recovery of the directory can leave one. */
+  private static final int MAX_FORGOTTEN = 4;
+
   private static final Logger LOG = LoggerFactory.getLogger(MapCache.class);
 
   private final NodeId self;
+  private final Optional<Address> addedAt;
   private final Program program;
   private final SeedFile seed;
   private final WholeFile file;
+  private final WholeFile discardMark;
+  private final OtherMaps otherMaps;
+
+  /** The maps that it has left or been given, and of which the newest lacks something. */
+  private final List<Topology> forgotten = new ArrayList<>();
 
   /** What an older map had revoked and the newest has not, since a recovery lost it. */
   private List<String> lostRevocations = List.of();
@@ -53,18 +67,24 @@ public final class MapCache implements Supplier<Topology> {
   /** The newest map, packed. */
   private Register.Content packed;
 
-  private Optional<Topology> forgotten = Optional.empty();
+  private volatile MapStanding standing = MapStanding.FOLLOWS;
+  private Optional<Topology> reminder = Optional.empty();
+  private boolean isDiscarded;
   private long savedVersion;
   private boolean hasComplained;
   private boolean hasSeedFailed;
   private volatile boolean isFromData;
 
-  /** Begins with the newest of the copy, the seed, and what the configuration implies. */
-  public MapCache(NodeConfig node, SeedFile seed, WholeFile file) throws IOException {
+  /** Begins with the newest of the saved maps, the seed, and what the configuration implies. */
+  public MapCache(NodeConfig node, SeedFile seed, Disk data) throws IOException {
     this.self = node.self();
+    this.addedAt =
+        Optional.of(node.address()).filter(_ -> node.cluster().origin() instanceof Origin.Added);
     this.program = node.program();
     this.seed = seed;
-    this.file = file;
+    this.file = WholeFile.map(data);
+    this.discardMark = WholeFile.discarded(data);
+    this.otherMaps = new OtherMaps(WholeFile.otherMaps(data));
     // An added node's own list says nothing of the level, and its hellos must not claim one.
     Topology listed = Topology.of(node.cluster());
     Topology implied = listed.groups().isEmpty() ? listed : lifted(listed);
@@ -72,13 +92,16 @@ public final class MapCache implements Supplier<Topology> {
     Optional<Topology> saved = read(file).map(MapCache::lifted);
     Topology copy = saved.orElse(seeded);
     this.map = copy;
-    this.newest = copy.version() > seeded.version() ? copy : seeded;
+    List<Topology> others = Stream.concat(Stream.of(seeded), otherMaps.saved().stream()).toList();
+    this.newest =
+        others.stream().reduce(copy, BinaryOperator.maxBy(comparingLong(Topology::version)));
+    others.forEach(this::remember);
     this.packed = new Register.Content(newest.version(), TopologyJson.pack(newest));
     followNewest();
 
     requireSettingsOf(node.cluster());
     keepRevocationsOf(copy);
-    keepRevocationsOf(seeded);
+    others.forEach(this::keepRevocationsOf);
     this.savedVersion = saved.map(Topology::version).orElse(map.isPublished() ? 0 : map.version());
     this.isFromData = saved.isPresent();
   }
@@ -123,7 +146,7 @@ public final class MapCache implements Supplier<Topology> {
 
   /** Takes a map if it is newer, and returns whether it did. */
   boolean offer(Register.Content content) throws IOException {
-    if (content.version() <= newest.version()) {
+    if (content.version() <= newest.version() || isDiscarded) {
       return false;
     }
     Topology offered = unpack(content.map());
@@ -140,9 +163,43 @@ public final class MapCache implements Supplier<Topology> {
     return true;
   }
 
-  /** Returns a map of this node that has something which the directory must learn back. */
-  Optional<Topology> forgottenMap() {
-    return forgotten;
+  /** For any thread. */
+  MapStanding standing() {
+    return standing;
+  }
+
+  /** Returns what the directory lacks, and may be shown without an operator's word. */
+  Optional<Topology> reminder() {
+    return reminder;
+  }
+
+  /** Returns the maps of which the newest lacks something, with any that the node goes by first. */
+  List<Topology> forgottenMaps() {
+    return Stream.concat(
+            Stream.of(map).filter(_ -> standing != MapStanding.FOLLOWS), forgotten.stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Gives up the forgotten maps that the node does not go by. */
+  void dropForgottenMaps() {
+    forgotten.clear();
+    followNewest();
+  }
+
+  /**
+   * Has a fenced node's next start set its data aside, and take the directory's map. It blocks. The
+   * node stays fenced until then.
+   */
+  void discard() throws IOException {
+    Topology next = newest.lists(self, map) ? newest : newest.without(self);
+    isDiscarded = true;
+    reminder = Optional.empty();
+    // In this order, no crash leaves the old data with a map that lets it serve.
+    discardMark.write(new byte[0]);
+    seed.write(next);
+    file.write(TopologyJson.pack(next));
+    otherMaps.save(List.of());
   }
 
   /** Whether the newest map has all that this node knows. */
@@ -165,11 +222,15 @@ public final class MapCache implements Supplier<Topology> {
    * since the node serves as well with the map that it saved before.
    */
   boolean save() {
-    if (savedVersion == map.version() || !isFromData || mustKeepOlderMaps()) {
+    if (isDiscarded) {
       return false;
     }
-    renewSeed();
     try {
+      otherMaps.save(otherMapsToKeep());
+      if (savedVersion == map.version() || !isFromData || mustKeepOlderMaps()) {
+        return false;
+      }
+      renewSeed();
       file.write(packed.map());
     } catch (IOException e) {
       if (!hasComplained) {
@@ -187,7 +248,7 @@ public final class MapCache implements Supplier<Topology> {
 
   /** Brings the seed up to date if it can, blocking. */
   void renewSeed() {
-    if (isAllKnown() && isSeedBehind()) {
+    if (!mustKeepOlderMaps() && otherMaps.saved().containsAll(forgotten) && isSeedBehind()) {
       writeSeed(map);
     }
   }
@@ -227,16 +288,47 @@ public final class MapCache implements Supplier<Topology> {
   }
 
   private void followNewest() {
-    boolean mustWait = Relearning.isDue(newest, map);
-    forgotten =
-        mustWait
-            ? Optional.of(map)
-            : Optional.of(seeded).filter(it -> Relearning.isDue(newest, it));
-    if (!mustWait && !losesOwnSite(newest) && !losesOwnSplit(newest)) {
+    MapStanding before = standing;
+    standing = MapStanding.of(self, map, newest);
+    if (standing == MapStanding.FOLLOWS) {
+      remember(map);
       map = newest;
-    } else {
-      map = ReplacedSite.yielding(map, newest);
     }
+    forgotten.removeIf(older -> !hasNews(older));
+    reminder =
+        forgottenMaps().stream()
+            .map(this::partNeedingNoWord)
+            .filter(part -> new Adoption(newest, part).isDue())
+            .findFirst();
+    if (standing != before) {
+      MapLog.standingChanged(standing, new Adoption(newest, map));
+    }
+  }
+
+  private void remember(Topology older) {
+    if (hasNews(older) && !forgotten.contains(older)) {
+      forgotten.add(older);
+      if (forgotten.size() > MAX_FORGOTTEN) {
+        forgotten.removeFirst();
+      }
+    }
+  }
+
+  private boolean hasNews(Topology older) {
+    Adoption adoption = new Adoption(newest, older);
+    return !adoption.unknown().isEmpty() || adoption.isDue();
+  }
+
+  private Topology partNeedingNoWord(Topology older) {
+    Adoption adoption = new Adoption(newest, older);
+    return adoption.isUncontested() ? older : adoption.undisputedPart();
+  }
+
+  /** A fenced node must stay so if it starts again while it is cut off. */
+  private List<Topology> otherMapsToKeep() {
+    return Stream.concat(
+            forgotten.stream(), Stream.of(newest).filter(_ -> standing == MapStanding.FENCED))
+        .toList();
   }
 
   /** They may be the only record of what the directory has forgotten. */
@@ -299,59 +391,15 @@ public final class MapCache implements Supplier<Topology> {
   }
 
   /**
-   * A recovered directory may have given the child's number to another group. The parent's nodes
-   * count too, since they run the child until it has left them.
+   * From a map from before it was added, the node would take itself for removed. And after a
+   * recovery, a map may have its name for a node that was added elsewhere.
    */
-  private boolean losesOwnSplit(Topology offered) {
-    List<Integer> lost =
-        map.decidedSplits().stream()
-            .filter(
-                own ->
-                    mayRun(own.child()) || (mayRun(own.parent()) && !offered.hasGroup(own.child())))
-            .filter(
-                own ->
-                    offered
-                        .splitOf(own.child())
-                        .filter(it -> it.isDecided() && it.version() == own.version())
-                        .isEmpty())
-            .map(GroupSplit::child)
-            .toList();
-    if (!lost.isEmpty()) {
-      LOG.error(
-          "version {} of the cluster's map has no place for this node's groups {}, so the node keeps its own. See \"Recovering the directory\" in docs/recovery.md",
-          offered.version(),
-          lost);
-    }
-    return !lost.isEmpty();
-  }
-
-  private boolean mayRun(int group) {
-    return map.group(group).assignment().names(self);
-  }
-
-  /**
-   * Like {@link #losesOwnSplit}, for the numbers of a site's groups or nodes. The site goes on
-   * serving, unless it is a {@link ReplacedSite}.
-   */
-  private boolean losesOwnSite(Topology offered) {
-    Site own = map.find(self).flatMap(member -> map.site(member.site())).orElse(null);
-    boolean isLost =
-        own != null
-            && offered
-                .site(own.name())
-                .filter(it -> it.added() == own.added() && it.firstGroup() == own.firstGroup())
-                .isEmpty();
-    if (isLost) {
-      LOG.error(
-          "version {} of the cluster's map lacks this node's site, so the node keeps its own. See \"Recovering from old disks\" in docs/sites.md",
-          offered.version());
-    }
-    return isLost;
-  }
-
-  /** From a map from before it was added, the node would take itself for removed. */
   private boolean isRecentEnough(Topology candidate) {
-    return NodeNumbers.isUsed(candidate, self);
+    boolean isNamesake =
+        candidate.directoryEra() > 0
+            && addedAt.isPresent()
+            && candidate.find(self).filter(it -> !it.address().equals(addedAt.get())).isPresent();
+    return NodeNumbers.isUsed(candidate, self) && !isNamesake;
   }
 
   /**

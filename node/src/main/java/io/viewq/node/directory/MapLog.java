@@ -1,5 +1,6 @@
 package io.viewq.node.directory;
 
+import io.viewq.cluster.topology.Adoption;
 import io.viewq.cluster.topology.Member;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
@@ -13,6 +14,17 @@ final class MapLog {
   private static final Logger LOG = LoggerFactory.getLogger(MapLog.class);
 
   private MapLog() {}
+
+  static void standingChanged(MapStanding standing, Adoption adoption) {
+    switch (standing) {
+      case FOLLOWS -> LOG.info("this node goes by the directory's map again");
+      case AWAITS_ADOPTION -> {} // The reminder is logged as it is sent.
+      case FENCED ->
+          LOG.error(
+              "this node is fenced, and answers no client, since the directory was recovered without it and lacks {}. Its data is kept. 'viewq status' says what to do",
+              adoption.unknown().isEmpty() ? "this node" : adoption.unknown().describe());
+    }
+  }
 
   static void changed(NodeId self, Topology before, Topology after) {
     Optional<Member.State> state = after.find(self).map(Member::state);

@@ -22,6 +22,11 @@ public interface MapSource {
   /** Whether the map has been compared with another node's since this one started. */
   boolean isInTouch();
 
+  /** Whether the node must answer no client, since it runs what a recovered directory lacks. */
+  default boolean isFenced() {
+    return false;
+  }
+
   /** Tries once to get a report into the map, unless that is under way. */
   void report(MapChange.Report report);
 

@@ -1,9 +1,12 @@
 package io.viewq.node.directory;
 
+import io.viewq.cluster.config.Address;
+import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.Proposal;
 import io.viewq.cluster.topology.ProposalResult;
 import io.viewq.group.NodeId;
 import io.viewq.node.peer.BadFrameException;
+import io.viewq.node.peer.Introduction;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
@@ -31,6 +34,9 @@ final class MapTreeLink implements DirectoryLinks.Listener {
 
     /** Returns the verdict, which is completed on this thread. */
     CompletableFuture<ProposalResult> pass(Proposal proposal, int hops);
+
+    /** Returns the directory's era in the newest map here. */
+    long directoryEra();
 
     /** See {@link MapCache#isFromData}. */
     boolean isMapFromData();
@@ -75,6 +81,10 @@ final class MapTreeLink implements DirectoryLinks.Listener {
 
   NodeId peer() {
     return link.peer();
+  }
+
+  Optional<Address> stranger() {
+    return link.introduction().stranger();
   }
 
   /** Whether the other end has shown that it has no newer map. It would send one that it got. */
@@ -145,6 +155,8 @@ final class MapTreeLink implements DirectoryLinks.Listener {
       }
       case DirectoryFrame.Gives(long version, byte[] map) ->
           take(new Register.Content(version, map));
+      case DirectoryFrame.Asks(long id, int _, Proposal proposal) when !mayPass(proposal) ->
+          new DirectoryFrame.Answers(id, new ProposalResult.Unavailable()).sendOn(link);
       case DirectoryFrame.Asks(long id, int hops, Proposal proposal) -> {
         var _ =
             end.pass(proposal, hops + 1)
@@ -172,6 +184,17 @@ final class MapTreeLink implements DirectoryLinks.Listener {
     end.closed(this);
     List.copyOf(asked.values())
         .forEach(verdict -> verdict.complete(new ProposalResult.Unavailable()));
+  }
+
+  /**
+   * A report names groups and nodes by numbers, which may mean others in its sender's history. A
+   * sender that has taken the present map dials again, with another hello.
+   */
+  private boolean mayPass(Proposal proposal) {
+    Introduction sender = link.introduction();
+    return !sender.name().equals(Introduction.GUEST)
+        && (!(proposal.change() instanceof MapChange.Report)
+            || sender.directoryEra().orElse(Long.MAX_VALUE) >= end.directoryEra());
   }
 
   private void tellHeld(long id, List<Integer> groups) {

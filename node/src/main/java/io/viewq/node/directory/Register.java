@@ -10,6 +10,7 @@ import io.viewq.group.Decoder;
 import io.viewq.group.Delivery;
 import io.viewq.group.Encoder;
 import io.viewq.group.Group;
+import io.viewq.group.Lineup;
 import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
 import io.viewq.group.Status;
@@ -72,9 +73,10 @@ public final class Register implements Application {
     void changed(Content content);
 
     /**
-     * Gives the {@link io.viewq.group.Epoch#era} of a new view, before anything that follows it.
+     * Gives a new view's {@link io.viewq.group.Epoch#era} and lineup, before anything that follows
+     * it.
      */
-    default void inEra(long era) {}
+    default void inEra(long era, Lineup lineup) {}
 
     /** Gives the {@link View#downtimeMillis} of a new view, likewise. */
     default void afterDowntime(long millis) {}
@@ -198,7 +200,7 @@ public final class Register implements Application {
   }
 
   private void tellOfView() {
-    checkpoint.view().ifPresent(view -> listener.inEra(view.epoch().era()));
+    checkpoint.view().ifPresent(view -> listener.inEra(view.epoch().era(), view.roster().lineup()));
     checkpoint.view().ifPresent(view -> listener.afterDowntime(view.downtimeMillis()));
   }
 

@@ -6,6 +6,7 @@ import io.viewq.cluster.config.Address;
 import io.viewq.group.NodeId;
 import io.viewq.loop.IoLoop;
 import io.viewq.node.peer.Dialer;
+import io.viewq.node.peer.Introduction;
 import io.viewq.node.peer.PeerConnection;
 import io.viewq.node.peer.PeerIdentity;
 import io.viewq.node.peer.PeerLink;
@@ -57,15 +58,17 @@ public final class SocketDirectoryLinks implements DirectoryLinks {
 
   private static final class SocketLink implements Link {
     private final PeerConnection connection;
+    private final Introduction introduction;
     private @Nullable PeerLink opened;
 
     SocketLink(PeerConnection connection) {
       this.connection = connection;
+      this.introduction = connection.introduction();
     }
 
     @Override
-    public NodeId peer() {
-      return connection.peer();
+    public Introduction introduction() {
+      return introduction;
     }
 
     @Override

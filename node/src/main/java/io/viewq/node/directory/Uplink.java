@@ -82,6 +82,13 @@ final class Uplink implements DirectoryLinks.Outcome {
     }
   }
 
+  /** Replaces the link, whose hello no longer tells the truth. */
+  void renew() {
+    if (branch != null) {
+      drop(branch, 0);
+    }
+  }
+
   void closed(MapTreeLink ended) {
     if (ended.equals(branch)) {
       branch = null;

@@ -144,6 +144,20 @@ public final class Host {
     return detector.isStuck();
   }
 
+  /** See {@link io.viewq.node.directory.MapSource#isFenced}. */
+  public boolean isFenced() {
+    return node.directory().isFenced();
+  }
+
+  /** Has its replicas of those groups save their unfinished tasks for {@code viewq import}. */
+  public CompletableFuture<Void> setTasksAside(List<Integer> numbers) {
+    return CompletableFuture.allOf(
+        groups.stream()
+            .filter(group -> numbers.contains(group.number()))
+            .map(HostedGroup::setTasksAside)
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
   /**
    * Whether every replica that the map seats here is ready. One that is arriving or leaving does
    * not count, or a move would take the node from behind its load balancer. Nor does the directory.
@@ -154,6 +168,7 @@ public final class Host {
     List<Integer> seated = map.dataGroupsSeating(node.self());
     return !isRetiring
         && !isStuck()
+        && !isFenced()
         && map.find(node.self()).filter(self -> map.plannedSite(self.site()).isEmpty()).isPresent()
         && (isInTouch || !seated.isEmpty())
         && seated.stream()
@@ -169,7 +184,10 @@ public final class Host {
    */
   public boolean isServing() {
     return (isReady()
-            || (!isRetiring && !isStuck() && groups.stream().anyMatch(Host::takesRequests)))
+            || (!isRetiring
+                && !isStuck()
+                && !isFenced()
+                && groups.stream().anyMatch(Host::takesRequests)))
         && !hasQuickerNeighbour();
   }
 
@@ -296,7 +314,9 @@ public final class Host {
   }
 
   private static boolean takesRequests(HostedGroup group) {
-    return group.status().ready() && group.unconfirmed().isEmpty();
+    return group.status().ready()
+        && group.unconfirmed().isEmpty()
+        && group.secondOwners().isEmpty();
   }
 
   /** Says why a replica would answer no request, though it votes. */
@@ -304,10 +324,20 @@ public final class Host {
     if (isRetiring) {
       return Optional.of("its node to stop and start again");
     }
+    if (isFenced() && number != node.cluster().directory()) {
+      return Optional.of(
+          "'viewq cluster adopt' or 'viewq cluster discard', since its node is fenced");
+    }
     if (isStuck()) {
       return Optional.of("its node's disk or a thread, which has stalled");
     }
-    return Optional.ofNullable(group(number)).flatMap(HostedGroup::unconfirmed).map(Host::describe);
+    Optional<HostedGroup> group = Optional.ofNullable(group(number));
+    return group
+        .map(HostedGroup::secondOwners)
+        .filter(owners -> !owners.isEmpty())
+        .map(
+            owners -> "groups %s to give up its zones, since it has been adopted".formatted(owners))
+        .or(() -> group.flatMap(HostedGroup::unconfirmed).map(Host::describe));
   }
 
   private static String describe(Unconfirmed unconfirmed) {

@@ -1,6 +1,9 @@
 package io.viewq.node.host;
 
 import io.viewq.cluster.topology.GroupSplit;
+import io.viewq.cluster.topology.Placement;
+import io.viewq.cluster.topology.Topology;
+import io.viewq.cluster.topology.ZoneSets;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
 import io.viewq.group.GroupConfig;
@@ -17,10 +20,14 @@ import io.viewq.service.Unconfirmed;
 import io.viewq.state.DispatchConfig;
 import io.viewq.state.tasks.Stranded;
 import io.viewq.state.validation.ValidRequest;
+import io.viewq.state.zones.ZoneSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +52,7 @@ public final class HostedGroup {
   private final LongAdder requests;
   private final Alarms deadlines;
   private final Clock clock;
+  private final Supplier<Topology> maps;
   private final Strand strand;
   private final ToReplica toReplica;
   private final ToDispatcher toDispatcher;
@@ -70,6 +78,7 @@ public final class HostedGroup {
       ApplyResources applying) {
     int group = config.group();
     this.clock = node.clock();
+    this.maps = node.directory()::map;
     this.deadlines = applying.deadlines();
     this.waiting = applying.waiting();
     this.requests = applying.requests();
@@ -177,6 +186,34 @@ public final class HostedGroup {
     return flushes.lastMillis();
   }
 
+  /**
+   * Whether the map shows that another history has the group's zones: a later era of it, of which
+   * the replica hears only once the map is saved, or one of its {@link #secondOwners}.
+   */
+  boolean isSuperseded() {
+    Topology map = maps.get();
+    if (!map.hasGroup(number())) {
+      return false;
+    }
+    Placement placement = map.group(number());
+    long era = placement.assignment().lineup().era();
+    return !placement.secondOwners().isEmpty()
+        || (era > 0 && delivered.view().filter(view -> view.epoch().era() < era).isPresent());
+  }
+
+  /** See {@link Placement#secondOwners}. */
+  List<Integer> secondOwners() {
+    Topology map = maps.get();
+    return map.hasGroup(number()) ? map.group(number()).secondOwners() : List.of();
+  }
+
+  /** Whether the replica has given up all zones that the map gives to other groups. */
+  boolean hasYieldedBy(Topology map) {
+    ZoneSet wanted = ZoneSets.wanted(map, number());
+    ZoneSet owned = zones.owned();
+    return !owned.isBehind(wanted) && owned.forkAskedBy(wanted).isEmpty();
+  }
+
   /** Whether the group is moving away, so that a request left here might be stranded. */
   public boolean isLeaving() {
     return replica.isLeaving();
@@ -221,6 +258,11 @@ public final class HostedGroup {
                     router.accept(request, caller);
                   }
                 }));
+  }
+
+  /** Saves the unfinished tasks as of now. A failure to write them stops nothing. */
+  CompletableFuture<Void> setTasksAside() {
+    return CompletableFuture.runAsync(dispatcher::saveAllTasks, task -> execute(_ -> task.run()));
   }
 
   ReplicaHost replica() {

@@ -23,7 +23,9 @@ public record HostedReplicas(Host host) implements LocalReplicas {
     return hosted != null
         && hosted.servedWithin(LAPSE_MILLIS)
         && !hosted.isLeaving()
-        && !host.isStuck();
+        && !hosted.isSuperseded()
+        && !host.isStuck()
+        && !host.isFenced();
   }
 
   @Override
@@ -51,8 +53,12 @@ public record HostedReplicas(Host host) implements LocalReplicas {
   @Override
   public void submit(int group, ValidRequest request, Caller caller) {
     HostedGroup hosted = host.group(group);
-    if (hosted == null) {
+    if (host.isFenced()) {
+      caller.reply(RoutingRefusals.FENCED);
+    } else if (hosted == null) {
       caller.reply(RoutingRefusals.NO_QUORUM); // It has moved away since the caller looked.
+    } else if (hosted.isSuperseded()) {
+      caller.reply(RoutingRefusals.NO_QUORUM);
     } else if (!hosted.offer(request, caller)) {
       caller.reply(RoutingRefusals.OVERLOADED);
     }

@@ -50,6 +50,7 @@ final class Mover {
   private long ticks;
   private volatile Optional<String> arrivalObstacle = Optional.empty();
   private List<Integer> assigned = List.of();
+  private List<Integer> adopted = List.of();
   private Set<NodeId> needed = Set.of();
   private long linkedMapVersion;
 
@@ -81,6 +82,8 @@ final class Mover {
   void follow(Topology saved) {
     map = saved;
     assigned = map.groupsOf(node.self());
+    adopted =
+        map.dataGroups().filter(it -> !saved.group(it).secondOwners().isEmpty()).boxed().toList();
     start(this::seatsThisNode);
     ordering
         .replicas()
@@ -121,6 +124,7 @@ final class Mover {
         peers.addAll(status.peers());
         report(host, status.lineup());
         reportStall(host);
+        reportYield(host);
       }
     }
     peers.addAll(neighboursInUnsavedMap());
@@ -270,6 +274,19 @@ final class Mover {
         node.founded().awaitsDirectory(host.group()) && node.self().equals(status.sequencer());
     if (leadsFounding || (isNews && status.role() == Status.Role.SEQUENCER)) {
       node.directory().report(new MapChange.Moved(host.group(), lineup));
+    }
+  }
+
+  private void reportYield(ReplicaHost host) {
+    List<Integer> heirs =
+        adopted.stream().filter(it -> map.group(it).secondOwners().contains(host.group())).toList();
+    HostedGroup group = running.group(host.group());
+    if (!heirs.isEmpty()
+        && host.peek().status().role() == Status.Role.SEQUENCER
+        && group != null
+        && !group.isSuperseded()
+        && group.hasYieldedBy(map)) {
+      node.directory().report(new MapChange.Yielded(host.group(), heirs));
     }
   }
 

@@ -133,7 +133,10 @@ final class RunningReplicas {
   /** A group's only replica keeps its waiting claims until it is evicted. */
   void passWaitsOn() {
     groups.stream()
-        .filter(group -> group.isLeaving() && group.replica().roster().size() > 1)
+        .filter(
+            group ->
+                (group.isLeaving() && group.replica().roster().size() > 1)
+                    || node.directory().isFenced())
         .forEach(this::passWaitsOn);
   }
 

@@ -1,12 +1,17 @@
 package io.viewq.node.peer;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.viewq.cluster.config.Address;
+import io.viewq.cluster.config.ConfigException;
 import io.viewq.group.NodeId;
 import io.viewq.state.levels.Program;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Optional;
 
 /**
  * The first bytes in each direction of a peer connection. The dialling node speaks first, and sends
@@ -17,6 +22,7 @@ import java.util.Arrays;
  *     that was added
  * @param process drawn at random when the sender started
  * @param level the cluster's, as far as the sender knows
+ * @param place absent from release 0.4.0
  */
 public record Hello(
     long cluster,
@@ -27,7 +33,36 @@ public record Hello(
     long process,
     Program program,
     int level,
-    Purpose purpose) {
+    Purpose purpose,
+    Optional<Place> place) {
+  /**
+   * Which history of the cluster the sender's map is of.
+   *
+   * @param directoryEra see {@link io.viewq.cluster.topology.Topology#directoryEra}
+   * @param address the sender's own, if the directory made that map
+   */
+  record Place(long directoryEra, Optional<Address> address) {
+    byte[] encode() {
+      byte[] text = address.map(Address::toString).orElse("").getBytes(UTF_8);
+      return ByteBuffer.allocate(Long.BYTES + Short.BYTES + text.length)
+          .putLong(directoryEra)
+          .putShort((short) text.length)
+          .put(text)
+          .array();
+    }
+
+    static Place decode(ByteBuf in) {
+      try {
+        long directoryEra = in.readLong();
+        String text = in.readString(in.readUnsignedShort(), UTF_8);
+        return new Place(
+            directoryEra, Optional.of(text).filter(it -> !it.isEmpty()).map(Address::parse));
+      } catch (IndexOutOfBoundsException | ConfigException e) {
+        throw new BadFrameException("its hello has a malformed address", e);
+      }
+    }
+  }
+
   /**
    * It stays as it is, since {@linkplain Program levels} cover all that nodes say to each other.
    */
@@ -42,13 +77,14 @@ public record Hello(
   /** A release's version is padded to this length. */
   private static final int VERSION_BYTES = 32;
 
-  /** The fields that this release has. A later one may append more, which this one skips. */
+  /** The fields that every release has. More may be appended, and unknown ones are skipped. */
   static final int BYTES = 6 * Integer.BYTES + Short.BYTES + 4 * Long.BYTES + VERSION_BYTES + 1;
 
   ByteBuf encode() {
-    return Unpooled.buffer(BYTES)
+    byte[] appended = place.map(Place::encode).orElse(new byte[0]);
+    return Unpooled.buffer(BYTES + appended.length)
         .writeInt(PREAMBLE)
-        .writeShort(0) // The bytes that are appended.
+        .writeShort(appended.length)
         .writeLong(cluster)
         .writeLong(settings)
         .writeLong(founders)
@@ -59,7 +95,8 @@ public record Hello(
         .writeInt(program.lowestLevel())
         .writeInt(program.highestLevel())
         .writeInt(level)
-        .writeByte(purpose.code);
+        .writeByte(purpose.code)
+        .writeBytes(appended);
   }
 
   /** Refuses a stranger by its first four bytes, without waiting for a whole hello. */
@@ -93,7 +130,8 @@ public record Hello(
         in.readLong(),
         new Program(readVersion(in), in.readInt(), in.readInt()),
         in.readInt(),
-        Purpose.of(in.readByte()));
+        Purpose.of(in.readByte()),
+        in.isReadable() ? Optional.of(Place.decode(in)) : Optional.empty());
   }
 
   /** Drops the padding, and whatever else must not get into a log. */

@@ -28,6 +28,10 @@ public final class PeerConnection {
     return theirs.program();
   }
 
+  public Introduction introduction() {
+    return identity.introductionOf(theirs);
+  }
+
   /** Begins to exchange frames. Call this or {@link #close} at once, or frames are lost. */
   public PeerLink open(PeerLink.Listener listener) {
     return new PeerLink(this, listener);

@@ -61,6 +61,12 @@ public record PeerIdentity(
   }
 
   public Hello hello(NodeId to, Purpose purpose) {
+    return hello(to, purpose, Integer.MAX_VALUE);
+  }
+
+  private Hello hello(NodeId to, Purpose purpose, int highestLevelToTell) {
+    Topology known = map.get();
+    Optional<Address> address = addressOf(self()).filter(_ -> known.isPublished());
     return new Hello(
         config.cluster().id(),
         settings(),
@@ -69,13 +75,28 @@ public record PeerIdentity(
         to,
         process,
         config.program(),
-        map.get().level(),
-        purpose);
+        Math.min(known.level(), highestLevelToTell),
+        purpose,
+        Optional.of(new Hello.Place(known.directoryEra(), address)));
   }
 
   /** A node that was dead when it was removed gets no map again, so only this can tell it. */
   public Hello answerTo(Hello hello) {
-    return hello(isRemoved(hello.from()) ? Hello.OUTCAST : hello.from(), hello.purpose());
+    if (isTooOldAndMustHear(hello)) {
+      return hello(hello.from(), hello.purpose(), hello.program().highestLevel());
+    }
+    boolean isOutcast = isRemoved(hello.from()) && !isFromBeforeARecovery(hello);
+    return hello(isOutcast ? Hello.OUTCAST : hello.from(), hello.purpose());
+  }
+
+  /** Takes a hello that has been admitted. */
+  public Introduction introductionOf(Hello hello) {
+    boolean isGuest = isRemoved(hello.from()) || isNamesake(hello) || isTooOldAndMustHear(hello);
+    boolean isUnlisted = addressOf(hello.from()).isEmpty() && isFromBeforeARecovery(hello);
+    return new Introduction(
+        isGuest ? Introduction.GUEST : hello.from(),
+        hello.place().stream().mapToLong(Hello.Place::directoryEra).findAny(),
+        claimedAddress(hello).filter(_ -> isUnlisted || isNamesake(hello)));
   }
 
   void secureDialled(Channel channel) {
@@ -93,13 +114,15 @@ public record PeerIdentity(
   /** Throws unless the hello is acceptable, and the channel's certificate is its sender's. */
   void check(Channel channel, Hello hello) {
     admit(hello);
-    Optional<Address> address = addressOf(hello.from());
+    boolean isGuest = introductionOf(hello).name().equals(Introduction.GUEST);
+    Optional<Address> address = isGuest ? claimedAddress(hello) : addressOf(hello.from());
     String objection =
         tls == null ? null : tls.objectionTo(channel, hello.from(), address.orElse(null));
     if (objection != null) {
       throw new BadFrameException(objection);
     }
-    if (processes.isRival(hello)
+    if (!isGuest
+        && processes.isRival(hello)
         && !processes.yieldsTo(
             hello,
             channel.remoteAddress(),
@@ -113,10 +136,58 @@ public record PeerIdentity(
   /** Makes those checks that need no socket. */
   public void admit(Hello hello) {
     check(hello);
+    if (isTooOldAndMustHear(hello)) {
+      return;
+    }
     if (addressOf(hello.from()).isEmpty()) {
       requireNewcomer(hello);
     }
     checkLevels(hello);
+    if (hello.purpose() != Purpose.DIRECTORY) {
+      requireSameHistory(hello);
+    }
+  }
+
+  /** Throws if the directory has given the sender's name to a node at another address. */
+  public void requireOwnName(Hello hello) {
+    if (isNamesake(hello)) {
+      throw new BadFrameException(
+          "it calls itself %s, which is another node's name since the directory was recovered; see 'viewq status'"
+              .formatted(hello.from()));
+    }
+  }
+
+  /** Two histories may mean other groups and nodes by the same numbers. */
+  private void requireSameHistory(Hello hello) {
+    requireOwnName(hello);
+    if (hello.place().filter(it -> it.directoryEra() != map.get().directoryEra()).isPresent()) {
+      throw new BadFrameException(
+          "the directory has been recovered, and only one of %s and %s goes by its new map. If that lasts, see 'viewq status'"
+              .formatted(hello.from(), self()));
+    }
+  }
+
+  /**
+   * A program that is too old may be serving groups that have been recovered without it, and knows
+   * no fence. But it stops when it gets a map of a level that it lacks, so it is let in for that.
+   */
+  private boolean isTooOldAndMustHear(Hello hello) {
+    return hello.purpose() == Purpose.DIRECTORY
+        && hello.program().highestLevel() < map.get().level();
+  }
+
+  private boolean isFromBeforeARecovery(Hello hello) {
+    return hello.place().filter(it -> it.directoryEra() < map.get().directoryEra()).isPresent();
+  }
+
+  private boolean isNamesake(Hello hello) {
+    Optional<Address> listed = addressOf(hello.from()).filter(_ -> map.get().isPublished());
+    return listed.isPresent()
+        && claimedAddress(hello).filter(it -> !it.equals(listed.get())).isPresent();
+  }
+
+  private static Optional<Address> claimedAddress(Hello hello) {
+    return hello.place().flatMap(Hello.Place::address);
   }
 
   /** Throws unless the hello is from another node of this cluster, and meant for this one. */
@@ -170,7 +241,7 @@ public record PeerIdentity(
 
   /** A node that this map is too old to list may bring a newer one, and nothing else. */
   private void requireNewcomer(Hello hello) {
-    if (isRemoved(hello.from())) {
+    if (isRemoved(hello.from()) && !isFromBeforeARecovery(hello)) {
       throw new BadFrameException(hello.from() + " has been removed from the cluster");
     }
     if (hello.from().number() < 1 || hello.purpose() != Purpose.DIRECTORY) {

@@ -91,6 +91,7 @@ public final class PeerLink {
   private final Channel channel;
   private final SocketWriter writer;
   private final Hello theirs;
+  private final PeerIdentity identity;
   private final PeerProcesses processes;
   private final PeerInflow inflow;
   private final Listener listener;
@@ -100,6 +101,7 @@ public final class PeerLink {
   private final Runnable check = this::check;
   private final Runnable checkRest = this::checkRest;
 
+  private long checkedMapVersion;
   private Future<?> checks;
   private boolean isResting;
   private boolean isAmidFrame;
@@ -118,6 +120,7 @@ public final class PeerLink {
     this.channel = connection.channel;
     this.writer = new SocketWriter(channel);
     this.theirs = connection.theirs;
+    this.identity = connection.identity;
     this.processes = connection.identity.processes();
     this.inflow = connection.identity.inflowFrom(theirs.from());
     this.listener = listener;
@@ -348,6 +351,7 @@ public final class PeerLink {
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
       silentMillis = 0;
+      requireSameName();
       while (channel.isActive() && in.readableBytes() >= Integer.BYTES) {
         int bytes = in.getInt(in.readerIndex());
         if (isSignal(bytes)) {
@@ -372,6 +376,15 @@ public final class PeerLink {
           endRest();
           listener.received(PeerLink.this, in.nioBuffer(start, bytes));
         }
+      }
+    }
+
+    /** After a recovery of the directory, a new map can give the peer's name to another node. */
+    private void requireSameName() {
+      long version = identity.map().get().version();
+      if (version != checkedMapVersion && theirs.purpose() != Purpose.DIRECTORY) {
+        checkedMapVersion = version;
+        identity.requireOwnName(theirs);
       }
     }
 

@@ -10,7 +10,6 @@ import io.viewq.node.peer.PeerConnection;
 import io.viewq.node.peer.PeerIdentity;
 import io.viewq.node.peer.PeerPort;
 import io.viewq.node.peer.Purpose;
-import io.viewq.storage.WholeFile;
 import io.viewq.storage.disk.RealDisk;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -37,8 +36,7 @@ final class Bystander implements AutoCloseable {
       throws IOException {
     name = config.self();
     disk = new RealDisk(home);
-    MapCache cache =
-        new MapCache(config, new MapSeed(home, config.cluster().name()), WholeFile.map(disk));
+    MapCache cache = new MapCache(config, new MapSeed(home, config.cluster().name()), disk);
     PeerIdentity identity = new PeerIdentity(config, name.number(), null, cache);
     loop = new IoLoop("directory", failed);
     SocketDirectoryLinks links = new SocketDirectoryLinks(identity, loop);

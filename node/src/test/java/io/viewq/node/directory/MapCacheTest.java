@@ -81,10 +81,12 @@ class MapCacheTest {
           Topology recovered = before.withVersion(1_000);
           cache.offer(packed(recovered));
           assertThat(cache.get()).isEqualTo(split);
-          assertThat(cache.forgottenMap()).contains(split);
+          assertThat(cache.reminder()).contains(split);
+          assertThat(cache.standing()).isEqualTo(MapStanding.AWAITS_ADOPTION);
 
           Topology otherSplit = after(recovered, new MapChange.Halve(0, 0, 7));
           cache.offer(packed(otherSplit));
+          assertThat(cache.standing()).isEqualTo(MapStanding.FENCED);
           assertThat(cache.get()).isEqualTo(split);
 
           Topology reminded = after(recovered.withVersion(2_000), new MapChange.Remind(split));
@@ -340,7 +342,7 @@ class MapCacheTest {
     Owner owner = new Owner(cluster.name(), node.self());
     try (NodeStorage storage =
         NodeStorage.open(new StorageConfig(disk, owner), new SystemClock(), _ -> {}, _ -> {})) {
-      use.accept(new MapCache(node, seed, storage.mapFile()));
+      use.accept(new MapCache(node, seed, storage.files()));
     } finally {
       MappedWitness.delete(owner);
     }

@@ -323,7 +323,7 @@ class BadPeerTest {
       socket
           .getOutputStream()
           .write(ByteBufUtil.getBytes(broken.hello(new NodeId(node), purpose).encode()));
-      assertThat(in.readNBytes(Hello.BYTES)).hasSize(Hello.BYTES);
+      assertThat(in.readNBytes(TestPeers.HELLO_BYTES)).hasSize(TestPeers.HELLO_BYTES);
     }
 
     void send(byte[] frame) throws IOException {

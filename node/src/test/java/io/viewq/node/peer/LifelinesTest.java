@@ -129,7 +129,8 @@ class LifelinesTest {
     try (ServerSocket two = new ServerSocket(at.peerPort(), 1, InetAddress.getByName(at.host()))) {
       loop.execute(() -> lifelines.offerTo(TWO));
       try (Socket lifeline = two.accept()) {
-        assertThat(lifeline.getInputStream().readNBytes(Hello.BYTES)).hasSize(Hello.BYTES);
+        assertThat(lifeline.getInputStream().readNBytes(TestPeers.HELLO_BYTES))
+            .hasSize(TestPeers.HELLO_BYTES);
         Hello answer = identity(cluster, 2).hello(ONE, Purpose.LIFELINE);
         lifeline.getOutputStream().write(ByteBufUtil.getBytes(answer.encode()));
         assertThatThrownBy(lifeline.getInputStream()::read).isInstanceOf(SocketException.class);
@@ -157,7 +158,8 @@ class LifelinesTest {
   private Socket greet(Socket socket, NodeId from) throws IOException {
     Hello hello = identity(cluster, from.number()).hello(ONE, Purpose.LIFELINE);
     socket.getOutputStream().write(ByteBufUtil.getBytes(hello.encode()));
-    assertThat(socket.getInputStream().readNBytes(Hello.BYTES)).hasSize(Hello.BYTES);
+    assertThat(socket.getInputStream().readNBytes(TestPeers.HELLO_BYTES))
+        .hasSize(TestPeers.HELLO_BYTES);
     return socket;
   }
 }

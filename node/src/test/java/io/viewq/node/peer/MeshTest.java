@@ -303,7 +303,7 @@ class MeshTest {
             hello(identity(withAnotherWindow(), 1), 2),
             hello(identity(cluster, 1), 3))) {
       try (Socket socket = connect(2, opening)) {
-        assertThat(socket.getInputStream().readAllBytes().length).isIn(0, Hello.BYTES);
+        assertThat(socket.getInputStream().readAllBytes().length).isIn(0, TestPeers.HELLO_BYTES);
       }
     }
     one.send(2, "still here");
@@ -327,11 +327,12 @@ class MeshTest {
     byte[] longer =
         Arrays.copyOf(hello(running(1, new Program("9.0.0", 1, 9), 1), 2), Hello.BYTES + 300);
     ByteBuffer.wrap(longer).putShort(Integer.BYTES, (short) 300);
-    Arrays.fill(longer, Hello.BYTES, longer.length, (byte) -1);
+    Arrays.fill(longer, TestPeers.HELLO_BYTES, longer.length, (byte) -1);
 
     try (Socket socket = connect(2, Arrays.copyOf(longer, Hello.BYTES))) {
       socket.getOutputStream().write(longer, Hello.BYTES, 300);
-      assertThat(socket.getInputStream().readNBytes(Hello.BYTES)).hasSize(Hello.BYTES);
+      assertThat(socket.getInputStream().readNBytes(TestPeers.HELLO_BYTES))
+          .hasSize(TestPeers.HELLO_BYTES);
       socket.getOutputStream().write(new byte[] {0, 0, 0, 2, 'h', 'i'});
 
       assertThat(next(two.events)).isEqualTo("connected n1");

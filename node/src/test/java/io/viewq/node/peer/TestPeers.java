@@ -10,6 +10,9 @@ import java.security.SecureRandom;
 public final class TestPeers {
   private static final SecureRandom RANDOM = new SecureRandom();
 
+  /** The length of a hello from a node whose map no directory has made. */
+  static final int HELLO_BYTES = Hello.BYTES + Long.BYTES + Short.BYTES;
+
   private TestPeers() {}
 
   /** Returns the identity of a process that has just started. */

@@ -12,15 +12,17 @@ import io.viewq.node.host.Host;
 import io.viewq.node.host.ReplicaTap;
 import io.viewq.node.peer.BadFrameException;
 import io.viewq.node.peer.Hello;
+import io.viewq.node.peer.Introduction;
 import io.viewq.node.peer.PeerIdentity;
 import io.viewq.node.peer.Purpose;
 import io.viewq.service.ApplyFailure;
-import io.viewq.storage.WholeFile;
 import java.io.IOException;
 import java.util.Optional;
 
 /** A process's real {@link Directory}, with all that a node puts around it. */
 final class ProcessDirectory {
+  private static final int REMOVED_MILLIS = 1_000;
+
   /** What each end of a link has said. */
   record Hellos(Hello caller, Hello answer) {}
 
@@ -37,7 +39,7 @@ final class ProcessDirectory {
     this.config = config;
     node = process.node;
     lane = process.newCpuLane();
-    cache = new MapCache(config, new Seed(), WholeFile.map(node.disk));
+    cache = new MapCache(config, new Seed(), node.disk);
     identity = new PeerIdentity(config, node.dice.generator().nextLong(), null, cache);
     directory =
         new Directory(
@@ -53,8 +55,30 @@ final class ProcessDirectory {
     directory.watch(_ -> founded.check());
   }
 
+  /** Whether a link that the other has would outlast this one's present map. */
+  boolean takesNameOf(ProcessDirectory other) {
+    try {
+      identity.requireOwnName(other.identity.hello(config.self(), Purpose.DATA));
+      return true;
+    } catch (BadFrameException _) {
+      return false;
+    }
+  }
+
+  Introduction introductionOf(Hello hello) {
+    return identity.introductionOf(hello);
+  }
+
+  /** Like a real one, the process ends once its saved map shows that it has been removed. */
   void start(Host host) {
-    directory.start(host::follow, host::groupsWithData);
+    directory.start(
+        saved -> {
+          host.follow(saved);
+          if (saved.find(config.self()).isEmpty()) {
+            lane.after(REMOVED_MILLIS, node::crash);
+          }
+        },
+        host::groupsWithData);
   }
 
   /** The checkers of a group's history count on one machine for each name, and so stay out. */

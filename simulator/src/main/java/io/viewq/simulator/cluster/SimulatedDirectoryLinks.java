@@ -6,6 +6,7 @@ import io.viewq.cluster.config.Address;
 import io.viewq.group.NodeId;
 import io.viewq.node.directory.DirectoryLinks;
 import io.viewq.node.peer.Hello;
+import io.viewq.node.peer.Introduction;
 import io.viewq.node.peer.Purpose;
 import io.viewq.simulator.core.Scheduler;
 import io.viewq.state.levels.Program;
@@ -64,6 +65,7 @@ record SimulatedDirectoryLinks(SimulatedProcess process, ProcessDirectory own)
     private final SimulatedProcess process;
     private final Lane lane;
     private final Hello theirs;
+    private final Introduction introduction;
 
     private @Nullable End opposite;
     private @Nullable Listener listener;
@@ -75,6 +77,7 @@ record SimulatedDirectoryLinks(SimulatedProcess process, ProcessDirectory own)
       this.process = process;
       this.lane = process.directory().lane;
       this.theirs = theirs;
+      this.introduction = process.directory().introductionOf(theirs);
     }
 
     void join(End other) {
@@ -82,8 +85,8 @@ record SimulatedDirectoryLinks(SimulatedProcess process, ProcessDirectory own)
     }
 
     @Override
-    public NodeId peer() {
-      return theirs.from();
+    public Introduction introduction() {
+      return introduction;
     }
 
     @Override

@@ -130,6 +130,15 @@ final class SimulatedPeers implements Peers {
         });
   }
 
+  /** Closes its connection to that machine, as a real link does after a bad frame. */
+  void refuse(NodeId peer) {
+    Connection connection = open.remove(peer);
+    if (connection != null) {
+      network.hangUp(this, connection);
+      data().disconnected(peer);
+    }
+  }
+
   /** Says that the other end has closed the connection, or has been silent for too long. */
   void closed(Connection connection) {
     NodeId peer = connection.endOpposite(this).self;

@@ -44,7 +44,7 @@ final class SimulatedProcess {
   final Lane clients;
   final SimulatedStorage storage;
   final SimulatedPeers peers;
-  final @Nullable NamedPeers named;
+  final @Nullable PeersByName named;
   final ObservedReplicas replicas;
   final Host host;
   final SimulatedRelayLinks relayLinks;
@@ -75,7 +75,7 @@ final class SimulatedProcess {
     ClusterConfig settings = node.hasFiles() ? node.files().config().cluster() : node.config;
     NodeConfig config = new NodeConfig(node.name(), settings, program);
     directory = node.hasFiles() ? new ProcessDirectory(this, config) : null;
-    named = node.hasFiles() ? new NamedPeers(this, peers) : null;
+    named = node.hasFiles() ? new PeersByName(this, peers) : null;
     HostContext surroundings =
         new HostContext(
             config,

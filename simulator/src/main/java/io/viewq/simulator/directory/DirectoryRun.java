@@ -1,15 +1,21 @@
 package io.viewq.simulator.directory;
 
+import io.viewq.cluster.topology.Adoption;
+import io.viewq.cluster.topology.ForgottenPage;
+import io.viewq.cluster.topology.ForgottenPage.History;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.Member;
 import io.viewq.cluster.topology.Site;
 import io.viewq.cluster.topology.Topology;
+import io.viewq.group.NodeId;
 import io.viewq.simulator.cluster.Node;
+import io.viewq.simulator.cluster.RunningNode;
 import io.viewq.simulator.core.Dice;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.directory.DirectoryStory.OldCopies;
 import io.viewq.state.levels.Program;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** The changes of the cluster, and the losses of its directory, that one seed draws. */
@@ -49,7 +55,48 @@ public final class DirectoryRun {
       story.machines.runFor(dice.spread(1_000, 10_000));
     }
     story.reunite();
+    decide();
     story.finish();
+  }
+
+  /** Adopts or discards each forgotten history, until no node knows of one. */
+  private void decide() {
+    story.machines.await(
+        "no node knows of a forgotten history",
+        180_000,
+        () -> {
+          Map<RunningNode, ForgottenPage> pages = operator.forgotten();
+          if (!pages.isEmpty()) {
+            decideOne(pages);
+            story.machines.runFor(dice.between(3_000, 8_000));
+          }
+          return pages.isEmpty();
+        });
+  }
+
+  private void decideOne(Map<RunningNode, ForgottenPage> pages) {
+    History history = dice.pick(List.copyOf(pages.values())).histories().getFirst();
+    List<RunningNode> holders =
+        pages.entrySet().stream()
+            .filter(
+                it ->
+                    it.getValue().histories().getFirst().map().directoryEra()
+                        == history.map().directoryEra())
+            .map(Map.Entry::getKey)
+            .toList();
+    List<NodeId> inTheWay = new Adoption(operator.map(), history.map()).nodesInTheWay();
+    boolean mayDiscard = holders.stream().allMatch(operator::mayDiscard);
+    if (history.obstacle().isEmpty()
+        && !history.grants().isEmpty()
+        && (!mayDiscard || dice.chance(0.6))) {
+      operator.adopt(history);
+    } else if (!inTheWay.isEmpty() && (!mayDiscard || dice.chance(0.6))) {
+      inTheWay.forEach(operator::retire);
+    } else if (mayDiscard) {
+      operator.discard(holders);
+    } else {
+      story.machines.world.trace().reach("neither adopted nor discarded");
+    }
   }
 
   /** The last may still be under way afterwards. */
@@ -68,7 +115,7 @@ public final class DirectoryRun {
     Member member = dice.pick(map.nodes());
     return switch (dice.between(0, 9)) {
       case 0, 1, 2 -> operator.add(dice.pick(List.of("west", "west", "north")), REPLICAS);
-      case 3, 4, 5 -> operator.move(dice.pick(DirectoryStory.ZONES), dice.chance(0.5) ? site : "");
+      case 3, 4, 5 -> operator.move(dice.pick(story.zones()), dice.chance(0.5) ? site : "");
       case 6 -> operator.halve(dice.pick(map.dataGroups().boxed().toList()), dice.between(1, 9));
       case 7 -> operator.add(site, 1);
       case 8 -> operator.replace(member.node());

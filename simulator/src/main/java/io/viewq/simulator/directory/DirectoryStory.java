@@ -25,13 +25,12 @@ import java.util.TreeSet;
 final class DirectoryStory {
   static final String FIRST_SITE = "east";
 
-  static final List<String> ZONES =
-      List.of("dock", "yard", "east-dock", "west-dock", "west-yard", "north-dock");
+  private static final List<String> FIRST_ZONES = List.of("dock", "yard", "west-yard");
 
   /** A node that can reach the directory again has heard its map by then. */
   private static final int CONTACT_MILLIS = 15_000;
 
-  private static final int SPARE_MACHINES = 14;
+  private static final int SPARE_MACHINES = 24;
 
   /**
    * What the directory's machines are brought back from.
@@ -59,12 +58,17 @@ final class DirectoryStory {
     machines = new Machines(world, cluster);
     operator = new Operator(machines, setup.config());
     owners = new SingleOwnerChecker(machines);
-    probes = new ZoneProbes(machines, ZONES, owners);
+    probes = new ZoneProbes(machines, FIRST_ZONES, owners);
     world.watch(new Narrator(world.trace()));
     world.watch(owners);
     world.watch(new NumbersChecker(cluster));
     probes.start();
     operator.found();
+  }
+
+  /** Returns those that are being probed. */
+  List<String> zones() {
+    return probes.zones();
   }
 
   /** Copies the files of the directory's machines, and the disk of the first. */
@@ -117,11 +121,11 @@ final class DirectoryStory {
     operator.recoverGroups();
   }
 
-  /** Mends the cuts, and starts every machine. From soon after, nothing excuses a second owner. */
+  /** Mends the cuts. From soon after, nothing excuses a second owner. */
   void reunite() {
     lastOfEachSide.addAll(owners.suspend());
     machines.reunite();
-    machines.installed().forEach(Node::start);
+
     machines.runFor(CONTACT_MILLIS);
     owners.allowSidesToDiffer(false);
     owners.resume();
@@ -130,12 +134,17 @@ final class DirectoryStory {
 
   /** Demands that every zone serves, and that no side's last tasks have vanished. */
   void finish() {
-    operator.recoverGroups();
     owners.resume();
     machines.await(
         "every zone serves",
         120_000,
-        () -> owners.lastTasks().stream().map(Written::zone).distinct().count() == ZONES.size());
+        () -> {
+          // A site that was forgotten as it opened gets its groups late, and they wait for a word.
+          machines.runFor(5_000);
+          operator.recoverGroups();
+          return owners.lastTasks().stream().map(Written::zone).distinct().count()
+              == zones().size();
+        });
     Topology map = operator.map();
     for (Written task : lastOfEachSide) {
       if (!owners.isSetAside(task) && !wasGivenUp(task, map) && !isServed(task)) {

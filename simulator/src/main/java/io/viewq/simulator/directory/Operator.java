@@ -6,7 +6,9 @@ import io.viewq.api.backend.Backend.ReplicaState;
 import io.viewq.cluster.config.Address;
 import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.cluster.config.NodeConfig;
+import io.viewq.cluster.topology.Adoption;
 import io.viewq.cluster.topology.EraGrant;
+import io.viewq.cluster.topology.ForgottenPage;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.MapPage;
 import io.viewq.cluster.topology.Proposal;
@@ -20,7 +22,10 @@ import io.viewq.node.directory.Founders;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.cluster.NodeFiles;
 import io.viewq.simulator.cluster.RunningNode;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -68,6 +73,20 @@ final class Operator {
     List<Node> heir = machines.unused().stream().limit(1).toList();
     return !heir.isEmpty()
         && changeAndStart(new MapChange.Replace(node, heir.getFirst().address()), heir);
+  }
+
+  /** Removes a node, or else replaces it. */
+  void retire(NodeId node) {
+    machines.world.trace().reach("node in the way retired");
+    if (change(new MapChange.Remove(List.of(node))).isEmpty()) {
+      var _ = replace(node);
+    }
+  }
+
+  void upgrade() {
+    machines
+        .answer(contact().directory().askPrograms())
+        .ifPresent(programs -> change(new MapChange.Upgrade(programs)));
   }
 
   boolean move(String zone, String site) {
@@ -137,9 +156,7 @@ final class Operator {
             .boxed()
             .toList();
     if (!waiting.isEmpty() && map.level() < EraGrant.LEVEL) {
-      machines
-          .answer(contact().directory().askPrograms())
-          .ifPresent(programs -> change(new MapChange.Upgrade(programs)));
+      upgrade();
     }
     for (int group : waiting) {
       machines.world.trace().print("all", () -> "OPERATOR recovers group " + group);
@@ -147,6 +164,51 @@ final class Operator {
         machines.world.trace().reach("group recovered");
       }
     }
+  }
+
+  /** Returns the nodes that know something which the directory lacks, with what they say. */
+  Map<RunningNode, ForgottenPage> forgotten() {
+    Map<RunningNode, ForgottenPage> pages = new LinkedHashMap<>();
+    for (RunningNode node : machines.inReach()) {
+      machines
+          .answer(node.directory().forgotten())
+          .filter(page -> !page.histories().isEmpty())
+          .ifPresent(page -> pages.put(node, page));
+    }
+    return pages;
+  }
+
+  void adopt(ForgottenPage.History history) {
+    machines.world.trace().print("all", () -> "OPERATOR adopts " + history.grants());
+    machines.world.trace().reach("adopted");
+    var _ = change(new MapChange.Remind(history.map()));
+  }
+
+  /** Discards what those nodes know, and starts the members among them again. */
+  void discard(List<RunningNode> nodes) {
+    List<Node> ended = new ArrayList<>();
+    Topology map = map();
+    for (RunningNode node : nodes) {
+      machines.world.trace().print(node.machine().id(), () -> "OPERATOR discards");
+      if (machines.answer(node.directory().discard(node.host()::setTasksAside)).orElseThrow()) {
+        machines.world.trace().reach("discarded");
+        ended.add(node.machine());
+      }
+    }
+    ended.forEach(Node::crash);
+    ended.stream().filter(machine -> isIn(map, machine)).forEach(Node::start);
+  }
+
+  /** Whether {@code viewq cluster discard} would go ahead. */
+  boolean mayDiscard(RunningNode node) {
+    Topology map = map();
+    return !node.directory().isFenced()
+        || new Adoption(map, node.map())
+            .groupsThatMayNeed(node.config().self()).stream()
+                .allMatch(
+                    group ->
+                        2 * replicasOf(group).stream().filter(it -> it.status().ready()).count()
+                            > map.replicasOf(group).size());
   }
 
   /** Gives the word once, unless the group serves. Returns whether it does. */
@@ -181,13 +243,21 @@ final class Operator {
   private List<RunningNode> seatsInReach(int group) {
     Topology map = map();
     return machines.inReach().stream()
-        .filter(node -> isIn(map, node) && map.replicasOf(group).contains(node.config().self()))
+        .filter(
+            node ->
+                isIn(map, node)
+                    && !node.directory().isFenced()
+                    && map.replicasOf(group).contains(node.config().self()))
         .toList();
   }
 
   static boolean isIn(Topology map, RunningNode node) {
-    return map.find(node.config().self())
-        .filter(member -> member.address().equals(node.machine().address()))
+    return isIn(map, node.machine());
+  }
+
+  private static boolean isIn(Topology map, Node machine) {
+    return map.find(machine.name())
+        .filter(it -> it.address().equals(machine.address()))
         .isPresent();
   }
 

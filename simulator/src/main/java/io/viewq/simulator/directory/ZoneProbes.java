@@ -15,6 +15,8 @@ import io.viewq.simulator.core.Dice;
 import io.viewq.state.validation.InvalidRequestException;
 import io.viewq.state.validation.ValidRequest;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -25,22 +27,28 @@ final class ZoneProbes {
   private static final int PERIOD_MILLIS = 150;
 
   private final Machines machines;
-  private final List<String> zones;
+  private final Set<String> zones;
   private final SingleOwnerChecker checker;
   private final Dice dice;
   private int tasks;
 
   ZoneProbes(Machines machines, List<String> zones, SingleOwnerChecker checker) {
     this.machines = machines;
-    this.zones = zones;
+    this.zones = new TreeSet<>(zones);
     this.checker = checker;
     this.dice = machines.world.newDice();
+  }
+
+  List<String> zones() {
+    return List.copyOf(zones);
   }
 
   void start() {
     List<RunningNode> running = machines.running();
     if (!running.isEmpty()) {
-      String zone = dice.pick(zones);
+      // A site's own zone is used only once it is open, since one that has tasks stays where it is.
+      running.forEach(node -> node.map().sites().forEach(site -> zones.add(site.name() + "-dock")));
+      String zone = dice.pick(zones());
       RunningNode writer = dice.pick(running);
       writer.groups().forEach(group -> write(writer, group, zone));
       read(dice.pick(running), zone);

@@ -5,6 +5,7 @@ import static org.junit.platform.engine.discovery.DiscoverySelectors.selectPacka
 
 import io.viewq.simulator.Outcome;
 import io.viewq.simulator.core.Trace;
+import io.viewq.simulator.directory.DirectoryRun;
 import io.viewq.simulator.script.Scenario;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -131,7 +132,9 @@ final class Hunt {
     LauncherFactory.create()
         .execute(
             LauncherDiscoveryRequestBuilder.request()
-                .selectors(selectPackage(Scenario.class.getPackageName()))
+                .selectors(
+                    selectPackage(Scenario.class.getPackageName()),
+                    selectPackage(DirectoryRun.class.getPackageName()))
                 .filters(wanted)
                 .configurationParameter("junit.jupiter.execution.parallel.enabled", "true")
                 .configurationParameter(

@@ -21,7 +21,7 @@ import java.util.TreeSet;
  * The links of a process that has {@link NodeFiles}. Its host speaks of names and the network of
  * machines, and as on real sockets only the hello says which machine has a name.
  */
-final class NamedPeers implements Peers {
+final class PeersByName implements Peers {
   /** How often it looks for machines that have been installed under a name that it wants. */
   private static final int LOOKUP_MILLIS = 500;
 
@@ -30,24 +30,24 @@ final class NamedPeers implements Peers {
   private final Map<NodeId, NodeId> machineByName = new HashMap<>();
   private Set<NodeId> wanted = Set.of();
 
-  NamedPeers(SimulatedProcess process, SimulatedPeers machines) {
+  PeersByName(SimulatedProcess process, SimulatedPeers machines) {
     this.process = process;
     this.machines = machines;
   }
 
   /** Whether one has the other's address, both accept the hello, and neither name is in use. */
-  boolean mayLinkTo(NamedPeers other) {
+  boolean mayLinkTo(PeersByName other) {
     return hasSeatFor(other) && other.hasSeatFor(this) && (calls(other) || other.calls(this));
   }
 
-  private boolean calls(NamedPeers other) {
+  private boolean calls(PeersByName other) {
     ProcessDirectory own = process.directory();
     ProcessDirectory theirs = other.process.directory();
     NodeId name = theirs.config.self();
     return own.finds(name, other.process.node) && own.greet(theirs, name, Purpose.DATA).isPresent();
   }
 
-  private boolean hasSeatFor(NamedPeers other) {
+  private boolean hasSeatFor(PeersByName other) {
     return machineOf(other.process.directory().config.self())
         .filter(it -> !it.equals(other.machines.self) && machines.connectionTo(it) != null)
         .isEmpty();
@@ -125,6 +125,12 @@ final class NamedPeers implements Peers {
     };
   }
 
+  /** A real link looks at its hello again with each new map. */
+  private boolean keepsLinkTo(NodeId machine) {
+    SimulatedProcess other = process.node.cluster.node(machine).process();
+    return other == null || process.directory().takesNameOf(other.directory());
+  }
+
   private Set<NodeId> wantedMachines() {
     return process.node.cluster.nodes().stream()
         .filter(machine -> machine.hasFiles() && wanted.contains(machine.name()))
@@ -150,6 +156,10 @@ final class NamedPeers implements Peers {
 
     @Override
     public void received(NodeId from, int group, Message message) {
+      if (!keepsLinkTo(from)) {
+        machines.refuse(from);
+        return;
+      }
       nameOf(from)
           .ifPresent(
               name -> {

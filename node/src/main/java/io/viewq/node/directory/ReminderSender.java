@@ -14,8 +14,8 @@ import org.slf4j.LoggerFactory;
  * Tells a recovered directory what this node knows, and it has forgotten, until a map has that
  * again. It runs on the directory's thread.
  */
-final class RelearningSender {
-  private static final Logger LOG = LoggerFactory.getLogger(RelearningSender.class);
+final class ReminderSender {
+  private static final Logger LOG = LoggerFactory.getLogger(ReminderSender.class);
 
   private final MapCache cache;
   private final Function<Proposal, CompletableFuture<ProposalResult>> directory;
@@ -24,8 +24,7 @@ final class RelearningSender {
   private long loggedVersion;
 
   /** {@code directory} passes a proposal on, and completes the verdict on this thread. */
-  RelearningSender(
-      MapCache cache, Function<Proposal, CompletableFuture<ProposalResult>> directory) {
+  ReminderSender(MapCache cache, Function<Proposal, CompletableFuture<ProposalResult>> directory) {
     this.cache = cache;
     this.directory = directory;
   }
@@ -39,7 +38,7 @@ final class RelearningSender {
               .thenAccept(verdict -> giveUpIfRefused(lost, verdict));
     }
     if (reminding.isDone()) {
-      cache.forgottenMap().ifPresent(this::remindOf);
+      cache.reminder().ifPresent(this::remindOf);
     }
   }
 
@@ -55,10 +54,10 @@ final class RelearningSender {
       loggedVersion = older.version();
       LOG.warn(
           "the directory was recovered without parts of version {} of the cluster's map, so this"
-              + " node gives them back. Nodes of viewq 0.3.0 cannot take them: upgrade any such",
+              + " node gives them back",
           older.version());
     }
-    // The revocations go by themselves, since nodes of 0.3.0 can pass those on.
+    // The revocations go by themselves, since they hold whichever history is kept.
     reminding = directory.apply(Proposal.of(new MapChange.Remind(older.withRevoked(List.of()))));
   }
 }
