@@ -14,6 +14,7 @@ import io.viewq.rows.Store;
 import io.viewq.rows.Table;
 import io.viewq.rows.UndoLog;
 import io.viewq.storage.disk.DiskFullException;
+import io.viewq.storage.disk.RealDisk;
 import io.viewq.storage.identity.DiskCondition;
 import io.viewq.storage.identity.MappedWitness;
 import io.viewq.storage.identity.Owner;
@@ -179,6 +180,48 @@ class FullDiskTest {
         node.runUntil(() -> !node.storage.isDiskLow());
         assertThat(room.admits(Growth.LASTING)).isTrue();
       }
+    }
+  }
+
+  /** RocksDB would never resume here, so the node must not wait for it. Fails by throwing. */
+  static final class Uncounted {
+    private Uncounted() {}
+
+    public static void main(String[] args) throws Exception {
+      Path data = Path.of(args[0], "data");
+      Owner owner = new Owner(args[1], new NodeId(1));
+      Path other = Files.createDirectory(Path.of(args[0], "other"));
+      try (RealNode node = new RealNode(data, owner)) {
+        put(node, 1);
+        node.storage.flushStores().join();
+        put(node, 2);
+        assertThatThrownBy(
+                () -> {
+                  for (int file = 0; file < INODES; file++) {
+                    Files.createFile(other.resolve("file" + file));
+                  }
+                })
+            .isInstanceOf(IOException.class);
+
+        assertThat(node.storage.flushStores()).failsWithin(Duration.ofSeconds(20));
+        assertThat(node.failures).first().isInstanceOf(DiskFullException.class);
+      }
+
+      try (RealDisk disk = new RealDisk(Path.of(args[0]))) {
+        disk.delete("other");
+      }
+      try (RealNode node = new RealNode(data, owner)) {
+        assertThat(node.storage.store(0).get(Table.ROWS, new byte[] {1})).isNotNull();
+        put(node, 3);
+        node.storage.flushStores().join();
+      }
+    }
+
+    private static void put(RealNode node, int index) {
+      byte[] row = {(byte) index};
+      node.storage
+          .store(0)
+          .write(RealNode.checkpointAt(index), rows -> rows.put(Table.ROWS, row, row));
     }
   }
 
@@ -487,9 +530,19 @@ class FullDiskTest {
     runOnSmallDisk(Upgraded.class);
   }
 
+  @Test
+  void aStoreThatIsRefusedAWriteOnAFileSystemWithoutASizeStopsTheNode() throws Exception {
+    runOnDiskOf(0, Uncounted.class);
+  }
+
   private void runOnSmallDisk(Class<?> main) throws Exception {
-    assumeTrue(startWithSmallDisk(List.of("true")).waitFor() == 0, "cannot mount a file system");
-    Process child = startWithSmallDisk(ChildJvm.command(temporaryFiles, main, mountPoint, owner));
+    runOnDiskOf(DISK_BYTES, main);
+  }
+
+  /** With 0 bytes, the file system reports no size. */
+  private void runOnDiskOf(long bytes, Class<?> main) throws Exception {
+    assumeTrue(startWithDisk(bytes, List.of("true")).waitFor() == 0, "cannot mount a file system");
+    Process child = startWithDisk(bytes, ChildJvm.command(temporaryFiles, main, mountPoint, owner));
     try {
       assertThat(child.waitFor(2, TimeUnit.MINUTES)).as("the child has ended").isTrue();
       assertThat(child.exitValue()).as(Files.readString(output())).isZero();
@@ -498,13 +551,9 @@ class FullDiskTest {
     }
   }
 
-  private Process startWithSmallDisk(List<String> command) throws IOException {
+  private Process startWithDisk(long bytes, List<String> command) throws IOException {
     String script =
-        "mount -t tmpfs -o size="
-            + DISK_BYTES
-            + ",nr_inodes="
-            + INODES
-            + " none \"$0\" && exec \"$@\"";
+        "mount -t tmpfs -o size=" + bytes + ",nr_inodes=" + INODES + " none \"$0\" && exec \"$@\"";
     List<String> words =
         new ArrayList<>(
             List.of(

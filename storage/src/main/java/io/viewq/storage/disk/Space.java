@@ -3,10 +3,7 @@ package io.viewq.storage.disk;
 import java.io.IOException;
 import java.nio.file.Path;
 
-/**
- * What a file system has, and has left. One that sets no limit counts as very large, and a write
- * that it refuses all the same waits like any other on a full disk.
- */
+/** What a file system has, and has left. One that sets no limit counts as very large. */
 public record Space(long totalBytes, long freeBytes, long freeInodes) {
   /** More than any node can use, and little enough to be added up and multiplied. */
   static final long UNLIMITED = 1L << 50;
@@ -14,6 +11,13 @@ public record Space(long totalBytes, long freeBytes, long freeInodes) {
   /** Measures the file system of a directory. It may block. */
   public static Space of(Path directory) throws IOException {
     return of(Libc.statvfs(directory));
+  }
+
+  /**
+   * Whether it gives any size. If not, its free space reads as 0 to code that does not ask this.
+   */
+  public static boolean isCounted(Path directory) throws IOException {
+    return Libc.statvfs(directory).blocks() != 0;
   }
 
   /**

@@ -70,6 +70,10 @@ final class Database implements AutoCloseable {
 
   private final LongAdder incomingBytes = new LongAdder();
   private final Consumer<Throwable> failed;
+
+  /** After a refused write, RocksDB resumes only once the file system shows it free space. */
+  private final boolean canResume;
+
   private volatile LongPredicate hasRoomForSnapshot = _ -> true;
   private volatile BooleanSupplier hasAmpleRoom = () -> true;
   private volatile BooleanSupplier hasSpareRoom = () -> true;
@@ -79,6 +83,7 @@ final class Database implements AutoCloseable {
       throws IOException {
     NativeLibrary.load();
     this.failed = failed;
+    canResume = Space.isCounted(directory);
     incoming = directory.resolve("incoming");
     tuning = new RocksTuning(memoryBytes, Space.of(directory).totalBytes());
     writeOptions = tuning.writes();
@@ -352,6 +357,7 @@ final class Database implements AutoCloseable {
         return;
       } catch (RocksDBException e) {
         if (!RocksErrors.isDiskFull(e.getStatus())
+            || !canResume
             || closing
             || Thread.currentThread().isInterrupted()) {
           throw fail(e);
