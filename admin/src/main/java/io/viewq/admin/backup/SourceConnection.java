@@ -7,6 +7,7 @@ import io.viewq.admin.connect.WholeAnswer;
 import io.viewq.admin.text.Json;
 import io.viewq.cluster.config.Address;
 import io.viewq.group.NodeId;
+import io.viewq.state.levels.Program;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -56,6 +57,7 @@ public final class SourceConnection implements AutoCloseable {
         credentials
             .request(address, path)
             .header("Content-Type", "application/json")
+            .header("User-Agent", "viewq/" + Program.CURRENT.version())
             .POST(BodyPublishers.ofString(body));
     Instant deadline = Instant.now().plus(silence);
     HttpResponse<byte[]> response = send(request);

@@ -14,6 +14,7 @@ import io.viewq.group.Snapshot;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.state.levels.Program;
 import io.viewq.state.validation.InvalidRequestException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -27,6 +28,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Hands out frozen groups, a chunk for each request, so that the reader sets the pace. */
 final class BackupPages {
@@ -42,12 +44,15 @@ final class BackupPages {
   /** After so long its reader may have gone, so it gives way to a backup that finds no room. */
   private static final Duration GRACE = Duration.ofSeconds(30);
 
+  /** A reader asks for the first chunk at once. */
+  private static final Duration UNREAD_GRACE = Duration.ofSeconds(2);
+
   private static final String BYTES = "Content-Type: application/octet-stream\r\n";
 
   private static final Shape<AtomicBoolean> READER =
       Shape.<AtomicBoolean>empty().optional("sites", (knows, json) -> knows.set(json.bool()));
 
-  private record Parked(int group, Snapshot snapshot, long sinceMillis) {}
+  private record Parked(int group, Snapshot snapshot, long sinceMillis, boolean isUnread) {}
 
   private final Backend backend;
   private final Clock clock;
@@ -75,16 +80,25 @@ final class BackupPages {
     }
   }
 
-  CompletableFuture<Response> begin(String group, Optional<Bearer> bearer) {
+  /**
+   * A command that knows no levels takes the answer for a damaged one, and begins again until no
+   * room is left. Only then can it be told from that of 0.4.0, which asks in the same words.
+   *
+   * @param isOwnCommand whether the reader is {@code viewq backup} of 0.5.0 or later, to which such
+   *     leftovers give way
+   */
+  CompletableFuture<Response> begin(String group, Optional<Bearer> bearer, boolean isOwnCommand) {
     if (!group.matches("[0-9]{1,9}")) {
       return completedFuture(Errors.notFound("A group is a number. GET /v1/cluster lists them."));
     }
     if (room.availablePermits() == 0) {
-      expireOldest();
+      expireOldest(_ -> true, GRACE);
+    }
+    if (room.availablePermits() == 0 && isOwnCommand) {
+      expireOldest(Parked::isUnread, UNREAD_GRACE);
     }
     if (!room.tryAcquire()) {
-      return completedFuture(
-          Errors.of(ErrorCode.OVERLOADED, "This node has too many backups under way."));
+      return completedFuture(Errors.of(ErrorCode.OVERLOADED, whyNoRoom(isOwnCommand)));
     }
     int number = Integer.parseInt(group);
     int splits = backend.splitsOf(number);
@@ -123,7 +137,7 @@ final class BackupPages {
                 return new Response(HttpResponseStatus.OK, BYTES, new byte[0]);
               }
               return new Response(HttpResponseStatus.OK, BYTES, chunk.get())
-                  .with("Viewq-Next", park(parked.group(), snapshot));
+                  .with("Viewq-Next", park(parked.group(), snapshot, /* isUnread= */ false));
             });
   }
 
@@ -146,7 +160,7 @@ final class BackupPages {
     }
     BackupPoint frozen =
         BackupPoint.at(group, snapshot.checkpoint(), splits, backend.levelOf(group));
-    String next = park(group, snapshot);
+    String next = park(group, snapshot, /* isUnread= */ true);
     return Response.ok(
         json ->
             json.put("group", group)
@@ -161,18 +175,27 @@ final class BackupPages {
                 .put("next", next));
   }
 
-  private String park(int group, Snapshot snapshot) {
+  private String park(int group, Snapshot snapshot, boolean isUnread) {
     String cursor = HexFormat.of().toHexDigits(random.nextLong());
-    waiting.put(cursor, new Parked(group, snapshot, clock.monotonicMillis()));
+    waiting.put(cursor, new Parked(group, snapshot, clock.monotonicMillis(), isUnread));
     CompletableFuture.delayedExecutor(LIFE.toSeconds(), SECONDS).execute(() -> expire(cursor));
     return cursor;
   }
 
-  private void expireOldest() {
+  private String whyNoRoom(boolean isOwnCommand) {
+    long unread = waiting.values().stream().filter(Parked::isUnread).count();
+    return isOwnCommand || unread <= MAX_OPEN / 2
+        ? "This node has too many backups under way."
+        : "Backups keep being begun here and not read, as by a release that is too old for the cluster's level. Use the release that the nodes run, viewq %s."
+            .formatted(Program.CURRENT.version());
+  }
+
+  private void expireOldest(Predicate<Parked> kind, Duration grace) {
     waiting.entrySet().stream()
+        .filter(entry -> kind.test(entry.getValue()))
         .min(comparingLong(entry -> entry.getValue().sinceMillis()))
         .filter(
-            entry -> clock.monotonicMillis() - entry.getValue().sinceMillis() > GRACE.toMillis())
+            entry -> clock.monotonicMillis() - entry.getValue().sinceMillis() > grace.toMillis())
         .ifPresent(entry -> expire(entry.getKey()));
   }
 

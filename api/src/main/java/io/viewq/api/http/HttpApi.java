@@ -212,7 +212,13 @@ public final class HttpApi {
             target.allowOnly(List.of());
             backups.requireFitReader(received.body());
             return new HttpRoute.Pending(
-                actions.bounded(received, () -> backups.begin(path.getLast(), gate.bearer())));
+                actions.bounded(
+                    received,
+                    () ->
+                        backups.begin(
+                            path.getLast(),
+                            gate.bearer(),
+                            received.head().headers().get("User-Agent", "").startsWith("viewq/"))));
           });
     }
     if (isBelow(CHUNKS, path) && path.size() == CHUNKS.size() + 1) {

@@ -1,5 +1,6 @@
 package io.viewq.api.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +14,7 @@ import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.service.Caller;
+import io.viewq.state.levels.Program;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.Optional;
@@ -71,7 +73,7 @@ class BackupPagesTest {
     for (int i = 2; i < 16; i++) {
       begin();
     }
-    assertThat(pages.begin("0", Optional.empty()).join().status().code()).isEqualTo(429);
+    assertThat(pages.begin("0", Optional.empty(), false).join().status().code()).isEqualTo(429);
 
     nowMillis.addAndGet(60_000);
     begin();
@@ -81,12 +83,32 @@ class BackupPagesTest {
   }
 
   @Test
+  void aReaderThatNeverReadsIsToldWhichReleaseToUseAndKeepsThatOneOutOnlyBriefly() {
+    String inUse =
+        pages
+            .read(begin(), Optional.empty())
+            .join()
+            .headers()
+            .replaceFirst("(?s).*Viewq-Next: (\\w+).*", "$1");
+    for (int i = 1; i < 16; i++) {
+      begin();
+    }
+    assertThat(pages.begin("0", Optional.empty(), true).join().status().code()).isEqualTo(429);
+    nowMillis.addAndGet(3_000);
+
+    assertThat(new String(pages.begin("0", Optional.empty(), false).join().body(), UTF_8))
+        .contains("Use the release that the nodes run, viewq " + Program.CURRENT.version());
+    assertThat(pages.begin("0", Optional.empty(), true).join().status().code()).isEqualTo(200);
+    assertThat(pages.read(inUse, Optional.empty()).join().status().code()).isEqualTo(200);
+  }
+
+  @Test
   void aGroupThatSplitsAsItIsFrozenMustBeAskedAgain() {
     whileFreezing = () -> splits.set(1);
 
-    assertThat(pages.begin("0", Optional.empty()).join().status().code()).isEqualTo(503);
+    assertThat(pages.begin("0", Optional.empty(), false).join().status().code()).isEqualTo(503);
 
-    Response again = pages.begin("0", Optional.empty()).join();
+    Response again = pages.begin("0", Optional.empty(), false).join();
     assertThat(JsonMapper.shared().readTree(again.body()).required("splits").asInt()).isOne();
   }
 
@@ -103,7 +125,8 @@ class BackupPagesTest {
 
   @Test
   void aReaderThatKnowsNoLevelsFindsTheChecksumWrongAboveTheFirst() {
-    JsonNode begun = JsonMapper.shared().readTree(pages.begin("0", Optional.empty()).join().body());
+    JsonNode begun =
+        JsonMapper.shared().readTree(pages.begin("0", Optional.empty(), false).join().body());
 
     assertThat(begun.required("checksum").asLong())
         .isEqualTo(BackupPoint.at(0, Checkpoint.ORIGIN, 0, 2).checksum())
@@ -116,7 +139,7 @@ class BackupPagesTest {
   }
 
   private String begin() {
-    Response begun = pages.begin("0", Optional.empty()).join();
+    Response begun = pages.begin("0", Optional.empty(), false).join();
     assertThat(begun.status().code()).isEqualTo(200);
     return JsonMapper.shared().readTree(begun.body()).required("next").asString();
   }
