@@ -69,6 +69,15 @@ class OpenApiTest(unittest.TestCase):
         validate(yaml.safe_load(FILE.read_text()))
         self.assertEqual(self.call("openapi"), FILE.read_text())
 
+    def test_the_file_has_no_alias(self) -> None:
+        """OpenAPI Generator 7.14 does not follow them."""
+        aliases = [it for it in yaml.parse(FILE.read_text()) if isinstance(it, yaml.AliasEvent)]
+        self.assertEqual(aliases, [])
+
+    def test_the_file_has_the_programs_version(self) -> None:
+        version = yaml.safe_load(FILE.read_text())["info"]["version"]
+        self.assertEqual(viewq("--version").strip(), f"viewq {version}")
+
     def test_every_integer_says_its_width(self) -> None:
         """Without a format, generators choose 32 bits, and silently cut what does not fit."""
         wide = set(re.findall(r"int64 (\w+) =", PROTO.read_text()))

@@ -78,7 +78,7 @@ paths:
       tags: [Sessions]
       operationId: resolve
       summary: Tell whether an operation happened, and rule it out if it has not
-      parameters: &write
+      parameters:
         - $ref: "#/components/parameters/Zone"
         - $ref: "#/components/parameters/OperationId"
         - $ref: "#/components/parameters/Payloads"
@@ -104,7 +104,10 @@ paths:
       tags: [Writes]
       operationId: enqueue
       summary: Add tasks to a queue, all in one step
-      parameters: *write
+      parameters:
+        - $ref: "#/components/parameters/Zone"
+        - $ref: "#/components/parameters/OperationId"
+        - $ref: "#/components/parameters/Payloads"
       requestBody:
         required: true
         content:
@@ -156,7 +159,10 @@ paths:
       tags: [Writes]
       operationId: claim
       summary: Take tasks from queues, or one scanned task
-      parameters: *write
+      parameters:
+        - $ref: "#/components/parameters/Zone"
+        - $ref: "#/components/parameters/OperationId"
+        - $ref: "#/components/parameters/Payloads"
       requestBody:
         required: true
         content:
@@ -199,7 +205,10 @@ paths:
       tags: [Writes]
       operationId: complete
       summary: Finish a held task, and perhaps claim the next in the same step
-      parameters: *write
+      parameters:
+        - $ref: "#/components/parameters/Zone"
+        - $ref: "#/components/parameters/OperationId"
+        - $ref: "#/components/parameters/Payloads"
       requestBody:
         required: true
         content:
@@ -246,7 +255,10 @@ paths:
       tags: [Writes]
       operationId: requeue
       summary: Give a held task back
-      parameters: *write
+      parameters:
+        - $ref: "#/components/parameters/Zone"
+        - $ref: "#/components/parameters/OperationId"
+        - $ref: "#/components/parameters/Payloads"
       requestBody:
         required: true
         content:
@@ -276,7 +288,10 @@ paths:
       tags: [Writes]
       operationId: extend
       summary: Start a held task's lease again from now
-      parameters: *write
+      parameters:
+        - $ref: "#/components/parameters/Zone"
+        - $ref: "#/components/parameters/OperationId"
+        - $ref: "#/components/parameters/Payloads"
       requestBody:
         required: true
         content:
@@ -299,7 +314,10 @@ paths:
       tags: [Writes]
       operationId: cancel
       summary: Cancel a task or recall a wave. Holders are only asked to stop
-      parameters: *write
+      parameters:
+        - $ref: "#/components/parameters/Zone"
+        - $ref: "#/components/parameters/OperationId"
+        - $ref: "#/components/parameters/Payloads"
       requestBody:
         required: true
         content:
@@ -333,7 +351,10 @@ paths:
       tags: [Writes]
       operationId: release
       summary: Take an overdue task from its holder, or revive a dead one
-      parameters: *write
+      parameters:
+        - $ref: "#/components/parameters/Zone"
+        - $ref: "#/components/parameters/OperationId"
+        - $ref: "#/components/parameters/Payloads"
       requestBody:
         required: true
         content:
@@ -380,7 +401,10 @@ paths:
       tags: [Writes]
       operationId: update
       summary: Change a ready, delayed or blocked task's priority or queue
-      parameters: *write
+      parameters:
+        - $ref: "#/components/parameters/Zone"
+        - $ref: "#/components/parameters/OperationId"
+        - $ref: "#/components/parameters/Payloads"
       requestBody:
         required: true
         content:
@@ -415,7 +439,10 @@ paths:
       tags: [Writes]
       operationId: configure
       summary: Change the named settings of a queue
-      parameters: *write
+      parameters:
+        - $ref: "#/components/parameters/Zone"
+        - $ref: "#/components/parameters/OperationId"
+        - $ref: "#/components/parameters/Payloads"
       requestBody:
         required: true
         content:
@@ -424,7 +451,7 @@ paths:
               type: object
               additionalProperties: false
               required: [queue]
-              properties: &settings
+              properties:
                 queue: { $ref: "#/components/schemas/Name" }
                 paused: { type: boolean, description: A paused queue gives out nothing. }
                 lease_ms: { $ref: "#/components/schemas/Lease" }
@@ -1692,7 +1719,23 @@ components:
     Settings:
       type: object
       required: [queue, paused, lease_ms, max_attempts, on_overdue]
-      properties: *settings
+      properties:
+        queue: { $ref: "#/components/schemas/Name" }
+        paused: { type: boolean, description: A paused queue gives out nothing. }
+        lease_ms: { $ref: "#/components/schemas/Lease" }
+        backoff_ms:
+          $ref: "#/components/schemas/Delay"
+          description: A requeue's delay after the first counted attempt. Each further one doubles it.
+        max_backoff_ms: { $ref: "#/components/schemas/Delay" }
+        max_attempts:
+          description: A task that is requeued after so many claims is dead.
+          type: integer
+          format: int32
+          minimum: 1
+          maximum: 2147483647
+        on_overdue:
+          description: Whether a task stays with its holder when the lease runs out.
+          enum: [hold, requeue]
     Queue:
       allOf: [$ref: "#/components/schemas/Settings"]
       required: [ready, delayed, claimed, overdue, dead, completed, cancelled]
