@@ -352,9 +352,14 @@ class OpenApiTest(unittest.TestCase):
             self.call("discardForgotten", {})
 
     def tour_a_revocation(self) -> None:
-        with Cluster(1, "--secure") as cluster, patch.object(self, "cluster", cluster):
+        cluster = Cluster(1, "--secure", "--sites", "wh01", "--replicas", "1")
+        with cluster, patch.object(self, "cluster", cluster):
             change = {"change": {"action": "revoke", "tokens": ["f" * 16]}}
             eventually(lambda: "map" in self.call("changeCluster", change))
+            self.call("whoami")
+            local = cluster.token("device", "robot", "--site", "wh01")
+            (cluster.directory / "admin.token").write_text(local)
+            self.assertEqual(self.call("whoami")["site"], "wh01")
 
     def tour_outage(self) -> None:
         self.addCleanup(self.cluster.mend)
