@@ -2,8 +2,10 @@ package io.viewq.client;
 
 import io.viewq.client.FakeNode.Received;
 import io.viewq.protocol.Framing;
+import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.FailureCause;
 import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.protocol.wire.Reply;
@@ -33,6 +35,7 @@ final class FakeCluster implements AutoCloseable {
   volatile Consumer<Received> script = inbox::add;
   volatile boolean answersOpenings = true;
   volatile boolean refusesTokens;
+  volatile FailureCause causeOfRefusals = FailureCause.FAILURE_CAUSE_UNSPECIFIED;
 
   FakeCluster(int size) {
     ClusterMap.Builder builder = ClusterMap.newBuilder();
@@ -151,8 +154,10 @@ final class FakeCluster implements AutoCloseable {
     }
   }
 
-  private static void turnAway(Received received) {
-    received.refuse(ErrorCode.UNAUTHENTICATED);
+  private void turnAway(Received received) {
+    received.answer(
+        Replies.because(causeOfRefusals, Replies.failure(ErrorCode.UNAUTHENTICATED, "refused"))
+            .toBuilder());
     received.hangUp();
   }
 

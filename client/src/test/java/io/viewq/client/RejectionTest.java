@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewq.client.FakeNode.Received;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.FailureCause;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -73,6 +74,18 @@ class RejectionTest extends ScriptedTest {
 
     assertThatThrownBy(applied::get).hasCauseInstanceOf(OutcomeUnknownException.class);
     assertThatThrownBy(refused::get).hasCauseInstanceOf(AccessException.class);
+  }
+
+  @Test
+  void oneNodesWordOnARevocationExplainsAMissedDeadline() {
+    cluster.causeOfRefusals = FailureCause.TOKEN_REVOKED;
+    cluster.node(1).refusals.set(Integer.MAX_VALUE);
+    cluster.node(2).silent = true;
+    List<String> nodes = List.of(cluster.node(1).address(), cluster.node(2).address());
+    try (ViewqClient client = ViewqClient.builder(nodes).minHedgeDelay(HEDGE).build()) {
+      assertThatThrownBy(client.describeCluster().deadline(Duration.ofSeconds(2))::run)
+          .isInstanceOf(AccessException.class);
+    }
   }
 
   @Test

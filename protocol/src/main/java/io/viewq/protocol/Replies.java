@@ -2,6 +2,7 @@ package io.viewq.protocol;
 
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.FailureCause;
 import io.viewq.protocol.wire.Reply;
 
 /** Builds and classifies failed replies. */
@@ -20,6 +21,11 @@ public final class Replies {
     return Reply.newBuilder()
         .setFailure(Failure.newBuilder().setCode(code).setMessage(message).setRetryAfterMs(millis))
         .build();
+  }
+
+  /** Returns that failure, with the cause by which programs know it. */
+  public static Reply because(FailureCause cause, Reply failure) {
+    return failure.toBuilder().setFailure(failure.getFailure().toBuilder().setCause(cause)).build();
   }
 
   /** Whether the code leaves the operation undecided, so that its ID should be sent again. */

@@ -12,6 +12,7 @@ import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
 import io.viewq.group.Status;
 import io.viewq.group.View;
+import io.viewq.protocol.wire.FailureCause;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.rows.DiskRoom;
 import io.viewq.rows.Store;
@@ -20,7 +21,6 @@ import io.viewq.state.DispatchConfig;
 import io.viewq.state.LogMessage;
 import io.viewq.state.Ordered;
 import io.viewq.state.Outcome;
-import io.viewq.state.Refusals;
 import io.viewq.state.ResultDigest;
 import io.viewq.state.StateMachine;
 import io.viewq.state.access.RevocationSource;
@@ -268,12 +268,12 @@ public final class Dispatcher implements Application {
   /** Whether the reply says that the group does not own the request's zone, and so did nothing. */
   public static boolean isForeignZone(Reply reply) {
     return isSplitOffZone(reply)
-        || (reply.hasFailure() && reply.getFailure().equals(Refusals.FOREIGN_ZONE.getFailure()));
+        || reply.getFailure().getCause() == FailureCause.ZONE_GIVEN_TO_SITE;
   }
 
   /** Whether a split is the reason for that, so that an earlier copy may have been applied. */
   public static boolean isSplitOffZone(Reply reply) {
-    return reply.hasFailure() && reply.getFailure().equals(Refusals.SPLIT_OFF_ZONE.getFailure());
+    return reply.getFailure().getCause() == FailureCause.ZONE_SPLIT_OFF;
   }
 
   /** Sets from where the group learns the cluster's level. Call it before the first delivery. */

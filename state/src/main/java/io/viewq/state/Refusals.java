@@ -3,6 +3,7 @@ package io.viewq.state;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.FailureCause;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.state.access.RevokedTokens;
 import io.viewq.state.sessions.OperationVerdict;
@@ -13,7 +14,10 @@ public final class Refusals {
       Replies.failure(
           ErrorCode.OPERATION_MISMATCH,
           "This operation ID belongs to a different operation. Use a new SEQ for a new one.");
-  static final Reply REVOKED = Replies.failure(ErrorCode.UNAUTHENTICATED, RevokedTokens.MESSAGE);
+  static final Reply REVOKED =
+      Replies.because(
+          FailureCause.TOKEN_REVOKED,
+          Replies.failure(ErrorCode.UNAUTHENTICATED, RevokedTokens.MESSAGE));
   public static final Reply REVOCATIONS_UNKNOWN =
       Replies.retryAfter(
           200,
@@ -60,17 +64,21 @@ public final class Refusals {
 
   /** The same after a split. This copy did nothing, but an earlier one may have been applied. */
   public static final Reply SPLIT_OFF_ZONE =
-      Replies.retryAfter(
-          200,
-          ErrorCode.NO_QUORUM,
-          "This node cannot reach the zone's group yet. Retry the same ID on any node.");
+      Replies.because(
+          FailureCause.ZONE_SPLIT_OFF,
+          Replies.retryAfter(
+              200,
+              ErrorCode.NO_QUORUM,
+              "This node cannot reach the zone's group yet. Retry the same ID on any node."));
 
   /** No client is told where a zone lives. To it, this is a node that cannot serve the zone. */
   public static final Reply FOREIGN_ZONE =
-      Replies.retryAfter(
-          200,
-          ErrorCode.NO_QUORUM,
-          "The zone is passing to a new site, which has yet to start or which this node has not heard of. Retry the same ID on any node.");
+      Replies.because(
+          FailureCause.ZONE_GIVEN_TO_SITE,
+          Replies.retryAfter(
+              200,
+              ErrorCode.NO_QUORUM,
+              "The zone is passing to a new site, which has yet to start or which this node has not heard of. Retry the same ID on any node."));
 
   public static final Reply OWNER_UNKNOWN =
       Replies.retryAfter(

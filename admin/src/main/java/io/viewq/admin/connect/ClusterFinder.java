@@ -7,7 +7,6 @@ import io.viewq.client.NoAnswerException;
 import io.viewq.client.ViewqClient;
 import io.viewq.cluster.config.Address;
 import io.viewq.protocol.wire.ClusterMap;
-import io.viewq.state.access.RevokedTokens;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -72,10 +71,6 @@ public final class ClusterFinder {
       throw new CommandException(
           ExitCode.DENIED, e.getMessage() + " See --cluster, --ca and --token-file.");
     } catch (NoAnswerException e) {
-      // The client waits for most nodes to refuse a token, but one's word on a revocation is final.
-      if (String.valueOf(e.getMessage()).contains(RevokedTokens.MESSAGE)) {
-        throw new CommandException(ExitCode.DENIED, RevokedTokens.MESSAGE);
-      }
       throw new CommandException(
           ExitCode.UNAVAILABLE,
           e.getMessage()

@@ -16,6 +16,7 @@ import io.viewq.loop.SharedBudget;
 import io.viewq.protocol.Payloads;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.FailureCause;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.state.access.RevokedTokens;
@@ -48,7 +49,9 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
 
   /** The claim may have taken a task just before, so this must not say that it was not applied. */
   private static final Reply REVOKED =
-      Replies.failure(ErrorCode.UNAUTHENTICATED, RevokedTokens.MESSAGE);
+      Replies.because(
+          FailureCause.TOKEN_REVOKED,
+          Replies.failure(ErrorCode.UNAUTHENTICATED, RevokedTokens.MESSAGE));
 
   /** For a claim, which may have taken a task. */
   private static final Reply REVOKED_MEANWHILE =

@@ -7,6 +7,7 @@ import io.viewq.protocol.AddressBook;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.DescribeCluster;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.FailureCause;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import java.io.IOException;
@@ -92,6 +93,7 @@ final class Link implements Connection.Listener {
   // The latest exchange when the present connection was opened, and when the last rejected one was.
   private long exchangeAtOpening;
   private long exchangeAtRejectedOpening;
+  private boolean isTokenRevoked;
   private boolean greeted;
   private boolean leaving;
   private boolean pinging;
@@ -264,6 +266,11 @@ final class Link implements Connection.Listener {
   /** Whether it has been rejected with a token that was fetched after that exchange had begun. */
   boolean wasRejectedDuring(Exchange exchange) {
     return rejections() > 0 && exchangeAtRejectedOpening >= exchange.number();
+  }
+
+  /** Whether the last rejection said so. */
+  boolean isTokenRevoked() {
+    return isTokenRevoked;
   }
 
   long rejectedSince() {
@@ -584,6 +591,7 @@ final class Link implements Connection.Listener {
       } else {
         wasReached = true;
         reject(cause);
+        isTokenRevoked = refusal.getFailure().getCause() == FailureCause.TOKEN_REVOKED;
       }
     }
   }
@@ -601,6 +609,7 @@ final class Link implements Connection.Listener {
   private void reject(String cause) {
     if (connection != null) {
       exchangeAtRejectedOpening = exchangeAtOpening;
+      isTokenRevoked = false;
       setbacks.onRejection(cause, connection);
       connection.shunAddress();
       close();

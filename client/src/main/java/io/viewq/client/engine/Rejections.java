@@ -46,13 +46,21 @@ final class Rejections {
     return isFutile ? causeDuring(call) : null;
   }
 
-  /** Returns why a call has missed its deadline, if most nodes say so and none has let it in. */
+  /**
+   * Returns why a call has missed its deadline, if most nodes say so and none has let it in. One
+   * node's word on a revocation is enough, since no other could know better.
+   */
   @Nullable String explaining(Exchange call) {
-    List<Link> refusing =
-        voters.stream().filter(link -> link.rejections() > 0).collect(Collectors.toList());
-    boolean isCause =
-        2 * refusing.size() > voters.size() && all.stream().noneMatch(Link::isEstablished);
-    return isCause ? causeDuring(call) : null;
+    if (all.stream().anyMatch(Link::isEstablished)) {
+      return null;
+    }
+    boolean areMostRefusing =
+        2 * voters.stream().filter(link -> link.rejections() > 0).count() > voters.size();
+    return voters.stream()
+        .filter(link -> link.wasRejectedDuring(call) && (areMostRefusing || link.isTokenRevoked()))
+        .findFirst()
+        .map(Link::lastFailure)
+        .orElse(null);
   }
 
   private @Nullable String causeDuring(Exchange call) {

@@ -3,6 +3,7 @@ package io.viewq.cluster.security;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.FailureCause;
 import io.viewq.state.access.RevokedTokens;
 import io.viewq.state.validation.InvalidRequestException;
 import io.viewq.state.validation.ValidRequest;
@@ -66,7 +67,10 @@ public final class Gate {
     boolean isRefused = presented.isRefusedByGroup().get();
     if (revoked != clearedBy || isRefused) {
       if (isRefused || revoked.includes(presented.bearer())) {
-        throw unauthenticated(whyRevoked(presented.bearer(), revoked));
+        throw new InvalidRequestException(
+            ErrorCode.UNAUTHENTICATED,
+            FailureCause.TOKEN_REVOKED,
+            whyRevoked(presented.bearer(), revoked));
       }
       clearedBy = revoked;
     }

@@ -196,7 +196,7 @@ final class RelayRoute implements RelayLinks.Dialler {
     }
     if (frame instanceof RelayFrame.Answer answer) {
       owner.sequencerSeen(relayed.group(), answer.sequencer());
-      relayed.reply(answer.reply());
+      relayed.reply(Level2Refusals.decode(answer.reply()));
     } else if (frame instanceof RelayFrame.Stamp stamp) {
       sendAgain(from, relayed, stamp);
     } else {

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the requests that one other node passes to this one. It never passes them further. */
@@ -28,6 +29,7 @@ final class RelayServer implements RelayLinks.Listener {
   private final Pauses pauses;
   private final Clock clock;
   private final WaitTrees waitTrees;
+  private final IntSupplier level;
   // Bounded by the dispatchers, which refuse claims when too many wait.
   private final Map<Long, RemoteCaller> waitingClaims = new HashMap<>();
 
@@ -46,7 +48,9 @@ final class RelayServer implements RelayLinks.Listener {
       ReplyBacklog backlog,
       Pauses pauses,
       Clock clock,
-      WaitTrees waitTrees) {
+      WaitTrees waitTrees,
+      IntSupplier level) {
+    this.level = level;
     this.waitTrees = waitTrees;
     this.clock = clock;
     this.pauses = pauses;
@@ -174,7 +178,8 @@ final class RelayServer implements RelayLinks.Listener {
             } else {
               otherRequests--;
             }
-            send(link, new RelayFrame.Answer(id, replicas.sequencerOf(group), queued));
+            Reply sent = Level2Refusals.encode(queued, level.getAsInt());
+            send(link, new RelayFrame.Answer(id, replicas.sequencerOf(group), sent));
           });
     }
 

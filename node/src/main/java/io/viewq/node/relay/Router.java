@@ -107,7 +107,10 @@ public final class Router {
     loop.every(SWEEP_MILLIS, pauses::tick);
     WaitTrees trees = new WaitTrees(self, map, replicas.holderWaits(), links, clock);
     loop.every(WaitTree.PERIOD_MILLIS, trees::report);
-    links.acceptWith(() -> new RelayServer(loop, replicas, backlog, pauses, clock, trees));
+    links.acceptWith(
+        () ->
+            new RelayServer(
+                loop, replicas, backlog, pauses, clock, trees, () -> map.get().level()));
   }
 
   /** See {@link io.viewq.api.backend.Backend#submit}. */

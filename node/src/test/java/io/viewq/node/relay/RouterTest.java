@@ -33,6 +33,8 @@ import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.FailureCause;
 import io.viewq.protocol.wire.ListQueues;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.OpenSession;
@@ -74,11 +76,7 @@ class RouterTest {
   private static final Reply RESULT = Reply.newBuilder().setPosition(9).build();
   private static final Reply NO_QUORUM = Replies.failure(ErrorCode.NO_QUORUM, "none");
 
-  private static final Reply SPLIT_OFF =
-      Replies.retryAfter(
-          200,
-          ErrorCode.NO_QUORUM,
-          "This node cannot reach the zone's group yet. Retry the same ID on any node.");
+  private static final Reply SPLIT_OFF = Replies.because(FailureCause.ZONE_SPLIT_OFF, NO_QUORUM);
   private static final int CHILD = 2;
 
   private record Arrival(int node, int group, ValidRequest request, Caller caller) {}
@@ -219,6 +217,18 @@ class RouterTest {
 
     assertThat(second.group).isEqualTo(CHILD);
     assertThat(caller.await()).isEqualTo(RESULT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void aRefusalKeepsItsCauseOnALinkAndItsWordsFromLevel3On(int level) throws Exception {
+    node(1).map.updateAndGet(map -> map.withLevel(level));
+    RecordingCaller caller = node(4).ask(claim(0));
+    arrivalAt(1).caller.reply(SPLIT_OFF);
+
+    Failure failure = caller.await().getFailure();
+    assertThat(failure.getCause()).isEqualTo(FailureCause.ZONE_SPLIT_OFF);
+    assertThat(failure.getMessage().equals("none")).isEqualTo(level == 3);
   }
 
   @Test

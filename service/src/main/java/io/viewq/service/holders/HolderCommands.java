@@ -4,7 +4,7 @@ import io.viewq.group.Clock;
 import io.viewq.group.detector.Waits;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.ErrorCode;
-import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.FailureCause;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
@@ -34,22 +34,25 @@ public final class HolderCommands {
 
   /**
    * A replica's word that the sender's leases outlast its next try, so that requeues need not stop.
-   * It is known by its text, since it also passes through nodes that know no such refusal.
    */
   public static final Reply REFUSED_WITH_LEASES_KEPT =
-      Replies.retryAfter(
-          500,
-          ErrorCode.OVERLOADED,
-          "The disks are nearly full, so work is slowed until space comes back. Retry the same ID"
-              + " within 5 seconds.");
+      Replies.because(
+          FailureCause.LEASES_KEPT,
+          Replies.retryAfter(
+              500,
+              ErrorCode.OVERLOADED,
+              "The disks are nearly full, so work is slowed until space comes back. Retry the same ID"
+                  + " within 5 seconds."));
 
   /** The same, if the command acts on no task that its sender may hold. */
   public static final Reply REFUSED_WITHOUT_A_CLAIM =
-      Replies.retryAfter(
-          500,
-          ErrorCode.OVERLOADED,
-          "The disks are nearly full, so work is slowed until space comes back. Retry the same ID"
-              + " later.");
+      Replies.because(
+          FailureCause.NO_CLAIM_CONCERNED,
+          Replies.retryAfter(
+              500,
+              ErrorCode.OVERLOADED,
+              "The disks are nearly full, so work is slowed until space comes back. Retry the same ID"
+                  + " later."));
 
   /** Either word may be out of date if the command has been in the cluster for longer. */
   private static final long PROMPT_MILLIS = 2_000;
@@ -222,7 +225,7 @@ public final class HolderCommands {
     @Override
     public void reply(Reply reply) {
       if (isRefusal(reply)) {
-        noteRefusal(reply.getFailure());
+        noteRefusal(reply.getFailure().getCause());
       }
       Caller waiting = caller;
       caller = null;
@@ -232,11 +235,11 @@ public final class HolderCommands {
       }
     }
 
-    private void noteRefusal(Failure refusal) {
+    private void noteRefusal(FailureCause cause) {
       boolean isPrompt = clock.monotonicMillis() - sinceMillis <= PROMPT_MILLIS;
-      if (isPrompt && refusal.equals(REFUSED_WITH_LEASES_KEPT.getFailure())) {
+      if (isPrompt && cause == FailureCause.LEASES_KEPT) {
         node.refusedWithLeasesKept(zone);
-      } else if (!isPrompt || !refusal.equals(REFUSED_WITHOUT_A_CLAIM.getFailure())) {
+      } else if (!isPrompt || cause != FailureCause.NO_CLAIM_CONCERNED) {
         node.refused(zone);
       }
     }

@@ -18,7 +18,7 @@ final class ComparedReply {
   static Reply of(Reply reply) {
     Reply.Builder part = reply.toBuilder();
     switch (reply.getKindCase()) {
-      case FAILURE -> part.setFailure(reply.getFailure().toBuilder().clearMessage());
+      case FAILURE -> part.setFailure(reply.getFailure().toBuilder().clearMessage().clearCause());
       case RESOLVED -> part.setResolved(of(reply.getResolved()));
       // Release 0.4.0 listed a successor's tasks when a superseded session's opening was repeated.
       case SESSION_OPENED -> {
