@@ -195,15 +195,7 @@ class BusyWorkerTest extends ScriptedTest {
     assertThat(reports.await(20, TimeUnit.SECONDS)).isTrue();
   }
 
-  @Test
-  void olderNodesAreAskedForTokensWithoutAFieldThatTheyWouldRefuse() throws Exception {
-    var _ = cluster.client().build().zone("dock").tokensHeldBy("robot").start();
-
-    assertThat(cluster.next().request().getWithoutPayloads()).isFalse();
-  }
-
   private FutureTask<?> work(Worker.Handler handler, Duration heartbeat) throws Exception {
-    cluster.upgrade();
     worker =
         Worker.builder(cluster.client().build().zone("dock"), "robot", List.of("pick"), handler)
             .concurrency(TASKS.size())

@@ -267,7 +267,6 @@ class FailoverTest extends ScriptedTest {
 
   @Test
   void afterASlowSpellTheStandbyIsAskedForWordOfALateNode() throws Exception {
-    cluster.upgrade();
     Session session = open(cluster.client().minHedgeDelay(HEDGE));
     CompletableFuture<Integer> watched = new CompletableFuture<>();
     Executor slowly =
@@ -448,23 +447,16 @@ class FailoverTest extends ScriptedTest {
   }
 
   @Test
-  void anOpeningThatWasGivenUpStaysOnNoConnection() throws Exception {
-    cluster.answersOpenings = false;
-    var opening = cluster.client().build().zone("dock").openSession("robot").start();
-    Received copy = cluster.next();
-    opening.cancel(true);
-    // Sooner than a connection is closed for its silence.
-    Thread.sleep(Duration.ofSeconds(2));
-    assertThat(copy.socket().isClosed()).isTrue();
-  }
-
-  @Test
   void aLargeAnswerThatKeepsArrivingIsNotAskedForAgain() throws Exception {
     Session session = open(cluster.client().minHedgeDelay(Duration.ofMillis(500)));
     var claim = session.claim("pick").start();
     Received first = cluster.next();
 
     first.trickle(claimed("t".repeat(100_000)), 60, Duration.ofMillis(50));
+    // It took so long that a small read checks it.
+    Received check = cluster.next();
+    assertThat(check.request().hasGetOperation()).isTrue();
+    check.answer(Reply.newBuilder().setResolved(Resolved.newBuilder().setOriginal(claimed("t"))));
     claim.get();
 
     var _ = session.zone().queues().start();
@@ -570,7 +562,6 @@ class FailoverTest extends ScriptedTest {
 
   @Test
   void aParkedClaimMovesAtItsStandbysWord() throws Exception {
-    cluster.upgrade();
     Duration hedge = Duration.ofMillis(500);
     Session session = open(cluster.client().minHedgeDelay(hedge).pingInterval(NO_HEDGING));
     var claim = session.claim(Duration.ofMinutes(1), "pick").start();

@@ -1,7 +1,6 @@
 package io.viewq.client;
 
 import io.viewq.client.FakeNode.Received;
-import io.viewq.protocol.Framing;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.ErrorCode;
@@ -59,12 +58,7 @@ final class FakeCluster implements AutoCloseable {
 
   /** Names the cluster. Nodes then check ids, and leave out a map that the client has. */
   void identify(String id) {
-    map = map.toBuilder().setClusterId(id).setVersion(1).setKnowsAfterApplied(true).build();
-  }
-
-  /** Has the nodes say that they take all of this release's fields. */
-  void upgrade() {
-    map = map.toBuilder().setRevision(Framing.REVISION).build();
+    map = map.toBuilder().setClusterId(id).setVersion(1).build();
   }
 
   /** Has the map give these HTTP ports for the first nodes. */

@@ -96,7 +96,7 @@ class LateAnswerTest extends ScriptedTest {
     Received first = nextCopies(1).getFirst();
     Thread.sleep(LATE);
 
-    cluster.script = copy -> copy.answer(claimed("kept", "t").addRevoked("t"));
+    cluster.script = copy -> copy.answer(again(copy, claimed("kept", "t").build()).addRevoked("t"));
     first.answer(claimed("kept", "t"));
 
     assertThat(claim.get()).extracting(ClaimedTask::getId).containsExactly("kept");
@@ -104,7 +104,6 @@ class LateAnswerTest extends ScriptedTest {
 
   @Test
   void theAnswerToAHedgedCheckIsNoOlderThanTheCheck() throws Exception {
-    cluster.upgrade();
     Session session = open(cluster.client().minHedgeDelay(HEDGE).pingInterval(Duration.ofHours(1)));
     var claim = session.claim(Duration.ofMinutes(10), "pick").start();
     Received parked = cluster.next(copy -> copy.request().hasWrite());
@@ -142,8 +141,9 @@ class LateAnswerTest extends ScriptedTest {
           calledOff.add(copy.request().getAbandon().getId());
           shortly.execute(
               () -> {
-                if (copy.request().hasWrite() && !calledOff.contains(copy.request().getId())) {
-                  copy.answer(claimed("t"));
+                if (copy.request().hasGetOperation()
+                    && !calledOff.contains(copy.request().getId())) {
+                  copy.answer(again(copy, claimed("t").build()));
                 }
               });
         };
@@ -193,7 +193,6 @@ class LateAnswerTest extends ScriptedTest {
 
   @Test
   void aLargeAnswerIsSentOnceAndCheckedByASmallRead() throws Exception {
-    cluster.upgrade();
     cluster.placeOn(1);
     var claim = session().claim("pick").start();
     Received first = cluster.next();
@@ -212,7 +211,6 @@ class LateAnswerTest extends ScriptedTest {
 
   @Test
   void soIsWhatAnOpeningSaysIsHeld() throws Exception {
-    cluster.upgrade();
     cluster.answersOpenings = false;
     cluster.placeOn(1);
     ViewqClient client = cluster.client().minHedgeDelay(HEDGE).build();
@@ -235,7 +233,6 @@ class LateAnswerTest extends ScriptedTest {
 
   @Test
   void aLateListIsReadAgainIfItsWorkerHasClaimedSince() throws Exception {
-    cluster.upgrade();
     cluster.placeOn(1);
     var list = session().zone().heldBy("robot").start();
     Received first = cluster.next();
@@ -257,7 +254,7 @@ class LateAnswerTest extends ScriptedTest {
     cluster.placeOn(1);
     var claim = session().claim("pick").start();
     Received first = nextCopies(1).getFirst();
-    cluster.script = copy -> copy.answer(claimed("t").addRevoked("t"));
+    cluster.script = copy -> copy.answer(again(copy, claimed("t").build()).addRevoked("t"));
 
     first.trickle(claimed("t"), 2, LATE);
 
@@ -273,6 +270,13 @@ class LateAnswerTest extends ScriptedTest {
     return Reply.newBuilder().setClaims(Claims.newBuilder().addTasks(first).addTasks(second));
   }
 
+  /** Returns what a node says of a decided operation, to a retry or to a look-up. */
+  private static Reply.Builder again(Received copy, Reply original) {
+    return copy.request().hasGetOperation()
+        ? Reply.newBuilder().setResolved(Resolved.newBuilder().setOriginal(original))
+        : original.toBuilder();
+  }
+
   private Session session() {
     return open(cluster.client().minHedgeDelay(HEDGE));
   }
@@ -286,7 +290,7 @@ class LateAnswerTest extends ScriptedTest {
     Thread.sleep(LATE);
     Reply original = reply.build();
     late.forEach(copy -> copy.answer(original.toBuilder()));
-    cluster.script = copy -> copy.answer(original.toBuilder().addRevoked("t"));
+    cluster.script = copy -> copy.answer(again(copy, original).addRevoked("t"));
     setSilent(false);
     return result;
   }

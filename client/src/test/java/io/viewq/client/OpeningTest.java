@@ -26,7 +26,6 @@ class OpeningTest extends ScriptedTest {
 
   @Test
   void itIsSentAgainUnderItsKeyWithEachGenerationThatItIsTold() throws Exception {
-    cluster.upgrade();
     var session = cluster.client().build().zone("dock").openSession("robot").start();
     Received copy = cluster.next();
     OpenSession first = openingIn(copy);
@@ -45,7 +44,6 @@ class OpeningTest extends ScriptedTest {
 
   @Test
   void theRefusalOfAnyHedgedCopyCounts() throws Exception {
-    cluster.upgrade();
     ViewqClient client = cluster.client().minHedgeDelay(Duration.ofMillis(50)).build();
     var session = client.zone("dock").openSession("robot").start();
     Received slow = cluster.next();
@@ -59,7 +57,6 @@ class OpeningTest extends ScriptedTest {
 
   @Test
   void oneThatWasGivenUpIsNotSentAgain() throws Exception {
-    cluster.upgrade();
     Zone zone = cluster.client().build().zone("dock");
     var givenUp = zone.openSession("robot").start();
     Received late = cluster.next();
@@ -77,7 +74,6 @@ class OpeningTest extends ScriptedTest {
 
   @Test
   void aCallerThatNamesAGenerationItselfGetsTheRefusal() throws Exception {
-    cluster.upgrade();
     OpenSession.Builder open = OpenSession.newBuilder().setWorker("robot").setReplaces(3);
     Request request = Request.newBuilder().setZone("dock").setOpenSession(open).build();
     var call = cluster.client().build().call(request).start();
@@ -91,13 +87,6 @@ class OpeningTest extends ScriptedTest {
         .isInstanceOfSatisfying(
             ViewqException.class,
             refusal -> assertThat(refusal.reply().getFailure().getGeneration()).isEqualTo(7));
-  }
-
-  @Test
-  void anEarlierReleaseGetsNoFieldThatItWouldRefuse() throws Exception {
-    var _ = cluster.client().build().zone("dock").openSession("robot").start();
-
-    assertThat(openingIn(cluster.next()).hasReplaces()).isFalse();
   }
 
   private static OpenSession openingIn(Received copy) {

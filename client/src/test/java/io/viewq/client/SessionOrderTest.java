@@ -248,7 +248,7 @@ class SessionOrderTest extends ScriptedTest {
   }
 
   @Test
-  void elsewhereEachIsResolvedAsSoonAsTheOneBeforeItIs() throws Exception {
+  void oneThatIsGivenUpIsResolvedAsSoonAsTheOneBeforeItIsAnswered() throws Exception {
     Session session = open(cluster.client());
     var calls = Stream.of("a", "b").map(task -> session.cancel(task).start()).toList();
     Received first = expect(1, 0);
@@ -261,24 +261,6 @@ class SessionOrderTest extends ScriptedTest {
     var _ = session.zone().queues().start();
 
     assertThat(cluster.next().request().getResolve().getSeq()).isEqualTo(2);
-  }
-
-  @Test
-  void norIsOneThatHasLeftTheLineResolvedEarlyThere() throws Exception {
-    Session session = open(cluster.client());
-    var calls = Stream.of("a", "b", "c").map(task -> session.cancel(task).start()).toList();
-    expect(1, 0);
-    Received second = expect(2, 1);
-    expect(3, 2);
-    calls.get(1).cancel(true);
-    second.refuse(ErrorCode.OUT_OF_ORDER);
-    var read = session.zone().queues().start();
-    cluster.next().answer(Reply.newBuilder());
-    read.get();
-
-    var _ = session.zone().resolve(new OperationId("robot", 2)).start();
-
-    expectNothingElseSent(session);
   }
 
   @Test
@@ -358,15 +340,6 @@ class SessionOrderTest extends ScriptedTest {
     first.refuse(ErrorCode.DISK_FULL);
     expect(1, 0);
     expect(3, 1);
-  }
-
-  @Test
-  void aClusterOfAnEarlierReleaseIsSentNoFieldThatItWouldRefuse() throws Exception {
-    Session session = open(cluster.client());
-    var _ = session.cancel("a").start();
-    var _ = session.cancel("b").start();
-    expect(1, 0);
-    assertThat(expect(2, 1).write().getAfterApplied()).isFalse();
   }
 
   @Test

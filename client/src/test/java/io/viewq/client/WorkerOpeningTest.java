@@ -63,7 +63,6 @@ class WorkerOpeningTest extends ScriptedTest {
   /** Runs a worker whose session of generation 8 expires, and which then meets that generation. */
   private FutureTask<Void> findAfterExpiry(long generation) throws Exception {
     cluster.answersOpenings = false;
-    cluster.upgrade();
     Zone zone = cluster.client().build().zone("dock");
     Worker worker = Worker.builder(zone, "robot", List.of("pick"), job -> null).build();
     FutureTask<Void> running = start(worker);

@@ -19,6 +19,6 @@ class BackupRestoreLevelTest extends GroupScenario {
 
     GroupLevel level = new GroupLevel(Program.CURRENT);
     level.load(b.store);
-    assertThat(level.isFirst()).isFalse();
+    assertThat(level.isLogged()).isTrue();
   }
 }

@@ -20,7 +20,7 @@ import java.util.function.IntConsumer;
  * stops at them, before it could misread anything else.
  */
 public final class GroupLevel {
-  /** Its tag is clear of those of tasks and of sessions. A group at the first level has no row. */
+  /** Its tag is clear of those of tasks and of sessions. A new group has no row. */
   private static final Key ROW = Key.tagged(0xFA).build();
 
   private final Program program;
@@ -56,8 +56,9 @@ public final class GroupLevel {
     return logVersion;
   }
 
-  public boolean isFirst() {
-    return level == Program.FIRST_LEVEL;
+  /** A new group has none until it has logged the cluster's. */
+  public boolean isLogged() {
+    return level > Program.FIRST_LEVEL;
   }
 
   /** Whether this node has heard of a level that the group has yet to reach. */

@@ -91,7 +91,7 @@ public final class StateMachine {
 
   public ResultDigest resultDigest() {
     // Release 0.4.0 leaves the zones out until a new group has logged its level.
-    long ofZones = level.isFirst() ? 0 : zones.digestIn(era());
+    long ofZones = level.isLogged() ? zones.digestIn(era()) : 0;
     return new ResultDigest(
         checkpoint.position(), sessions.digest() ^ board.eventDigest() ^ ofZones);
   }

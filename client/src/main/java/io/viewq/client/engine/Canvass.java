@@ -31,7 +31,7 @@ final class Canvass {
     this.bestNode = from;
     this.endsAt = Math.min(exchange.deadline, EventLoop.now() + LONGEST_MILLIS);
     for (Link other : route.seedsBesides(from, NODES_ASKED)) {
-      awaited.add(Copy.send(exchange.nextCopy(Abilities.NONE), route, other));
+      awaited.add(Copy.send(exchange.nextCopy(), route, other));
     }
   }
 

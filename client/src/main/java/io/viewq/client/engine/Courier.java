@@ -3,7 +3,6 @@ package io.viewq.client.engine;
 import io.viewq.client.engine.Exchange.State;
 import io.viewq.client.io.EventLoop;
 import io.viewq.protocol.Replies;
-import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.Reply;
@@ -264,14 +263,14 @@ final class Courier implements Link.Listener {
     // A node that answers pings may be cut off from its group, or wait for another's answer.
     long ageMillis = EventLoop.now() - askedAt;
     Reply reply = exchange.answerFrom(received);
-    boolean isCheckSmall = exchange.hasSmallCheck(router.abilities());
+    boolean isCheckSmall = exchange.hasSmallCheck();
     if (reply == null) {
       exchange.askAgain();
       sender.send(exchange);
     } else if (!exchange.isReported()
         && exchange.lateGrants.needsCheck(
             exchange.request(), reply, ageMillis, hedgeDelay.millis(), isCheckSmall)) {
-      exchange.beginCheck(reply, router.abilities());
+      exchange.beginCheck(reply);
       cutOffSpareTransfers(exchange, from);
       sender.send(exchange);
     } else if (Canvass.isCalledFor(reply)) {
@@ -373,18 +372,6 @@ final class Courier implements Link.Listener {
       sender.send(exchange);
     } else {
       finish(exchange);
-      recallOpening(exchange);
-    }
-  }
-
-  /**
-   * An opening cannot be resolved, and a bare copy that left this machine later would supersede the
-   * worker's next session. So each connection on which one may still wait is dropped.
-   */
-  private static void recallOpening(Exchange exchange) {
-    Copy latest = exchange.copy;
-    if (latest != null && Requests.isBareOpening(latest.request) && exchange.fate.mayBeApplied()) {
-      exchange.links().filter(link -> link.provenAt() <= latest.sentAt).forEach(Link::close);
     }
   }
 

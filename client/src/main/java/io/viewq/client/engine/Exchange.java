@@ -185,23 +185,20 @@ public final class Exchange {
     return request.hasWrite() && !waits();
   }
 
-  Frame nextCopy(Abilities nodes) {
+  Frame nextCopy() {
     long copyNumber = copies++ & COPY_MASK;
-    Request next = updatedRequest(nodes);
+    Request next = updatedRequest();
     Frame frame = encoded != null && encoded.request().equals(next) ? encoded : new Frame(next);
     encoded = null;
     return frame.withId(number << COPY_BITS | copyNumber);
   }
 
   /** Returns the request with what is left of the wait, and what it now follows or replaces. */
-  private Request updatedRequest(Abilities nodes) {
+  private Request updatedRequest() {
     if (check != null) {
       return check.question();
     }
-    if (request.getWithoutPayloads() && !nodes.hasFirstRevision) {
-      return request.toBuilder().clearWithoutPayloads().build();
-    }
-    if (seeksGeneration() && nodes.hasFirstRevision) {
+    if (seeksGeneration()) {
       return request.toBuilder()
           .setOpenSession(request.getOpenSession().toBuilder().setReplaces(generation))
           .build();
@@ -218,7 +215,7 @@ public final class Exchange {
       return with(write.toBuilder().setWaitMs((int) Math.max(0, leftMillis)).setAfter(after));
     }
     return request.hasWrite() && after != write.getAfter()
-        ? with(write.toBuilder().setAfter(after).setAfterApplied(nodes.knowsAfterApplied))
+        ? with(write.toBuilder().setAfter(after).setAfterApplied(true))
         : request;
   }
 
@@ -246,8 +243,8 @@ public final class Exchange {
   }
 
   /** Whether a late answer can be checked by a read without payloads. */
-  boolean hasSmallCheck(Abilities nodes) {
-    return nodes.hasFirstRevision && GrantCheck.suits(request);
+  boolean hasSmallCheck() {
+    return GrantCheck.suits(request);
   }
 
   /** From now on, only a later copy's answer is recent enough. */
@@ -258,9 +255,9 @@ public final class Exchange {
     check = null;
   }
 
-  void beginCheck(Reply late, Abilities nodes) {
+  void beginCheck(Reply late) {
     askAgain();
-    if (hasSmallCheck(nodes)) {
+    if (hasSmallCheck()) {
       check = new GrantCheck(request, late);
     }
   }

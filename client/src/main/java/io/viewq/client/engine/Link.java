@@ -99,7 +99,6 @@ final class Link implements Connection.Listener {
   private boolean pinging;
   private long pingNumber;
   private long pingedAt;
-  private long provenAt;
   private long heardAt;
   // When the node was first asked for something that it can answer at once, since it was heard.
   private long owedSince = EventLoop.NEVER;
@@ -192,11 +191,6 @@ final class Link implements Connection.Listener {
       probedAt = loop.polledAt();
       want().probe();
     }
-  }
-
-  /** Returns a time before which the node wrote nothing that is yet to arrive. */
-  long provenAt() {
-    return provenAt;
   }
 
   long heardAt() {
@@ -546,7 +540,6 @@ final class Link implements Connection.Listener {
     }
     boolean isPong = pinging && reply.getId() == PING_ID && reply.hasCluster();
     transfers.onReply(reply.getId(), isPong ? pingNumber : 0, loop.polledAt());
-    provenAt = isPong ? pingedAt : provenAt;
     pinging &= reply.getId() != PING_ID;
     listener.onReply(this, reply);
   }

@@ -41,7 +41,6 @@ final class Router {
   private final int lot = ThreadLocalRandom.current().nextInt(1 << 16);
   private final KnownMap map = new KnownMap();
   private int mapVersion;
-  private Abilities abilities = Abilities.NONE;
 
   Router(EventLoop loop, Settings settings, HedgeDelay hedgeDelay, Link.Listener listener) {
     this.loop = loop;
@@ -88,12 +87,7 @@ final class Router {
     return map.question();
   }
 
-  Abilities abilities() {
-    return abilities;
-  }
-
   void onMap(Link from, ClusterMap received) {
-    abilities = new Abilities(received);
     boolean isNewCluster = map.isOfAnotherCluster(received);
     if (isNewCluster) {
       forgetCluster();

@@ -135,7 +135,7 @@ final class Sender {
   }
 
   private boolean sendOne(Exchange exchange, @Nullable Link chosen) {
-    boolean isEarly = order.isEarlyResolve(exchange, router.abilities().knowsAfterApplied);
+    boolean isEarly = order.isEarlyResolve(exchange);
     if (order.isBehindUnsent(exchange) || (isEarly && exchange.predecessor != null)) {
       exchange.state = State.HELD;
       return false;
@@ -150,7 +150,7 @@ final class Sender {
       return false;
     }
     exchange.abandonLatestCopy();
-    Copy copy = Copy.send(exchange.nextCopy(router.abilities()), route, link);
+    Copy copy = Copy.send(exchange.nextCopy(), route, link);
     exchange.setCopy(copy);
     exchange.isTurnedAway = false;
     exchange.state = State.SENT;
@@ -222,7 +222,7 @@ final class Sender {
 
   private void watchFromElsewhere(Copy copy) {
     // A transfer outlasts any word, which would be asked for again and again.
-    if (router.abilities().hasFirstRevision && !copy.link.isTransferring()) {
+    if (!copy.link.isTransferring()) {
       copy.route.watchFromElsewhere(copy.link);
     }
   }

@@ -140,19 +140,17 @@ final class SessionOrder {
    * Whether this is a {@code resolve} that would decide an operation out of turn. That would let
    * the operation's successor overtake its predecessor, and end the predecessor's retry window.
    */
-  boolean isEarlyResolve(Exchange exchange, boolean knowsAfterApplied) {
+  boolean isEarlyResolve(Exchange exchange) {
     Exchange before = exchange.predecessor;
     // One that is out has passed this test itself, so all that are ahead have been given up.
     boolean followsItsKind =
         before != null && before.state == Exchange.State.SENT && before.request().hasResolve();
-    if (!exchange.request().hasResolve() || (followsItsKind && knowsAfterApplied)) {
+    if (!exchange.request().hasResolve() || followsItsKind) {
       return false;
     }
     Line line = lines.get(exchange.request().getResolve().getSession());
     return line != null
         && line.first.seq() != exchange.seq()
-        && (line.behindFirst.containsKey(exchange.seq())
-            // It may have left the line while a copy of its successor still names it.
-            || (!knowsAfterApplied && exchange.seq() > line.first.seq()));
+        && line.behindFirst.containsKey(exchange.seq());
   }
 }

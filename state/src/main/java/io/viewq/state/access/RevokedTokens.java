@@ -146,7 +146,6 @@ public final class RevokedTokens {
     return tokens.length == 0;
   }
 
-  /** If so, it cannot be stored at the first level. */
   public boolean hasScopes() {
     return scopes.length > 0;
   }

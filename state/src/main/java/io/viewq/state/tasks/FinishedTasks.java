@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * record, and a large result is not stored again with its event.
  *
  * <p>Callers give group time, which stands still while the group is down. All stored times are on a
- * clock that adds the downtime since the first operation of {@link LogVersion#V5}. Until then the
- * two agree, so older entries keep their meaning and older tasks their deadlines.
+ * clock that adds the downtime once the ledger {@linkplain Ledger#countsDowntime counts it}. Until
+ * then the two agree, so the tasks of an upgraded store keep their deadlines.
  */
 final class FinishedTasks {
   /** With n, a miss among the rows costs up to n + 1 look-ups. */

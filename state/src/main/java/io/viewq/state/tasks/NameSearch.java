@@ -34,9 +34,8 @@ final class NameSearch {
   private static final long DEAD = 2;
 
   /**
-   * Blocked tasks follow the dead ones in their part, with this as the {@link Rank#value}. Release
-   * 0.3.0 then goes on to the next queue, whereas at an unknown part it would begin the dead ones
-   * again.
+   * Blocked tasks follow the dead ones in their part, with this as the {@link Rank#value}. Cursors
+   * of release 0.4.0 have it so.
    */
   private static final long BLOCKED = 1;
 

@@ -29,7 +29,8 @@ public sealed interface Result {
     /**
      * The answer for one task.
      *
-     * @param state that of the task which has the id already; {@link LogVersion#V3} gives none
+     * @param state that of the task which has the id already; a result that release 0.1.0 stored
+     *     has none
      */
     record Entry(Key key, boolean isCreated, @Nullable TaskState state, boolean isConflict) {
       static Entry created(Key key) {
