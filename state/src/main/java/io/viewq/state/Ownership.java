@@ -3,6 +3,7 @@ package io.viewq.state;
 import io.viewq.protocol.wire.QueueSet;
 import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.Write;
+import io.viewq.state.access.WorkerNames;
 import io.viewq.state.sessions.SessionTable;
 import io.viewq.state.tasks.Instruction;
 import io.viewq.state.tasks.Instruction.Hold;
@@ -11,16 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Which workers a request may act as, and from which queues it may take tasks. */
 public final class Ownership {
-  /** Joins an owner's name to the rest of a worker's. No owner's name contains it. */
-  public static final char SEPARATOR = '/';
 
   private Ownership() {}
-
-  /** Whether the worker is the owner, or one of those whose names go on from the owner's. */
-  public static boolean owns(String owner, String worker) {
-    return worker.startsWith(owner)
-        && (worker.length() == owner.length() || worker.charAt(owner.length()) == SEPARATOR);
-  }
 
   public static boolean covers(QueueSet queues, String queue) {
     return queues.getNamesList().contains(queue)
@@ -62,6 +55,6 @@ public final class Ownership {
   }
 
   private static boolean isForeign(String actingAs, @Nullable String worker) {
-    return worker != null && !owns(actingAs, worker);
+    return worker != null && !WorkerNames.owns(actingAs, worker);
   }
 }

@@ -10,8 +10,8 @@ import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Search;
-import io.viewq.state.Ownership;
 import io.viewq.state.access.Revocation;
+import io.viewq.state.access.WorkerNames;
 import io.viewq.state.validation.Fields;
 import io.viewq.state.validation.InvalidRequestException;
 import io.viewq.state.validation.ValidRequest;
@@ -74,10 +74,10 @@ public record TokenGrant(
     } catch (InvalidRequestException e) {
       throw new ConfigException(String.valueOf(e.getMessage()), e);
     }
-    if (name.indexOf(Ownership.SEPARATOR) >= 0 || name.getBytes(UTF_8).length > MAX_NAME_BYTES) {
+    if (name.indexOf(WorkerNames.SEPARATOR) >= 0 || name.getBytes(UTF_8).length > MAX_NAME_BYTES) {
       throw new ConfigException(
           "a token's name has at most %d bytes, and no '%c'"
-              .formatted(MAX_NAME_BYTES, Ownership.SEPARATOR));
+              .formatted(MAX_NAME_BYTES, WorkerNames.SEPARATOR));
     }
   }
 
@@ -167,7 +167,7 @@ public record TokenGrant(
       return request.toBuilder().setReadEvents(read);
     }
     requireZone(request.getZone());
-    if (request.hasGetWorker() && !Ownership.owns(name, request.getGetWorker().getWorker())) {
+    if (request.hasGetWorker() && !WorkerNames.owns(name, request.getGetWorker().getWorker())) {
       require(Permission.READ_ANY_WORKER);
     }
     if (hasRoleWith(
@@ -247,9 +247,9 @@ public record TokenGrant(
           opening.hasKey()
               ? HexFormat.of().formatHex(Sha256.of(opening.getKey()), 0, Long.BYTES)
               : randomWord();
-      return opening.toBuilder().setWorker(name + Ownership.SEPARATOR + word).build();
+      return opening.toBuilder().setWorker(name + WorkerNames.SEPARATOR + word).build();
     }
-    if (!Ownership.owns(name, opening.getWorker())) {
+    if (!WorkerNames.owns(name, opening.getWorker())) {
       throw forbidden(
           "This token may act only as the worker '%1$s', or as one named '%1$s/...'."
               .formatted(name));

@@ -51,7 +51,7 @@ record EarlierSteps(Tables tables) {
    */
   void takeOver(Task task, Prerequisites prerequisites, Rank handedOver) {
     if (task.waits == null) {
-      task.waits = new Waits(0, prerequisites.ids(), /* areAllKnown= */ false);
+      task.waits = new EnqueuedWaits(0, prerequisites.ids(), /* areAllKnown= */ false);
     }
     watch(task, handedOver.value());
   }

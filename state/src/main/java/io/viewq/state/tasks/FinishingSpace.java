@@ -143,7 +143,7 @@ public final class FinishingSpace {
   }
 
   /** Only those that are all known were there from the task's beginning. */
-  private static int bytesOf(@Nullable Waits waits) {
+  private static int bytesOf(@Nullable EnqueuedWaits waits) {
     int bytes = 0;
     if (waits != null && waits.areAllKnown()) {
       for (String id : waits.after()) {

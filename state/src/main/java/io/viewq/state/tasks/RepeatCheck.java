@@ -50,7 +50,7 @@ record RepeatCheck(Tables tables, long nowMillis) {
   /** Gives a new task what a repeat will be compared with. */
   static void record(Instruction.Add.Entry given, Task task) {
     task.digest = given.digest();
-    task.waits = Waits.of(given);
+    task.waits = EnqueuedWaits.of(given);
   }
 
   /** Must come before a task's queue changes. */
@@ -63,7 +63,7 @@ record RepeatCheck(Tables tables, long nowMillis) {
   void noteCompletion(Task task) {
     if (task.digest == NO_DIGEST && !TaskIds.isOfReply(task.id())) {
       task.digest = digestOfContents(task);
-      task.waits = task.waits != null ? task.waits : Waits.UNKNOWN;
+      task.waits = task.waits != null ? task.waits : EnqueuedWaits.UNKNOWN;
     }
   }
 
@@ -103,7 +103,7 @@ record RepeatCheck(Tables tables, long nowMillis) {
   }
 
   private boolean waitsForMore(Task stored, Instruction.Add.Entry given) {
-    Waits waits = stored.waits != null ? stored.waits : Waits.NONE;
+    EnqueuedWaits waits = stored.waits != null ? stored.waits : EnqueuedWaits.NONE;
     if (stored.digest == NO_DIGEST || !waits.areAllKnown()) {
       return stored.state != TaskState.CANCELLED && hasPassedOver(stored, given.after());
     }

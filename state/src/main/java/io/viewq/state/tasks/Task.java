@@ -64,7 +64,7 @@ final class Task {
 
   // What the RepeatCheck needs beside the other fields. All three stay once the task has finished.
   int digest = RepeatCheck.NO_DIGEST;
-  @Nullable Waits waits;
+  @Nullable EnqueuedWaits waits;
 
   /** The queue that it was enqueued into, if it is in another now. */
   @Nullable String firstQueue;

@@ -174,7 +174,7 @@ final class TaskCodec implements RowCodec<Task> {
     task.dependants = (bits & HAS_DEPENDANTS) == 0 ? 0 : in.unsigned();
     task.prerequisites = (bits & HAS_PREREQUISITES) == 0 ? null : Prerequisites.read(in);
     task.digest = (bits & HAS_DIGEST) == 0 ? RepeatCheck.NO_DIGEST : in.fixedInt();
-    task.waits = (bits & HAS_WAITS) == 0 ? null : Waits.read(in);
+    task.waits = (bits & HAS_WAITS) == 0 ? null : EnqueuedWaits.read(in);
     task.firstQueue = (bits & HAS_FIRST_QUEUE) == 0 ? null : in.text();
     task.stepsAlarm = (bits & HAS_STEPS_ALARM) == 0 ? null : Rank.of(in.unsigned(), in.unsigned());
   }

@@ -1,6 +1,6 @@
 package io.viewq.state.tasks;
 
-import io.viewq.state.Ownership;
+import io.viewq.state.access.WorkerNames;
 import java.text.Normalizer;
 import java.util.BitSet;
 import java.util.List;
@@ -86,7 +86,7 @@ public final class TypedName {
 
   /** A device's name also matches the workers under it, such as {@code robot-12/arm}. */
   boolean matchesWorker(@Nullable String worker) {
-    return worker != null && folded.is(Ownership::owns, Folded.of(worker));
+    return worker != null && folded.is(WorkerNames::owns, Folded.of(worker));
   }
 
   /** Returns a few likely spellings, for look-ups among names that are too many to compare. */

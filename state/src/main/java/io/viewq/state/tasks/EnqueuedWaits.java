@@ -12,15 +12,15 @@ import org.jspecify.annotations.Nullable;
  * @param areAllKnown is false for a task from below level 3, of which {@code after} has only what
  *     it still waited for at that level
  */
-record Waits(long delayMillis, List<String> after, boolean areAllKnown) {
-  static final Waits NONE = new Waits(0, List.of(), true);
-  static final Waits UNKNOWN = new Waits(0, List.of(), false);
+record EnqueuedWaits(long delayMillis, List<String> after, boolean areAllKnown) {
+  static final EnqueuedWaits NONE = new EnqueuedWaits(0, List.of(), true);
+  static final EnqueuedWaits UNKNOWN = new EnqueuedWaits(0, List.of(), false);
 
   /** Returns null in place of {@link #NONE}, which takes no room in a row. */
-  static @Nullable Waits of(Instruction.Add.Entry given) {
+  static @Nullable EnqueuedWaits of(Instruction.Add.Entry given) {
     return given.delayMillis() == 0 && given.after().isEmpty()
         ? null
-        : new Waits(given.delayMillis(), given.after(), true);
+        : new EnqueuedWaits(given.delayMillis(), given.after(), true);
   }
 
   void write(RowWriter out) {
@@ -29,8 +29,8 @@ record Waits(long delayMillis, List<String> after, boolean areAllKnown) {
     out.flag(areAllKnown);
   }
 
-  static Waits read(RowReader in) {
-    return new Waits(in.unsigned(), in.list(RowReader::text), in.flag());
+  static EnqueuedWaits read(RowReader in) {
+    return new EnqueuedWaits(in.unsigned(), in.list(RowReader::text), in.flag());
   }
 
   int heapBytes() {
