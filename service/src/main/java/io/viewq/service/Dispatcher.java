@@ -423,7 +423,7 @@ public final class Dispatcher implements Application {
     return freeze(store::snapshot);
   }
 
-  /** Freezes the state for a {@link Revival}. */
+  /** Freezes the state for a {@link BackupRestore}. */
   public CompletableFuture<Snapshot> backup() {
     return freeze(store::backup);
   }

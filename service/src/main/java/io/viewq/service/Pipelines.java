@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the writes that one session sends through this replica in order when one is deferred. Those
- * that are in flight behind it {@linkplain Terms#follows follow} it, and so are deferred too. Later
- * ones are held here until it has been sent again. Claims that wait take no part.
+ * that are in flight behind it {@linkplain RequestTiming#follows follow} it, and so are deferred
+ * too. Later ones are held here until it has been sent again. Claims that wait take no part.
  *
  * <p>{@link Admission} bounds it.
  */

@@ -5,7 +5,7 @@ import io.viewq.protocol.wire.Request;
 /**
  * A budget for each kind of request. Enqueues and reads each get only a part, so that together they
  * cannot starve claims and completions. Waiting claims, which stay for long, have a {@link
- * WaitingRoom} instead, and so can always be multicast once they are admitted.
+ * WaitingClaimLimit} instead, and so can always be multicast once they are admitted.
  */
 final class RequestBudgets {
   private static final double ENQUEUE_SHARE = 0.375;

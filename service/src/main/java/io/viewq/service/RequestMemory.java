@@ -38,7 +38,7 @@ public final class RequestMemory {
   /** The large requests that have yet to be answered. See {@link #mayOverdraw}. */
   final AtomicInteger awaitedLarge = new AtomicInteger();
 
-  /** See {@link Allotment}. */
+  /** See {@link InFlightShare}. */
   final AtomicInteger busyReplicas = new AtomicInteger();
 
   /** See {@link LargeCalls}. */

@@ -52,7 +52,10 @@ public interface Outcome {
     }
   }
 
-  /** That of a copy that was ordered after it had {@linkplain Terms expired}, and did nothing. */
+  /**
+   * That of a copy that was ordered after it had {@linkplain RequestTiming expired}, and did
+   * nothing.
+   */
   record Expired() implements Outcome {
     @Override
     public @Nullable Reply reply() {

@@ -69,7 +69,7 @@ public final class DurableState {
   }
 
   /**
-   * See {@link Inheritance}.
+   * See {@link StateFromParent}.
    *
    * @param shared an epoch of both groups. The parent's later ones mean nothing in the child
    */

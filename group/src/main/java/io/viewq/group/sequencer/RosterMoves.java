@@ -74,7 +74,9 @@ final class RosterMoves {
     return lineup.wish().replicas().stream().filter(node -> !lineup.seats(node)).toList();
   }
 
-  /** Those that are of no use go first. The sequencer goes only after a {@link Succession}. */
+  /**
+   * Those that are of no use go first. The sequencer goes only after a {@link SequencerHandover}.
+   */
   private Stream<ReplicaProgress> unwanted(View current) {
     return replicas
         .seatedIn(current)

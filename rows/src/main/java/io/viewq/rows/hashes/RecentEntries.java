@@ -1,6 +1,6 @@
 package io.viewq.rows.hashes;
 
-/** The entries that are in no {@link Segment} yet, as a hash table in one array. */
+/** The entries that are in no {@link HashSegment} yet, as a hash table in one array. */
 final class RecentEntries {
   private static final int LEAST_CELLS = 16;
 

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where a reader stands among one group's events. Numbers are alike on all replicas, and a copy of
  * the group goes on from them. But after a recovery or a restore, lost events' numbers are given
- * out again. So a place also names the {@link Stretches stretch} of the event before it.
+ * out again. So a place also names the {@link EventRanges stretch} of the event before it.
  *
  * @param mark that stretch's, or a lower number than any if there was no event before it
  * @param start the number with which that stretch began

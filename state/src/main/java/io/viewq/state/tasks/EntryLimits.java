@@ -5,8 +5,8 @@ package io.viewq.state.tasks;
  * applied, so all replicas of a group must have the same, and changing them changes the log's
  * format.
  *
- * @param lanesPerLock how many of a lock's {@linkplain Lane lanes} are parked as it is taken, and
- *     reopened as it is freed
+ * @param lanesPerLock how many of a lock's {@linkplain LockQueue lanes} are parked as it is taken,
+ *     and reopened as it is freed
  * @param lanesPerEntry how many lanes one entry moves in that way, and how many more its operations
  *     share
  * @param workPerZone once one zone has done this much in an entry, its remaining operations are

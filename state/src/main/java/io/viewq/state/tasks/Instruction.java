@@ -49,7 +49,7 @@ public sealed interface Instruction {
   /**
    * An {@code enqueue}.
    *
-   * @param freeAtTicket that of the sender's {@link Novelty}
+   * @param freeAtTicket that of the sender's {@link UnusedIdsHint}
    */
   record Add(
       String queue,

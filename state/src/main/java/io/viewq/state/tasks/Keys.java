@@ -165,7 +165,7 @@ final class Keys {
     return Key.tagged(0x24).number(queue).number(state.getNumber()).build();
   }
 
-  /** The index of the {@linkplain Lane.Front notices} of a queue's lanes, in claim order. */
+  /** The index of the {@linkplain LockQueue.Front notices} of a queue's lanes, in claim order. */
   static Key notices(long queue) {
     return Key.tagged(0x25).number(queue).build();
   }
@@ -229,7 +229,7 @@ final class Keys {
     return Key.of(0x42, zone, lock);
   }
 
-  /** When a lane gave its {@linkplain Lane.Front notice}, if it has one. */
+  /** When a lane gave its {@linkplain LockQueue.Front notice}, if it has one. */
   static Key noticeTime(long queue, String lock) {
     return Key.tagged(0x43).number(queue).text(lock).build();
   }

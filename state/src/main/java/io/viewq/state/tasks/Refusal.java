@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Ends a request before it has changed anything. It has no stack trace, so refusing is cheap. Those
- * that can be a write's result hold only facts, for {@link Wording} to explain.
+ * that can be a write's result hold only facts, for {@link RefusalTexts} to explain.
  */
 final class Refusal extends Exception {
   private static final long serialVersionUID = 1;

@@ -175,7 +175,8 @@ final class Runs {
    * Returns the row of a task that a walk over many has reached, wherever the task was. Finding and
    * reading its run anew for each task would take longer than all the rest of its change.
    *
-   * @param isLeaving whether the caller will {@linkplain Filing#unfile unfile} a ready task at once
+   * @param isLeaving whether the caller will {@linkplain TaskIndexing#unfile unfile} a ready task
+   *     at once
    */
   Task rowOf(IndexEntry entry, Predicate<Task> isLeaving) {
     for (Run run : walked) {

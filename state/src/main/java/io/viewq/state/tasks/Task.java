@@ -59,7 +59,10 @@ final class Task {
 
   int separatePayloadBytes;
 
-  /** The hash of a large payload's meaning, or 0 if it was stored without: see {@link Likeness}. */
+  /**
+   * The hash of a large payload's meaning, or 0 if it was stored without: see {@link
+   * PayloadComparison}.
+   */
   long payloadHash;
 
   // What the RepeatCheck needs beside the other fields. All three stay once the task has finished.
