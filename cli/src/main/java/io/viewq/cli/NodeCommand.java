@@ -13,6 +13,7 @@ import io.viewq.migrate.FrozenRelease;
 import io.viewq.node.DiscardedException;
 import io.viewq.node.NeedsFrozenRelease;
 import io.viewq.node.Node;
+import io.viewq.node.Removal;
 import io.viewq.node.directory.MapSeed;
 import io.viewq.state.levels.LevelException;
 import io.viewq.state.levels.Program;
@@ -130,6 +131,10 @@ final class NodeCommand implements Callable<Integer> {
   private static void crash(Throwable cause) {
     try {
       Logger log = LoggerFactory.getLogger(NodeCommand.class);
+      if (cause instanceof Removal) {
+        log.error("halting: {}", cause.getMessage());
+        halt(ExitCode.USAGE);
+      }
       Optional<LevelException> unfit = LevelException.behind(cause);
       if (unfit.isPresent()) {
         log.error("halting: {}", unfit.get().getMessage());

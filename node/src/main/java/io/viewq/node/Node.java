@@ -90,14 +90,16 @@ public final class Node implements AutoCloseable {
    * Recovers the data directory and begins to serve. The node is ready once it has found its peers.
    *
    * @param seed is in the node's directory, as are its keys
-   * @param failed told, on any thread, of a bug or a broken disk. It must end the process: to the
-   *     rest of the cluster that is only a crash, while going on might give a wrong answer
+   * @param failed told, on any thread, of a bug, a broken disk or a {@link Removal}. It must end
+   *     the process: to the rest of the cluster that is only a crash, while going on might give a
+   *     wrong answer
    * @throws IOException with a message for the operator, if the directory or a port cannot be had
    * @throws NeedsFrozenRelease once all is closed again, if the data is too old for this release
    */
   public static Node start(
       NodeConfig config, MapSeed seed, Path data, Sizing sizing, Consumer<Throwable> failed)
       throws IOException {
+    Removal.requireNone(config.self(), data);
     OldData old = new OldData(config, seed, data, failed);
     old.checkLevel();
     Deque<Runnable> closers = new ArrayDeque<>();
@@ -165,6 +167,11 @@ public final class Node implements AutoCloseable {
     PeerIdentity identity =
         new PeerIdentity(
             config, new SecureRandom().nextLong(), security == null ? null : security.tls(), cache);
+    identity
+        .removals()
+        .onRemoval(
+            teller ->
+                failed.accept(Removal.recorded(config.self(), teller, storage.removalFile())));
     FoundingPermit permit =
         new FoundingPermit(config.cluster(), Staging.createdMillis(data), clock);
     IoLoop directoryLoop = new IoLoop("directory", failed);

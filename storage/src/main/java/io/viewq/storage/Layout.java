@@ -48,6 +48,8 @@ final class Layout {
           WholeFile.RESTORED,
           WholeFile.RESTORED + WholeFile.DRAFT_SUFFIX,
           WholeFile.ADDRESSES + WholeFile.DRAFT_SUFFIX,
+          WholeFile.REMOVED,
+          WholeFile.REMOVED + WholeFile.DRAFT_SUFFIX,
           "lost+found");
 
   private Layout() {}

@@ -214,6 +214,10 @@ public final class NodeStorage implements NodeDisk, AutoCloseable {
     return addressFile;
   }
 
+  public WholeFile removalFile() {
+    return WholeFile.removed(disk);
+  }
+
   public WholeFile holderZonesFile() {
     return WholeFile.holderZones(disk);
   }

@@ -14,6 +14,7 @@ public final class WholeFile {
   static final String ADDRESSES = "addresses";
   static final String HOLDER_ZONES = "holder-zones";
   static final String RESTORED = "restored";
+  static final String REMOVED = "removed";
   static final String DRAFT_SUFFIX = ".new";
 
   private final Disk disk;
@@ -52,6 +53,11 @@ public final class WholeFile {
   /** Returns the file that says when a restore made the directory. */
   static WholeFile restored(Disk disk) {
     return new WholeFile(disk, RESTORED);
+  }
+
+  /** Returns the file in which a node notes that its peers say it has been removed. */
+  public static WholeFile removed(Disk disk) {
+    return new WholeFile(disk, REMOVED);
   }
 
   public Optional<byte[]> read() throws IOException {

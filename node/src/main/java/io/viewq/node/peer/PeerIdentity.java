@@ -1,6 +1,7 @@
 package io.viewq.node.peer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.joining;
 
 import io.netty.channel.Channel;
@@ -37,10 +38,19 @@ public record PeerIdentity(
     Supplier<Topology> map,
     Locator locator,
     PeerProcesses processes,
+    RemovalNotices removals,
     ConcurrentMap<NodeId, PeerInflow> inflows) {
   public PeerIdentity(
       NodeConfig config, long process, @Nullable Tls tls, Supplier<Topology> map, Locator locator) {
-    this(config, process, tls, map, locator, new PeerProcesses(), new ConcurrentHashMap<>());
+    this(
+        config,
+        process,
+        tls,
+        map,
+        locator,
+        new PeerProcesses(),
+        new RemovalNotices(),
+        new ConcurrentHashMap<>());
   }
 
   public PeerIdentity(NodeConfig config, long process, @Nullable Tls tls, Supplier<Topology> map) {
@@ -89,7 +99,7 @@ public record PeerIdentity(
     return hello(isOutcast ? Hello.OUTCAST : hello.from(), hello.purpose());
   }
 
-  /** Takes a hello that has been admitted. */
+  /** The result means nothing unless the hello is admitted. */
   public Introduction introductionOf(Hello hello) {
     boolean isGuest = isRemoved(hello.from()) || isNamesake(hello) || isTooOldAndMustHear(hello);
     boolean isUnlisted = addressOf(hello.from()).isEmpty() && isFromBeforeARecovery(hello);
@@ -113,11 +123,14 @@ public record PeerIdentity(
 
   /** Throws unless the hello is acceptable, and the channel's certificate is its sender's. */
   void check(Channel channel, Hello hello) {
-    admit(hello);
     boolean isGuest = introductionOf(hello).name().equals(Introduction.GUEST);
     Optional<Address> address = isGuest ? claimedAddress(hello) : addressOf(hello.from());
     String objection =
         tls == null ? null : tls.objectionTo(channel, hello.from(), address.orElse(null));
+    if (objection == null && !isGuest && tellsOfRemoval(hello)) {
+      removals.heard(hello.from(), map.get().find(self()), NANOSECONDS.toMillis(System.nanoTime()));
+    }
+    admit(hello);
     if (objection != null) {
       throw new BadFrameException(objection);
     }
@@ -131,6 +144,14 @@ public record PeerIdentity(
           "another process is running as %s; if this one is a copy of it, stop the copy"
               .formatted(hello.from()));
     }
+  }
+
+  /** A removal that the directory has since forgotten is void, so the sender must be up to date. */
+  private boolean tellsOfRemoval(Hello hello) {
+    return hello.to().equals(Hello.OUTCAST)
+        && hello.cluster() == config.cluster().id()
+        && !isFromBeforeARecovery(hello)
+        && hello.program().highestLevel() >= map.get().level();
   }
 
   /** Makes those checks that need no socket. */
@@ -219,7 +240,7 @@ public record PeerIdentity(
     }
   }
 
-  /** A node that finds itself too old goes on running, since no hello may stop a node. */
+  /** A node that finds itself too old goes on running, since one hello may not stop a node. */
   private void checkLevels(Hello hello) {
     Program own = config.program();
     Program theirs = hello.program();
