@@ -107,6 +107,7 @@ class OpenApiTest(unittest.TestCase):
         self.tour_a_node_without_data()
         self.tour_sites()
         self.tour_lost_history()
+        self.tour_a_quarantine()
         self.tour_a_revocation()
         self.tour_outage()
         # These need disks that 0.3.0 has damaged, or a recovery at level 2. `CheckupsTest` and
@@ -350,6 +351,29 @@ class OpenApiTest(unittest.TestCase):
             eventually(lambda: "unheard" in str(self.call("getMap")))
             self.assertFalse(self.call("getForgotten")["fenced"])
             self.call("discardForgotten", {})
+
+    def tour_a_quarantine(self) -> None:
+        with Cluster(1) as old, patch.object(self, "cluster", old):
+            self.session = self.call("openSession", {"worker": "robot"})["session"]
+            self.call("enqueue", {"queue": "q", "tasks": [{"payload": 0}]})
+            self.call("claim", {"queues": ["q"]})
+            viewq("backup", old.directory / "backup", "--cluster", old.directory)
+            restored = Cluster(1, "--for-restore")
+            viewq("restore", old.directory / "backup", restored.directory / "n1")
+        with restored, patch.object(self, "cluster", restored):
+            refusal = self.call("openSession", {"worker": "robot"})["error"]
+            self.assertEqual((refusal["code"], refusal["cause"]), ("no_quorum", "quarantined"))
+            self.assertTrue(self.call("getQueue", queue="q")["quarantined"])
+            self.assertTrue(self.call("getNode")["groups"][0]["quarantined"])
+            eventually(lambda: self.call("getOverview")["groups"][0].get("quarantined"))
+            self.call("getReport")
+            first = self.call("searchQuarantines", limit=1)["quarantines"][0]
+            resume = {"group": first["group"], "era": first["era"]}
+            left = self.call("resume", resume | {"zone_prefix": "dock"})["quarantine"]
+            self.assertEqual(left["resumed_prefixes"], ["dock"])
+            self.assertNotIn("quarantine", self.call("resume", resume))
+            unknown = self.call("resume", resume | {"group": 4000})["error"]
+            self.assertEqual(unknown["code"], "invalid_request")
 
     def tour_a_revocation(self) -> None:
         cluster = Cluster(1, "--secure", "--sites", "wh01", "--replicas", "1")

@@ -310,7 +310,7 @@ class JavaWorkerTest(PythonWorkerTest):
 class RestoredFloorTest(FloorTest):
     kind = "all"
 
-    def test_a_finished_task_that_a_restore_brings_back_is_resumed(self) -> None:
+    def test_a_finished_task_that_a_restore_brings_back_waits_for_the_resume(self) -> None:
         self.office.configure("q", lease_ms=6000)
         self.enqueue(a=ENDLESS, b=ENDLESS, c=ENDLESS)
         robots = [self.start(kind, kind=kind) for kind in KINDS]
@@ -328,6 +328,9 @@ class RestoredFloorTest(FloorTest):
             robot.said.clear()
 
         self.cluster.mend()
+        time.sleep(10)  # Longer than a worker waits out the lease of a task that it finds held.
+        self.assertEqual([robot.count("start") for robot in robots], [0] * len(robots))
+        command("resume", "--cluster", site)
 
         for robot in robots:
             robot.await_line("start")

@@ -169,6 +169,7 @@ class Queue(Settings):
     crash_looping: int = 0
     blocked: int = 0
     oldest_ready_is_bound: bool = field(default=False, compare=False)
+    quarantined: bool = False
 
 
 @dataclass(frozen=True)

@@ -805,6 +805,58 @@ paths:
                       allOf: [$ref: "#/components/schemas/InZone", $ref: "#/components/schemas/Task"]
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/quarantines:
+    get:
+      tags: [Reads]
+      operationId: searchQuarantines
+      summary: List the groups that were recovered or restored, and wait for a resume
+      parameters:
+        - $ref: "#/components/parameters/ZonePrefix"
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/After"
+      responses:
+        "200":
+          description: One page, which may be short or empty and still have a `next`.
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Swept"]
+                required: [quarantines]
+                properties:
+                  quarantines: { type: array, items: { $ref: "#/components/schemas/Quarantine" } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/resume:
+    post:
+      tags: [Writes]
+      operationId: resume
+      summary: End a group's quarantine, once its zones have been checked
+      description: It needs no session, and is safe to repeat.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [group, era]
+              properties:
+                group: { type: integer, format: int32 }
+                era: { type: integer, format: int64, minimum: 1, description: A quarantine of another era is left as it is. }
+                zone_prefix:
+                  type: [string, "null"]
+                  description: Only zones whose names begin with this, also later ones. A token's zones narrow it.
+      responses:
+        "200":
+          description: With `quarantine` if any is left.
+          content:
+            application/json:
+              schema:
+                allOf: [$ref: "#/components/schemas/Ordered"]
+                properties:
+                  quarantine: { $ref: "#/components/schemas/Quarantine" }
+        default: { $ref: "#/components/responses/Error" }
+
   /live:
     get:
       tags: [Inspection]
@@ -1751,6 +1803,7 @@ components:
         deaths: { $ref: "#/components/schemas/Count", description: Likewise. }
         blocked: { $ref: "#/components/schemas/Count" }
         crash_looping: { type: integer, format: int64, minimum: 1, description: How many of its held tasks have that flag. }
+        quarantined: { $ref: "#/components/schemas/Quarantined" }
         oldest_ready_ms: { $ref: "#/components/schemas/Count", description: "For how long its oldest ready task has been ready, if it has any." }
         oldest_ready_is_bound: { type: boolean, description: "Present if the true wait may be longer: the queue has over 100 priorities, a recall is passing its oldest tasks, or a long list had no time left to find `oldest_ready_ms`." }
     InZone:
@@ -1770,6 +1823,16 @@ components:
           description: The prefix that was searched, if the request or its token has one.
         next: { $ref: "#/components/schemas/Next" }
 
+    Quarantine:
+      type: object
+      required: [group, era, kept_position, resumed_prefixes]
+      properties:
+        group: { type: integer, format: int32 }
+        era: { type: integer, format: int64, description: It differs for each recovery or restore of the group. }
+        kept_position: { $ref: "#/components/schemas/Count", description: Later ones may have been acknowledged and lost. }
+        resumed_prefixes: { type: array, items: { type: string } }
+    Quarantined: { const: true, description: "No task is given out, and no holder goes on, until a resume." }
+
     Error:
       type: object
       required: [error]
@@ -1780,6 +1843,7 @@ components:
           properties:
             code: { type: string }
             message: { type: string, description: The cause and what to do. }
+            cause: { type: string, description: "`quarantined`, with `no_quorum` or `task_unavailable`, if the zone waits for a resume." }
             state: { $ref: "#/components/schemas/State" }
             holder: { type: string }
             task: { type: string, description: "In a `complete` of many tasks, the first that was refused." }
@@ -1830,6 +1894,7 @@ components:
         delivered: { $ref: "#/components/schemas/Count" }
         digest: { type: string, description: A running hash of all that was delivered. }
         ready: { type: boolean }
+        quarantined: { $ref: "#/components/schemas/Quarantined" }
         waiting_for: { type: string }
         log_end: { type: string, description: Absent if it holds nothing of the group. }
 
@@ -2011,6 +2076,7 @@ components:
       properties:
         group: { type: integer, format: int32 }
         state: { enum: [serving, waiting, unknown] }
+        quarantined: { $ref: "#/components/schemas/Quarantined" }
         can_lose: { type: integer, format: int32, description: How many more of its ready replicas may fail. }
         view: { $ref: "#/components/schemas/Count", description: 0 unless it serves. }
         sequencer: { type: string }

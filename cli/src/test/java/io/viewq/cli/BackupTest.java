@@ -130,13 +130,19 @@ class BackupTest {
                   .exitCode())
           .isEqualTo(ExitCode.DENIED.number());
 
+      assertThat(dock.openSession("spare").run().claim("pick").run()).isEmpty();
+      assertThatThrownBy(dock.openSession("robot").deadline(Duration.ofSeconds(3))::run)
+          .isInstanceOf(ViewqException.class);
+      assertThat(succeed("status --cluster", site))
+          .contains("quarantined", "groups 0-1", "viewq resume");
+
+      assertThat(succeed("resume d --cluster", site))
+          .contains("resumed: 2.", "as they were: 1.", "Other zones stay quarantined");
+      assertThat(client.zone("yard").openSession().run().claim("pick").run()).isEmpty();
       Session robot = dock.openSession("robot").run();
-      assertThat(robot.claim("pick").run()).isEmpty();
       assertRefused(robot.complete(heldInBackup), ErrorCode.STALE_TOKEN);
       assertThat(robot.held()).extracting(ClaimedTask::getId).containsExactly(heldInBackup.getId());
       robot.complete(robot.held().getFirst()).run();
-
-      assertThat(succeed("resume d --cluster", site)).contains("resumed: 2.", "as they were: 1.");
       assertThat(succeed("resume --json --cluster", site)).contains("\"resumed\":3,");
       ClaimedTask again = robot.claim("pick").run().getFirst();
       assertThat(again.getId()).isEqualTo(claimedLater.getId());
@@ -438,6 +444,8 @@ class BackupTest {
         ViewqClient ofOther = other.client()) {
       one.start();
       other.start();
+      succeed("resume --cluster", scratch.resolve("twin-a"));
+      succeed("resume --cluster", scratch.resolve("twin-b"));
       Session robot = ofOne.zone("dock").openSession("robot").run();
       Session twin = ofOther.zone("dock").openSession("robot").run();
       ClaimedTask held = robot.held().getFirst();
@@ -469,6 +477,7 @@ class BackupTest {
     try (LocalCluster restored = open(site);
         ViewqClient client = restored.client()) {
       restored.start();
+      succeed("resume --cluster", site);
       long token = client.zone("dock").openSession("robot").run().held().getFirst().getToken();
       forget(restored);
       return token;

@@ -3,7 +3,6 @@ package io.viewq.cli;
 import static io.viewq.cli.Sample.viewq;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.viewq.admin.local.LocalNode;
 import io.viewq.admin.local.Ports;
 import io.viewq.cli.SampleClient.Answer;
 import io.viewq.state.levels.Program;
@@ -36,8 +35,8 @@ class OldBackupsTest {
   }
 
   /**
-   * An operator may have kept such files at hand. They set the level at which the cluster begins.
-   * Each of their three nodes repairs the rows by itself, and all must then agree.
+   * An operator may have kept such files at hand. They set a lower level, which the restored groups
+   * raise. Each of their three nodes repairs the rows by itself, and all must then agree.
    */
   @ParameterizedTest
   @ValueSource(strings = {"0.3.0", "0.4.0"})
@@ -46,10 +45,7 @@ class OldBackupsTest {
     Sample sample = Sample.unpack(zip, scratch.resolve("sample"));
 
     try (RunningSample running = restore(zip, sample, sample.spareSite())) {
-      if (running.steps.level() == 1) {
-        running.steps.raiseTo(2);
-        running.steps.restart(running.cluster.nodes().toArray(LocalNode[]::new));
-      }
+      assertThat(running.steps.level()).isEqualTo(3);
       assertThat(running.steps.releases()).containsOnly(Program.CURRENT.version());
       check(running);
     }

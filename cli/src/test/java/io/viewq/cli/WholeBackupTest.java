@@ -23,7 +23,6 @@ import java.security.MessageDigest;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -101,14 +100,14 @@ class WholeBackupTest extends InProcessClusterScenario {
 
     Path file = cluster.home(1).resolve("node.toml");
     String settings = Files.readString(file);
-    Map<String, String> refusals =
-        Map.of("keep_events = '24h'", "would delete", "first_level = 1", "needs level");
-    for (var refusal : refusals.entrySet()) {
-      String key = refusal.getKey().substring(0, refusal.getKey().indexOf('='));
-      Files.writeString(file, settings.replaceFirst("(?m)^" + key + ".*", refusal.getKey()));
-      assertThat(run("restore", backup.toString(), cluster.home(1).toString()).err())
-          .contains(refusal.getValue());
-    }
+    Files.writeString(file, settings.replaceFirst("(?m)^keep_events.*", "keep_events = '24h'"));
+    assertThat(run("restore", backup.toString(), cluster.home(1).toString()).err())
+        .contains("would delete");
+
+    Files.writeString(file, settings.replaceFirst("(?m)^first_level.*", "first_level = 1"));
+    succeed(run("restore", backup.toString(), cluster.home(1).toString()));
+    cluster.start(1);
+    InProcessCluster.await(() -> cluster.viewq("status").out().contains("level 3"));
   }
 
   private void startSite() throws Exception {

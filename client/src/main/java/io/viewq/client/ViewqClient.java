@@ -11,6 +11,8 @@ import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Resume;
+import io.viewq.protocol.wire.Resumed;
 import io.viewq.protocol.wire.Search;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -77,6 +79,15 @@ public final class ViewqClient implements AutoCloseable {
    */
   public Call<Found> search(Search page) {
     return call(Request.newBuilder().setSearch(page).build()).returning(Reply::getFound);
+  }
+
+  /**
+   * Ends a quarantine that a {@link #search} has listed, for all the group's zones or for those
+   * with the {@code zone_prefix}. Robots then move again, so a person must have checked those
+   * zones.
+   */
+  public Call<Resumed> resume(Resume resume) {
+    return call(Request.newBuilder().setResume(resume).build()).returning(Reply::getResumed);
   }
 
   /**

@@ -93,7 +93,7 @@ final class ClientMap {
             .setClusterId(cluster.name())
             .setNode(config.self().number())
             .setKnowsAfterApplied(true)
-            .setRevision(Framing.REVISION)
+            .setRevision(Math.min(source.level(), Framing.REVISION))
             .setRetryWindowMs(cluster.retryWindow().toMillis())
             .setKeepFinishedMs(cluster.keepFinished().toMillis())
             .setVersion(source.version());

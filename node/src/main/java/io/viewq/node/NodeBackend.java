@@ -15,6 +15,7 @@ import io.viewq.api.gather.NodeMap;
 import io.viewq.api.search.SearchPage;
 import io.viewq.cluster.config.NodeConfig;
 import io.viewq.cluster.security.TokenVerifier;
+import io.viewq.cluster.topology.EraGrant;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.group.Snapshot;
@@ -30,10 +31,14 @@ import io.viewq.node.host.HostedGroup;
 import io.viewq.node.host.NodeSuspicions;
 import io.viewq.node.relay.Rerouter;
 import io.viewq.node.relay.Router;
+import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.ReadEvents;
+import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Sought;
 import io.viewq.service.Caller;
 import io.viewq.service.holders.HolderWaits;
 import io.viewq.state.events.CursorFormat;
@@ -51,6 +56,16 @@ import org.jspecify.annotations.Nullable;
 
 /** What the client ports call. */
 final class NodeBackend implements Backend {
+
+  private static final Reply NO_QUARANTINES =
+      Replies.failure(
+          ErrorCode.INVALID_REQUEST,
+          "Groups are quarantined only from level 3 on, which needs 'viewq cluster upgrade'.");
+  private static final Reply UNKNOWN_GROUP =
+      Replies.failure(
+          ErrorCode.INVALID_REQUEST,
+          "This node knows no such `group`. Give one that GET /v1/quarantines lists.");
+
   private final HostContext node;
   private final Host host;
   private final Router router;
@@ -102,7 +117,11 @@ final class NodeBackend implements Backend {
   @Override
   public void submit(ValidRequest valid, Caller caller) {
     Request request = valid.request();
-    if (request.hasSearch()) {
+    if (isAboutQuarantine(request) && node.directory().map().level() < EraGrant.LEVEL) {
+      caller.reply(NO_QUARANTINES);
+    } else if (request.hasResume() && !router.zones().hasGroup(request.getResume().getGroup())) {
+      caller.reply(UNKNOWN_GROUP);
+    } else if (request.hasSearch()) {
       gatherings.admit(
           request, /* groups= */ 1, /* relayed= */ 1, caller, it -> search(request, it));
     } else if (ClusterFeed.takes(request)) {
@@ -116,6 +135,10 @@ final class NodeBackend implements Backend {
     } else {
       rerouter.submit(valid, caller);
     }
+  }
+
+  private static boolean isAboutQuarantine(Request request) {
+    return request.hasResume() || request.getSearch().getSought() == Sought.QUARANTINES;
   }
 
   private void search(Request request, Caller caller) {

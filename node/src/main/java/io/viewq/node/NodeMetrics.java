@@ -62,6 +62,11 @@ final class NodeMetrics {
   private void addNode(Router router) {
     gauge("viewq_ready", "1 while /ready answers 200.", () -> flag(host.isReady()));
     gauge("viewq_stuck", "1 while a disk or thread makes no progress.", () -> flag(host.isStuck()));
+    gauge(
+        "viewq_quarantined",
+        "Ready replicas here whose groups wait for 'viewq resume' after a recovery or a restore.",
+        () ->
+            host.groups().stream().filter(it -> it.status().ready() && it.isQuarantined()).count());
     counter("viewq_passed_on_total", "Requests that sought another node.", router::passedOn);
   }
 

@@ -14,6 +14,7 @@ import io.viewq.rows.Store;
 import io.viewq.state.former.OldFormats;
 import io.viewq.state.levels.Program;
 import io.viewq.storage.NodeStorage;
+import io.viewq.storage.Staging;
 import io.viewq.storage.WholeFile;
 import io.viewq.storage.disk.RealDisk;
 import java.io.IOException;
@@ -55,10 +56,13 @@ final class OldData {
    * @throws NeedsFrozenRelease at level 1
    * @throws io.viewq.state.levels.LevelException at any other that this release lacks
    */
-  void checkLevel() {
+  void checkLevel() throws IOException {
     Optional<Integer> saved = savedLevel();
     int founded = node.cluster().origin() instanceof Origin.Founding it ? it.level() : 0;
     level = Math.max(Math.max(saved.orElse(0), seed.level().orElse(0)), founded);
+    if (level < FROZEN_LEVEL && Staging.isOfLevelThree(data)) {
+      level = FROZEN_LEVEL; // 0.4.0 cannot read its groups, which raise the level as they begin.
+    }
     if (level < FROZEN_LEVEL) {
       askPeers(); // The files may be those of 'viewq init', on a host that was installed afresh.
     }

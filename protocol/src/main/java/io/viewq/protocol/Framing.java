@@ -5,8 +5,8 @@ public final class Framing {
   /** The protocol's version. */
   public static final int VERSION = 1;
 
-  /** The {@code ClusterMap.revision} of this release. Below level 2, nodes give 1. */
-  public static final int REVISION = 2;
+  /** The {@code ClusterMap.revision} of this release. Below level 3, nodes give their level. */
+  public static final int REVISION = 3;
 
   /** "VWQ" and the version: the first four bytes in each direction. */
   public static final int PREAMBLE = ('V' << 24) | ('W' << 16) | ('Q' << 8) | VERSION;

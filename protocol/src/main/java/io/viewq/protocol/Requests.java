@@ -109,6 +109,9 @@ public final class Requests {
 
   /** Whether the request gets a place in its group's order. All others are reads. */
   public static boolean mayChangeState(Request request) {
-    return request.hasWrite() || request.hasResolve() || request.hasOpenSession();
+    return request.hasWrite()
+        || request.hasResolve()
+        || request.hasOpenSession()
+        || request.hasResume();
   }
 }

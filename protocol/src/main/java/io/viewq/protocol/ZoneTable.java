@@ -214,6 +214,9 @@ public final class ZoneTable {
     if (request.hasReadEvents() && request.getZone().isEmpty()) {
       return OptionalInt.of(request.getReadEvents().getGroup());
     }
+    if (request.hasResume()) {
+      return OptionalInt.of(request.getResume().getGroup());
+    }
     return request.hasSearch()
         ? OptionalInt.of(request.getSearch().getGroup())
         : OptionalInt.empty();

@@ -76,6 +76,7 @@ public final class Dispatcher implements Application {
 
   private @Nullable ZoneSource zoneSource;
   private long reportedPosition;
+  private volatile boolean isQuarantined;
   private FirstEntries firstEntries = (_, _, _) -> {};
 
   /** Completes on the dispatcher's thread, once the latest restore has been committed. */
@@ -157,6 +158,7 @@ public final class Dispatcher implements Application {
       reportedPosition = checkpoint.position();
       group.applied(checkpoint);
     }
+    isQuarantined = state.board().quarantine().era() != 0;
     guard.runEvenIfFailed(service::drain);
     if (writeBack.isUnderWay()) {
       if (standing.isRestoring() || standing.hasDeparted()) {
@@ -289,6 +291,11 @@ public final class Dispatcher implements Application {
   /** Returns what the group lacked from the directory a moment ago. For any thread. */
   public Optional<Unconfirmed> unconfirmed() {
     return Optional.ofNullable(service.directory().unconfirmed());
+  }
+
+  /** Whether any of the group's zones waited for a resume a moment ago. For any thread. */
+  public boolean isQuarantined() {
+    return isQuarantined;
   }
 
   /** Replaces {@link DispatchConfig#cacheBytes}. Unwritten rows beyond it go to the store. */

@@ -11,6 +11,7 @@ import io.viewq.state.Ordered;
 import io.viewq.state.Outcome;
 import io.viewq.state.Refusals;
 import io.viewq.state.StateMachine;
+import io.viewq.state.tasks.LogVersion;
 import io.viewq.state.validation.ValidRequest;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -128,6 +129,9 @@ final class Service {
     } else if (caller.waitedMillis() >= STALE_MILLIS && !Call.isRead(request.request())) {
       caller.reply(Refusals.STALE);
 
+    } else if (request.request().hasResume()
+        && !state.level().logVersion().isAtLeast(LogVersion.V8)) {
+      caller.reply(Refusals.NO_QUORUM); // This replica has yet to apply the era's first view.
     } else if (!hasRoomFor(request.request())) {
       caller.reply(Refusals.OVERLOADED);
     } else if (diskLow && addsTasks(request.request())) {
@@ -147,6 +151,8 @@ final class Service {
     }
     if (message instanceof Ordered.Zones) {
       zonesChanged();
+    } else if (message instanceof Ordered.Resume) {
+      waiters.endWaitsIf(call -> call.request().hasWrite()); // Each looks at its queues again.
     }
   }
 

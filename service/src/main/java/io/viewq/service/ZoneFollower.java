@@ -48,11 +48,27 @@ final class ZoneFollower {
       return;
     }
     Map<String, ZoneHandover> news = own.unreported(wanted);
-    news.forEach((site, cession) -> source.report(site, cession, state.lastNumber()));
+    news.forEach(
+        (site, cession) -> {
+          if (!awaitsResume(site, wanted)) {
+            source.report(site, cession, state.lastNumber());
+          }
+        });
     if (news.isEmpty()) {
       agreedWanted = wanted;
       agreedOwn = own;
     }
+  }
+
+  /**
+   * A new site opens once its zones' former owners have reported, and has no quarantine. A zone
+   * that seems unused here may have lost all its tasks, while robots still carry them out.
+   */
+  private boolean awaitsResume(String site, ZoneSet wanted) {
+    ZoneHandover asked = wanted.cessions().get(site);
+    return asked != null
+        && asked.state() == ZoneHandover.State.ASKED
+        && state.board().quarantine().covers(site);
   }
 
   private boolean isAnsweredInThisEra() {

@@ -5,12 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewq.state.BackupRestore;
 import io.viewq.state.GroupLevel;
 import io.viewq.state.levels.Program;
+import io.viewq.state.tasks.LogVersion;
 import io.viewq.state.zones.ZoneSet;
 import org.junit.jupiter.api.Test;
 
 class BackupRestoreLevelTest extends GroupScenario {
+  @Override
+  int level() {
+    return 2;
+  }
+
   @Test
-  void aRestoredGroupHasItsLevelFromItsFirstEntryOn() {
+  void aRestoredGroupIsAtALevelThatOnlyProgramsWithTheQuarantineKnow() {
     b.send(manager.enqueue("x"));
     group.settle();
     b.dispatcher.writeBack();
@@ -19,6 +25,6 @@ class BackupRestoreLevelTest extends GroupScenario {
 
     GroupLevel level = new GroupLevel(Program.CURRENT);
     level.load(b.store);
-    assertThat(level.isLogged()).isTrue();
+    assertThat(level.logVersion()).isEqualTo(LogVersion.V8);
   }
 }

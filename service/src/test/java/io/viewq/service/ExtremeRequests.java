@@ -26,6 +26,7 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Requeue;
 import io.viewq.protocol.wire.Resolve;
+import io.viewq.protocol.wire.Resume;
 import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.Sought;
 import io.viewq.protocol.wire.TaskState;
@@ -85,6 +86,7 @@ final class ExtremeRequests {
       case 1, 2 -> writes.isEmpty() ? open() : recent(writes);
       case 3 -> writes.isEmpty() ? open() : resolve(recent(writes));
       case 4, 5, 6, 7, 8, 9 -> read();
+      case 10 -> resume();
       default -> write();
     };
   }
@@ -99,6 +101,11 @@ final class ExtremeRequests {
     StateReplies.claimedIn(reply).stream()
         .limit(3)
         .forEach(task -> holds.add(new Hold(request.getZone(), task.getId(), task.getToken())));
+  }
+
+  private Request resume() {
+    Resume.Builder resume = Resume.newBuilder().setEra(any(List.of(1L, Long.MAX_VALUE)));
+    return Request.newBuilder().setResume(resume.setZonePrefix(rarely() ? "" : name())).build();
   }
 
   private Request open() {

@@ -63,6 +63,9 @@ class ExtremeRequestsTest {
     ExtremeRequests requests = new ExtremeRequests(seed);
     List<Client> waiting = new ArrayList<>();
     for (int i = 0; i < REQUESTS; i++) {
+      if (i == REQUESTS * 3 / 4) {
+        group.beginEra();
+      }
       FakeGroup.Node node = group.nodes.get(random.nextInt(group.nodes.size()));
       Request request = requests.next();
       assertThat(

@@ -183,7 +183,17 @@ final class FakeGroup implements Clock {
     settle();
   }
 
-  /** Begins a new era, as an operator's recovery does. */
+  /** Orders the first view of a granted era. */
+  void beginEra() {
+    beginEra(View.Cause.NEW_ERA);
+  }
+
+  void beginEra(View.Cause cause) {
+    epoch = Epoch.firstOf(epoch.nextEra(0), 0);
+    orderView(cause, 0, 0);
+  }
+
+  /** Goes on in a later era, without its first view's rules. */
   void recover() {
     epoch = Epoch.firstOf(epoch.nextEra(0), 0);
     resume(0, 0);

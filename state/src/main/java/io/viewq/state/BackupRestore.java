@@ -1,18 +1,16 @@
 package io.viewq.state;
 
 import io.viewq.group.Checkpoint;
-import io.viewq.rows.Changes;
 import io.viewq.rows.Store;
 import io.viewq.state.sessions.SessionTable;
 import io.viewq.state.tasks.EntryLimits;
 import io.viewq.state.tasks.TaskBoard;
 import io.viewq.state.zones.ZoneSet;
-import java.util.function.Consumer;
 
 /**
- * Turns a group's state from a backup into that of a new cluster. The world has moved on since, so
- * nothing that a device remembers may count: sessions go, held tasks get new tokens, and queues are
- * paused. Like all else here, it comes out the same on every replica.
+ * Turns a group's state from a backup into that of a new cluster. It drops the sessions, which are
+ * named after the old cluster, and fits the zones to the new one. The group's first view does the
+ * rest: see {@link EraRules}. Like all else here, it comes out the same on every replica.
  */
 public final class BackupRestore {
   private static final long CACHE_BYTES = 16 << 20;
@@ -29,9 +27,10 @@ public final class BackupRestore {
       Store store, Checkpoint seed, ZoneSet founded, int splitsMade, long keepFinishedMillis) {
     OwnedZones zones = new OwnedZones();
     zones.begin(founded, store, (_, _) -> {});
-    Consumer<Changes> level = GroupLevel.rowIn(store);
+
     store.write(seed, SessionTable::dropAll);
-    store.write(seed, level); // A job that was running must go on by the same rules.
+    // So that no earlier release, which would quarantine nothing, ever serves these rows.
+    store.write(seed, GroupLevel.rowOf(EraRules.LEVEL));
     // It adds nothing to the hash indexes, so its salt is never stored, and it drops no event.
     TaskBoard board =
         new TaskBoard(
@@ -45,13 +44,7 @@ public final class BackupRestore {
             (_, _) -> {});
     zones.revive(founded, splitsMade, board.eventsEnd());
     store.write(seed, zones::writeBack);
-    board.skipTokensTo(StateMachine.numbersPassedOverAt(seed));
-    board.quarantine(
-        () -> {
-          if (board.needsWriteBack()) {
-            store.write(seed, board::writeBack);
-          }
-        });
+    board.wallClock().forget();
     store.write(seed, board::writeBack);
   }
 }

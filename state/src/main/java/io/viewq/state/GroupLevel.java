@@ -40,10 +40,10 @@ public final class GroupLevel {
     set(writtenLevel, store.checkpoint().position());
   }
 
-  /** Returns what writes the store's present row again. */
-  static Consumer<Changes> rowIn(Store store) {
-    byte[] row = store.get(Table.ROWS, ROW.bytes());
-    return row == null ? _ -> {} : changes -> changes.put(Table.ROWS, ROW.bytes(), row);
+  /** Returns what writes the row of a group at that level. */
+  static Consumer<Changes> rowOf(int level) {
+    return changes ->
+        changes.put(Table.ROWS, ROW.bytes(), new RowWriter().unsigned(level).finish());
   }
 
   public void setSource(LevelSource newSource, long position) {
@@ -74,13 +74,17 @@ public final class GroupLevel {
   }
 
   Outcome apply(Ordered.Level message, long position) {
-    set(Math.max(level, message.level()), position);
+    raiseTo(message.level(), position);
     return Outcome.NONE;
+  }
+
+  void raiseTo(int least, long position) {
+    set(Math.max(level, least), position);
   }
 
   void writeBack(Changes changes) {
     if (level != writtenLevel) {
-      changes.put(Table.ROWS, ROW.bytes(), new RowWriter().unsigned(level).finish());
+      rowOf(level).accept(changes);
       writtenLevel = level;
     }
   }

@@ -203,6 +203,9 @@ public record LogMessage(
       case ABOUT_SESSION -> {
         RequestTiming terms = readTerms(in);
         Request request = in.message(Request.parser());
+        if (request.hasResume() && version.isAtLeast(LogVersion.V8)) {
+          yield new Ordered.Resume(version, tag, request);
+        }
         yield request.hasResolve() || request.hasOpenSession()
             ? new Ordered.AboutSession(version, tag, terms, requestUnder(version, request))
             : null;

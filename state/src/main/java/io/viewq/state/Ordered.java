@@ -52,6 +52,9 @@ public sealed interface Ordered {
   /** Raises the {@link GroupLevel}. */
   record Level(LogVersion version, long tag, int level) implements Ordered {}
 
+  /** Ends all or part of the group's quarantine. */
+  record Resume(LogVersion version, long tag, Request request) implements Ordered {}
+
   /** A {@code resolve}, or the opening of a session. */
   record AboutSession(LogVersion version, long tag, RequestTiming terms, Request request)
       implements Ordered {}

@@ -109,11 +109,18 @@ public final class Refusals {
           ErrorCode.OUTCOME_UNKNOWN,
           "This node cannot tell whether the request is applied. Retry the same ID on any node.");
 
+  static final Reply QUARANTINED =
+      quarantined(
+          1_000,
+          "The zone was recovered or restored, and no holder may go on until 'viewq resume'. Retry the same ID.");
+  static final Reply RENEWING_TOKENS =
+      quarantined(100, "The group is still giving its held tasks new tokens. Retry soon.");
+
   private static final Reply SESSION_EXPIRED =
       Replies.failure(
           ErrorCode.SESSION_EXPIRED,
-          "The session has expired or is not this zone's. Open a new one, and look the task or"
-              + " worker up instead of resending the operation.");
+          "The session has expired, ended with a recovery, or is not this zone's. Open a new one,"
+              + " and look the task or worker up instead of resending the operation.");
   private static final Reply ABORTED =
       Replies.failure(
           ErrorCode.OPERATION_ABORTED,
@@ -130,6 +137,13 @@ public final class Refusals {
               + " newer session, and give each device a worker name of its own.");
 
   private Refusals() {}
+
+  /** Released clients know no other code on which they only wait and retry. */
+  private static Reply quarantined(int retryAfterMillis, String message) {
+    return Replies.because(
+        FailureCause.QUARANTINED,
+        Replies.retryAfter(retryAfterMillis, ErrorCode.NO_QUORUM, message));
+  }
 
   static Reply generationMismatch(long generation) {
     return Reply.newBuilder()

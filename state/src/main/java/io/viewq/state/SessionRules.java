@@ -98,6 +98,11 @@ final class SessionRules {
     if (Ownership.usesForeignQueue(operation, state.board())) {
       return () -> Refusals.FOREIGN_QUEUE;
     }
+    if (operation.instruction() instanceof Instruction.Other(Write write)
+        && write.hasExtend()
+        && state.board().quarantine().covers(operation.zone())) {
+      return () -> Refusals.QUARANTINED; // A renewed lease tells a device that it may move.
+    }
     boolean isInOrder = isInOrder(session, operation.after(), operation.afterApplied());
     boolean followsRunning = state.sessions().isRunning(operation.session(), operation.after());
     if (followsRunning || !isInOrder || !isInOrder(session, operation.terms().follows())) {
@@ -233,7 +238,9 @@ final class SessionRules {
     String zone = opening.request().getZone();
     OpenSession request = opening.request().getOpenSession();
     long nowMillis = state.checkpoint().elapsedMillis();
-    if (request.hasReplaces()) {
+    if (state.eras().holdsBack(zone, request.getWorker())) {
+      return Refusals.QUARANTINED;
+    } else if (request.hasReplaces()) {
       return state.sessions().replacesAnother(zone, request, nowMillis)
           ? Refusals.generationMismatch(
               state.sessions().generationOf(zone, request.getWorker(), nowMillis))

@@ -58,6 +58,7 @@ public final class StateMachine {
   private final StateReplies replies;
   private final SessionRules rules;
   private final Forecasts forecasts;
+  private final EraRules eras = new EraRules(this);
 
   private long cacheBytes;
   private SessionTable sessions;
@@ -153,6 +154,7 @@ public final class StateMachine {
         yield Outcome.NONE;
       }
       case Ordered.Revocations change -> revocations.apply(change);
+      case Ordered.Resume resume -> eras.apply(resume.request().getResume(), position);
       case Ordered.Level rise -> level.apply(rise, position);
       case Ordered.AboutSession about -> rules.apply(about, position);
       case Ordered.Timer timer -> {
@@ -187,6 +189,9 @@ public final class StateMachine {
               && Forecasts.hasBegun(check(write.zone(), write.session(), write.seq()))
           ? Refusals.OUTCOME_UNKNOWN
           : refusal;
+    }
+    if (message instanceof Ordered.Resume resume) {
+      return revocations.refusalOf(resume.request(), era());
     }
     return message instanceof Ordered.AboutSession about
         ? revocations.refusalOf(about.request(), era())
@@ -235,6 +240,10 @@ public final class StateMachine {
         sessions.zonesWithSessions(prefix, checkpoint.elapsedMillis()));
   }
 
+  EraRules eras() {
+    return eras;
+  }
+
   public StateReplies replies() {
     return replies;
   }
@@ -274,7 +283,11 @@ public final class StateMachine {
     long inherited = checkpoint.index() == 1 ? checkpoint.position() - 1 : 0;
     board.skipTokensTo(Math.max(inherited, numbersPassedOverAt(checkpoint)));
     // Two clusters may be restored from one backup in the same second. Half of the era stays free.
-    board.dateRestoredTokens(Math.floorMod(config.clusterId(), NUMBERS_PER_ERA / 2));
+    long tokenOffset = Math.floorMod(config.clusterId(), NUMBERS_PER_ERA / 2);
+    board.dateRestoredTokens(tokenOffset);
+    if (view.cause() == View.Cause.NEW_ERA) {
+      eras.begin(tokenOffset);
+    }
     if (view.outageMillis() > SHORT_OUTAGE_MILLIS) {
       board.holdLeasesUntil(checkpoint.timeMillis() + LEASE_GRACE_MILLIS);
     }

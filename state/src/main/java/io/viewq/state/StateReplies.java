@@ -142,6 +142,9 @@ public final class StateReplies {
 
   /** Only the worker's newest session holds its tasks, so an opening of another is told of none. */
   Reply describe(String zone, Opened opened, long position) {
+    if (state.eras().holdsBack(zone, opened.worker())) {
+      return Refusals.QUARANTINED; // It repeats an opening from before, or was built late.
+    }
     long nowMillis = state.checkpoint().timeMillis();
     WorkerInfo.Builder worker =
         state.sessions().isNewest(zone, opened.session(), state.checkpoint().elapsedMillis())

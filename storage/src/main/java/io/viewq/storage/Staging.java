@@ -26,7 +26,20 @@ public final class Staging {
     void fill(IntFunction<Store> stores) throws IOException, InterruptedException;
   }
 
+  /** The time, and since release 0.5.0 one more byte. */
+  private static final int MARK_BYTES = Long.BYTES + 1;
+
   private Staging() {}
+
+  /** Whether {@link #create} made the directory, under release 0.5.0 or a later one. */
+  public static boolean isOfLevelThree(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      return false;
+    }
+    try (RealDisk disk = new RealDisk(directory)) {
+      return WholeFile.restored(disk).read().filter(it -> it.length >= MARK_BYTES).isPresent();
+    }
+  }
 
   /**
    * Checks that the directory is missing, is empty, or holds only what an interrupted call left.
@@ -94,7 +107,7 @@ public final class Staging {
       }
       disk.delete(Layout.RESTORING);
       WholeFile.restored(disk)
-          .write(ByteBuffer.allocate(Long.BYTES).putLong(clock.wallMillis()).array());
+          .write(ByteBuffer.allocate(MARK_BYTES).putLong(clock.wallMillis()).array());
     }
   }
 
@@ -103,7 +116,7 @@ public final class Staging {
     try (RealDisk disk = new RealDisk(directory)) {
       return WholeFile.restored(disk)
           .read()
-          .filter(bytes -> bytes.length == Long.BYTES)
+          .filter(bytes -> bytes.length >= Long.BYTES)
           .map(bytes -> ByteBuffer.wrap(bytes).getLong());
     }
   }

@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.toMap;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.viewq.admin.nodes.NodeReport.Replica;
 import io.viewq.api.backend.NodeVersion;
 import io.viewq.api.backend.SiteSummary;
@@ -77,13 +79,16 @@ public record Health(
    *
    * @param sequencer null while the group does not serve
    * @param canLose how many more of its ready replicas may fail with the group still serving
+   * @param quarantined whether any of its zones waits for {@code viewq resume}
    */
   public record Group(
       int group,
       @Nullable String sequencer,
       List<String> ready,
       List<Unready> notReady,
-      int canLose) {
+      int canLose,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          boolean quarantined) {
     public boolean serves() {
       return sequencer != null;
     }
@@ -109,14 +114,15 @@ public record Health(
       }
       int spare = Majority.spare(left.size(), left.size() + unready.size());
       return serves() && spare >= 0
-          ? new Group(group, left.getFirst(), left, unready, spare)
-          : new Group(group, null, left, unready, 0);
+          ? new Group(group, left.getFirst(), left, unready, spare, quarantined)
+          : new Group(group, null, left, unready, 0, quarantined);
     }
 
     /** It goes on serving under the sequencer that joins them, which may be the next to fail. */
     private Group withoutCutOff(Links links) {
       Group left = without(links.cutOffAmong(ready));
-      return new Group(group, sequencer, left.ready(), left.notReady(), left.canLose());
+      return new Group(
+          group, sequencer, left.ready(), left.notReady(), left.canLose(), quarantined);
     }
   }
 
@@ -239,6 +245,11 @@ public record Health(
     return sites.stream().filter(test).map(SiteSummary::site).findFirst().orElse("");
   }
 
+  /** Returns the numbers of the groups that wait for {@code viewq resume}. */
+  public List<Integer> quarantined() {
+    return groups.stream().filter(Group::quarantined).map(Group::group).toList();
+  }
+
   public List<Group> waiting() {
     return groups.stream().filter(group -> !group.serves()).toList();
   }
@@ -281,7 +292,17 @@ public record Health(
     }
     sequencer = sequencer == null ? refusingSequencer(group, roster) : sequencer;
     int spare = Majority.spare(ready.size(), roster.size());
-    return new Group(group, sequencer, ready, notReady, sequencer == null ? 0 : Math.max(0, spare));
+    boolean isQuarantined =
+        roster.stream()
+            .flatMap(node -> node.replicaOf(group).stream())
+            .anyMatch(replica -> replica.ready() && replica.quarantined());
+    return new Group(
+        group,
+        sequencer,
+        ready,
+        notReady,
+        sequencer == null ? 0 : Math.max(0, spare),
+        isQuarantined);
   }
 
   /** A node that refuses the token runs, but only its followers can say that it sequences. */

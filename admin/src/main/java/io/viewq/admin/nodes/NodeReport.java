@@ -1,5 +1,7 @@
 package io.viewq.admin.nodes;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.viewq.api.backend.NodeVersion;
 import io.viewq.protocol.wire.NodeAddress;
 import java.util.List;
@@ -35,7 +37,8 @@ public record NodeReport(NodeAddress address, String problem, List<Replica> repl
       @Nullable View view,
       boolean ready,
       @Nullable String waitingFor,
-      @Nullable String logEnd) {
+      @Nullable String logEnd,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) boolean quarantined) {
     /** The last that it has delivered. */
     record View(String cause, @Nullable String sequencer) {}
 

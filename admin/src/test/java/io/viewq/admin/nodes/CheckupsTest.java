@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class CheckupsTest {
   private static final Checkups.Page SOUND = new Checkups.Page("");
   private static final Health.Group FIVE =
-      new Health.Group(0, "n1", List.of("n1", "n2", "n3", "n4", "n5"), List.of(), 2);
+      new Health.Group(0, "n1", List.of("n1", "n2", "n3", "n4", "n5"), List.of(), 2, false);
 
   @Test
   void aNodeThatIsCutOffFromSeveralCostsOneReplica() {

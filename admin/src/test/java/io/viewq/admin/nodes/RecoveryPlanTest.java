@@ -160,7 +160,8 @@ class RecoveryPlanTest {
         IntStream.of(groups)
             .mapToObj(
                 it ->
-                    new NodeReport.Replica(it, "joining", null, /* ready= */ false, "data", logEnd))
+                    new NodeReport.Replica(
+                        it, "joining", null, /* ready= */ false, "data", logEnd, false))
             .toList());
   }
 

@@ -33,7 +33,21 @@ public interface Backend {
       Status status,
       Checkpoint delivered,
       Optional<Mark> logEnd,
-      List<SeenView> recent) {}
+      List<SeenView> recent,
+      boolean isQuarantined) {
+    public ReplicaState(
+        int group,
+        Status status,
+        Checkpoint delivered,
+        Optional<Mark> logEnd,
+        List<SeenView> recent) {
+      this(group, status, delivered, logEnd, recent, /* isQuarantined= */ false);
+    }
+
+    public ReplicaState withQuarantine(boolean holds) {
+      return new ReplicaState(group, status, delivered, logEnd, recent, holds);
+    }
+  }
 
   /** A view, and when it was installed by this node's wall clock. */
   record SeenView(View view, long wallMillis) {}

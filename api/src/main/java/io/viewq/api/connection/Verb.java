@@ -19,6 +19,7 @@ enum Verb {
   UPDATE,
   CONFIGURE,
   RESOLVE,
+  RESUME,
   GET_TASK,
   GET_QUEUE,
   LIST_QUEUES,
@@ -41,6 +42,7 @@ enum Verb {
       case WRITE -> of(request.getWrite());
       case OPEN_SESSION -> OPEN_SESSION;
       case RESOLVE -> RESOLVE;
+      case RESUME -> RESUME;
       case GET_TASK -> GET_TASK;
       case GET_QUEUE -> GET_QUEUE;
       case LIST_QUEUES -> LIST_QUEUES;

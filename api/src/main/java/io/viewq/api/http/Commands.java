@@ -19,6 +19,7 @@ import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Requeue;
+import io.viewq.protocol.wire.Resume;
 import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.Write;
@@ -47,6 +48,12 @@ final class Commands {
           .optional("after", (to, json) -> to.setAfter(json.string()))
           .optional("limit", (to, json) -> to.setLimit(json.int32()))
           .optional("wait_ms", (to, json) -> to.setWaitMs(json.int32()));
+
+  static final Shape<Resume.Builder> RESUME =
+      Shape.<Resume.Builder>empty()
+          .required("group", (to, json) -> to.setGroup(json.int32()))
+          .required("era", (to, json) -> to.setEra(json.int64()))
+          .optional("zone_prefix", (to, json) -> to.setZonePrefix(json.string()));
 
   static final Shape<NewTask.Builder> NEW_TASK =
       Shape.<NewTask.Builder>empty()

@@ -230,6 +230,8 @@ public final class HttpApi {
           monitoring(name + "?" + grant.zonePrefix(), () -> pages.metrics(grant.zonePrefix()));
       case "v1/queues" -> ZoneRoutes.allQueues();
       case "v1/tasks" -> ZoneRoutes.allTasks();
+      case "v1/quarantines" -> ZoneRoutes.quarantines();
+      case "v1/resume" -> ZoneRoutes.resume();
       case "v1/events" -> ZoneRoutes.allEvents();
       case "v1/cluster" -> page(pages::cluster);
       case "v1/whoami" -> page(() -> NodePages.bearer(grant, gate.latestIssueSecond()));

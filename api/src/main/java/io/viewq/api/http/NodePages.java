@@ -337,6 +337,7 @@ final class NodePages {
     json.put("delivered", replica.delivered().position())
         .put("digest", hex(replica.delivered().digest()))
         .put("ready", replica.status().ready())
+        .putIfSet("quarantined", replica.isQuarantined())
         .putIf(!replica.status().ready(), "waiting_for", replica.status().waitingFor());
     replica.logEnd().ifPresent(end -> json.put("log_end", LogEnds.format(end)));
   }

@@ -8,12 +8,15 @@ import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.FailureCause;
 import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.LockInfo;
+import io.viewq.protocol.wire.QuarantineInfo;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.QueueSettings;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Resolved;
+import io.viewq.protocol.wire.Resumed;
 import io.viewq.protocol.wire.Sought;
 import io.viewq.protocol.wire.TagInfo;
 import io.viewq.protocol.wire.TaskInfo;
@@ -127,6 +130,7 @@ public final class ReplyJson {
       case FOUND -> found(json, reply.getFound());
       case HISTORY -> json.objects("events", reply.getHistory().getEventsList(), ReplyJson::event);
       case EVENTS -> events(json, reply.getEvents(), /* isOfAllZones= */ reply.getPosition() == 0);
+      case RESUMED -> resumed(json, reply.getResumed());
       case CLUSTER, KIND_NOT_SET ->
           throw new IllegalArgumentException("No zone replies with " + reply.getKindCase());
     }
@@ -140,6 +144,9 @@ public final class ReplyJson {
     json.putIf(failure.hasHolder(), "holder", failure.getHolder())
         .putIf(failure.hasTask(), "task", failure.getTask())
         .putIf(failure.hasNext(), "next", failure.getNext());
+    if (failure.getCause() == FailureCause.QUARANTINED) {
+      json.put("cause", failure.getCause());
+    }
     if (failure.hasGeneration()) {
       json.put("generation", failure.getGeneration());
     }
@@ -207,9 +214,24 @@ public final class ReplyJson {
     }
   }
 
+  private static void resumed(JsonWriter json, Resumed resumed) {
+    if (resumed.hasQuarantine()) {
+      json.object("quarantine", left -> quarantine(left, resumed.getQuarantine()));
+    }
+  }
+
+  private static void quarantine(JsonWriter json, QuarantineInfo quarantine) {
+    json.put("group", quarantine.getGroup())
+        .put("era", quarantine.getEra())
+        .put("kept_position", quarantine.getKeptPosition())
+        .strings("resumed_prefixes", quarantine.getResumedPrefixesList());
+  }
+
   private static void found(JsonWriter json, Found found) {
     if (found.getSought() == Sought.ALL_QUEUES) {
       json.objects("queues", found.getQueuesList(), ReplyJson::queue);
+    } else if (found.getSought() == Sought.QUARANTINES) {
+      json.objects("quarantines", found.getQuarantinesList(), ReplyJson::quarantine);
     } else {
       json.objects("tasks", found.getTasksList(), ReplyJson::task);
     }
@@ -308,7 +330,7 @@ public final class ReplyJson {
           .put("site", queue.getSite())
           .put("zone_writes_per_second", queue.getZoneWritesPerSecond());
     }
-    settings(json, queue.getSettings());
+    settings(json.putIfSet("quarantined", queue.getQuarantined()), queue.getSettings());
   }
 
   private static void tag(JsonWriter json, TagInfo tag) {

@@ -19,6 +19,7 @@ import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolve;
+import io.viewq.protocol.wire.Resume;
 import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.Sought;
 import io.viewq.protocol.wire.TaskState;
@@ -94,6 +95,21 @@ final class ZoneRoutes {
         List.of("state", "name", "zone_prefix", "limit", "after"),
         "",
         (to, _, target) -> to.setSearch(search(tasksIn(target.query()), target.query())));
+  }
+
+  static Endpoint quarantines() {
+    return call(
+        HttpMethod.GET,
+        List.of("zone_prefix", "limit", "after"),
+        "",
+        (to, _, target) -> to.setSearch(search(Sought.QUARANTINES, target.query())));
+  }
+
+  static Endpoint resume() {
+    return post(
+        "",
+        (to, received, _) ->
+            to.setResume(JsonBody.read(received.body(), Commands.RESUME, Resume.newBuilder())));
   }
 
   static Endpoint allEvents() {

@@ -134,7 +134,7 @@ public final class SearchPage implements Caller {
     for (QueueInfo queue : part.getQueuesList()) {
       page.addQueues(queue.toBuilder().setGroup(cursor.group()).setSite(site));
     }
-    page.addAllTasks(part.getTasksList());
+    page.addAllTasks(part.getTasksList()).addAllQuarantines(part.getQuarantinesList());
     foundBytes +=
         part.getSerializedSize()
             + (long) ENTRY_BYTES * (part.getQueuesCount() + part.getTasksCount());
@@ -172,7 +172,7 @@ public final class SearchPage implements Caller {
   }
 
   private int room() {
-    return limit - page.getQueuesCount() - page.getTasksCount();
+    return limit - page.getQueuesCount() - page.getTasksCount() - page.getQuarantinesCount();
   }
 
   private void ask() {

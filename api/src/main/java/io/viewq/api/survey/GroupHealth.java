@@ -1,5 +1,6 @@
 package io.viewq.api.survey;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.viewq.cluster.topology.Links;
 import io.viewq.cluster.topology.Majority;
 import java.util.ArrayList;
@@ -21,7 +22,8 @@ record GroupHealth(
     long view,
     @Nullable String sequencer,
     List<String> ready,
-    List<Unready> notReady) {
+    List<Unready> notReady,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean quarantined) {
 
   enum State {
     SERVING,
@@ -63,7 +65,8 @@ record GroupHealth(
         newest == null ? 0 : newest.view(),
         newest == null ? null : newest.sequencer(),
         ready,
-        notReady);
+        notReady,
+        newest != null && newest.quarantined());
   }
 
   private static SurveyReport.@Nullable Replica replicaIn(Finding finding, int group) {

@@ -114,7 +114,8 @@ final class Reporter {
         replica.status().ready(),
         view.map(View::id).orElse(0L),
         view.map(last -> last.sequencer().toString()).orElse(null),
-        replica.status().waitingFor());
+        replica.status().waitingFor(),
+        replica.isQuarantined());
   }
 
   private static SurveyReport.Change changeOf(ReplicaState replica, SeenView seen) {

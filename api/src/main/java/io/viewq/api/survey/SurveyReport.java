@@ -2,6 +2,9 @@ package io.viewq.api.survey;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.viewq.api.backend.NodeVersion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +38,13 @@ record SurveyReport(
 
   /** One replica. It has a view from when it has delivered one. */
   record Replica(
-      int group, boolean ready, long view, @Nullable String sequencer, String waitingFor) {}
+      int group,
+      boolean ready,
+      long view,
+      @Nullable String sequencer,
+      String waitingFor,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          boolean quarantined) {}
 
   /** A view, and when it was installed by this node's wall clock. */
   record Change(int group, long view, long atMs, String cause, String reason) {}

@@ -198,7 +198,8 @@ class SurveyTest {
                 .filter(group -> map.getGroups(group).getReplicasList().contains(number))
                 .mapToObj(
                     group ->
-                        new SurveyReport.Replica(group, replicasAreReady, 1, "n1", "a majority"))
+                        new SurveyReport.Replica(
+                            group, replicasAreReady, 1, "n1", "a majority", false))
                 .toList(),
             List.of(),
             /* program= */ null));

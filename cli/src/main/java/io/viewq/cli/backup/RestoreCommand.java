@@ -47,14 +47,14 @@ import picocli.CommandLine.Parameters;
     name = "restore",
     description = {
       "Fills the nodes of a new cluster from a backup, before they first start.",
-      "Its queues are paused until 'viewq resume'. It knows no old session or token."
+      "It gives no task out until 'viewq resume'. It knows no old session or token."
     })
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class RestoreCommand implements Callable<Integer> {
   private static final String NEXT_STEPS =
       """
-      Start the nodes once all are restored, and keep the old cluster stopped. Every queue is
-      paused: when the tasks have been checked against the site, run 'viewq resume'.\
+      Start the nodes once all are restored, and keep the old cluster stopped. No task is given out,
+      and no holder goes on, until you have checked the tasks against the site and run 'viewq resume'.\
       """;
 
   @Mixin private WaivedSites waived;
@@ -209,12 +209,6 @@ public final class RestoreCommand implements Callable<Integer> {
                       ? ""
                       : ", but not the backup's moved zones or order of sites",
                   remedy));
-    }
-    if (cluster.origin() instanceof Origin.Founding founding
-        && founding.level() < manifest.level()) {
-      throw usage(
-          "the cluster of %s begins at level %d, and the backup needs level %d. %s"
-              .formatted(directory, founding.level(), manifest.level(), remedy));
     }
     if (!cluster.isRestored()) {
       throw usage(

@@ -1,6 +1,7 @@
 package io.viewq.cli.backup;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
 
 import io.viewq.admin.CommandException;
 import io.viewq.admin.ExitCode;
@@ -17,14 +18,20 @@ import io.viewq.client.Zone;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Found;
+import io.viewq.protocol.wire.QuarantineInfo;
 import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.protocol.wire.Resume;
 import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.Sought;
+import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -32,8 +39,10 @@ import picocli.CommandLine.Parameters;
 /** {@code viewq resume}. */
 @Command(
     name = "resume",
-    description =
-        "Resumes the queues that a restore paused. Those that were paused before stay so.")
+    description = {
+      "Lets tasks be given out again after a recovery or a restore. Check the floor first.",
+      "Queues that a supervisor has paused stay so."
+    })
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class ResumeCommand implements Runnable {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -41,7 +50,15 @@ public final class ResumeCommand implements Runnable {
   /** Nodes give it from level 2 on. */
   private static final int CONDITION_REVISION = 2;
 
-  private record Tally(long resumed, long leftPaused, SortedSet<Integer> unavailableGroups) {}
+  /** And this from level 3 on, below which no group is quarantined. */
+  private static final int QUARANTINE_REVISION = 3;
+
+  /** The first two count queues. */
+  private record Tally(
+      long resumed,
+      long leftPaused,
+      SortedSet<Integer> groups,
+      SortedSet<Integer> unavailableGroups) {}
 
   @Parameters(
       converter = NotEmpty.class,
@@ -53,31 +70,35 @@ public final class ResumeCommand implements Runnable {
   @Mixin private ClusterOptions cluster;
   @Mixin private Output output;
 
+  private final SortedSet<Integer> groups = new TreeSet<>();
+  private final SortedSet<Integer> partlyResumed = new TreeSet<>();
   private final SortedSet<Integer> unavailable = new TreeSet<>();
-  private boolean hasCondition;
+  private int revision;
   private long resumed;
   private long leftPaused;
 
   @Override
   public void run() {
+    List<QuarantineInfo> newer;
     try (ViewqClient client = cluster.client()) {
-      hasCondition = ClusterFinder.mapOf(client).getRevision() >= CONDITION_REVISION;
-      resumeAll(client);
+      revision = ClusterFinder.mapOf(client).getRevision();
+      List<QuarantineInfo> checked = quarantines(client);
+      forEachPage(client, Sought.ALL_QUEUES, page -> takeQueues(client, page.getQueuesList()));
+      newer = resume(client, checked);
     } catch (ViewqException e) {
       throw new CommandException(
           e instanceof AccessException ? ExitCode.DENIED : ExitCode.UNAVAILABLE,
-          "stopped after %d queues, and is safe to run again: %s"
-              .formatted(resumed, e.getMessage()));
+          "stopped after %d groups, and is safe to run again: %s"
+              .formatted(groups.size(), e.getMessage()));
     }
-    output.print(
-        new Tally(resumed, leftPaused, unavailable),
-        out ->
-            out.printf(
-                Locale.ROOT,
-                "Queues resumed: %,d. Left paused, as they were: %,d.%n",
-                resumed,
-                leftPaused));
-    if (!unavailable.isEmpty()) {
+    output.print(new Tally(resumed, leftPaused, groups, unavailable), this::print);
+    if (!newer.isEmpty()) {
+      throw new CommandException(
+          ExitCode.UNAVAILABLE,
+          "groups %s were recovered or came back meanwhile, and stay quarantined; check their zones, and run this again"
+              .formatted(
+                  Terminal.ranges(newer.stream().map(QuarantineInfo::getGroup).sorted().toList())));
+    } else if (!unavailable.isEmpty()) {
       throw new CommandException(
           ExitCode.UNAVAILABLE,
           "groups %s are not serving; run this again once they are"
@@ -85,29 +106,80 @@ public final class ResumeCommand implements Runnable {
     }
   }
 
-  private void resumeAll(ViewqClient client) {
+  private void print(PrintWriter out) {
+    out.printf(
+        Locale.ROOT, "Queues resumed: %,d. Left paused, as they were: %,d.%n", resumed, leftPaused);
+    if (!partlyResumed.isEmpty()) {
+      out.printf(
+          "Other zones stay quarantined in groups %s.%n",
+          Terminal.ranges(List.copyOf(partlyResumed)));
+    }
+  }
+
+  /**
+   * Looks again until none of those eras is left, since a group that is split off meanwhile has its
+   * parent's quarantine. Returns those of other eras, which the operator cannot have checked.
+   */
+  private List<QuarantineInfo> resume(ViewqClient client, List<QuarantineInfo> checked) {
+    Set<Long> eras = checked.stream().map(QuarantineInfo::getEra).collect(toSet());
+    List<QuarantineInfo> left = checked;
+    while (left.stream().anyMatch(it -> eras.contains(it.getEra()))) {
+      left.stream().filter(it -> eras.contains(it.getEra())).forEach(it -> resume(client, it));
+      left = quarantines(client);
+    }
+    return left;
+  }
+
+  private void resume(ViewqClient client, QuarantineInfo quarantine) {
+    Resume request =
+        Resume.newBuilder()
+            .setGroup(quarantine.getGroup())
+            .setEra(quarantine.getEra())
+            .setZonePrefix(zonePrefix)
+            .build();
+    if (client.resume(request).deadline(TIMEOUT).run().hasQuarantine()) {
+      partlyResumed.add(quarantine.getGroup());
+    }
+    groups.add(quarantine.getGroup());
+  }
+
+  private List<QuarantineInfo> quarantines(ViewqClient client) {
+    List<QuarantineInfo> all = new ArrayList<>();
+    if (revision >= QUARANTINE_REVISION) {
+      forEachPage(client, Sought.QUARANTINES, page -> all.addAll(page.getQuarantinesList()));
+    }
+    return all;
+  }
+
+  private void forEachPage(ViewqClient client, Sought sought, Consumer<Found> action) {
     Search.Builder search =
         Search.newBuilder()
-            .setSought(Sought.ALL_QUEUES)
+            .setSought(sought)
             .setZonePrefix(zonePrefix)
             .setLimit(Limits.TASKS_PER_REQUEST);
     Found page;
     do {
       page = client.search(search.build()).deadline(TIMEOUT).run();
       unavailable.addAll(page.getUnavailableGroupsList());
-      leftPaused +=
-          page.getQueuesList().stream()
-              .filter(it -> it.getSettings().getPaused() && !it.getPausedByRestore())
-              .count();
-      page.getQueuesList().stream()
-          .filter(QueueInfo::getPausedByRestore)
-          .collect(groupingBy(QueueInfo::getZone))
-          .forEach((zone, queues) -> resume(client.zone(zone), queues));
+      action.accept(page);
       search.setAfter(page.getNext());
     } while (page.hasNext());
   }
 
-  private void resume(Zone zone, List<QueueInfo> queues) {
+  /** Counts them, and unpauses those that a restore by a release before 0.5.0 has paused. */
+  private void takeQueues(ViewqClient client, List<QueueInfo> queues) {
+    for (QueueInfo queue : queues) {
+      boolean isPaused = queue.getSettings().getPaused();
+      leftPaused += isPaused && !queue.getPausedByRestore() ? 1 : 0;
+      resumed += !isPaused && queue.getQuarantined() ? 1 : 0;
+    }
+    queues.stream()
+        .filter(QueueInfo::getPausedByRestore)
+        .collect(groupingBy(QueueInfo::getZone))
+        .forEach((zone, paused) -> unpause(client.zone(zone), paused));
+  }
+
+  private void unpause(Zone zone, List<QueueInfo> queues) {
     Session session = zone.openSession().deadline(TIMEOUT).run();
     for (QueueInfo queue : queues) {
       // The page is seconds old by now, and a supervisor may have paused the queue since.
@@ -120,7 +192,7 @@ public final class ResumeCommand implements Runnable {
           Configure.newBuilder()
               .setQueue(queue.getQueue())
               .setPaused(false)
-              .setIfPausedByRestore(hasCondition)
+              .setIfPausedByRestore(revision >= CONDITION_REVISION)
               .build();
       if (session.configure(unpause).deadline(TIMEOUT).run().getPaused()) {
         leftPaused++;

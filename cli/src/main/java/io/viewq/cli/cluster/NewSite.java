@@ -45,7 +45,7 @@ record NewSite(String name, MapPage page) {
     if (!awaited().isEmpty()) {
       throw new CommandException(
           ExitCode.OUTCOME_UNKNOWN,
-          "the site %s has been added, but groups %s have yet to give up its zones. They do so once they serve; see 'viewq status'. Run this again for the list of zones that they keep"
+          "the site %s has been added, but groups %s have yet to give up its zones. They do so once they serve and are not quarantined; see 'viewq status'. Run this again for the list of zones that they keep"
               .formatted(name, awaited()));
     }
   }

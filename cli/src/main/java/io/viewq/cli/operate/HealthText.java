@@ -34,17 +34,24 @@ final class HealthText {
   private static final String SITE = "SITE";
   private static final String VERSION = "VERSION";
 
-  private record Condition(String site, boolean serves, int canLose, String reasons) {
+  private record Condition(String site, String state, int canLose, String reasons) {
     Condition(Group group, Health health) {
-      this(health.siteOf(group), group.serves(), group.canLose(), HealthText.reasons(group));
+      this(health.siteOf(group), stateOf(group), group.canLose(), HealthText.reasons(group));
     }
 
     void addTo(Table table, String groups) {
-      table.row(groups, site, serves ? "serving" : "waiting", canLose, reasons);
+      table.row(groups, site, state, canLose, reasons);
     }
   }
 
   private HealthText() {}
+
+  private static String stateOf(Group group) {
+    if (!group.serves()) {
+      return "waiting";
+    }
+    return group.quarantined() ? "quarantined" : "serving";
+  }
 
   static void summary(PrintWriter out, Health health) {
     int groups = health.groups().size();
@@ -55,6 +62,12 @@ final class HealthText {
                 .formatted(groups, canLose, canLose == 1 ? "failure" : "failures")
             : "%d of %d groups are not serving".formatted(health.waiting().size(), groups);
     out.println(Terminal.escape("Cluster " + health.clusterId() + ": " + verdict + "."));
+    List<Integer> quarantined = health.quarantined();
+    if (!quarantined.isEmpty()) {
+      out.printf(
+          "Quarantined since a recovery or a restore: %s %s. No task is given out there until 'viewq resume'.%n",
+          quarantined.size() == 1 ? "group" : "groups", Terminal.ranges(quarantined));
+    }
     if (!health.sites().isEmpty() && !health.waiting().isEmpty()) {
       sitesInTrouble(out, health);
     }

@@ -47,7 +47,8 @@ public final class RecoverCommand implements Callable<Integer> {
 
       Recovering makes them go on from the newest log that they can reach, and from none older than
       is listed. If a newer one is on a missing node, its operations are lost for good: completed
-      tasks can come back, and a task that a device is carrying out can be given to a second one.
+      tasks can come back, and so can one that a device is carrying out. So all sessions end, and no
+      task is given out until you have checked the floor and run 'viewq resume'.
       A revocation that only the missing nodes know holds again once one of them is back.
       Make sure first that the missing nodes are stopped, and not just cut off.
       """;
@@ -67,6 +68,16 @@ public final class RecoverCommand implements Callable<Integer> {
   private static final String SET_ASIDE =
       "If the group that was split has been recovered to before that, its nodes keep those tasks in"
           + " set-aside/, but none that answers lists them. Start those nodes, or see docs/moving-zones.md.";
+
+  private static final String LEFT_TO_DO =
+      """
+
+      What is left to do:
+      1. Stop the robots of those groups' zones, and compare the tasks with the floor. Cancel any
+         that were done, release those that nobody has, and enqueue again what is missing.
+      2. Run 'viewq resume', or 'viewq resume PREFIX' for the zones that are checked.
+      3. Start or replace the nodes that 'viewq status' shows as missing.\
+      """;
 
   private static final Duration DIRECTORY_PATIENCE = Duration.ofSeconds(20);
 
@@ -117,9 +128,10 @@ public final class RecoverCommand implements Callable<Integer> {
               "the maps under --cluster know more than the nodes; give them those with 'viewq cluster recover'");
         }
         String hint =
-            health.directory().serves()
-                ? ""
-                : " For the directory, which does not, see 'viewq cluster recover'.";
+            (health.directory().serves()
+                    ? ""
+                    : " For the directory, which does not, see 'viewq cluster recover'.")
+                + (health.quarantined().isEmpty() ? "" : " Some still wait for 'viewq resume'.");
         output.print(
             health,
             words ->
@@ -233,6 +245,9 @@ public final class RecoverCommand implements Callable<Integer> {
     }
     Health recovered = now.withoutCutOff();
     output.print(recovered, words -> HealthText.summary(words, recovered));
+    if (!recovered.quarantined().isEmpty()) {
+      out.println(LEFT_TO_DO);
+    }
     if (!recovered.waiting().isEmpty() || !plan.isDone(recovered)) {
       HealthText.likeGroups(out, recovered, recovered.waiting(), recovered.directory());
       throw new CommandException(

@@ -27,7 +27,13 @@ final class QueueTable {
           new Column("COMPLETED", QueueInfo::getCompleted),
           new Column("CANCELLED", QueueInfo::getCancelled));
   private static final List<Column> PAUSED =
-      List.of(new Column("PAUSED", queue -> queue.getSettings().getPaused()));
+      List.of(
+          new Column(
+              "PAUSED",
+              queue ->
+                  queue.getQuarantined() && !queue.getSettings().getPaused()
+                      ? "quarantined"
+                      : queue.getSettings().getPaused()));
   private static final List<Column> RULES =
       List.of(
           new Column("LEASE", queue -> ReplyText.duration(queue.getSettings().getLeaseMs())),

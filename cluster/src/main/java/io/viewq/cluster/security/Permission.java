@@ -11,7 +11,7 @@ public enum Permission {
   USE_SESSIONS("open sessions or resolve operations"),
   WORK("claim, complete, requeue or extend"),
   PRODUCE("enqueue, cancel or update"),
-  SUPERVISE("release tasks or configure queues"),
+  SUPERVISE("release tasks, configure queues or resume zones"),
   MONITOR("read a node's state or metrics"),
   ACT_AS_ANY_WORKER("act as other workers"),
   BACK_UP("take backups"),
@@ -29,6 +29,7 @@ public enum Permission {
       case WRITE -> neededBy(request.getWrite());
       case OPEN_SESSION, RESOLVE -> USE_SESSIONS;
       case SEARCH -> SEARCH;
+      case RESUME -> SUPERVISE;
       case READ_EVENTS -> request.getZone().isEmpty() ? SEARCH : READ;
       case GET_TASK,
           GET_HISTORY,

@@ -9,6 +9,7 @@ import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Resume;
 import io.viewq.protocol.wire.Search;
 import io.viewq.state.access.Revocation;
 import io.viewq.state.access.WorkerNames;
@@ -160,6 +161,11 @@ public record TokenGrant(
       Search.Builder search = request.getSearch().toBuilder();
       search.setZonePrefix(confinePrefix(search.getZonePrefix()));
       return request.toBuilder().setSearch(search);
+    }
+    if (request.hasResume()) {
+      Resume.Builder resume = request.getResume().toBuilder();
+      resume.setZonePrefix(confinePrefix(resume.getZonePrefix()));
+      return request.toBuilder().setResume(resume);
     }
     if (request.hasReadEvents() && request.getZone().isEmpty()) {
       ReadEvents.Builder read = request.getReadEvents().toBuilder();

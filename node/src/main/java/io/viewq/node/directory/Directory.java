@@ -271,12 +271,11 @@ public final class Directory implements MapSource {
     return obstacles;
   }
 
-  /** See {@link ProgramPoll}. It takes a few seconds at most. */
+  @Override
   public CompletableFuture<List<MapChange.NodeProgram>> askPrograms() {
     return CompletableFuture.completedFuture(map()).thenComposeAsync(programs::ask, loop);
   }
 
-  /** Returns the verdict, within a few seconds. */
   @Override
   public CompletableFuture<ProposalResult> propose(Proposal proposal) {
     CompletableFuture<ProposalResult> verdict = new CompletableFuture<>();

@@ -5,6 +5,7 @@ import io.viewq.cluster.topology.Proposal;
 import io.viewq.cluster.topology.ProposalResult;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.state.access.RevocationSource;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -29,6 +30,9 @@ public interface MapSource {
 
   /** Tries once to get a report into the map, unless that is under way. */
   void report(MapChange.Report report);
+
+  /** Returns what each node runs that answers within a few seconds. */
+  CompletableFuture<List<MapChange.NodeProgram>> askPrograms();
 
   /** Returns the directory's answer, within a few seconds. */
   CompletableFuture<ProposalResult> propose(Proposal proposal);

@@ -19,10 +19,16 @@ record EraRequests(MapSource directory, int group) {
     if (group == map.directory()) {
       return completedFuture(request.ungranted()); // Nothing is above the directory.
     } else if (map.level() < EraGrant.LEVEL) {
-      // Only release 0.4.0 restores into a cluster of that level, and it has paused the queues.
+      String level = "the cluster to be at level %d".formatted(EraGrant.LEVEL);
       return request.isRecovery()
-          ? withheld("the cluster to be at level %d".formatted(EraGrant.LEVEL))
-          : completedFuture(request.ungranted());
+          ? withheld(level)
+          : raiseLevel()
+              .thenCompose(
+                  result ->
+                      withheld(
+                          result instanceof ProposalResult.Refused(String reason)
+                              ? level + ": " + reason
+                              : level));
     }
     long era = Math.max(request.least(), map.group(group).era() + 1);
     var grant = new MapChange.Grant(group, request.replaces(), new EraGrant(era, request.nonce()));
@@ -37,6 +43,18 @@ record EraRequests(MapSource directory, int group) {
                       withheld("a new era, which the directory refuses: " + reason);
                   default -> withheld("the directory to answer, which must grant a new era");
                 });
+  }
+
+  /**
+   * For a cluster that is restored into files which an earlier release's {@code init} wrote. It has
+   * never served, so it has no release to go back to.
+   */
+  private CompletableFuture<ProposalResult> raiseLevel() {
+    return directory
+        .askPrograms()
+        .thenApply(MapChange.Upgrade::new)
+        .thenCompose(
+            it -> directory.propose(new Proposal(it, /* dryRun= */ false, /* force= */ true)));
   }
 
   private static CompletableFuture<Era> withheld(String waitingFor) {

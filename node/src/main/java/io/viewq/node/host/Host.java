@@ -366,10 +366,11 @@ public final class Host {
             awaited),
         replica.delivered(),
         replica.logEnd(),
-        replica.recent());
+        replica.recent(),
+        replica.isQuarantined());
   }
 
   private static ReplicaState stateOf(HostedGroup group) {
-    return group.replica().state(group.views().recent());
+    return group.replica().state(group.views().recent()).withQuarantine(group.isQuarantined());
   }
 }

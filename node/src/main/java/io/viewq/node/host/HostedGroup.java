@@ -143,6 +143,11 @@ public final class HostedGroup {
     return dispatcher.unconfirmed();
   }
 
+  /** See {@link Dispatcher#isQuarantined}. */
+  public boolean isQuarantined() {
+    return dispatcher.isQuarantined();
+  }
+
   /** Returns the group's level, as far as this replica has applied. */
   public int level() {
     return level.current();

@@ -11,6 +11,7 @@ import io.viewq.cluster.topology.Topology;
 import io.viewq.node.directory.MapQuestions;
 import io.viewq.node.directory.MapSource;
 import io.viewq.node.directory.Register;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -94,6 +95,11 @@ final class RegistryClient implements MapSource {
     } catch (ConfigException e) {
       return completedFuture(new ProposalResult.Refused(String.valueOf(e.getMessage())));
     }
+  }
+
+  @Override
+  public CompletableFuture<List<MapChange.NodeProgram>> askPrograms() {
+    throw new IllegalStateException("no simulated cluster is restored from a backup");
   }
 
   @Override

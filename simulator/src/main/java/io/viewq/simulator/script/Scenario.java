@@ -5,10 +5,16 @@ import io.viewq.group.View;
 import io.viewq.group.message.Message.Probe;
 import io.viewq.protocol.wire.GetTask;
 import io.viewq.protocol.wire.OpenSession;
+import io.viewq.protocol.wire.QuarantineInfo;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Resume;
+import io.viewq.protocol.wire.Search;
+import io.viewq.protocol.wire.Sought;
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.service.Caller;
 import io.viewq.simulator.Simulation;
+import io.viewq.simulator.check.CheckFailure;
 import io.viewq.simulator.clients.Call;
 import io.viewq.simulator.clients.Clients;
 import io.viewq.simulator.clients.Habits;
@@ -25,6 +31,7 @@ import io.viewq.simulator.observe.Observation;
 import io.viewq.simulator.observe.Observation.Synced;
 import io.viewq.simulator.observe.Observation.ViewDelivered;
 import io.viewq.simulator.observe.Operation;
+import io.viewq.state.validation.ValidRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -263,6 +270,51 @@ public final class Scenario {
   public TaskState stateOf(String task, NodeId node) {
     Request.Builder read = Request.newBuilder().setGetTask(GetTask.newBuilder().setTask(task));
     return await(call(node, read)).getTask().getState();
+  }
+
+  /** Runs until the node's replica has said whether its group is quarantined. */
+  public Optional<QuarantineInfo> quarantineOf(int group, NodeId node) {
+    Search.Builder search = Search.newBuilder().setSought(Sought.QUARANTINES).setGroup(group);
+    return operate(group, node, Request.newBuilder().setSearch(search))
+        .getFound()
+        .getQuarantinesList()
+        .stream()
+        .findFirst();
+  }
+
+  /** Does for one group what {@code viewq resume} does. */
+  public void resume(int group, NodeId node) {
+    long era = quarantineOf(group, node).orElseThrow().getEra();
+    Resume.Builder resume = Resume.newBuilder().setGroup(group).setEra(era);
+    operate(group, node, Request.newBuilder().setResume(resume));
+  }
+
+  /** Repeats an operator's request until it succeeds. It is no client's, so no checker sees it. */
+  private Reply operate(int group, NodeId node, Request.Builder request) {
+    long endMillis = world.scheduler().nowMillis() + PATIENCE_MILLIS;
+    while (true) {
+      List<Reply> replies = new ArrayList<>();
+      Caller operator =
+          new Caller() {
+            @Override
+            public void reply(Reply reply) {
+              replies.add(reply);
+            }
+
+            @Override
+            public boolean isGone() {
+              return false;
+            }
+          };
+      node(node).submit(group, new ValidRequest(request.build(), 0), operator);
+      runUntil("the operator is answered", () -> !replies.isEmpty());
+      if (!replies.getFirst().hasFailure()) {
+        return replies.getFirst();
+      } else if (world.scheduler().nowMillis() > endMillis) {
+        throw new CheckFailure("an operator's request keeps failing", replies.toString());
+      }
+      runFor(Duration.ofMillis(100));
+    }
   }
 
   /** Runs until the call is decided. */

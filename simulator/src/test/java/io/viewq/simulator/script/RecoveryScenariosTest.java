@@ -143,12 +143,13 @@ final class RecoveryScenariosTest extends DeviceStory {
   void aLostTokenDoesNotCompleteAnotherWorkersTask() {
     ClaimedTask lost = succeed(robot, A, Verbs.claim()).getClaims().getTasks(0);
     Session device = recoverFrom(Loss.OLD_DISKS);
+    story.resume(0, A);
 
     ClaimedTask again = succeed(device, A, Verbs.claim()).getClaims().getTasks(0);
 
     assertThat(again.getId()).isEqualTo(lost.getId());
     assertThat(again.getToken()).isGreaterThan(lost.getToken());
-    assertThat(story.await(robot.write(A, Verbs.complete(lost))).getFailure().getCode())
+    assertThat(story.await(device.write(A, Verbs.complete(lost))).getFailure().getCode())
         .isEqualTo(ErrorCode.STALE_TOKEN);
   }
 

@@ -15,6 +15,7 @@ import io.viewq.group.flush.Consent;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.cluster.Interception;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.cluster.Sites;
@@ -76,7 +77,7 @@ final class SplitRecoveryScenariosTest extends SplitStory {
     recoverParentFromBeforeTheSplit();
     setCutFromRegistry(false);
     story.runUntil("the child serves", () -> story.sites().map().showsFounded(CHILD));
-    enqueue(A, "after");
+    succeed(story.openSession("office"), A, Verbs.enqueue(Queues.PICK, Verbs.task("after")));
     story.node(C).rollBack(withFirstChild);
 
     story.finish();
@@ -96,7 +97,8 @@ final class SplitRecoveryScenariosTest extends SplitStory {
     assertThat(story.node(A).recover(CHILD, Consent.TO_NEWEST_LOG)).isTrue();
 
     assertThat(story.stateOf("before", B)).isEqualTo(TaskState.READY);
-    succeed(robot, C, Verbs.claim("before", ofHours(1)));
+    story.resume(CHILD, B);
+    succeed(story.openSession("spare"), C, Verbs.claim("before", ofHours(1)));
     assertThat(lastWriter()).isEqualTo(CHILD);
     story.finish();
   }

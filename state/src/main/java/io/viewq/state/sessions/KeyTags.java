@@ -11,6 +11,7 @@ final class KeyTags {
   static final int RESULT_TAIL = 0x86;
   static final int LASTING_OPEN_KEY = 0x87;
   static final int LAST_OPENING = 0x88;
+  static final int FIRST_OF_ERA = 0x89;
   static final int RUNNING = 0x8C;
   static final int CARRIED_SESSIONS = 0x8D;
 

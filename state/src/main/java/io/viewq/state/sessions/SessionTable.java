@@ -23,6 +23,8 @@ public final class SessionTable {
   private static final int FORMAT_VERSION = 3;
   private static final Key FORMAT = Key.tagged(KeyTags.FORMAT).build();
 
+  private static final Key FIRST_OF_ERA = Key.tagged(KeyTags.FIRST_OF_ERA).build();
+
   private final Store store;
   private final RetryWindow window;
   private final RowCache cache;
@@ -32,6 +34,9 @@ public final class SessionTable {
   private final RunningOperations running;
 
   private long writtenBackMillis;
+
+  /** See {@link #endAllBelow}. It is 0, and has no row, until that is called. */
+  private long firstOfEra;
 
   /**
    * Resumes from the store, with the heap for its caches roughly bounded by {@code cacheBytes}.
@@ -55,6 +60,8 @@ public final class SessionTable {
     this.sessions = new Sessions(namePrefix, window, cache);
     this.running = new RunningOperations(store);
     this.writtenBackMillis = store.checkpoint().elapsedMillis();
+    byte[] first = store.get(Table.ROWS, FIRST_OF_ERA.bytes());
+    this.firstOfEra = first == null ? 0 : new RowReader(first).unsigned();
   }
 
   /** Opens a session that supersedes the worker's last, unless the request's key is remembered. */
@@ -102,10 +109,21 @@ public final class SessionTable {
     decided = decided != null ? decided : results.find(session, seq, nowMillis);
     if (decided != null) {
       return decided;
+    } else if (firstOfEra != 0 && Sessions.numberIn(sessionName) < firstOfEra) {
+      return OperationVerdict.Barred.SESSION_EXPIRED;
     }
     return session.superseded
         ? OperationVerdict.Barred.SUPERSEDED
         : new OperationVerdict.Undecided(session);
+  }
+
+  /**
+   * Lets the sessions with lower numbers decide nothing more, since entries of theirs may have been
+   * lost: an operation without a result here may have been applied and acknowledged. The results
+   * that are left are still replayed.
+   */
+  public void endAllBelow(long number) {
+    firstOfEra = number;
   }
 
   /** Returns the worker of a session, or null if the session is unknown or has expired. */
@@ -254,6 +272,9 @@ public final class SessionTable {
     byte[] format =
         new RowWriter().unsigned(FORMAT_VERSION).unsigned(window.lengthMillis()).finish();
     changes.put(Table.ROWS, FORMAT.bytes(), format);
+    if (firstOfEra != 0) {
+      changes.put(Table.ROWS, FIRST_OF_ERA.bytes(), new RowWriter().unsigned(firstOfEra).finish());
+    }
     // Rows go first, so that the range deletions catch those that expired before being written.
     cache.writeBack(changes);
     running.writeBack(changes);

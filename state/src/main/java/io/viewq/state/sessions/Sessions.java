@@ -75,7 +75,7 @@ final class Sessions {
     return newest == null || find(zone, newest, nowMillis) == null ? 0 : numberIn(newest);
   }
 
-  private static long numberIn(String name) {
+  static long numberIn(String name) {
     int start = name.length();
     while (start > 0 && Character.isDigit(name.charAt(start - 1))) {
       start--;

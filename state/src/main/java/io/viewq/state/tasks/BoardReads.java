@@ -135,7 +135,10 @@ final class BoardReads {
     TaskQueue queue = tables.queues().find(request.getZone(), name);
     QueueInfo.Builder info =
         queue == null
-            ? QueueInfo.newBuilder().setQueue(name).setSettings(TaskQueue.DEFAULT_SETTINGS)
+            ? QueueInfo.newBuilder()
+                .setQueue(name)
+                .setSettings(TaskQueue.DEFAULT_SETTINGS)
+                .setQuarantined(tables.ledger().quarantine.covers(request.getZone()))
             : new OldestWaits(tables, nowMillis).describe(queue);
     if (queue != null && request.getGetQueue().hasLabel()) {
       info.setLabel(tables.queues().labels.describe(queue, request.getGetQueue().getLabel()));

@@ -120,8 +120,8 @@ final class BulkOperation {
   }
 
   /**
-   * Must follow a restore's change of held tasks' tickets. That may put some behind its walk, and
-   * must not make them look claimed since it began.
+   * Must follow a {@link TokenRenewal}'s change of held tasks' tickets. That may put some behind
+   * its walk, and must not make them look claimed since it began.
    */
   void noteNewTokens(long lastTicket) {
     timersUpTo = Rank.LOWEST;

@@ -68,6 +68,9 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
   }
 
   private Result.@Nullable Claimed claim(Instruction.Take claim, ClaimSearch search) {
+    if (tables.ledger().quarantine.covers(zone)) {
+      return new Result.Claimed(List.of());
+    }
     List<GrantedTask> granted = new ArrayList<>(1);
     ReplyRoom room = new ReplyRoom(claim.max());
     ClaimSearch.InRun lone = search.findInRun(claim);
@@ -108,6 +111,8 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
     boolean isReady = tables.states().of(task) == TaskState.READY;
     if (!isReady || holderOfLock(task.lock) != null || settings.getPaused()) {
       throw unavailable(task);
+    } else if (tables.ledger().quarantine.covers(zone)) {
+      throw Refusal.quarantined();
     }
     return new Result.Claimed(
         List.of(take(task, claim.hasLeaseMs() ? claim.getLeaseMs() : settings.getLeaseMs())));

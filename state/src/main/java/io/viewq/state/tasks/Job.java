@@ -11,13 +11,22 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It must do the same on every replica. So its cursor is a {@link Rank}, never a run or a page.
  */
-sealed interface Job permits Cascade, Resumption, BulkChanges.Rest, IndexRemoval, IdleQueueSearch {
+sealed interface Job
+    permits TokenRenewal,
+        LeaseRestart,
+        Cascade,
+        Resumption,
+        BulkChanges.Rest,
+        IndexRemoval,
+        IdleQueueSearch {
   // A job's stored form begins with one of these.
   int IDLE_QUEUE_SEARCH = 1;
   int BULK_OPERATION = 8;
   int INDEX_REMOVAL = 9;
   int RESUMPTION = 10;
   int CASCADE = 11;
+  int TOKEN_RENEWAL = 20;
+  int LEASE_RESTART = 21;
 
   /**
    * Goes on for as long as {@link EntryBudget#takeStep} allows, which it does at least once. It may
@@ -32,6 +41,8 @@ sealed interface Job permits Cascade, Resumption, BulkChanges.Rest, IndexRemoval
   static Job read(RowReader in) {
     return switch (in.unsignedInt()) {
       case IDLE_QUEUE_SEARCH -> new IdleQueueSearch(Rank.read(in));
+      case TOKEN_RENEWAL -> TokenRenewal.read(in);
+      case LEASE_RESTART -> new LeaseRestart(Rank.read(in));
       case CASCADE -> Cascade.read(in);
       case RESUMPTION -> Resumption.read(in);
       case BULK_OPERATION -> new BulkChanges.Rest(in.unsigned());

@@ -19,6 +19,7 @@ final class Keys {
 
   static final Key ARCHIVE_HEAD = Key.tagged(0x0C).build();
   static final Key FINISHING_SPACE = Key.tagged(0x1F).build();
+  static final Key QUARANTINE = Key.tagged(0x74).build();
   static final Key BULK_OPERATIONS = Key.tagged(0x64).build();
 
   /** The names under which some kinds of row are carried. */
@@ -56,6 +57,11 @@ final class Keys {
   /** The same, for the alarms that a {@link Timetable} has postponed. */
   static Key postponedAlarms(TaskState state) {
     return Key.tagged(0x02).number(state.getNumber()).number(1).build();
+  }
+
+  /** The same, for those that it has suspended. */
+  static Key suspendedAlarms(TaskState state) {
+    return Key.tagged(0x02).number(state.getNumber()).number(2).build();
   }
 
   /** The index of all zones' queues, in {@link ZoneOrder} and then by number. */

@@ -71,6 +71,9 @@ final class Ledger {
 
   RestoredTokens restoredTokens = RestoredTokens.NONE;
 
+  /** It has a row of its own. */
+  final Quarantine quarantine;
+
   final WallClock wallClock = new WallClock(this);
 
   Stranded stranded = Stranded.NONE;
@@ -82,6 +85,7 @@ final class Ledger {
 
   Ledger(Store store, long keepFinishedMillis) {
     this.keepFinishedMillis = Math.min(keepFinishedMillis, Limits.EXACT_INTEGER);
+    this.quarantine = new Quarantine(store);
     byte[] row = store.get(Table.ROWS, Keys.LEDGER.bytes());
     if (row != null) {
       decode(new RowReader(row));
@@ -142,6 +146,7 @@ final class Ledger {
   }
 
   void writeBack(Changes changes) {
+    quarantine.writeBack(changes);
     byte[] row = encode();
     if (!Arrays.equals(row, written)) {
       changes.put(Table.ROWS, Keys.LEDGER.bytes(), row);

@@ -51,7 +51,8 @@ final class LiveTasks {
   /** Returns null unless the task is held with that token. */
   @Nullable Task findHeld(Key task, long token) {
     Task found = find(task);
-    return found != null && found.isHeld() && ledger.tokenOf(found) == token ? found : null;
+    boolean isHeld = found != null && found.isHeld() && ledger.tokenOf(found) == token;
+    return isHeld && !ledger.quarantine.isRenewingTokens() ? found : null;
   }
 
   /** Leaves the cache as it is. */

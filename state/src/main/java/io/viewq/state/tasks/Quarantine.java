@@ -1,63 +1,107 @@
 package io.viewq.state.tasks;
 
-import io.viewq.rows.Key;
+import io.viewq.protocol.wire.QuarantineInfo;
+import io.viewq.rows.Changes;
+import io.viewq.rows.RowReader;
+import io.viewq.rows.RowWriter;
+import io.viewq.rows.Store;
+import io.viewq.rows.Table;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * Pauses every queue, and gives every held task one of the {@link RestoredTokens}. It keeps its
- * holder, its lock and its place in the order of claims.
+ * The zones in which no robot may move. A group that begins a new era may have lost claims and
+ * completions, so its locks no longer say which pallets are in use. Until a person has checked a
+ * zone and resumed it, no claim succeeds there, no lease ends, and no holder goes on.
+ *
+ * <p>It lists the zones that are let out, since the lost entries may have made any zone or queue.
+ * It is a row of the group, so snapshots, backups and groups that are split off have it too.
  */
-final class Quarantine {
-  private final Tables tables;
-  private final TaskIndexing indexing;
-  private final Runnable betweenSteps;
-  private final long firstNewToken;
+public final class Quarantine {
+  /** Every claim in a quarantined group looks through them. */
+  public static final int MOST_PREFIXES = 1_000;
 
-  /** No row is in use during {@code betweenSteps}. */
-  Quarantine(Tables tables, TaskIndexing indexing, Runnable betweenSteps) {
-    this.tables = tables;
-    this.indexing = indexing;
-    this.betweenSteps = betweenSteps;
-    this.firstNewToken = tables.ledger().nextTicket();
-  }
+  /** That in which it began, or 0 while there is none. */
+  private long era;
 
-  void run() {
-    tables.ledger().wallClock.forget();
-    tables.room().settleClaims();
-    createComingQueues();
-    IndexEntry entry = tables.indexes().first(Keys.allQueues());
-    while (entry != null) {
-      TaskQueue queue = tables.queues().get(entry.target());
-      queue.pauseForRestore();
-      tables.queues().changed(queue);
-      renewTokens(queue.zonesHeldIndex);
-      betweenSteps.run();
-      entry = tables.indexes().ceiling(Keys.allQueues(), entry.rank().next());
-    }
-    tables.bulk().all().forEach(it -> it.noteNewTokens(tables.ledger().lastTicket()));
-    tables.ledger().restoredTokens =
-        new RestoredTokens(firstNewToken, tables.ledger().lastTicket(), 0);
-  }
+  private long keptPosition;
+  private final List<String> resumedPrefixes = new ArrayList<>();
+  private boolean isRenewingTokens;
+  private boolean isWritten = true;
 
-  /** A running update would otherwise create its queue unpaused, and move tasks there. */
-  private void createComingQueues() {
-    for (BulkOperation operation : tables.bulk().all()) {
-      if (operation.command.getUpdate().hasQueue()) {
-        tables.queues().findOrCreate(operation.zone, operation.command.getUpdate().getQueue());
-      }
+  Quarantine(Store store) {
+    byte[] row = store.get(Table.ROWS, Keys.QUARANTINE.bytes());
+    if (row != null) {
+      RowReader in = new RowReader(row);
+      era = in.unsigned();
+      keptPosition = in.unsigned();
+      isRenewingTokens = in.flag();
+      resumedPrefixes.addAll(in.list(RowReader::text));
     }
   }
 
-  /** Takes a zone's index of held tasks. Each task that is done moves to its end. */
-  private void renewTokens(Key index) {
-    IndexEntry entry;
-    while ((entry = tables.indexes().first(index)) != null
-        && entry.rank().value() < firstNewToken) {
-      Task task = tables.live().get(entry);
-      indexing.unfile(task);
-      task.ticket = tables.ledger().nextTicket();
-      indexing.file(task, 0);
-      tables.room().settleClaims();
-      betweenSteps.run();
+  public long era() {
+    return era;
+  }
+
+  /** Whether it holds for that zone. Given a prefix: whether it may for some zone with that. */
+  public boolean covers(String zone) {
+    return era != 0 && resumedPrefixes.stream().noneMatch(zone::startsWith);
+  }
+
+  /** Whether a {@link TokenRenewal} is under way. No token counts meanwhile. */
+  public boolean isRenewingTokens() {
+    return isRenewingTokens;
+  }
+
+  /** Whether resuming that prefix would keep within {@link #MOST_PREFIXES}. */
+  public boolean hasRoomFor(String prefix) {
+    return resumedPrefixes.stream().filter(it -> !it.startsWith(prefix)).count() < MOST_PREFIXES;
+  }
+
+  public QuarantineInfo.Builder describe() {
+    return QuarantineInfo.newBuilder()
+        .setEra(era)
+        .setKeptPosition(keptPosition)
+        .addAllResumedPrefixes(resumedPrefixes);
+  }
+
+  /** Replaces any earlier one, so zones that had been resumed must be checked again. */
+  void begin(long newEra, long newKeptPosition) {
+    era = newEra;
+    keptPosition = newKeptPosition;
+    resumedPrefixes.clear();
+    isRenewingTokens = true;
+    isWritten = false;
+  }
+
+  void noteTokensRenewed() {
+    isRenewingTokens = false;
+    isWritten = false;
+  }
+
+  void resume(String prefix) {
+    resumedPrefixes.removeIf(it -> it.startsWith(prefix));
+    if (prefix.isEmpty()) {
+      era = 0;
+    } else {
+      resumedPrefixes.add(prefix);
     }
+    isWritten = false;
+  }
+
+  void writeBack(Changes changes) {
+    if (isWritten) {
+      return;
+    }
+    isWritten = true;
+    if (era == 0) {
+      changes.delete(Table.ROWS, Keys.QUARANTINE.bytes());
+      return;
+    }
+    RowWriter out = new RowWriter().unsigned(era).unsigned(keptPosition).flag(isRenewingTokens);
+    out.unsigned(resumedPrefixes.size());
+    resumedPrefixes.forEach(out::text);
+    changes.put(Table.ROWS, Keys.QUARANTINE.bytes(), out.finish());
   }
 }

@@ -2,6 +2,7 @@ package io.viewq.state.tasks;
 
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.FailureCause;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,12 @@ final class Refusal extends Exception {
       details.setHolder(holder);
     }
     return new Refusal(ErrorCode.TASK_UNAVAILABLE, details);
+  }
+
+  static Refusal quarantined() {
+    return new Refusal(
+        ErrorCode.TASK_UNAVAILABLE,
+        Failure.newBuilder().setState(TaskState.READY).setCause(FailureCause.QUARANTINED));
   }
 
   static Refusal uncountedTasks() {

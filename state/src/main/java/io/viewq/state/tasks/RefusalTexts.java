@@ -2,6 +2,7 @@ package io.viewq.state.tasks;
 
 import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.FailureCause;
 import io.viewq.protocol.wire.Reply;
 
 /**
@@ -42,6 +43,9 @@ public final class RefusalTexts {
 
   /** Fits every verb, since {@code resolve} repeats the message without knowing the verb. */
   private static String adviceOn(Failure failure) {
+    if (failure.getCause() == FailureCause.QUARANTINED) {
+      return "It cannot be claimed until 'viewq resume', since its zone was recovered or restored.";
+    }
     return switch (failure.getState()) {
       case READY ->
           failure.hasHolder()

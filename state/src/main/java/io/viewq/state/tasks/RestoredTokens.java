@@ -4,10 +4,9 @@ import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
 
 /**
- * The tokens of the tasks that were held in a restored backup. They must be above all that any
- * cluster has given out since, and only the group's first view has a date that late which all
- * replicas share. So a {@link Quarantine} gives those tasks consecutive tickets, and that view adds
- * one number to them all. It rewrites no task, however many are held.
+ * The tokens of the tasks that were held in a backup which release 0.3.0 or 0.4.0 restored. That
+ * gave them consecutive tickets, and the group's first view adds one number to them all. Later
+ * restores leave held tasks to a {@link TokenRenewal}.
  *
  * @param first the lowest of those tickets, or 0 if the group was not restored
  * @param last the highest

@@ -43,6 +43,12 @@ final class Searches {
   }
 
   Found.Builder page() throws Refusal {
+    if (search.getSought() == Sought.QUARANTINES) {
+      Quarantine quarantine = tables.ledger().quarantine;
+      return quarantine.covers(search.getZonePrefix())
+          ? page.addQuarantines(quarantine.describe().setGroup(search.getGroup()))
+          : page;
+    }
     Key index =
         switch (search.getSought()) {
           case ALL_QUEUES, NAMED_TASKS -> Keys.allQueues();

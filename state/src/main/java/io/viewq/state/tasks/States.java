@@ -82,6 +82,7 @@ record States(Tables tables) {
     Counts counts = tables.tallies().of(queue);
     return queue
         .describeSettings()
+        .setQuarantined(tables.ledger().quarantine.covers(queue.zone))
         .setCrashLooping(queue.crashLooping)
         .setBlocked(counts.of(TaskState.BLOCKED))
         .setReady(counts.of(READY))

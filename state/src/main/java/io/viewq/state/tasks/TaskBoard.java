@@ -2,6 +2,7 @@ package io.viewq.state.tasks;
 
 import static java.util.Objects.requireNonNull;
 
+import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Reply;
@@ -225,7 +226,7 @@ public final class TaskBoard {
   /** Returns about how many tasks claims on the queue could take now; 0 only if there is none. */
   public long claimable(String zone, String queue) {
     TaskQueue found = tables.queues().peek(zone, queue);
-    return found == null ? 0 : tables.offers().claimable(found);
+    return found == null || quarantine().covers(zone) ? 0 : tables.offers().claimable(found);
   }
 
   /** The same, less the tasks that are on offer only until a running recall reaches them. */
@@ -418,23 +419,42 @@ public final class TaskBoard {
   }
 
   /**
-   * Must follow each {@link #skipTokensTo} of a view. The first after a {@link #quarantine} puts
-   * the held tasks' tokens above those skipped, and that many further.
+   * Must follow each {@link #skipTokensTo} of a view. The first puts any {@link RestoredTokens}
+   * above those skipped, and that many further.
    */
   public void dateRestoredTokens(long offset) {
     tables.ledger().liftRestoredTokens(offset);
   }
 
-  /** Pauses every queue and voids every token. The caller may write back between the steps. */
-  public void quarantine(Runnable betweenSteps) {
-    new Quarantine(
-            tables,
-            indexing,
-            () -> {
-              betweenSteps.run();
-              cache.trim();
-            })
-        .run();
+  public Quarantine quarantine() {
+    return tables.ledger().quarantine;
+  }
+
+  /** Quarantines all zones, and voids all tokens. Must follow the era's {@link #skipTokensTo}. */
+  public void beginQuarantine(long era, long keptPosition) {
+    tables.room().make();
+    boolean isRenewing = quarantine().isRenewingTokens();
+    quarantine().begin(era, keptPosition);
+    if (!isRenewing) {
+      tables.jobs().add(TokenRenewal.ofAll(tables.ledger()));
+    }
+  }
+
+  /** Lets the zones with that prefix out of the quarantine, whose tokens must all be renewed. */
+  public void resume(String zonePrefix) {
+    Invariant.check(!quarantine().isRenewingTokens(), "a zone was resumed with old tokens");
+    tables.room().make();
+    quarantine().resume(zonePrefix);
+    if (tables.leases().suspendedFrom(Rank.LOWEST) != null) {
+      tables.jobs().add(new LeaseRestart(Rank.LOWEST));
+    }
+  }
+
+  /** Whether the worker holds any task in that zone. */
+  public boolean isHolder(String zone, String worker) {
+    cache.trim();
+    tables.room().settleClaimsOf(worker);
+    return !tables.indexes().isEmpty(Keys.heldBy(zone, worker));
   }
 
   /** Changes the bound on the heap for its cache. */

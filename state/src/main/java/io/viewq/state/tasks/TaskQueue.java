@@ -40,8 +40,8 @@ final class TaskQueue {
 
   QueueSettings settings = DEFAULT_SETTINGS;
 
-  /** Whether it is paused only because its cluster was restored. */
-  private boolean pausedByRestore;
+  /** Whether it is paused only because a release before 0.5.0 restored its cluster. */
+  boolean pausedByRestore;
 
   /** How many tasks are {@link Keys#offered}, or in {@link Runs}. */
   long offered;
@@ -120,11 +120,6 @@ final class TaskQueue {
     // Further doublings would overflow, and these already pass any maximum.
     int doublings = Math.min(countedAttempts, Long.numberOfLeadingZeros(first)) - 1;
     return Math.min(first << doublings, settings.getMaxBackoffMs());
-  }
-
-  void pauseForRestore() {
-    pausedByRestore |= !settings.getPaused();
-    settings = settings.toBuilder().setPaused(true).build();
   }
 
   void addToCount(TaskState state, long change) {

@@ -89,7 +89,9 @@ final class Timers {
           leases::firstAlarm,
           leasesDueByMillis,
           queue -> {
-            if (queue.settings.getOnOverdue() == OnOverdue.REQUEUE) {
+            if (tables.ledger().quarantine.covers(queue.zone)) {
+              leases.suspend(queue);
+            } else if (queue.settings.getOnOverdue() == OnOverdue.REQUEUE) {
               requeueOrPostpone(queue, requeuesDue.millisIn(zoneOf(queue.key)), nowMillis);
             } else {
               markOverdue(queue, leasesDueByMillis);

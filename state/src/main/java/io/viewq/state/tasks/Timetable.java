@@ -13,12 +13,14 @@ import org.jspecify.annotations.Nullable;
  * or overdue, so a million end as quickly as one. Each queue has one <em>alarm</em>, in an index of
  * the whole group, for its first timer that the queue has not {@linkplain #pass passed}. An alarm
  * that is due but cannot be answered yet is {@linkplain #postpone postponed}, to a second index, so
- * that it does not stand in the way of the others.
+ * that it does not stand in the way of the others. One of a quarantined zone is {@linkplain
+ * #suspend suspended}, to a third.
  */
 final class Timetable {
   private final TaskState state;
   private final WatchedIndex alarms;
   private final WatchedIndex postponed;
+  private final WatchedIndex suspended;
   private final Indexes indexes;
 
   /** Takes the state in which tasks have such a timer. */
@@ -26,6 +28,7 @@ final class Timetable {
     this.state = state;
     this.alarms = new WatchedIndex(Keys.alarms(state), indexes);
     this.postponed = new WatchedIndex(Keys.postponedAlarms(state), indexes);
+    this.suspended = new WatchedIndex(Keys.suspendedAlarms(state), indexes);
     this.indexes = indexes;
   }
 
@@ -75,6 +78,21 @@ final class Timetable {
     }
   }
 
+  /** Like {@link #postpone}, but no timer looks at the alarm until {@link #endSuspension}. */
+  void suspend(TaskQueue queue) {
+    Rank rank = requireNonNull(next(queue)).rank();
+    alarms.remove(rank);
+    suspended.add(rank, queue.key);
+  }
+
+  @Nullable IndexEntry suspendedFrom(Rank rank) {
+    return indexes.ceiling(suspended.key, rank);
+  }
+
+  void endSuspension(TaskQueue queue) {
+    moveAlarm(queue, next(queue));
+  }
+
   /** Returns the task that the queue's alarm is for. */
   @Nullable IndexEntry next(TaskQueue queue) {
     return indexes.ceiling(queue.indexOf(state), Rank.after(queue.passedMillis(state)));
@@ -108,12 +126,19 @@ final class Timetable {
 
   private void moveAlarm(TaskQueue queue, @Nullable IndexEntry before) {
     if (before != null) {
-      (indexes.contains(postponed.key, before.rank()) ? postponed : alarms).remove(before.rank());
+      indexWith(before.rank()).remove(before.rank());
     }
     IndexEntry next = next(queue);
     if (next != null) {
       alarms.add(next.rank(), queue.key);
     }
+  }
+
+  private WatchedIndex indexWith(Rank alarm) {
+    if (suspended.first() != null && indexes.contains(suspended.key, alarm)) {
+      return suspended;
+    }
+    return indexes.contains(postponed.key, alarm) ? postponed : alarms;
   }
 
   private static Rank rankOf(Task task) {

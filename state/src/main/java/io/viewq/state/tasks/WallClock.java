@@ -56,7 +56,7 @@ public final class WallClock {
   }
 
   /** For a restored group, whose time goes on from the backup's. */
-  void forget() {
+  public void forget() {
     noteBreak();
     offsetMillis = NO_OFFSET;
   }

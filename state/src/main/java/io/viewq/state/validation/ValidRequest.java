@@ -13,6 +13,7 @@ import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.QueueSet;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Resume;
 import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
@@ -70,6 +71,7 @@ public record ValidRequest(Request request, long fingerprint) {
       }
       case READ_EVENTS -> checkFeed(request);
       case SEARCH -> checkSearch(request.getSearch());
+      case RESUME -> checkResume(request.getResume());
       case LIST_QUEUES -> Fields.allKnown(request.getListQueues());
       case LIST_TASKS -> checkListing(request.getListTasks());
       case DESCRIBE_CLUSTER -> Fields.allKnown(request.getDescribeCluster());
@@ -79,9 +81,9 @@ public record ValidRequest(Request request, long fingerprint) {
     }
     switch (request.getKindCase()) {
       case DESCRIBE_CLUSTER, ABANDON, AUTHENTICATE, READ_EVENTS -> {}
-      case SEARCH -> {
+      case SEARCH, RESUME -> {
         if (!request.getZone().isEmpty()) {
-          throw invalid("A search has no `zone`. Give a `zone_prefix` instead.");
+          throw invalid("A search or `resume` has no `zone`. Give a `zone_prefix` instead.");
         }
       }
       default -> Fields.name("zone", request.getZone());
@@ -156,10 +158,18 @@ public record ValidRequest(Request request, long fingerprint) {
     Fields.range("replaces", opening.getReplaces(), 0, Long.MAX_VALUE);
   }
 
+  private static void checkResume(Resume resume) throws InvalidRequestException {
+    Fields.allKnown(resume);
+    Fields.range("era", resume.getEra(), 1, Long.MAX_VALUE);
+    if (!resume.getZonePrefix().isEmpty()) {
+      Fields.name("zone_prefix", resume.getZonePrefix());
+    }
+  }
+
   private static void checkSearch(Search search) throws InvalidRequestException {
     Fields.allKnown(search);
     switch (search.getSought()) {
-      case ALL_QUEUES, OVERDUE_TASKS, DEAD_TASKS, CRASH_LOOPING_TASKS -> {
+      case ALL_QUEUES, OVERDUE_TASKS, DEAD_TASKS, CRASH_LOOPING_TASKS, QUARANTINES -> {
         if (search.hasName()) {
           throw invalid("A search by `name` looks in every state. Leave out one or the other.");
         }

@@ -62,7 +62,7 @@ class AttemptsTest {
     open();
     open();
 
-    board.board.quarantine(() -> {});
+    board.beginEraAndResume();
     assertThat(board.search(Sought.CRASH_LOOPING_TASKS, "", 10).getFirst().getTasks(0).getResumed())
         .isEqualTo(2);
     board.apply(completion(held().getFirst()));

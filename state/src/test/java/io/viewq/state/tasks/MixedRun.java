@@ -100,7 +100,7 @@ final class MixedRun {
         beginEntry();
         apply(send(commands.bulkOperation()));
       }
-    } else if (dice.below(1_500) == 0) {
+    } else if (dice.below(300) == 0) {
       restore();
     } else if (dice.chance(10)) {
       inFlight.add(send(commands.next()));
@@ -159,11 +159,14 @@ final class MixedRun {
   }
 
   private void restore() {
-    for (TestBoard board : both) {
-      board.board.quarantine(() -> {});
-      board.board.dateRestoredTokens(0);
-      board.restart();
+    long era = 1 + calm.board.lastTicket() / 1_000_000;
+    both.forEach(board -> board.beginEra(era));
+    while (calm.board.quarantine().isRenewingTokens()) {
+      beginEntry();
+      dice.sometimes(20, () -> apply(send(commands.bulkOperation())));
+      runTimers(dice.below(50));
     }
+    both.forEach(board -> board.board.resume(""));
     checkBoards();
     for (String worker : WORKERS) {
       WorkerInfo info = calm.board.worker(calm.zone, worker, 0);

@@ -27,7 +27,7 @@ class OldestWaitTest {
     board.enqueue("plain", task());
     board.enqueue("delayed", task().setDelayMs(9));
     board.pass(10);
-    board.board.quarantine(() -> {});
+    board.board.wallClock().forget();
     assertThat(board.board.nextTimerMillis()).isZero();
 
     board.board.wallClock().set(TestBoard.WALL_MILLIS + 600_000, board.nowMillis);

@@ -150,6 +150,22 @@ final class TestBoard {
     }
   }
 
+  /** Does what an era's first view does, and runs no timer. */
+  void beginEra(long era) {
+    board.beginEntry();
+    board.skipTokensTo(era * 1_000_000);
+    board.beginQuarantine(era, 0);
+  }
+
+  /** Begins an era, and resumes all zones as soon as their tokens are renewed. */
+  void beginEraAndResume() {
+    beginEra(1 + board.lastTicket() / 1_000_000);
+    while (board.quarantine().isRenewingTokens()) {
+      runTimers();
+    }
+    board.resume("");
+  }
+
   /** Moves time on and runs the timers until none is due. */
   void pass(long millis) {
     nowMillis += millis;

@@ -144,7 +144,7 @@ class WavesTest {
     board.claim(2, "pick");
     board.apply(Cancel.newBuilder().setWhere(WAVE));
     board.restart();
-    board.board.quarantine(() -> {});
+    board.beginEra(1);
     board.restart();
 
     assertThat(board.state("t19")).isEqualTo(TaskState.CANCELLED);

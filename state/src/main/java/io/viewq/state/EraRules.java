@@ -1,0 +1,70 @@
+package io.viewq.state;
+
+import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.Reply;
+import io.viewq.protocol.wire.Resume;
+import io.viewq.protocol.wire.Resumed;
+import io.viewq.state.tasks.Quarantine;
+import io.viewq.state.tasks.TaskBoard;
+
+/**
+ * The part of the {@link StateMachine} that begins an era, and resumes zones after that. It is the
+ * one rule for every way in which a group goes on without entries that may have been acknowledged.
+ */
+record EraRules(StateMachine state) {
+  /** Only releases with this level can read an era's first view. */
+  static final int LEVEL = 3;
+
+  private static final Reply TOO_MANY_PREFIXES =
+      Replies.failure(
+          ErrorCode.TOO_LARGE,
+          "The group has been resumed for %d prefixes. Give a shorter one, or none."
+              .formatted(Quarantine.MOST_PREFIXES));
+
+  /**
+   * Applies an era's first view.
+   *
+   * @param tokenOffset how far into the era's numbers its tokens begin
+   */
+  void begin(long tokenOffset) {
+    long position = state.checkpoint().position();
+    long firstNumber = StateMachine.numbersPassedOverAt(state.checkpoint());
+    // The entry that raised the level may be among those that are lost.
+    state.level().raiseTo(LEVEL, position);
+    state.sessions().endAllBelow(firstNumber + position);
+    state.board().skipTokensTo(firstNumber + tokenOffset);
+    state.board().beginQuarantine(state.era(), position - 1);
+  }
+
+  Outcome apply(Resume resume, long position) {
+    TaskBoard board = state.board();
+    Quarantine quarantine = board.quarantine();
+    String prefix = coversAllZones(resume.getZonePrefix()) ? "" : resume.getZonePrefix();
+    if (quarantine.era() == resume.getEra() && quarantine.covers(prefix)) {
+      if (quarantine.isRenewingTokens()) {
+        return () -> Refusals.RENEWING_TOKENS;
+      } else if (!quarantine.hasRoomFor(prefix)) {
+        return () -> TOO_MANY_PREFIXES;
+      }
+      board.resume(prefix);
+      // As after an outage, holders need time to come back and extend.
+      board.holdLeasesUntil(state.checkpoint().timeMillis() + StateMachine.LEASE_GRACE_MILLIS);
+    }
+    Resumed.Builder resumed = Resumed.newBuilder();
+    if (quarantine.era() != 0) {
+      resumed.setQuarantine(quarantine.describe().setGroup(resume.getGroup()));
+    }
+    return () -> Reply.newBuilder().setPosition(position).setResumed(resumed).build();
+  }
+
+  /** Whether the worker must not hear of its tasks yet, since it would carry them out. */
+  boolean holdsBack(String zone, String worker) {
+    return state.board().quarantine().covers(zone) && state.board().isHolder(zone, worker);
+  }
+
+  /** The name of each zone of a site's group begins with that of the site. */
+  private boolean coversAllZones(String prefix) {
+    return state.zones().share().site().startsWith(prefix);
+  }
+}
