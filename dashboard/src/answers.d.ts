@@ -4,6 +4,7 @@ interface Bearer {
   name: string;
   role: string;
   zone_prefix: string;
+  site?: string;
   may: string[];
 }
 

@@ -40,4 +40,5 @@ A name's revocation cannot lapse, since nothing says when an unrecorded token ex
 ## Tokens and sites
 
 With sites, `token` demands `--site`, `--zones` or `--all-zones` for every role, since a supervisor's or a reader's token exposes as much as a device's. A prefix cannot say "`wh01` and `wh01-...`, but not `wh011`", hence `site`. It cannot leave out an inner site such as `wh01-annex` either, so `--site wh01` is then refused.
+At first searches and feeds were narrowed to the prefix alone, with a remark in the manual. A model testing it showed the harm: a supervisor got an empty success while a task of the zone `wh01` was overdue, and `import` missed a label's earlier queue. So `ZonePrefix` now takes that zone to every group. The prefix `wh01` with a filter would have been less work, but it needs the shared groups, which a site that is cut off cannot reach.
 The first version read only the map's finished sites. A test showed that a token issued just after `cluster add --site` slipped through, so planned sites count too.

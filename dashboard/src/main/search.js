@@ -71,7 +71,7 @@ function begin(bearer, name, zone) {
     const beganAtMs = Date.now();
     const findings = await lookUp(bearer, name, zone, abandoned);
     const restMs = restAfter(findings, Date.now() - beganAtMs);
-    const content = await contentOf(findings, zone, bearer.zone_prefix);
+    const content = await contentOf(findings, zone, zone === bearer.site ? "" : bearer.zone_prefix);
     if (!abandoned.aborted) {
       known = withOld(content.rows, findings.gap ? known : [], keyOf).slice(0, MAX_ROWS);
       const rows = arrange("found-tasks", known);

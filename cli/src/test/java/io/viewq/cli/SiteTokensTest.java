@@ -2,11 +2,23 @@ package io.viewq.cli;
 
 import static io.viewq.cli.CommandTest.run;
 import static io.viewq.cli.InProcessCluster.succeed;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewq.admin.ExitCode;
+import io.viewq.admin.connect.Credentials;
+import io.viewq.admin.text.Json;
 import io.viewq.cli.CommandTest.Outcome;
+import io.viewq.cluster.config.Address;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -37,6 +49,88 @@ class SiteTokensTest extends InProcessClusterScenario {
     List<String> zones = List.of("wh01", "wh01-dock", "wh011", "wh011-dock", "office");
     assertThat(zones).map(zone -> statusIn(zone, local)).containsExactly(200, 200, 403, 403, 403);
     assertThat(zones).map(zone -> statusIn(zone, global)).containsOnly(200);
+  }
+
+  @Test
+  void searchesFeedsAndMetricsCoverTheZoneThatHasTheSitesNameWhereverItIs() throws Exception {
+    serve(2, "--sites=wh01,wh011", "--replicas=1", "--groups=1", "--site-groups=1");
+    List.of("wh01", "wh01-dock", "wh011", "wh01+").forEach(cluster::enqueue);
+    String local = succeed(token("--role=supervisor --site=wh01")).out();
+
+    for (String move : List.of("", "zone move wh01", "zone move wh01 --site=wh011")) {
+      if (!move.isEmpty()) {
+        succeed(cluster.viewq(move));
+      }
+      for (String path : List.of("/v1/queues", "/v1/queues?zone_prefix=wh01", "/v1/events")) {
+        assertThat(zonesAt(path, local))
+            .as("%s after '%s'", path, move)
+            .containsOnly("wh01", "wh01-dock");
+      }
+      assertThat(zonesAt("/v1/queues?zone_prefix=wh01-", local)).containsOnly("wh01-dock");
+      assertThat(get(1, "/metrics", local) + get(2, "/metrics", local))
+          .contains("zone=\"wh01\"")
+          .doesNotContain("zone=\"wh011\"", "zone=\"wh01+");
+    }
+  }
+
+  @Test
+  void aSitesSupervisorResumesThatZoneTooAndNoOtherSites() throws Exception {
+    String[] shape = {"--sites=wh01,wh011", "--replicas=1", "--groups=1", "--site-groups=1"};
+    serve(2, shape);
+    List<String> zones = List.of("wh01", "wh01-dock", "wh011");
+    zones.forEach(cluster::enqueue);
+    Path backup = scratch.resolve("backup");
+    succeed(cluster.viewq("backup " + backup));
+    cluster.close();
+    cluster = new InProcessCluster(scratch.resolve("restored"));
+    cluster.init(
+        2, Stream.concat(Stream.of(shape), Stream.of("--for-restore")).toArray(String[]::new));
+    for (int node : List.of(1, 2)) {
+      succeed(run("restore", backup.toString(), cluster.home(node).toString()));
+    }
+    cluster.start(1, 2);
+    cluster.awaitReady();
+    Path local = scratch.resolve("local.token");
+    succeed(token("--role=supervisor --site=wh01 --out=" + local));
+
+    succeed(cluster.viewq("resume --token-file=" + local));
+
+    assertThat(zones)
+        .map(
+            zone ->
+                cluster
+                    .get(1, "/v1/zones/" + zone + "/queues/pick")
+                    .path("quarantined")
+                    .asBoolean(false))
+        .containsExactly(false, false, true);
+  }
+
+  @Test
+  void aWaitingReaderIsWokenByThatZone() throws Exception {
+    serve(1, "--sites=wh01", "--replicas=1", "--groups=1", "--site-groups=1");
+    String local = succeed(token("--role=supervisor --site=wh01")).out();
+    String now =
+        Json.MAPPER.readTree(get(1, "/v1/events?after=now", local)).required("next").asString();
+    FutureTask<List<String>> read =
+        new FutureTask<>(() -> zonesAt("/v1/events?wait_ms=60000&after=" + now, local));
+    Thread.startVirtualThread(read);
+    assertThatThrownBy(() -> read.get(1, SECONDS)).isInstanceOf(TimeoutException.class);
+
+    cluster.enqueue("wh01");
+
+    assertThat(read.get(20, SECONDS)).containsOnly("wh01");
+  }
+
+  private List<String> zonesAt(String path, String token) throws Exception {
+    return Json.MAPPER.readTree(get(1, path, token)).findValuesAsString("zone");
+  }
+
+  private String get(int node, String path, String token) throws Exception {
+    Credentials bearer = Credentials.of(cluster.files().resolve("ca.pem"), token);
+    try (HttpClient http = bearer.httpClient()) {
+      HttpRequest request = bearer.request(Address.parse(cluster.address(node)), path).build();
+      return http.send(request, HttpResponse.BodyHandlers.ofString()).body();
+    }
   }
 
   @Test

@@ -32,6 +32,7 @@ import io.viewq.node.host.NodeSuspicions;
 import io.viewq.node.relay.Rerouter;
 import io.viewq.node.relay.Router;
 import io.viewq.protocol.Replies;
+import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.ErrorCode;
@@ -126,7 +127,7 @@ final class NodeBackend implements Backend {
           request, /* groups= */ 1, /* relayed= */ 1, caller, it -> search(request, it));
     } else if (ClusterFeed.takes(request)) {
       List<Integer> groups =
-          router.zones().groupsWithPrefix(request.getReadEvents().getZonePrefix());
+          router.zones().groupsWithPrefix(ZonePrefix.of(request.getReadEvents()));
       int relayed = (int) groups.stream().filter(group -> !router.servesHere(group)).count();
       gatherings.admit(
           request, groups.size(), relayed, caller, it -> readEvents(request, it, feed::read));
@@ -227,7 +228,7 @@ final class NodeBackend implements Backend {
   }
 
   @Override
-  public CompletableFuture<Queues> sequencedQueues(String zonePrefix) {
+  public CompletableFuture<Queues> sequencedQueues(ZonePrefix zonePrefix) {
     List<Integer> groups =
         router.zones().groupsWithPrefix(zonePrefix).stream().filter(this::sequences).toList();
     return QueueCensus.of(groups, zonePrefix, router::submit, new SystemClock());

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.viewq.api.backend.Backend;
 import io.viewq.group.Clock;
 import io.viewq.protocol.Limits;
+import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -63,10 +64,10 @@ final class QueueCensus {
 
   static CompletableFuture<Backend.Queues> of(
       List<Integer> groups,
-      String zonePrefix,
+      ZonePrefix zonePrefix,
       BiConsumer<ValidRequest, Caller> router,
       Clock clock) {
-    Search all = Search.newBuilder().setSought(Sought.ALL_QUEUES).setZonePrefix(zonePrefix).build();
+    Search all = zonePrefix.setIn(Search.newBuilder()).setSought(Sought.ALL_QUEUES).build();
     return new QueueCensus(groups.size(), router, clock)
         .round(groups.stream().map(group -> all.toBuilder().setGroup(group).build()).toList());
   }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewq.api.backend.Backend;
 import io.viewq.group.Clock;
 import io.viewq.protocol.Limits;
+import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.Reply;
@@ -86,7 +87,7 @@ class QueueCensusTest {
     List<Integer> groups = IntStream.range(0, queuesByGroup.length).boxed().toList();
     return QueueCensus.of(
             groups,
-            "",
+            ZonePrefix.of(""),
             (request, caller) -> answer(queuesByGroup, request, caller),
             Clock.following(() -> nowMillis))
         .join();

@@ -30,9 +30,11 @@ public final class ZoneChoice {
     return names.isEmpty() ? Zones.isInHalf(zone, salt) : names.contains(zone);
   }
 
-  boolean mayHavePrefix(String prefix) {
-    SortedSet<String> from = names.tailSet(prefix);
-    return names.isEmpty() || (!from.isEmpty() && from.first().startsWith(prefix));
+  boolean mayHavePrefix(ZonePrefix prefix) {
+    SortedSet<String> from = names.tailSet(prefix.text());
+    return names.isEmpty()
+        || names.contains(prefix.stem())
+        || (!from.isEmpty() && prefix.covers(from.first()));
   }
 
   @Override

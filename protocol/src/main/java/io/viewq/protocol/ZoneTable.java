@@ -114,7 +114,7 @@ public final class ZoneTable {
     this.shared = new Range(0, sharedGroups);
     this.sites = Collections.unmodifiableMap(new LinkedHashMap<>(sites));
     this.namedZones = Map.copyOf(namedZones);
-    this.groups = groupsWithPrefix("");
+    this.groups = groupsWithPrefix(ZonePrefix.of(""));
   }
 
   /** Returns the table of a cluster that has only shared groups. */
@@ -235,7 +235,7 @@ public final class ZoneTable {
    * Returns the groups that can have a zone whose name begins so, in ascending order. A search
    * within one site thus needs no other.
    */
-  public List<Integer> groupsWithPrefix(String prefix) {
+  public List<Integer> groupsWithPrefix(ZonePrefix prefix) {
     return groupsWithPrefix(prefix, zone -> rootOf(groupBeforeSplits(zone)));
   }
 
@@ -246,23 +246,23 @@ public final class ZoneTable {
   }
 
   /** The same, without the groups outside a site from which all its kept zones have moved on. */
-  public List<Integer> presentGroupsWithPrefix(String prefix) {
+  public List<Integer> presentGroupsWithPrefix(ZonePrefix prefix) {
     return groupsWithPrefix(prefix, this::groupOf);
   }
 
-  private List<Integer> groupsWithPrefix(String prefix, ToIntFunction<String> groupOfNamed) {
+  private List<Integer> groupsWithPrefix(ZonePrefix prefix, ToIntFunction<String> groupOfNamed) {
     SortedSet<Integer> found = new TreeSet<>();
-    Range enclosing = enclosingSite(prefix);
+    Range enclosing = enclosingSite(prefix.text());
     (enclosing == null ? shared : enclosing).addTo(found);
     sites.forEach(
         (name, range) -> {
-          if (name.startsWith(prefix)) {
+          if (prefix.covers(name)) {
             range.addTo(found);
           }
         });
     namedZones.forEach(
         (zone, group) -> {
-          if (zone.startsWith(prefix)) {
+          if (prefix.covers(zone)) {
             found.add(groupOfNamed.applyAsInt(zone));
           }
         });
@@ -275,7 +275,7 @@ public final class ZoneTable {
   }
 
   /** Whether a group that was split off may have taken zones with that prefix. */
-  public boolean mayHaveTaken(int child, String prefix) {
+  public boolean mayHaveTaken(int child, ZonePrefix prefix) {
     Child split = children.get(child);
     return split != null && split.zones.mayHavePrefix(prefix);
   }

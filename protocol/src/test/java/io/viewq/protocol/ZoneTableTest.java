@@ -41,9 +41,9 @@ class ZoneTableTest {
 
   @Test
   void aPrefixWithinASiteNeedsNoOtherGroups() {
-    assertThat(table.groupsWithPrefix("ab-")).containsExactly(9, 10);
-    assertThat(table.groupsWithPrefix("a-")).containsExactly(5, 6, 7, 8, 11);
-    assertThat(table.groupsWithPrefix("ab")).containsExactly(0, 1, 2, 3, 9, 10);
+    assertThat(table.groupsWithPrefix(ZonePrefix.of("ab-"))).containsExactly(9, 10);
+    assertThat(table.groupsWithPrefix(ZonePrefix.of("a-"))).containsExactly(5, 6, 7, 8, 11);
+    assertThat(table.groupsWithPrefix(ZonePrefix.of("ab"))).containsExactly(0, 1, 2, 3, 9, 10);
   }
 
   @Test
@@ -57,7 +57,7 @@ class ZoneTableTest {
 
     for (String zone : zones) {
       for (int length = 0; length <= zone.length(); length++) {
-        assertThat(table.groupsWithPrefix(zone.substring(0, length)))
+        assertThat(table.groupsWithPrefix(ZonePrefix.of(zone.substring(0, length))))
             .as("%s, %s", zone, length)
             .contains(table.groupOf(zone));
       }

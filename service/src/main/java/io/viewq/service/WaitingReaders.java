@@ -31,7 +31,7 @@ final class WaitingReaders {
 
   void park(Scope scope, Reader reader) {
     (scope.isPrefix() ? byPrefix : byZone)
-        .computeIfAbsent(scope.name(), _ -> new ArrayList<>(1))
+        .computeIfAbsent(scope.asPrefix().stem(), _ -> new ArrayList<>(1))
         .add(reader);
   }
 

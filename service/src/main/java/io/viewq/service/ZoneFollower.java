@@ -1,5 +1,6 @@
 package io.viewq.service;
 
+import io.viewq.protocol.ZonePrefix;
 import io.viewq.state.StateMachine;
 import io.viewq.state.zones.ZoneHandover;
 import io.viewq.state.zones.ZoneSet;
@@ -68,7 +69,7 @@ final class ZoneFollower {
     ZoneHandover asked = wanted.cessions().get(site);
     return asked != null
         && asked.state() == ZoneHandover.State.ASKED
-        && state.board().quarantine().covers(site);
+        && state.board().quarantine().mayCoverSomeOf(ZonePrefix.ofSite(site));
   }
 
   private boolean isAnsweredInThisEra() {

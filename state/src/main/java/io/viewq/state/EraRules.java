@@ -1,6 +1,7 @@
 package io.viewq.state;
 
 import io.viewq.protocol.Replies;
+import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Resume;
@@ -40,8 +41,9 @@ record EraRules(StateMachine state) {
   Outcome apply(Resume resume, long position) {
     TaskBoard board = state.board();
     Quarantine quarantine = board.quarantine();
-    String prefix = coversAllZones(resume.getZonePrefix()) ? "" : resume.getZonePrefix();
-    if (quarantine.era() == resume.getEra() && quarantine.covers(prefix)) {
+    ZonePrefix asked = ZonePrefix.of(resume.getZonePrefix(), resume.getWithSiteZone());
+    ZonePrefix prefix = coversAllZones(asked) ? ZonePrefix.of("") : asked;
+    if (quarantine.era() == resume.getEra() && quarantine.mayCoverSomeOf(prefix)) {
       if (quarantine.isRenewingTokens()) {
         return () -> Refusals.RENEWING_TOKENS;
       } else if (!quarantine.hasRoomFor(prefix)) {
@@ -64,7 +66,7 @@ record EraRules(StateMachine state) {
   }
 
   /** The name of each zone of a site's group begins with that of the site. */
-  private boolean coversAllZones(String prefix) {
-    return state.zones().share().site().startsWith(prefix);
+  private boolean coversAllZones(ZonePrefix prefix) {
+    return prefix.includes(ZonePrefix.ofSite(state.zones().share().site()));
   }
 }

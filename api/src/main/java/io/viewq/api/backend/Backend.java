@@ -7,6 +7,7 @@ import io.viewq.group.Status;
 import io.viewq.group.View;
 import io.viewq.group.log.Mark;
 import io.viewq.loop.SystemClock;
+import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ClusterMap;
@@ -98,7 +99,7 @@ public interface Backend {
    * Reads a bounded number of the queues in the groups that this node sequences, within two
    * seconds. It never fails.
    */
-  default CompletableFuture<Queues> sequencedQueues(String zonePrefix) {
+  default CompletableFuture<Queues> sequencedQueues(ZonePrefix zonePrefix) {
     return CompletableFuture.completedFuture(new Queues(List.of(), true));
   }
 

@@ -3,6 +3,7 @@ package io.viewq.api.feed;
 import io.viewq.api.gather.NodeMap;
 import io.viewq.group.Clock;
 import io.viewq.loop.SharedBudget;
+import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.service.Caller;
@@ -133,7 +134,7 @@ public final class ClusterFeed {
 
   /** Runs the pages' timers. */
   public void tick() {
-    int groups = pages.isEmpty() ? knownGroups : map.groupsWithPrefix("").size();
+    int groups = pages.isEmpty() ? knownGroups : map.groupsWithPrefix(ZonePrefix.of("")).size();
     if (groups != knownGroups) {
       knownGroups = groups;
       pages.forEach(FeedPage::addNewGroups);

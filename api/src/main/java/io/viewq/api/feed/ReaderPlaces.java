@@ -88,7 +88,7 @@ final class ReaderPlaces {
       boolean isNeededAgain =
           map.isFirstGroup(group)
               && isPassedOver(group)
-              && (map.presentGroupsWithPrefix(scope.name()).contains(group)
+              && (map.presentGroupsWithPrefix(scope.asPrefix()).contains(group)
                   || !map.childrenOf(group).stream().allMatch(map::isFirstGroup));
       if (isNeededAgain || !map.isFirstGroup(group)) {
         hadPassedEvents |= isNeededAgain || hasPassedEvents(group);
@@ -169,8 +169,9 @@ final class ReaderPlaces {
   /** Returns the read of the group's next events. */
   ReadEvents.Builder readOf(int group) {
     ReadEvents.Builder read =
-        ReadEvents.newBuilder()
-            .setZonePrefix(scope.name())
+        scope
+            .asPrefix()
+            .setIn(ReadEvents.newBuilder())
             .setGroup(group)
             .setProtobufCursors(format == CursorFormat.PROTOBUF);
     if (has(group)) {

@@ -49,14 +49,14 @@ final class Sources implements Iterable<Source> {
 
   void choose() {
     places.compareWith(map);
-    List<Integer> groups = map.groupsWithPrefix(scope.name());
+    List<Integer> groups = map.groupsWithPrefix(scope.asPrefix());
     known.addAll(groups);
     places.groups().stream()
         .filter(group -> !map.hasGroup(group) && places.hasPassedEvents(group))
         .forEach(unmapped::add);
     boolean meetsNewSite = places.hasCursor() && meetsNewSite(groups);
     groups.forEach(places::include);
-    Set<Integer> present = Set.copyOf(map.presentGroupsWithPrefix(scope.name()));
+    Set<Integer> present = Set.copyOf(map.presentGroupsWithPrefix(scope.asPrefix()));
     groups.stream()
         .filter(group -> present.contains(group) || leadsToUnbegun(group, present))
         .forEach(this::addSource);
@@ -113,7 +113,7 @@ final class Sources implements Iterable<Source> {
   }
 
   private boolean isPresent(Source source) {
-    return map.presentGroupsWithPrefix(scope.name()).contains(source.group);
+    return map.presentGroupsWithPrefix(scope.asPrefix()).contains(source.group);
   }
 
   boolean hasUnmapped() {
@@ -149,7 +149,7 @@ final class Sources implements Iterable<Source> {
   /** A page that is waiting must not miss the first events of a site that has just been added. */
   void addNewGroups() {
     int before = sources.size();
-    List<Integer> groups = map.groupsWithPrefix(scope.name());
+    List<Integer> groups = map.groupsWithPrefix(scope.asPrefix());
     boolean meetsNewSite = !known.containsAll(groups) && meetsNewSite(groups);
     for (int group : groups) {
       if (!known.contains(group)) {
@@ -266,7 +266,7 @@ final class Sources implements Iterable<Source> {
       return;
     }
     for (int child : map.childrenOf(group)) {
-      if (!places.has(child) && map.table().mayHaveTaken(child, scope.name())) {
+      if (!places.has(child) && map.table().mayHaveTaken(child, scope.asPrefix())) {
         places.include(child);
         places.update(child, it -> it.withConfirmed(false));
         addSource(child);

@@ -1,5 +1,6 @@
 package io.viewq.api.gather;
 
+import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.ZoneTable;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -9,12 +10,12 @@ public interface NodeMap {
   ZoneTable table();
 
   /** Returns the groups that may have, or have had, zones with the prefix, in ascending order. */
-  default List<Integer> groupsWithPrefix(String prefix) {
+  default List<Integer> groupsWithPrefix(ZonePrefix prefix) {
     return table().groupsWithPrefix(prefix);
   }
 
   /** Returns those of them that such zones have not all left. */
-  default List<Integer> presentGroupsWithPrefix(String prefix) {
+  default List<Integer> presentGroupsWithPrefix(ZonePrefix prefix) {
     return table().presentGroupsWithPrefix(prefix);
   }
 

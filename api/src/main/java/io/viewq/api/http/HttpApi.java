@@ -227,7 +227,7 @@ public final class HttpApi {
     String name = String.join("/", path);
     return switch (name) {
       case "metrics" -> // Only tokens of the same zones share a page, since it names queues.
-          monitoring(name + "?" + grant.zonePrefix(), () -> pages.metrics(grant.zonePrefix()));
+          monitoring(name + "?" + grant.zones(), () -> pages.metrics(grant.zones()));
       case "v1/queues" -> ZoneRoutes.allQueues();
       case "v1/tasks" -> ZoneRoutes.allTasks();
       case "v1/quarantines" -> ZoneRoutes.quarantines();
@@ -243,7 +243,7 @@ public final class HttpApi {
       case "v1/node/disk" -> monitoring(name, pages::disk);
       case "v1/node/set-aside" -> monitoring(name, pages::setAside);
       case "v1/node/zones" ->
-          monitoring(name + "?" + grant.zonePrefix(), () -> pages.zoneLoads(grant.zonePrefix()));
+          monitoring(name + "?" + grant.zones(), () -> pages.zoneLoads(grant.zones()));
       case "v1/node/checkup" -> monitoring(name, pages::healthCheck);
       case "v1/node/recover" ->
           new Endpoint(Permission.ADMINISTER, HttpMethod.POST, pages::recover);

@@ -20,6 +20,7 @@ import io.viewq.group.NodeId;
 import io.viewq.group.View;
 import io.viewq.group.log.Mark;
 import io.viewq.protocol.Placements;
+import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
@@ -78,7 +79,7 @@ final class NodePages {
                 + " GET /v1/node says what each group is waiting for.");
   }
 
-  CompletableFuture<Response> metrics(String zonePrefix) {
+  CompletableFuture<Response> metrics(ZonePrefix zonePrefix) {
     return inTime(backend.sequencedQueues(zonePrefix), this::scrape);
   }
 
@@ -94,7 +95,7 @@ final class NodePages {
         .with("Content-Type", metricsWriter.getContentType());
   }
 
-  CompletableFuture<Response> zoneLoads(String zonePrefix) {
+  CompletableFuture<Response> zoneLoads(ZonePrefix zonePrefix) {
     return inTime(backend.sequencedQueues(zonePrefix), this::zoneLoads);
   }
 

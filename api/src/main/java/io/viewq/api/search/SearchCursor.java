@@ -1,5 +1,6 @@
 package io.viewq.api.search;
 
+import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.ZoneTable;
 import java.util.List;
 import java.util.Optional;
@@ -36,7 +37,7 @@ final class SearchCursor {
   private static final Pattern NEWER_GROUP =
       Pattern.compile("^[0-9]{1,9}(?=_[0-9])|(?<=" + SEPARATOR + LAST_GROUP + "[.])[0-9]{1,9}$");
 
-  private final String zonePrefix;
+  private final ZonePrefix zonePrefix;
   private int group;
   private @Nullable String within;
 
@@ -46,17 +47,17 @@ final class SearchCursor {
   /** The children that were split off in the middle of a group's listing, and where that stood. */
   private final SortedMap<Integer, String> begun = new TreeMap<>();
 
-  private SearchCursor(String zonePrefix, int group) {
+  private SearchCursor(ZonePrefix zonePrefix, int group) {
     this.zonePrefix = zonePrefix;
     this.group = group;
   }
 
-  static SearchCursor first(ZoneTable zones, String zonePrefix) {
+  static SearchCursor first(ZoneTable zones, ZonePrefix zonePrefix) {
     return new SearchCursor(zonePrefix, zones.groupsWithPrefix(zonePrefix).getFirst());
   }
 
   /** Returns null unless {@link #format} could have made the text. */
-  static @Nullable SearchCursor parse(ZoneTable zones, String zonePrefix, String text) {
+  static @Nullable SearchCursor parse(ZoneTable zones, ZonePrefix zonePrefix, String text) {
     List<Matcher> places = Stream.of(text.split(SEPARATOR, -1)).map(PLACE::matcher).toList();
     if (!places.stream().allMatch(Matcher::matches)) {
       return null;

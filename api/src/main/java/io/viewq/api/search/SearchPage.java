@@ -5,6 +5,7 @@ import io.viewq.api.gather.MapCheck;
 import io.viewq.group.Clock;
 import io.viewq.loop.SharedBudget;
 import io.viewq.protocol.Limits;
+import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Found;
@@ -76,7 +77,7 @@ public final class SearchPage implements Caller {
     this.request = request;
     this.caller = caller;
     this.zones = zones;
-    this.cursor = SearchCursor.first(zones.get(), search.getZonePrefix());
+    this.cursor = SearchCursor.first(zones.get(), ZonePrefix.of(search));
     this.mapCheck = mapCheck;
     this.soon = soon;
     this.router = router;
@@ -93,7 +94,7 @@ public final class SearchPage implements Caller {
     ZoneTable known = zones.get();
     SearchCursor given =
         search.hasAfter()
-            ? SearchCursor.parse(known, search.getZonePrefix(), search.getAfter())
+            ? SearchCursor.parse(known, ZonePrefix.of(search), search.getAfter())
             : cursor;
     if (search.hasAfter() && SearchCursor.isAhead(known, search.getAfter())) {
       caller.reply(RoutingRefusals.NO_QUORUM);
@@ -178,7 +179,9 @@ public final class SearchPage implements Caller {
   private void ask() {
     ZoneTable table = zones.get();
     int children = table.childrenOf(cursor.group()).size();
-    if (!table.presentGroupsWithPrefix(page.getZonePrefix()).contains(cursor.group())) {
+    if (!table
+        .presentGroupsWithPrefix(ZonePrefix.of(request.getSearch()))
+        .contains(cursor.group())) {
       moveOn(children, null); // It has nothing left, and a site that is cut off could not reach it.
       return;
     }

@@ -8,6 +8,7 @@ import io.viewq.api.gather.TestMap;
 import io.viewq.group.Clock;
 import io.viewq.loop.SharedBudget;
 import io.viewq.protocol.Replies;
+import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ErrorCode;
@@ -101,12 +102,12 @@ class ClusterFeedTest {
     }
 
     @Override
-    public List<Integer> groupsWithPrefix(String prefix) {
+    public List<Integer> groupsWithPrefix(ZonePrefix prefix) {
       return List.copyOf(groups.keySet());
     }
 
     @Override
-    public List<Integer> presentGroupsWithPrefix(String prefix) {
+    public List<Integer> presentGroupsWithPrefix(ZonePrefix prefix) {
       return groups.keySet().stream().filter(group -> groups.get(group).hasZones).toList();
     }
 

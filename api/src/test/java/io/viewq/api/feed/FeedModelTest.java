@@ -39,7 +39,8 @@ import org.junit.jupiter.api.Test;
  * it longer.
  */
 class FeedModelTest {
-  private static final List<String> ZONES = List.of("a-1", "a-2", "a-3", "b-1", "b-2", "office");
+  private static final List<String> ZONES =
+      List.of("a", "a-1", "a-2", "a-3", "b-1", "b-2", "office");
 
   private final Set<String> seen = new HashSet<>();
 
@@ -146,6 +147,7 @@ class FeedModelTest {
         Stream.of("", "a-", "a-1", "b")
             .forEach(prefix -> readers.add(new Reader(new Scope(prefix, true), isFromNow)));
         readers.add(new Reader(new Scope("a-1", false), isFromNow));
+        readers.add(new Reader(new Scope("a-", true, /* withSiteZone= */ true), isFromNow));
       }
       for (int step = 1; step <= 80; step++) {
         change(step);
@@ -329,8 +331,7 @@ class FeedModelTest {
         read.setLimit(random.nextBoolean() ? 1 + random.nextInt(3) : 100);
         if (scope.isPrefix()) {
           reply = null;
-          feed.read(
-              Request.newBuilder().setReadEvents(read.setZonePrefix(scope.name())).build(), this);
+          feed.read(Request.newBuilder().setReadEvents(scope.asPrefix().setIn(read)).build(), this);
           while (!tasks.isEmpty()) {
             tasks.remove().run();
           }

@@ -217,7 +217,7 @@ final class ModelGroups {
     SplitHistory splits = new SplitHistory(group.share, group.lineage);
     return new EventReads(group.log, (_, _, _) -> ByteString.EMPTY)
         .page(scope, read, splits)
-        .setGivenAway(splits.givenAway(scope.name()))
+        .setGivenAway(splits.givenAway(scope.asPrefix()))
         .build();
   }
 

@@ -7,6 +7,7 @@ import io.viewq.api.gather.MapCheck;
 import io.viewq.api.gather.TestMap;
 import io.viewq.group.Clock;
 import io.viewq.loop.SharedBudget;
+import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Found;
@@ -92,7 +93,7 @@ class SiteSearchTest {
   void aRestoredGroupThatKeepsOneOfTheSitesZonesIsNamedUntilItHasServed() throws Exception {
     table = WITH_SITE;
     ZoneSet share = new ZoneSet("wh", 0, 1, Set.of("wh-dock"), Map.of());
-    ofSite = new SplitHistory(share, SplitCounters.NONE).givenAway("wh-");
+    ofSite = new SplitHistory(share, SplitCounters.NONE).givenAway(ZonePrefix.of("wh-"));
     Search.Builder search = Search.newBuilder().setZonePrefix("wh-");
     assertThat(search(search).getFound().getUnavailableGroupsList()).containsExactly(0);
 

@@ -8,6 +8,7 @@ import io.viewq.api.gather.TestMap;
 import io.viewq.group.Clock;
 import io.viewq.loop.SharedBudget;
 import io.viewq.protocol.ZoneChoice;
+import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Found;
@@ -96,7 +97,7 @@ class SplitSearchTest {
     sweep(() -> table, Search.newBuilder().setZonePrefix("a-"));
 
     assertThat(asked).containsExactly(3, 5, 6);
-    assertThat(table.groupsWithPrefix("a-"))
+    assertThat(table.groupsWithPrefix(ZonePrefix.of("a-")))
         .as("those that its feed reads")
         .containsExactly(0, 1, 3, 4, 5, 6);
   }

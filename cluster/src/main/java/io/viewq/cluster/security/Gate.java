@@ -114,9 +114,10 @@ public final class Gate {
   public ValidRequest permit(ValidRequest request) throws InvalidRequestException {
     TokenGrant grant = grant();
     if (request.request().hasBearer()
-        || request.request().getSearch().getRevokedTokensCount() > 0) {
+        || request.request().getSearch().getRevokedTokensCount() > 0
+        || request.request().getReadEvents().getWithSiteZone()) {
       throw InvalidRequestException.invalid(
-          "Only nodes set `bearer` and `revoked_tokens`. Leave them out.");
+          "Only nodes set `bearer`, `revoked_tokens` and `with_site_zone`. Leave them out.");
     }
     ValidRequest permitted = grant.permit(request, presented == null ? null : presented.bearer());
     requireRevocations();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.viewq.cluster.config.ConfigException;
 import io.viewq.protocol.Limits;
+import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.OpenSession;
@@ -109,6 +110,10 @@ public record TokenGrant(
     return Revocation.scopeOf(keyFingerprint, expiry.map(Instant::getEpochSecond).orElse(0L));
   }
 
+  public ZonePrefix zones() {
+    return site.map(ZonePrefix::ofSite).orElseGet(() -> ZonePrefix.of(zonePrefix));
+  }
+
   /** See {@link QueueRights}. */
   public TokenGrant claimingFrom(List<String> patterns) {
     return new TokenGrant(
@@ -159,17 +164,17 @@ public record TokenGrant(
   private Request.@Nullable Builder confine(Request request) throws InvalidRequestException {
     if (request.hasSearch()) {
       Search.Builder search = request.getSearch().toBuilder();
-      search.setZonePrefix(confinePrefix(search.getZonePrefix()));
+      confinePrefix(search.getZonePrefix()).setIn(search);
       return request.toBuilder().setSearch(search);
     }
     if (request.hasResume()) {
       Resume.Builder resume = request.getResume().toBuilder();
-      resume.setZonePrefix(confinePrefix(resume.getZonePrefix()));
+      confinePrefix(resume.getZonePrefix()).setIn(resume);
       return request.toBuilder().setResume(resume);
     }
     if (request.hasReadEvents() && request.getZone().isEmpty()) {
       ReadEvents.Builder read = request.getReadEvents().toBuilder();
-      read.setZonePrefix(confinePrefix(read.getZonePrefix()));
+      confinePrefix(read.getZonePrefix()).setIn(read);
       return request.toBuilder().setReadEvents(read);
     }
     requireZone(request.getZone());
@@ -216,13 +221,7 @@ public record TokenGrant(
   }
 
   public void requireZone(String zone) throws InvalidRequestException {
-    if (site.isEmpty() || !site.get().equals(zone)) {
-      requireWithinPrefix(zone);
-    }
-  }
-
-  private void requireWithinPrefix(String text) throws InvalidRequestException {
-    if (!text.startsWith(zonePrefix)) {
+    if (!zones().covers(zone)) {
       throw forbidden(
           "This token is only for %szones whose names begin with '%s'."
               .formatted(site.map(it -> "the zone '" + it + "', and ").orElse(""), zonePrefix));
@@ -238,12 +237,12 @@ public record TokenGrant(
     return false;
   }
 
-  private String confinePrefix(String asked) throws InvalidRequestException {
-    if (zonePrefix.startsWith(asked)) {
-      return zonePrefix;
+  private ZonePrefix confinePrefix(String asked) throws InvalidRequestException {
+    if (zones().stem().startsWith(asked)) {
+      return zones();
     }
-    requireWithinPrefix(asked);
-    return asked;
+    requireZone(asked);
+    return ZonePrefix.of(asked);
   }
 
   /** A made-up name follows from the key, if there is one, so that opening stays safe to repeat. */

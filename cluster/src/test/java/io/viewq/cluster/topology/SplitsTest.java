@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewq.cluster.config.ConfigException;
 import io.viewq.group.NodeId;
+import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.state.zones.ZoneSet;
 import java.io.IOException;
@@ -272,7 +273,8 @@ class SplitsTest {
           assertThat(cluster.map.dataGroups().filter(group -> ownedBy(group).owns(zone)))
               .as(zone)
               .containsExactly(table.groupOf(zone));
-          assertThat(table.groupsWithPrefix(zone.substring(0, 2))).contains(table.groupOf(zone));
+          assertThat(table.groupsWithPrefix(ZonePrefix.of(zone.substring(0, 2))))
+              .contains(table.groupOf(zone));
         }
       }
     }

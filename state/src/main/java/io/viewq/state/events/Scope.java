@@ -1,17 +1,32 @@
 package io.viewq.state.events;
 
+import io.viewq.protocol.ZonePrefix;
+import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Request;
 
-/** The zones whose events a feed has: the one with this name, or all that begin with it. */
-public record Scope(String name, boolean isPrefix) {
+/**
+ * The zones whose events a feed has: the one with this name, or all that begin with it.
+ *
+ * @param withSiteZone see {@link ZonePrefix}
+ */
+public record Scope(String name, boolean isPrefix, boolean withSiteZone) {
+  public Scope(String name, boolean isPrefix) {
+    this(name, isPrefix, /* withSiteZone= */ false);
+  }
+
   /** Takes a request with {@code read_events}. */
   public static Scope of(Request request) {
+    ReadEvents read = request.getReadEvents();
     return request.getZone().isEmpty()
-        ? new Scope(request.getReadEvents().getZonePrefix(), true)
+        ? new Scope(read.getZonePrefix(), true, read.getWithSiteZone())
         : new Scope(request.getZone(), false);
   }
 
+  public ZonePrefix asPrefix() {
+    return ZonePrefix.of(name, withSiteZone);
+  }
+
   public boolean has(String zone) {
-    return isPrefix ? zone.startsWith(name) : zone.equals(name);
+    return isPrefix ? asPrefix().covers(zone) : zone.equals(name);
   }
 }

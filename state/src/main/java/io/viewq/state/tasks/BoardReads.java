@@ -1,6 +1,7 @@
 package io.viewq.state.tasks;
 
 import io.viewq.group.Invariant;
+import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.History;
 import io.viewq.protocol.wire.LockInfo;
@@ -55,7 +56,7 @@ final class BoardReads {
       case SEARCH ->
           reply
               .setFound(new Searches(tables, request.getSearch(), nowMillis).page())
-              .setGivenAway(tables.ledger().splits.givenAway(request.getSearch().getZonePrefix()));
+              .setGivenAway(tables.ledger().splits.givenAway(ZonePrefix.of(request.getSearch())));
       case GET_HISTORY ->
           reply.setHistory(history(zone, request.getGetHistory().getTask(), nowMillis));
       case READ_EVENTS -> feed(request);
@@ -67,7 +68,7 @@ final class BoardReads {
     Scope scope = Scope.of(request);
     Ledger ledger = tables.ledger();
     Reply.Builder reply = events.page(scope, request.getReadEvents(), ledger.splits);
-    return scope.isPrefix() ? reply.setGivenAway(ledger.splits.givenAway(scope.name())) : reply;
+    return scope.isPrefix() ? reply.setGivenAway(ledger.splits.givenAway(scope.asPrefix())) : reply;
   }
 
   /** Too long a list is cut, not refused, or the worker could not open a session to work it off. */

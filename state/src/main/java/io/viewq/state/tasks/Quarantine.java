@@ -1,5 +1,6 @@
 package io.viewq.state.tasks;
 
+import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.wire.QuarantineInfo;
 import io.viewq.rows.Changes;
 import io.viewq.rows.RowReader;
@@ -25,7 +26,7 @@ public final class Quarantine {
   private long era;
 
   private long keptPosition;
-  private final List<String> resumedPrefixes = new ArrayList<>();
+  private final List<ZonePrefix> resumedPrefixes = new ArrayList<>();
   private boolean isRenewingTokens;
   private boolean isWritten = true;
 
@@ -36,7 +37,7 @@ public final class Quarantine {
       era = in.unsigned();
       keptPosition = in.unsigned();
       isRenewingTokens = in.flag();
-      resumedPrefixes.addAll(in.list(RowReader::text));
+      resumedPrefixes.addAll(in.list(each -> ZonePrefix.of(each.text(), each.flag())));
     }
   }
 
@@ -44,9 +45,13 @@ public final class Quarantine {
     return era;
   }
 
-  /** Whether it holds for that zone. Given a prefix: whether it may for some zone with that. */
+  /** Whether it holds for that zone. */
   public boolean covers(String zone) {
-    return era != 0 && resumedPrefixes.stream().noneMatch(zone::startsWith);
+    return era != 0 && resumedPrefixes.stream().noneMatch(it -> it.covers(zone));
+  }
+
+  public boolean mayCoverSomeOf(ZonePrefix zones) {
+    return era != 0 && resumedPrefixes.stream().noneMatch(it -> it.includes(zones));
   }
 
   /** Whether a {@link TokenRenewal} is under way. No token counts meanwhile. */
@@ -55,15 +60,15 @@ public final class Quarantine {
   }
 
   /** Whether resuming that prefix would keep within {@link #MOST_PREFIXES}. */
-  public boolean hasRoomFor(String prefix) {
-    return resumedPrefixes.stream().filter(it -> !it.startsWith(prefix)).count() < MOST_PREFIXES;
+  public boolean hasRoomFor(ZonePrefix prefix) {
+    return resumedPrefixes.stream().filter(it -> !prefix.includes(it)).count() < MOST_PREFIXES;
   }
 
   public QuarantineInfo.Builder describe() {
     return QuarantineInfo.newBuilder()
         .setEra(era)
         .setKeptPosition(keptPosition)
-        .addAllResumedPrefixes(resumedPrefixes);
+        .addAllResumedPrefixes(resumedPrefixes.stream().map(ZonePrefix::text).toList());
   }
 
   /** Replaces any earlier one, so zones that had been resumed must be checked again. */
@@ -80,9 +85,9 @@ public final class Quarantine {
     isWritten = false;
   }
 
-  void resume(String prefix) {
-    resumedPrefixes.removeIf(it -> it.startsWith(prefix));
-    if (prefix.isEmpty()) {
+  void resume(ZonePrefix prefix) {
+    resumedPrefixes.removeIf(prefix::includes);
+    if (prefix.text().isEmpty()) {
       era = 0;
     } else {
       resumedPrefixes.add(prefix);
@@ -101,7 +106,7 @@ public final class Quarantine {
     }
     RowWriter out = new RowWriter().unsigned(era).unsigned(keptPosition).flag(isRenewingTokens);
     out.unsigned(resumedPrefixes.size());
-    resumedPrefixes.forEach(out::text);
+    resumedPrefixes.forEach(it -> out.text(it.text()).flag(it.hasSiteZone()));
     changes.put(Table.ROWS, Keys.QUARANTINE.bytes(), out.finish());
   }
 }

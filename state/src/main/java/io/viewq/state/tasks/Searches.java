@@ -2,6 +2,7 @@ package io.viewq.state.tasks;
 
 import io.viewq.group.Invariant;
 import io.viewq.protocol.Limits;
+import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.Sought;
@@ -45,7 +46,7 @@ final class Searches {
   Found.Builder page() throws Refusal {
     if (search.getSought() == Sought.QUARANTINES) {
       Quarantine quarantine = tables.ledger().quarantine;
-      return quarantine.covers(search.getZonePrefix())
+      return quarantine.mayCoverSomeOf(ZonePrefix.of(search))
           ? page.addQuarantines(quarantine.describe().setGroup(search.getGroup()))
           : page;
     }
@@ -72,7 +73,7 @@ final class Searches {
 
   private PageCursor start() throws Refusal {
     PageCursor first =
-        new PageCursor(ZoneOrder.firstWith(search.getZonePrefix()), Rank.ofTicket(0));
+        new PageCursor(ZoneOrder.firstWith(ZonePrefix.of(search).stem()), Rank.ofTicket(0));
     PageCursor next = search.hasAfter() ? PageCursor.parse(cursorKind(), search.getAfter()) : first;
     return first.frame().isBefore(next.frame()) ? next : first;
   }
@@ -80,7 +81,7 @@ final class Searches {
   /** Adds what is sought of a queue, and returns the rank of its first task that found no room. */
   private @Nullable Rank add(Key queueKey, Rank from) {
     String zone = queueKey.fields().text();
-    if (!zone.startsWith(search.getZonePrefix())) {
+    if (!ZonePrefix.of(search).covers(zone)) {
       room--; // A prefix that is longer than a rank shares its run of the index with other zones.
       return null;
     }

@@ -3,6 +3,7 @@ package io.viewq.state.tasks;
 import static java.util.Objects.requireNonNull;
 
 import io.viewq.group.Invariant;
+import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Reply;
@@ -441,7 +442,7 @@ public final class TaskBoard {
   }
 
   /** Lets the zones with that prefix out of the quarantine, whose tokens must all be renewed. */
-  public void resume(String zonePrefix) {
+  public void resume(ZonePrefix zonePrefix) {
     Invariant.check(!quarantine().isRenewingTokens(), "a zone was resumed with old tokens");
     tables.room().make();
     quarantine().resume(zonePrefix);

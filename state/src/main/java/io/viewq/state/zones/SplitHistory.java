@@ -1,5 +1,6 @@
 package io.viewq.state.zones;
 
+import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.Zones;
 import io.viewq.protocol.wire.GivenAway;
 import java.util.List;
@@ -44,24 +45,24 @@ public record SplitHistory(ZoneSet zones, SplitCounters lineage) {
   }
 
   /** Says where else there may be zones with that prefix. */
-  public GivenAway givenAway(String prefix) {
+  public GivenAway givenAway(ZonePrefix prefix) {
     GivenAway.Builder given = GivenAway.newBuilder().setChildren(children());
     zones
         .cessions()
         .forEach(
             (site, cession) -> {
               if (cession.state() == ZoneHandover.State.MADE
-                  && (site.startsWith(prefix) || Zones.isWithin(prefix, site))) {
+                  && (prefix.covers(site) || Zones.isWithin(prefix.text(), site))) {
                 given.addSites(site);
               }
             });
-    if (prefix.startsWith(zones.site() + "-")) {
+    if (prefix.text().startsWith(zones.site() + "-")) {
       // The map lists a zone with the longest site that it belongs to.
       List<String> kept =
           zones.keptByOthers().stream()
               .filter(zone -> Zones.ofLongestSite(zone, zones.cessions()::get) == null)
               .toList();
-      if (kept.stream().anyMatch(zone -> zone.startsWith(prefix))) {
+      if (kept.stream().anyMatch(prefix::covers)) {
         given.setOwnSite(zones.site()).setKeptOutside(kept.size());
       }
     }

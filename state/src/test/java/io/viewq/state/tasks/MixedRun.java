@@ -3,6 +3,7 @@ package io.viewq.state.tasks;
 import static io.viewq.state.tasks.BoardAudit.expect;
 
 import com.google.protobuf.MessageLite;
+import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
@@ -166,7 +167,7 @@ final class MixedRun {
       dice.sometimes(20, () -> apply(send(commands.bulkOperation())));
       runTimers(dice.below(50));
     }
-    both.forEach(board -> board.board.resume(""));
+    both.forEach(board -> board.board.resume(ZonePrefix.of("")));
     checkBoards();
     for (String worker : WORKERS) {
       WorkerInfo info = calm.board.worker(calm.zone, worker, 0);

@@ -6,6 +6,7 @@ import static io.viewq.state.tasks.TestBoard.ids;
 import static io.viewq.state.tasks.TestBoard.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimedTask;
@@ -90,12 +91,12 @@ class QuarantineTest {
     board.pass(100);
     board.restart();
 
-    board.board.resume("dock");
+    board.board.resume(ZonePrefix.of("dock"));
     board.pass(100);
     assertThat(statesIn("dock")).containsExactly(TaskState.OVERDUE, TaskState.READY);
     assertThat(statesIn("yard")).containsOnly(TaskState.CLAIMED);
 
-    board.board.resume("");
+    board.board.resume(ZonePrefix.of(""));
     board.pass(100);
     assertThat(statesIn("yard")).containsExactly(TaskState.OVERDUE, TaskState.READY);
   }

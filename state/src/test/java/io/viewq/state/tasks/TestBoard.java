@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.viewq.group.Checkpoint;
+import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimedTask;
@@ -163,7 +164,7 @@ final class TestBoard {
     while (board.quarantine().isRenewingTokens()) {
       runTimers();
     }
-    board.resume("");
+    board.resume(ZonePrefix.of(""));
   }
 
   /** Moves time on and runs the timers until none is due. */
