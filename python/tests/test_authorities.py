@@ -1,5 +1,6 @@
 """The client trusts what the nodes and the Java client do, under every version of Python."""
 
+import multiprocessing
 import shutil
 import socket
 import ssl
@@ -13,7 +14,7 @@ from pathlib import Path
 from unittest import mock
 
 import viewq
-from scripted import Handler, ScriptedTest, Seen, Step, refusal
+from scripted import Handler, Script, ScriptedTest, Seen, Step, refusal, serve
 from viewq import background
 
 NEW_KEY = "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes"
@@ -44,7 +45,22 @@ class AuthoritiesTest(ScriptedTest):
                 super().finish()
                 self.request.close()
 
+        self.handler = Secured
         self.port = self.start(handler=Secured)
+
+    def start_in_another_process(self) -> int:
+        """A node's own threads would be inside OpenSSL at a fork, where nothing guards them."""
+
+        def run() -> None:
+            ports.put(serve(Script(), handler=self.handler).server_port)
+            threading.Event().wait()
+
+        processes = multiprocessing.get_context("fork")
+        ports: multiprocessing.SimpleQueue[int] = processes.SimpleQueue()
+        node = processes.Process(target=run)
+        node.start()
+        self.addCleanup(node.kill)
+        return ports.get()
 
     def openssl(self, words: str) -> None:
         subprocess.run(
@@ -85,9 +101,10 @@ class AuthoritiesTest(ScriptedTest):
             return call
 
         def open_session() -> viewq.Session:
-            return self.session_at(f"127.0.0.1:{self.port}", ca=trust, timeout_s=10)
+            return self.session_at(f"127.0.0.1:{port}", ca=trust, timeout_s=10)
 
         lock, is_inside = threading.Lock(), threading.Event()
+        port = self.start_in_another_process()
         trust = ssl.create_default_context(cafile=self.pem("root"))
         trust.verify_flags = ssl.VERIFY_DEFAULT
         for name in "do_handshake", "send", "read":
