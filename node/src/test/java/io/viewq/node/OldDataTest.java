@@ -10,6 +10,7 @@ import io.viewq.cluster.config.ConfigException;
 import io.viewq.cluster.config.FirstSites;
 import io.viewq.cluster.config.NodeConfig;
 import io.viewq.cluster.config.Origin;
+import io.viewq.cluster.config.PastGroups;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.cluster.topology.TopologyJson;
 import io.viewq.group.Checkpoint;
@@ -48,7 +49,7 @@ class OldDataTest {
   private final ClusterConfig cluster =
       TestClusters.withOrigin(
           TestClusters.cluster(3, 1, 3),
-          new Origin.Founding(List.of(), FirstSites.NONE, false, 0, false));
+          new Origin.Founding(List.of(), FirstSites.NONE, false, 0, false, PastGroups.NONE, 1));
 
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
 

@@ -32,7 +32,7 @@ public sealed interface Origin {
       PastGroups past,
       int level)
       implements Origin {
-    /** Describes one that begins without splits, at the first level. */
+    /** Describes one that begins without splits, at this release's lowest level. */
     public Founding(
         List<String> racks,
         FirstSites sites,
@@ -46,7 +46,7 @@ public sealed interface Origin {
           createdSecond,
           mayHaveServed,
           PastGroups.NONE,
-          Program.FIRST_LEVEL);
+          Program.CURRENT.lowestLevel());
     }
 
     /** Describes a cluster that is made now. */
