@@ -36,7 +36,7 @@ The node that a reader asks chooses the format by the map's level, and tells the
 
 - A stored cursor that still says "oldest" for a group is owed all of that group's events. Groups tell a node of 0.4.0 the same, by saying that their last drop was just now.
 - The old format cannot hold a place in a child that is not begun, so the reader is owed all of that child's events.
-- A replica of 0.4.0 says only in English whether events were dropped or undone. Without the new flag, they count as undone.
+- A replica of 0.4.0 says only in English whether events were dropped or undone. Without the new cause, they count as undone.
 
 ## What the model found
 

@@ -8,6 +8,7 @@ import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.FailureCause;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -261,7 +262,7 @@ final class FeedPage {
    * reader gets the page, and the expiry with the next.
    */
   private void noteGone(Source source, Failure gone) {
-    if (places.in(source.group).isFinished() && gone.getOnlyDropped()) {
+    if (places.in(source.group).isFinished() && gone.getCause() == FailureCause.EVENTS_DROPPED) {
       places.moveTo(source.group, gone.getNext());
       source.state = State.LEVEL;
     } else if (sources.mayBeNeedless(source)) {

@@ -41,6 +41,7 @@ class FeedExpiryTest {
   private final Set<Integer> cutOff = new HashSet<>();
   private final ReadEvents.Builder read = ReadEvents.newBuilder().setProtobufCursors(true);
   private long nowMillis = 1;
+  private ZoneTable backup = groups.table();
   private int cluster = 1;
   private int answers;
 
@@ -127,14 +128,28 @@ class FeedExpiryTest {
     read.setZonePrefix("a-").setAfter("now");
     requirePage();
 
-    groups = restored;
-    cluster++;
+    restore(restored);
     assertThat(page().getFailure().getCode()).isEqualTo(ErrorCode.EVENTS_EXPIRED);
     groups.add("a-1", "unread", nowMillis);
     groups.split("a-1", /* isInHalf= */ false);
     cutOff.clear();
 
     assertThat(requirePage().getEventsList()).map(Event::getTask).contains("unread");
+  }
+
+  @Test
+  void afterARestoreAFinishedGroupsDroppedEventsAreNoLossHoweverItWordsThat() {
+    groups.add("a-1", "kept", nowMillis);
+    groups.addSite("a", List.of("a-1"));
+    groups.split("a-1", /* isInHalf= */ false);
+    read.setZonePrefix("a-");
+    requirePage();
+    requirePage();
+    dropEventsOfSharedGroups();
+
+    restore(new ModelGroups(groups, 1));
+
+    assertThat(requirePage().getUnavailableGroupsList()).isEmpty();
   }
 
   @Test
@@ -270,6 +285,12 @@ class FeedExpiryTest {
     assertThat(page().getFailure().getCode()).isEqualTo(ErrorCode.EVENTS_EXPIRED);
   }
 
+  private void restore(ModelGroups restored) {
+    groups = restored;
+    backup = restored.table();
+    cluster++;
+  }
+
   private void dropEventsOfOffice() {
     nowMillis += LONG_MILLIS;
     Scope zone = new Scope("office", /* isPrefix= */ false);
@@ -300,6 +321,11 @@ class FeedExpiryTest {
               @Override
               public int clusterMark() {
                 return cluster;
+              }
+
+              @Override
+              public boolean isFirstGroup(int group) {
+                return backup.hasGroup(group);
               }
             },
             this::answer,
@@ -335,9 +361,11 @@ class FeedExpiryTest {
   private void answer(ValidRequest request, Caller caller) {
     answers++;
     ReadEvents asked = request.request().getReadEvents();
-    caller.reply(
+    Reply reply =
         cutOff.contains(asked.getGroup())
             ? Replies.failure(ErrorCode.NO_QUORUM, "cut off")
-            : groups.read(asked.getGroup(), Scope.of(request.request()), asked, nowMillis));
+            : groups.read(asked.getGroup(), Scope.of(request.request()), asked, nowMillis);
+    Failure reworded = reply.getFailure().toBuilder().setMessage("Nein.").build();
+    caller.reply(reply.hasFailure() ? reply.toBuilder().setFailure(reworded).build() : reply);
   }
 }

@@ -2,6 +2,7 @@ package io.viewq.state.events;
 
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Failure;
+import io.viewq.protocol.wire.FailureCause;
 
 /** Why a feed cannot go on from a cursor. */
 public final class EventRefusals {
@@ -17,7 +18,7 @@ public final class EventRefusals {
               "Events after this cursor are older than `keep_events`, and have been dropped. Read the"
                   + " tasks' present state, and go on from this error's `next`.")
           .toBuilder()
-          .setOnlyDropped(true)
+          .setCause(FailureCause.EVENTS_DROPPED)
           .build();
 
   public static final Failure LOST =
