@@ -53,7 +53,10 @@ class NewTask:
 
 @dataclass(frozen=True)
 class Enqueued(_Record):
-    """If the id was taken, `state` and `conflict` describe the task that has it."""
+    """If the id was taken, `state` and `conflict` describe the task that has it.
+
+    With `conflict`, or the state "cancelled", the task that was sent will not be carried out.
+    """
 
     id: str
     created: bool

@@ -2,7 +2,9 @@ package io.viewq.simulator.check;
 
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
 import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.observe.Attempt;
@@ -97,6 +99,22 @@ final class ExactlyOnceChecker extends Checker {
           answers.stream().map(EnqueuedTask::getCreated).toList().equals(areNew(result.write())),
           "an enqueue found its own task, or gave two tasks one id",
           result.operation());
+      checkRepeats(result, answers);
+    }
+  }
+
+  /** A repeat follows its first use at once, and only its payload may differ. */
+  private void checkRepeats(History.Result result, List<EnqueuedTask> answers) {
+    List<NewTask> given = result.write().getEnqueue().getTasksList();
+    for (int i = 0; i < answers.size(); i++) {
+      EnqueuedTask answer = answers.get(i);
+      // Level 2 does not compare a task that was cancelled at once.
+      if (!answer.getCreated() && answer.getState() != TaskState.CANCELLED) {
+        require(
+            answer.getConflict() != given.get(i).equals(given.get(i - 1)),
+            "a repeated id was misjudged",
+            result.operation());
+      }
     }
   }
 
