@@ -5,6 +5,7 @@ import io.viewq.rows.Key;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,9 @@ record EarlierSteps(Tables tables) {
 
   /** However short the keep-finished time, a task's alarms are not answered more often. */
   private static final long LEAST_PERIOD_MILLIS = 1_000;
+
+  /** A step that is soon to be forgotten, or has such steps before it. */
+  private record Due(Key key, long deadlineMillis) {}
 
   /** Returns when the first of a completed task and the steps before it may be forgotten. */
   static long dueMillisOf(FinishedTask completed) {
@@ -112,8 +116,8 @@ record EarlierSteps(Tables tables) {
 
     List<String> steps = new ArrayList<>();
     Set<String> seen = new HashSet<>();
-    List<Key> due = new ArrayList<>();
-    addStepsBefore(unfinished, steps, seen);
+    List<Due> due = new ArrayList<>();
+    boolean hasSeenAll = addStepsBefore(unfinished, steps, seen);
     for (int i = 0; i < steps.size(); i++) {
       tables.room().make();
       FinishedTask step = finished.lookUp(Keys.task(zone, steps.get(i)), 0, nowMillis);
@@ -123,13 +127,20 @@ record EarlierSteps(Tables tables) {
       if (dueMillisOf(step) >= soonMillis) {
         nextMillis = Math.min(nextMillis, dueMillisOf(step));
       } else {
-        due.add(step.task().key);
-        addStepsBefore(step.task(), steps, seen);
+        due.add(new Due(step.task().key, step.deadlineMillis()));
+        hasSeenAll &= addStepsBefore(step.task(), steps, seen);
       }
     }
-    for (Key step : due) {
+    for (Due step : due) {
       tables.room().make();
-      finished.renew(step, nextMillis, nowMillis);
+      if (hasSeenAll) {
+        finished.renew(step.key(), OptionalLong.of(nextMillis), nowMillis);
+      } else if (step.deadlineMillis() < soonMillis) {
+        // Some steps before it may have been left out, so another task's walk must not stop at it.
+        finished.renew(step.key(), OptionalLong.empty(), nowMillis);
+      } else {
+        nextMillis = Math.min(nextMillis, step.deadlineMillis());
+      }
     }
 
     Task task = Linked.row(tables.find(key), key);
@@ -138,14 +149,18 @@ record EarlierSteps(Tables tables) {
     return steps.size() + due.size();
   }
 
-  private static void addStepsBefore(Task task, List<String> steps, Set<String> seen) {
-    if (task.waits != null) {
-      for (String id : task.waits.after()) {
-        if (steps.size() < MOST_STEPS && seen.add(id)) {
-          steps.add(id);
+  /** Returns false if some found no room. */
+  private static boolean addStepsBefore(Task task, List<String> steps, Set<String> seen) {
+    for (String id : task.waits == null ? List.<String>of() : task.waits.after()) {
+      if (!seen.contains(id)) {
+        if (steps.size() == MOST_STEPS) {
+          return false;
         }
+        seen.add(id);
+        steps.add(id);
       }
     }
+    return true;
   }
 
   private void watch(Task task, long dueMillis) {

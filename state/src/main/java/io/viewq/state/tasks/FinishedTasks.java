@@ -12,6 +12,7 @@ import io.viewq.rows.Table;
 import io.viewq.state.events.EventLog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,12 +75,13 @@ final class FinishedTasks {
   /**
    * Remembers a remembered task for the keep-finished time from now.
    *
-   * @param stepsDueMillis until when the steps before it are sure to be remembered
+   * @param stepsDueMillis until when the steps before it are sure to be remembered, if that has
+   *     changed
    */
-  void renew(Key task, long stepsDueMillis, long groupMillis) {
+  void renew(Key task, OptionalLong stepsDueMillis, long groupMillis) {
     FinishedTask finished = Linked.row(lookUp(task, 0, groupMillis), task);
-    if (finished.task().stepsAlarm != null) {
-      finished.task().stepsAlarm = Rank.of(stepsDueMillis, 0);
+    if (finished.task().stepsAlarm != null && stepsDueMillis.isPresent()) {
+      finished.task().stepsAlarm = Rank.of(stepsDueMillis.getAsLong(), 0);
     }
     store(finished.renewedUntil(deadlineFrom(groupMillis)), groupMillis);
   }

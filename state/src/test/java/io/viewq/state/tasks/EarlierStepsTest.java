@@ -12,6 +12,7 @@ import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.rows.Table;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -136,6 +137,29 @@ class EarlierStepsTest {
     passWindows(3);
 
     assertThat(remembered("0", "1", "1000")).containsExactly("1", "1000");
+  }
+
+  @Test
+  void aTaskWithTooManyStepsTakesNoneFromAnother() {
+    NewTask.Builder truck = task("truck");
+    List<String> picks = new ArrayList<>();
+    for (int order = 0; order < 100; order++) {
+      NewTask.Builder pack = task("pack-" + order);
+      for (int line = 0; line < 12; line++) {
+        picks.add(order + "-" + line);
+        board.enqueue("q", task(picks.getLast()));
+        pack.addAfter(picks.getLast());
+      }
+      board.enqueue("q", pack, task("ship-" + order).addAfter(pack.getId()));
+      truck.addAfter(pack.getId());
+    }
+    board.enqueue("q", truck);
+    complete(picks.toArray(String[]::new));
+    complete(truck.getAfterList().toArray(String[]::new));
+
+    passWindows(3);
+
+    assertThat(remembered(picks.toArray(String[]::new))).isEqualTo(picks);
   }
 
   @Test
