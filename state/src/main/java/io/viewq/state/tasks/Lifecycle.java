@@ -134,8 +134,10 @@ final class Lifecycle {
       return;
     }
     indexing.unfile(task);
-    if (comparesRepeats() || task.digest != RepeatCheck.NO_DIGEST) {
+    if (comparesRepeats() || task.digest != RepeatCheck.NO_DIGEST || task.firstQueue != null) {
+      countAsMovedAway(task, -1);
       RepeatCheck.noteMove(task, queue);
+      countAsMovedAway(task, 1);
     }
     task.join(tables.queues().findOrCreate(task.zone, queue));
     task.priority = priority;
@@ -145,6 +147,17 @@ final class Lifecycle {
     }
     indexing.file(task, nowMillis);
     tables.forgetting().noteIfIdle(former, nowMillis);
+  }
+
+  /** Returns the queue that the task was enqueued into, or null if it is still there. */
+  private @Nullable TaskQueue countAsMovedAway(Task task, int change) {
+    if (task.firstQueue == null) {
+      return null;
+    }
+    TaskQueue first = tables.queues().get(Keys.queue(task.zone, task.firstQueue));
+    first.movedAway += change;
+    tables.queues().changed(first);
+    return first;
   }
 
   private boolean comparesRepeats() {
@@ -308,6 +321,10 @@ final class Lifecycle {
     TaskQueue queue = tables.queues().of(task);
     tables.queues().addToCount(queue, state, 1);
     tables.forgetting().noteIfIdle(queue, nowMillis);
+    TaskQueue first = countAsMovedAway(task, -1);
+    if (first != null) {
+      tables.forgetting().noteIfIdle(first, nowMillis);
+    }
     Tag tag = tables.tags().of(task);
     if (tag != null) {
       tables.tags().countFinished(tag, state);

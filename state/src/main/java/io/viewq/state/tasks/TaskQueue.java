@@ -56,6 +56,9 @@ final class TaskQueue {
 
   long lastDroppedUpdate;
 
+  /** How many unfinished tasks have it as their {@link Task#firstQueue}. */
+  long movedAway;
+
   /** Not stored: the first of its runs, if {@link RunRows} knows it. */
   @Nullable IndexEntry firstRun;
 
@@ -130,9 +133,12 @@ final class TaskQueue {
     return counts[state.getNumber() - 1];
   }
 
-  /** Whether it has no unfinished task, and the default settings. */
+  /**
+   * Whether it has no unfinished task, and the default settings. Tasks that have been moved away
+   * count, since its {@link ImportLabels} must outlast them.
+   */
   boolean isIdle() {
-    return unfinished() == 0 && settings.equals(DEFAULT_SETTINGS);
+    return unfinished() == 0 && movedAway == 0 && settings.equals(DEFAULT_SETTINGS);
   }
 
   /** Whether that state's count is part of {@link #unfinished}. The overdue count as claimed. */
@@ -193,7 +199,7 @@ final class TaskQueue {
       queue.idleness.write(out);
       out.unsigned(queue.settings.getBackoffMs()).unsigned(queue.settings.getMaxBackoffMs());
       out.unsigned(queue.crashLooping).unsigned(queue.count(TaskState.BLOCKED));
-      if (queue.formerPlaces == 0) {
+      if (queue.formerPlaces == 0 && queue.movedAway == 0) {
         queue.inflow.write(out);
       } else {
         queue
@@ -201,6 +207,9 @@ final class TaskQueue {
             .writeEvenIfNone(out)
             .unsigned(queue.formerPlaces)
             .unsigned(queue.lastDroppedUpdate);
+      }
+      if (queue.movedAway != 0) {
+        out.unsigned(queue.movedAway);
       }
     }
 
@@ -237,6 +246,7 @@ final class TaskQueue {
         queue.formerPlaces = in.unsigned();
         queue.lastDroppedUpdate = in.unsigned();
       }
+      queue.movedAway = in.hasMore() ? in.unsigned() : 0;
       return queue;
     }
 

@@ -7,6 +7,7 @@ import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.GetQueue;
 import io.viewq.protocol.wire.Label;
 import io.viewq.protocol.wire.LabelInfo;
+import io.viewq.protocol.wire.Update;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,20 @@ class ImportLabelsTest {
     board.restart();
 
     assertThat(board.board.tables().queues().labels.describe(queue, 1).getTasks()).isZero();
+  }
+
+  @Test
+  void aLabelOutlivesItsTasksInOtherQueuesToo() {
+    board.apply(labelled(label(1, 7), "a"));
+    board.apply(Update.newBuilder().setTask("a").setQueue("rush"));
+    board.pass(3 * KEEP_MILLIS);
+    board.restart();
+    assertThat(read(1).getFile()).isEqualTo(7);
+
+    board.cancel("a");
+    board.pass(2 * KEEP_MILLIS);
+
+    assertThat(read(1).getTasks()).isZero();
   }
 
   @Test

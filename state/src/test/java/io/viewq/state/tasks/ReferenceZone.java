@@ -188,7 +188,11 @@ final class ReferenceZone {
 
   private boolean isForgotten(String queue) {
     return queues.get(queue).getSettings().equals(TaskQueue.DEFAULT_SETTINGS)
-        && all().allMatch(item -> item.isFinished() || !item.info.getQueue().equals(queue))
+        && all()
+            .allMatch(
+                item ->
+                    item.isFinished()
+                        || !List.of(item.info.getQueue(), item.given.getQueue()).contains(queue))
         && isLongAgo(usedMillis.get(queue));
   }
 
@@ -525,6 +529,7 @@ final class ReferenceZone {
 
   private Item add(String id, String queue, ByteString payload, long delayMillis) {
     Item item = new Item();
+    item.given = Enqueue.newBuilder().setQueue(queue).build();
     item.info
         .setId(id)
         .setQueue(queue(queue).getQueue())
@@ -656,6 +661,7 @@ final class ReferenceZone {
     ended.add(item);
     item.info.clearWaitingFor().clearPayload().setFinishedAtMs(WALL_MILLIS + nowMillis);
     item.dueMillis = nowMillis + keepFinishedMillis + 1;
+    usedMillis.put(item.given.getQueue(), nowMillis);
     usedMillis.put(item.info.getQueue(), nowMillis);
     QueueInfo.Builder totals = queue(item.info.getQueue());
     totals.setCompleted(totals.getCompleted() + (state == COMPLETED ? 1 : 0));
