@@ -18,6 +18,10 @@ final class FakeZoneSource implements ZoneSource {
   final Map<String, ZoneHandover> reports = new HashMap<>();
   final List<Consumer<Changes>> forks = new ArrayList<>();
   final List<Integer> backups = new ArrayList<>();
+
+  /** Each backup that was asked for, and each share that was reported, in their order. */
+  final List<String> calls = new ArrayList<>();
+
   final List<SurrenderedTask> saved = new ArrayList<>();
   ZoneSet first = ZoneSet.ALL;
   ZoneSet wanted = ZoneSet.ALL;
@@ -58,6 +62,7 @@ final class FakeZoneSource implements ZoneSource {
   @Override
   public void forkBackup(int child, Checkpoint at, Consumer<Changes> childRows) {
     backups.add(child);
+    calls.add("forkBackup");
   }
 
   @Override
@@ -66,5 +71,7 @@ final class FakeZoneSource implements ZoneSource {
   }
 
   @Override
-  public void owned(long position, ZoneSet zones) {}
+  public void owned(long position, ZoneSet zones) {
+    calls.add("owned");
+  }
 }

@@ -163,6 +163,19 @@ class SplitTest extends GroupScenario {
     assertThat(feed(child, "", null).getEventsList()).map(Event::getTask).containsExactly("z");
   }
 
+  /** A host that heard of the split first would start the child empty, and so keep no backup. */
+  @Test
+  void aRecoveredParentAsksForTheBackupBeforeItReportsTheSplit() {
+    directory.isUp = false;
+    group.recover();
+    directory.calls.clear();
+
+    directory.isUp = true;
+    want(/* hasChildServed= */ true);
+
+    assertThat(directory.calls).startsWith("forkBackup", "owned");
+  }
+
   @Test
   void aParentThatWasRecoveredToBeforeTheSplitMakesNoSecondChild() {
     a.send(manager.enqueue("x"));

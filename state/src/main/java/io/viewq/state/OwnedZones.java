@@ -142,7 +142,8 @@ public final class OwnedZones {
     dueFork = share.forkAskedBy(message.wanted()).orElse(dueFork);
     confirmedEra = Math.max(confirmedEra, message.confirmsEra());
     isWritten = false;
-    if (!share.equals(before)) {
+    // With a backup due, forkIfDue tells the listener.
+    if (!share.equals(before) && dueBackups.isEmpty()) {
       listener.accept(share, position);
     }
   }
@@ -210,22 +211,23 @@ public final class OwnedZones {
    * must then be written back at once.
    */
   boolean forkIfDue(ZoneSource source, Checkpoint at, SplitCounters.Point now) {
-    boolean hasBackups = !dueBackups.isEmpty();
+    boolean hasForked = !dueBackups.isEmpty();
     dueBackups.forEach((child, row) -> source.forkBackup(child, at, putting(row)));
     dueBackups.clear();
     ZoneSplit split = dueFork;
     dueFork = null;
-    if (split == null || share.has(split.version())) {
-      return hasBackups;
+    if (split != null && !share.has(split.version())) {
+      byte[] childRow = rowOfChild(share, split, now, confirmedEra);
+      changeTo(share.with(split.made(/* isForChild= */ false)), now);
+      isWritten = false;
+      source.fork(split.forkInto(), at, putting(childRow));
+      hasForked = true;
     }
-    byte[] childRow = rowOfChild(share, split, now, confirmedEra);
-    changeTo(share.with(split.made(/* isForChild= */ false)), now);
-
-    isWritten = false;
-    source.fork(split.forkInto(), at, putting(childRow));
-    // A host that hears of the split without a fork starts the child empty.
-    listener.accept(share, at.position());
-    return true;
+    if (hasForked) {
+      // Only now: a host that hears of a split without its fork starts the child empty.
+      listener.accept(share, at.position());
+    }
+    return hasForked;
   }
 
   boolean isForkDue() {
