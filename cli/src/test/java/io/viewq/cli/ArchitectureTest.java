@@ -5,9 +5,12 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyO
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.implement;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static java.util.Map.entry;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -29,12 +32,37 @@ import io.viewq.storage.NodeDisk;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ArchitectureTest {
+  private static final List<String> GENERATED =
+      List.of("io.viewq.protocol.wire", "io.viewq.protocol.cursor");
   private static final String HOST = "io.viewq.node.host..";
   private static final String RELAY = "io.viewq.node.relay..";
+
+  /** The table in docs/architecture.md. A module may also use all that those use. */
+  private static final Map<String, List<String>> USES =
+      Map.ofEntries(
+          entry("protocol", List.of()),
+          entry("group", List.of()),
+          entry("rows", List.of("group")),
+          entry("state", List.of("rows", "protocol")),
+          entry("service", List.of("state")),
+          entry("storage", List.of("rows")),
+          entry("loop", List.of("group", "protocol")),
+          entry("cluster", List.of("state", "storage")),
+          entry("api", List.of("service", "loop", "cluster")),
+          entry("node", List.of("api")),
+          entry("client", List.of("protocol")),
+          entry("migrate", List.of("node")),
+          entry("admin", List.of("node", "client")),
+          entry("importer", List.of("admin")),
+          entry("cli", List.of("importer", "migrate")));
 
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
@@ -44,63 +72,54 @@ final class ArchitectureTest {
   @Test
   void modulesDependOneWay() {
     LayeredArchitecture modules = layeredArchitecture().consideringOnlyDependenciesInLayers();
-    for (String module :
-        List.of(
-            "protocol",
-            "group",
-            "rows",
-            "state",
-            "service",
-            "storage",
-            "loop",
-            "cluster",
-            "api",
-            "node",
-            "migrate",
-            "client",
-            "admin",
-            "importer",
-            "cli")) {
+    for (String module : USES.keySet()) {
       modules = modules.layer(module).definedBy("io.viewq." + module + "..");
     }
-    modules
-        .whereLayer("protocol")
-        .mayNotAccessAnyLayer()
-        .whereLayer("group")
-        .mayNotAccessAnyLayer()
-        .whereLayer("rows")
-        .mayOnlyAccessLayers("group")
-        .whereLayer("state")
-        .mayOnlyAccessLayers("rows", "group", "protocol")
-        .whereLayer("service")
-        .mayOnlyAccessLayers("state", "rows", "group", "protocol")
-        .whereLayer("storage")
-        .mayOnlyAccessLayers("group", "rows")
-        .whereLayer("loop")
-        .mayOnlyAccessLayers("group", "protocol")
-        .whereLayer("cluster")
-        .mayOnlyAccessLayers("group", "rows", "state", "storage", "protocol")
-        .whereLayer("api")
-        .mayOnlyAccessLayers("group", "rows", "state", "service", "protocol", "loop", "cluster")
-        .whereLayer("node")
-        .mayOnlyAccessLayers(
-            "group", "rows", "state", "service", "storage", "protocol", "loop", "cluster", "api")
-        .whereLayer("client")
-        .mayOnlyAccessLayers("protocol")
-        .whereLayer("migrate")
-        .mayOnlyBeAccessedByLayers("cli")
-        .whereLayer("admin")
-        .mayOnlyBeAccessedByLayers("importer", "cli")
-        .whereLayer("importer")
-        .mayOnlyBeAccessedByLayers("cli")
-        .whereLayer("cli")
-        .mayNotBeAccessedByAnyLayer()
-        .check(CLASSES);
+    for (String module : USES.keySet()) {
+      String[] below = below(module).distinct().toArray(String[]::new);
+      modules =
+          below.length == 0
+              ? modules.whereLayer(module).mayNotAccessAnyLayer()
+              : modules.whereLayer(module).mayOnlyAccessLayers(below);
+    }
+    modules.check(CLASSES);
   }
 
   @Test
-  void groupPackagesFormNoCycle() {
-    slices().matching("io.viewq.group.(*)..").should().beFreeOfCycles().check(CLASSES);
+  void everyClassIsInOneOfThem() {
+    classes().should().resideInAnyPackage(packagesOf(USES.keySet().stream())).check(CLASSES);
+  }
+
+  /** A stack trace, a search and a page of the manual can then each name a class by itself. */
+  @Test
+  void noTwoClassesOfANodeShareAName() {
+    assertThat(
+            CLASSES
+                .that(
+                    resideInAnyPackage(packagesOf(Stream.concat(Stream.of("node"), below("node")))))
+                .stream()
+                .filter(it -> it.isTopLevelClass() && !GENERATED.contains(it.getPackageName()))
+                .map(JavaClass::getSimpleName)
+                .filter(name -> !name.equals("package-info")))
+        .doesNotHaveDuplicates();
+  }
+
+  /** They are for any program of an operator's, and not only for the command line. */
+  @Test
+  void theOperatorsLibrariesKnowNoOptions() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("io.viewq.admin..", "io.viewq.importer..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("picocli..")
+        .check(CLASSES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"group", "storage", "admin"})
+  void aModulesPartsFormNoCycle(String module) {
+    slices().matching("io.viewq." + module + ".(*)..").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test
@@ -111,7 +130,8 @@ final class ArchitectureTest {
         .beFreeOfCycles()
         .check(
             CLASSES.that(
-                resideInAnyPackage("io.viewq.cluster..", "io.viewq.api..", "io.viewq.node..")));
+                resideInAnyPackage(
+                    packagesOf(Stream.of("rows", "state", "cluster", "api", "node")))));
   }
 
   /** Otherwise a silent name server would hold up a loop, or hide an address that still works. */
@@ -189,5 +209,25 @@ final class ArchitectureTest {
         .should()
         .dependOnClassesThat(real)
         .check(CLASSES);
+  }
+
+  /** The ports see a node only through their backend. */
+  @Test
+  void theApiKnowsNoDisk() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.viewq.api..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.viewq.storage..")
+        .check(CLASSES);
+  }
+
+  private static Stream<String> below(String module) {
+    return USES.get(module).stream().flatMap(used -> Stream.concat(Stream.of(used), below(used)));
+  }
+
+  private static String[] packagesOf(Stream<String> modules) {
+    return modules.map(module -> "io.viewq." + module + "..").toArray(String[]::new);
   }
 }
