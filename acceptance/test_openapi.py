@@ -110,16 +110,10 @@ class OpenApiTest(unittest.TestCase):
         self.tour_a_quarantine()
         self.tour_a_revocation()
         self.tour_outage()
-        # These need disks that 0.3.0 has damaged, or a recovery at level 2. `CheckupsTest` and
-        # `AdoptionTest` have them.
+        # These need a recovery at level 2. `AdoptionTest` has them.
         self.assertEqual(
             [field.rpartition("/properties/")[2] for field in self.contract.uncovered()],
-            [
-                "damaged_groups/items/group",
-                "damaged_groups/items/older_replicas",
-                "map/skipped_numbers",
-                "map/next_group",
-            ],
+            ["map/skipped_numbers", "map/next_group"],
         )
 
     def tour_zone(self) -> None:

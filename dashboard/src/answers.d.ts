@@ -55,7 +55,7 @@ interface GroupHealth {
   view: number;
   sequencer?: string;
   ready: string[];
-  not_ready: { node: string; reason: string }[];
+  not_ready: { node: string; reason: string; cut_off?: boolean }[];
 }
 
 interface ViewEvent {

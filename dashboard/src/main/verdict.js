@@ -80,9 +80,7 @@ function listed(names) {
 
 /** Says why a group is weak though every node is well. @param {GroupHealth[]} groups */
 function troubleOfLinks(groups) {
-  const cutOff = groups
-    .flatMap((group) => group.not_ready)
-    .find(({ reason }) => reason.startsWith("cut off"));
+  const cutOff = groups.flatMap((group) => group.not_ready).find(({ cut_off }) => cut_off);
   return cutOff ? [`${cutOff.node}: ${cutOff.reason}.`] : [];
 }
 

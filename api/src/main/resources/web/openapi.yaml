@@ -1066,15 +1066,6 @@ paths:
                 properties:
                   node: { type: string }
                   trouble: { type: string }
-                  damaged_groups:
-                    description: Those that an older release has damaged, and that serve only while one release has a majority.
-                    type: array
-                    items:
-                      type: object
-                      required: [group, older_replicas]
-                      properties:
-                        group: { type: integer, format: int32 }
-                        older_replicas: { $ref: "#/components/schemas/Nodes" }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/node/zones:
@@ -1896,6 +1887,7 @@ components:
         ready: { type: boolean }
         quarantined: { $ref: "#/components/schemas/Quarantined" }
         waiting_for: { type: string }
+        awaits: { type: string, description: "The kind of `waiting_for`, for programs: `directory`, `mended_program` or `other`." }
         log_end: { type: string, description: Absent if it holds nothing of the group. }
 
     History:
@@ -2089,3 +2081,4 @@ components:
             properties:
               node: { type: string }
               reason: { type: string }
+              cut_off: { type: boolean, description: "Whether it is ready by itself, and left out for its broken links." }

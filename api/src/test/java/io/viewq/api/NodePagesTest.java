@@ -95,7 +95,7 @@ class NodePagesTest {
             """
             {"node":"n1","groups":[
               {"group":0,"role":"joining","view":null,"delivered":0,"digest":"0000000000000000",
-               "ready":false,"waiting_for":"start-up"}, {%s}],
+               "ready":false,"waiting_for":"start-up","awaits":"other"}, {%s}],
              "suspected":[],
              "program":{"version":"%s","highest_level":%3$s,"level":%3$s,"replicas_behind":0},
              "arrival_obstacle":""}"""

@@ -2,6 +2,7 @@ package io.viewq.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.api.backend.Awaited;
 import io.viewq.api.backend.RecoveryOrder;
 import io.viewq.cluster.config.Address;
 import io.viewq.cluster.topology.MapChange;
@@ -11,8 +12,6 @@ import io.viewq.group.Status;
 import io.viewq.group.Status.Role;
 import io.viewq.group.flush.Consent;
 import io.viewq.group.log.Mark;
-import io.viewq.node.host.Host;
-import io.viewq.node.host.HostedGroup;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -88,7 +87,8 @@ class RecoverCommandTest extends CommandTest {
 
   @Test
   void saysThatARecoveredGroupWaitsForTheDirectory() {
-    String awaited = Host.AWAITS_DIRECTORY + "zones the group still owns";
+    String awaited = "word of the zones that the group still owns";
+    nodes.forEach(node -> node.awaited = Awaited.DIRECTORY);
     nodes.forEach(node -> node.status = new Status(Role.FOLLOWER, null, true, false, 0, awaited));
 
     Outcome outcome = viewq("recover --yes");
@@ -102,7 +102,8 @@ class RecoverCommandTest extends CommandTest {
 
   @Test
   void refusesAGroupWhoseReplicasHaveStopped() {
-    String awaited = HostedGroup.AWAITS_MENDED_PROGRAM;
+    String awaited = "help";
+    nodes.forEach(node -> node.awaited = Awaited.MENDED_PROGRAM);
     nodes.forEach(node -> node.status = new Status(Role.FOLLOWER, null, false, false, 0, awaited));
 
     Outcome outcome = viewq("recover --yes");

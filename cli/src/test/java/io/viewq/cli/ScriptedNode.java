@@ -6,6 +6,7 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.viewq.api.ClientPorts;
 import io.viewq.api.backend.Administration;
+import io.viewq.api.backend.Awaited;
 import io.viewq.api.backend.Backend;
 import io.viewq.api.backend.Backend.ReplicaState;
 import io.viewq.api.backend.RecoveryOrder;
@@ -71,6 +72,7 @@ final class ScriptedNode implements Backend, AutoCloseable {
 
   volatile boolean isDirectoryBehind;
   volatile boolean isDirectoryEmpty;
+  volatile Awaited awaited = Awaited.OTHER;
   volatile Optional<String> trouble = Optional.empty();
   volatile List<NodeId> suspected = List.of();
   volatile Map<Integer, String> refusals = Map.of();
@@ -135,7 +137,8 @@ final class ScriptedNode implements Backend, AutoCloseable {
   @Override
   public CompletableFuture<List<ReplicaState>> replicas() {
     return CompletableFuture.completedFuture(
-        List.of(new ReplicaState(0, status, Checkpoint.ORIGIN, logEnd, recentViews)));
+        List.of(
+            new ReplicaState(0, status, Checkpoint.ORIGIN, logEnd, recentViews).awaiting(awaited)));
   }
 
   @Override

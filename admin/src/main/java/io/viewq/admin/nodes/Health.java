@@ -2,17 +2,18 @@ package io.viewq.admin.nodes;
 
 import static java.util.stream.Collectors.toMap;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.viewq.admin.nodes.NodeReport.Replica;
+import io.viewq.api.backend.Awaited;
 import io.viewq.api.backend.NodeVersion;
 import io.viewq.api.backend.SiteSummary;
 import io.viewq.cluster.config.Address;
 import io.viewq.cluster.topology.Links;
 import io.viewq.cluster.topology.Majority;
-import io.viewq.node.host.Host;
 import io.viewq.protocol.Placements;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
@@ -97,7 +98,7 @@ public record Health(
      * Whether it has a primary view, and lacks only the directory's word. No recovery would help.
      */
     public boolean awaitsDirectory() {
-      return notReady.stream().anyMatch(it -> it.reason().contains(Host.AWAITS_DIRECTORY));
+      return notReady.stream().anyMatch(it -> it.awaited() == Awaited.DIRECTORY);
     }
 
     public boolean isOn(String node) {
@@ -127,7 +128,11 @@ public record Health(
   }
 
   /** A replica that is not ready, and why. */
-  public record Unready(String node, String reason) {}
+  public record Unready(String node, String reason, @JsonIgnore Awaited awaited) {
+    Unready(String node, String reason) {
+      this(node, reason, Awaited.OTHER);
+    }
+  }
 
   static Health of(ClusterMap map, List<NodeReport> reports, List<NodeReport> directory) {
     Map<Integer, GroupPlacement> placements = Placements.all(map);
@@ -284,7 +289,8 @@ public record Health(
       if (replica == null) {
         notReady.add(new Unready(node.name(), node.answered() ? "no replica" : node.problem()));
       } else if (!replica.ready()) {
-        notReady.add(new Unready(node.name(), "waiting for " + replica.waitingFor()));
+        notReady.add(
+            new Unready(node.name(), "waiting for " + replica.waitingFor(), replica.awaited()));
       } else {
         ready.add(node.name());
         sequencer = replica.sequences() ? node.name() : sequencer;

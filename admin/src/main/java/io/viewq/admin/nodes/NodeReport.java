@@ -2,6 +2,7 @@ package io.viewq.admin.nodes;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import io.viewq.api.backend.Awaited;
 import io.viewq.api.backend.NodeVersion;
 import io.viewq.protocol.wire.NodeAddress;
 import java.util.List;
@@ -37,6 +38,7 @@ public record NodeReport(NodeAddress address, String problem, List<Replica> repl
       @Nullable View view,
       boolean ready,
       @Nullable String waitingFor,
+      @Nullable String awaits,
       @Nullable String logEnd,
       @JsonSetter(nulls = Nulls.AS_EMPTY) boolean quarantined) {
     /** The last that it has delivered. */
@@ -49,6 +51,17 @@ public record NodeReport(NodeAddress address, String problem, List<Replica> repl
 
     boolean follows(String node) {
       return ready && view != null && node.equals(view.sequencer());
+    }
+
+    /** Release 0.4.0 gives no {@code awaits}, so its words are a format. */
+    Awaited awaited() {
+      String words = awaits == null && waitingFor != null ? waitingFor : "";
+      if ("directory".equals(awaits) || words.startsWith("the directory to say which ")) {
+        return Awaited.DIRECTORY;
+      }
+      return "mended_program".equals(awaits) || words.startsWith("a restart or a mended program")
+          ? Awaited.MENDED_PROGRAM
+          : Awaited.OTHER;
     }
 
     boolean sequences() {

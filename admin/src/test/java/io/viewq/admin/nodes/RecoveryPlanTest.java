@@ -161,7 +161,7 @@ class RecoveryPlanTest {
             .mapToObj(
                 it ->
                     new NodeReport.Replica(
-                        it, "joining", null, /* ready= */ false, "data", logEnd, false))
+                        it, "joining", null, /* ready= */ false, "data", "other", logEnd, false))
             .toList());
   }
 

@@ -35,18 +35,23 @@ public interface Backend {
       Checkpoint delivered,
       Optional<Mark> logEnd,
       List<SeenView> recent,
-      boolean isQuarantined) {
+      boolean isQuarantined,
+      Awaited awaited) {
     public ReplicaState(
         int group,
         Status status,
         Checkpoint delivered,
         Optional<Mark> logEnd,
         List<SeenView> recent) {
-      this(group, status, delivered, logEnd, recent, /* isQuarantined= */ false);
+      this(group, status, delivered, logEnd, recent, /* isQuarantined= */ false, Awaited.OTHER);
     }
 
     public ReplicaState withQuarantine(boolean holds) {
-      return new ReplicaState(group, status, delivered, logEnd, recent, holds);
+      return new ReplicaState(group, status, delivered, logEnd, recent, holds, awaited);
+    }
+
+    public ReplicaState awaiting(Awaited what) {
+      return new ReplicaState(group, status, delivered, logEnd, recent, isQuarantined, what);
     }
   }
 
@@ -109,14 +114,6 @@ public interface Backend {
    */
   default CompletableFuture<Optional<String>> findTrouble() {
     return CompletableFuture.completedFuture(Optional.empty());
-  }
-
-  /**
-   * Returns, for each group in which an older release is known to have done damage, the replicas
-   * that still run it. Such a group serves only while either they or the others are a majority.
-   */
-  default CompletableFuture<Map<Integer, List<NodeId>>> olderReplicasOfDamagedGroups() {
-    return CompletableFuture.completedFuture(Map.of());
   }
 
   /** Returns the nodes that share a group with this one, and that it does not trust just now. */

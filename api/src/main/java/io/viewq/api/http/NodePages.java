@@ -34,7 +34,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -207,22 +206,8 @@ final class NodePages {
 
   CompletableFuture<Response> healthCheck() {
     return inTime(
-        backend
-            .findTrouble()
-            .thenCombineAsync(backend.olderReplicasOfDamagedGroups(), this::healthCheck),
-        page -> page);
-  }
-
-  private Response healthCheck(Optional<String> trouble, Map<Integer, List<NodeId>> olderReplicas) {
-    return Response.ok(
-        json ->
-            ownName(json)
-                .put("trouble", trouble.orElse(""))
-                .objects(
-                    "damaged_groups",
-                    List.copyOf(olderReplicas.entrySet()),
-                    (out, it) ->
-                        out.put("group", it.getKey()).strings("older_replicas", it.getValue())));
+        backend.findTrouble(),
+        trouble -> Response.ok(json -> ownName(json).put("trouble", trouble.orElse(""))));
   }
 
   CompletableFuture<Response> group(String group) {
@@ -338,8 +323,10 @@ final class NodePages {
     json.put("delivered", replica.delivered().position())
         .put("digest", hex(replica.delivered().digest()))
         .put("ready", replica.status().ready())
-        .putIfSet("quarantined", replica.isQuarantined())
-        .putIf(!replica.status().ready(), "waiting_for", replica.status().waitingFor());
+        .putIfSet("quarantined", replica.isQuarantined());
+    if (!replica.status().ready()) {
+      json.put("waiting_for", replica.status().waitingFor()).put("awaits", replica.awaited());
+    }
     replica.logEnd().ifPresent(end -> json.put("log_end", LogEnds.format(end)));
   }
 

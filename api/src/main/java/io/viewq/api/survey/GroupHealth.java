@@ -32,7 +32,10 @@ record GroupHealth(
     UNKNOWN
   }
 
-  record Unready(String node, String reason) {}
+  /**
+   * @param cutOff whether it is ready by itself, and left out for its broken links
+   */
+  record Unready(String node, String reason, boolean cutOff) {}
 
   static GroupHealth of(
       int group, List<String> roster, Function<String, Finding> findings, Links links) {
@@ -46,7 +49,7 @@ record GroupHealth(
         ready.add(node);
         newest = newest == null || replica.view() > newest.view() ? replica : newest;
       } else {
-        notReady.add(new Unready(node, whyNotReady(finding, replica)));
+        notReady.add(new Unready(node, whyNotReady(finding, replica), /* cutOff= */ false));
       }
     }
     links
@@ -54,7 +57,7 @@ record GroupHealth(
         .forEach(
             (node, why) -> {
               ready.remove(node);
-              notReady.add(new Unready(node, why));
+              notReady.add(new Unready(node, why, /* cutOff= */ true));
             });
     boolean isKnown = roster.stream().map(findings).noneMatch(Finding.Unasked.class::isInstance);
     State state = newest == null ? State.WAITING : State.SERVING;

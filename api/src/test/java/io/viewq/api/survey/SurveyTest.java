@@ -39,14 +39,14 @@ class SurveyTest {
     down.add(2);
     GroupHealth group = nextRound().groups().getFirst();
     assertThat(group.canLose()).isEqualTo(1);
-    assertThat(group.notReady()).containsExactly(new Unready("n2", "not answering"));
+    assertThat(group.notReady()).containsExactly(new Unready("n2", "not answering", false));
 
     down.addAll(Set.of(3, 4));
     replicasAreReady = false;
     group = nextRound().groups().getFirst();
     assertThat(group.state()).isEqualTo(State.WAITING);
     assertThat(group.sequencer()).isNull();
-    assertThat(group.notReady()).contains(new Unready("n1", "waiting for a majority"));
+    assertThat(group.notReady()).contains(new Unready("n1", "waiting for a majority", false));
   }
 
   @Test
@@ -58,7 +58,7 @@ class SurveyTest {
     assertThat(group.state()).isEqualTo(State.SERVING);
     assertThat(group.canLose()).isEqualTo(1);
     assertThat(group.ready()).containsExactly("n1", "n2", "n3", "n4");
-    assertThat(group.notReady()).containsExactly(new Unready("n5", "cut off from n2, n3"));
+    assertThat(group.notReady()).containsExactly(new Unready("n5", "cut off from n2, n3", true));
   }
 
   @Test

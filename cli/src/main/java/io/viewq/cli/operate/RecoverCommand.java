@@ -16,11 +16,11 @@ import io.viewq.admin.nodes.MapSpread;
 import io.viewq.admin.nodes.Nodes;
 import io.viewq.admin.nodes.Recovery;
 import io.viewq.admin.nodes.RecoveryPlan;
+import io.viewq.api.backend.Awaited;
 import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.text.Output;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
-import io.viewq.node.host.HostedGroup;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -257,8 +257,7 @@ public final class RecoverCommand implements Callable<Integer> {
 
   private static void requireNoStoppedReplica(Health health) {
     for (Health.Group group : health.waiting()) {
-      if (group.notReady().stream()
-          .anyMatch(it -> it.reason().contains(HostedGroup.AWAITS_MENDED_PROGRAM))) {
+      if (group.notReady().stream().anyMatch(it -> it.awaited() == Awaited.MENDED_PROGRAM)) {
         throw new CommandException(
             ExitCode.UNAVAILABLE,
             "group %d has a replica that has stopped, and a recovery would go on without its log. See 'viewq status', and 'A stopped replica' in docs/recovery.md."

@@ -1,5 +1,6 @@
 package io.viewq.node.host;
 
+import io.viewq.api.backend.Awaited;
 import io.viewq.api.backend.Backend.ReplicaState;
 import io.viewq.api.backend.RecoveryResult;
 import io.viewq.cluster.topology.KnownZones;
@@ -38,8 +39,11 @@ import org.jspecify.annotations.Nullable;
  * HostContext} have them. Any thread may call it.
  */
 public final class Host {
-  /** How a sound replica begins to say what it waits for, if that is the directory's answer. */
-  public static final String AWAITS_DIRECTORY = "the directory to say which ";
+  private record Obstacle(Awaited kind, String words) {
+    Obstacle(String words) {
+      this(Awaited.OTHER, words);
+    }
+  }
 
   private static final int SAMPLE_MILLIS = 100;
   private static final int COUNT_STRANDED_MILLIS = 1_000;
@@ -320,39 +324,45 @@ public final class Host {
   }
 
   /** Says why a replica would answer no request, though it votes. */
-  private Optional<String> obstacleTo(int number) {
+  private Optional<Obstacle> obstacleTo(int number) {
     if (isRetiring) {
-      return Optional.of("its node to stop and start again");
+      return Optional.of(new Obstacle("its node to stop and start again"));
     }
     if (isFenced() && number != node.cluster().directory()) {
       return Optional.of(
-          "'viewq cluster adopt' or 'viewq cluster discard', since its node is fenced");
+          new Obstacle(
+              "'viewq cluster adopt' or 'viewq cluster discard', since its node is fenced"));
     }
     if (isStuck()) {
-      return Optional.of("its node's disk or a thread, which has stalled");
+      return Optional.of(new Obstacle("its node's disk or a thread, which has stalled"));
     }
     Optional<HostedGroup> group = Optional.ofNullable(group(number));
     return group
         .map(HostedGroup::secondOwners)
         .filter(owners -> !owners.isEmpty())
         .map(
-            owners -> "groups %s to give up its zones, since it has been adopted".formatted(owners))
+            owners ->
+                new Obstacle(
+                    "groups %s to give up its zones, since it has been adopted".formatted(owners)))
         .or(() -> group.flatMap(HostedGroup::unconfirmed).map(Host::describe));
   }
 
-  private static String describe(Unconfirmed unconfirmed) {
-    return AWAITS_DIRECTORY
-        + switch (unconfirmed) {
-          case REVOCATIONS -> "tokens are revoked, since the group is new, upgraded or recovered";
-          case ZONES -> "zones the group still owns, since it is recovered";
-        };
+  private static Obstacle describe(Unconfirmed unconfirmed) {
+    return new Obstacle(
+        Awaited.DIRECTORY,
+        "the directory to say which "
+            + switch (unconfirmed) {
+              case REVOCATIONS ->
+                  "tokens are revoked, since the group is new, upgraded or recovered";
+              case ZONES -> "zones the group still owns, since it is recovered";
+            });
   }
 
   /** A replica may keep its vote though it is of no use to clients. */
   private ReplicaState asPartOfNode(ReplicaState replica) {
     Status own = replica.status();
-    String awaited = obstacleTo(replica.group()).orElse(null);
-    if (!own.ready() || awaited == null) {
+    Obstacle obstacle = obstacleTo(replica.group()).orElse(null);
+    if (!own.ready() || obstacle == null) {
       return replica;
     }
     return new ReplicaState(
@@ -363,14 +373,19 @@ public final class Host {
             own.serving(),
             /* ready= */ false,
             own.clockOffsetMillis(),
-            awaited),
+            obstacle.words()),
         replica.delivered(),
         replica.logEnd(),
         replica.recent(),
-        replica.isQuarantined());
+        replica.isQuarantined(),
+        obstacle.kind());
   }
 
   private static ReplicaState stateOf(HostedGroup group) {
-    return group.replica().state(group.views().recent()).withQuarantine(group.isQuarantined());
+    return group
+        .replica()
+        .state(group.views().recent())
+        .withQuarantine(group.isQuarantined())
+        .awaiting(group.failure().isPresent() ? Awaited.MENDED_PROGRAM : Awaited.OTHER);
   }
 }

@@ -37,8 +37,6 @@ import org.slf4j.LoggerFactory;
  * threads, and the ways between them.
  */
 public final class HostedGroup {
-  /** How a replica that has stopped begins to say what it waits for. */
-  public static final String AWAITS_MENDED_PROGRAM = "a restart or a mended program";
 
   /** How the node's log tells of such a replica. */
   public static final String HAS_STOPPED = " has stopped at position ";
@@ -119,8 +117,7 @@ public final class HostedGroup {
     replica.execute(
         it -> {
           it.stop(
-              AWAITS_MENDED_PROGRAM
-                  + ", since it stopped at position "
+              "a restart or a mended program, since it stopped at position "
                   + cause.position()
                   + " ("
                   + cause.cause()
