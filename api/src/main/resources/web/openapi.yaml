@@ -150,7 +150,9 @@ paths:
                           description: If it was not created, the state of the task that has the id.
                           $ref: "#/components/schemas/State"
                         conflict:
-                          description: Present if that task is unfinished, and differs in payload or lock.
+                          description: >-
+                            Present if that task, finished or not, has another queue, payload, lock, tag, reply_to or
+                            after, or a shorter delay. Yours will then not be carried out.
                           const: true
         default: { $ref: "#/components/responses/Error" }
 
