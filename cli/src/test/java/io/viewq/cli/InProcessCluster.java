@@ -109,8 +109,12 @@ final class InProcessCluster implements AutoCloseable {
 
   /** Waits for so many nodes to ask for their end, as discarded ones do, and ends those named. */
   void awaitDiscarded(int... numbers) throws Exception {
+    awaitEnd(DiscardedException.class, numbers);
+  }
+
+  void awaitEnd(Class<? extends Throwable> reason, int... numbers) throws Exception {
     await(() -> failures.size() == numbers.length);
-    assertThat(failures).hasOnlyElementsOfType(DiscardedException.class);
+    assertThat(failures).hasOnlyElementsOfType(reason);
     crash(numbers);
     failures.clear();
   }
