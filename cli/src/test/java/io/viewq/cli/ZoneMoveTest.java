@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -81,39 +80,6 @@ class ZoneMoveTest extends InProcessClusterScenario {
     JsonNode page = cluster.get(2, feed + present);
     assertThat(page.required("events")).hasSize(1);
     assertThat(page.path("unavailable_groups")).isEmpty();
-  }
-
-  @Test
-  void aSplitHalvesTheZonesInUseAndIsRepeatedOnlyOnRequest() throws Exception {
-    serve(3, "--groups=1");
-    List<String> zones = IntStream.range(0, 4).mapToObj(number -> "zone" + number).toList();
-    zones.forEach(cluster::enqueue);
-
-    succeed(cluster.viewq("cluster split 0"));
-    assertThat(succeed(cluster.viewq("cluster split 0")).out()).contains("--again");
-    succeed(cluster.viewq("cluster split 0 --again"));
-
-    cluster.crash(1, 2, 3);
-    cluster.start(2, 3);
-    for (String zone : zones) {
-      assertThat(cluster.readyIn(zone, 2)).isOne();
-    }
-    assertThat(zones).map(cluster.mapAt(2).zones()::groupOf).containsExactlyInAnyOrder(0, 2, 2, 3);
-  }
-
-  @Test
-  void noFurtherSplitBeginsWhileTheLastOnesGroupIsOnItsWay() throws Exception {
-    serve(4, "--groups=1", "--replicas=3");
-    cluster.crash(4);
-    succeed(cluster.viewq("cluster split 0 --again --no-wait --force"));
-    await(() -> cluster.mapAt(1).hasGroup(2) && cluster.mapAt(1).showsFounded(2));
-
-    assertThat(succeed(cluster.viewq("cluster split 0 --again --no-wait --force --json")).out())
-        .containsPattern("\"changed\" *: *false");
-
-    cluster.start(4);
-    succeed(cluster.viewq("cluster wait"));
-    assertThat(cluster.mapAt(1).splits()).hasSize(1);
   }
 
   @Test

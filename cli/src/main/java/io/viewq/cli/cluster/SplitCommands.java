@@ -75,6 +75,9 @@ public final class SplitCommands {
 
     abstract String whyUnchanged(Topology map);
 
+    /** Does what is left once the result has been printed. */
+    void afterResult(DirectoryClient directory, Topology map) throws InterruptedException {}
+
     @Override
     final void run(DirectoryClient directory) throws IOException, InterruptedException {
       Topology before = MapCommands.newest(directory);
@@ -104,6 +107,9 @@ public final class SplitCommands {
       Result result =
           new Result(map.version(), isNew && !dryRun, isOver(map), groupsIn(map), placesIn(map));
       output.print(result, out -> print(out, result, wasOver ? whyUnchanged(last) : summary(last)));
+      if (!dryRun) {
+        afterResult(directory, last);
+      }
     }
 
     private String summary(Topology map) {
@@ -254,7 +260,11 @@ public final class SplitCommands {
       zones = map.zones().hasGroup(group) ? zonesInUse(map.zones()) : List.of();
       List<GroupSplit> halvings = SplitLineage.of(map, group).halvings();
       earlier = Math.max(0, halvings.size() - 1);
-      if (again && isOver(map)) {
+      if (again && !halvings.isEmpty() && halvings.getLast().unacknowledged()) {
+        output.warn(
+            "the last 'cluster split %d --again' did not finish, so this completes that split, and begins no other"
+                .formatted(group));
+      } else if (again && isOver(map)) {
         earlier = halvings.size();
       } else if (again) {
         output.warn(
@@ -267,7 +277,23 @@ public final class SplitCommands {
               .boxed()
               .min(comparingLong(this::unevenness))
               .orElseThrow();
-      return new MapChange.Halve(group, earlier, salt);
+      boolean acknowledges = again && map.level() >= GroupSplit.ACKNOWLEDGING_LEVEL;
+      return new MapChange.Halve(group, earlier, salt, acknowledges);
+    }
+
+    /** Not sooner, since a run that has printed nothing must be safe to repeat. */
+    @Override
+    void afterResult(DirectoryClient directory, Topology map) throws InterruptedException {
+      int child = groupsIn(map).getFirst();
+      if (again && map.splitOf(child).orElseThrow().unacknowledged()) {
+        try {
+          var _ = directory.propose(Proposal.of(new MapChange.Acknowledge(child)));
+        } catch (IOException e) {
+          output.warn(
+              "the directory has not heard that this has finished (%s), so the next --again may only repeat this result"
+                  .formatted(e.getMessage()));
+        }
+      }
     }
 
     private long unevenness(int salt) {

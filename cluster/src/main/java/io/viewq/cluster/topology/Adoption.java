@@ -234,7 +234,7 @@ public final class Adoption {
       if (!present.hasGroup(split.child()) || unknown.splits().contains(split)) {
         next =
             GroupNumbers.placing(next, split.child(), List.of(placementOf(split.child())))
-                .with(split.withCopied(List.of()));
+                .with(split.withCopied(List.of()).withUnacknowledged(false));
       }
     }
     for (PlannedSite site : unknown.plannedSites()) {

@@ -54,6 +54,7 @@ public final class Editor {
           case MapChange.NoRoom report -> Splits.callOff(map, report);
           case MapChange.Yielded(int group, var heirs) ->
               each(map, heirs, (m, heir) -> recordYield(m, group, heir));
+          case MapChange.Acknowledge(int child) -> Splits.acknowledge(map, child);
           case MapChange.Ask() -> map;
           case MapChange.Reorder report -> reorder(map, report);
           case MapChange.Started(var node) -> start(map, node);

@@ -1,5 +1,6 @@
 package io.viewq.cluster.topology;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.viewq.cluster.config.PastSplit;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.ZoneChoice;
@@ -13,6 +14,8 @@ import java.util.List;
  *     that {@code salt} picks
  * @param site on whose nodes the child is to live, or empty for those of the shared groups
  * @param copied while it is {@code COPYING}, the parent's replicas whose copies are ready
+ * @param unacknowledged whether its proposer has yet to say that it knows the outcome. A command
+ *     that was interrupted can so tell its own split from an earlier one
  */
 public record GroupSplit(
     long version,
@@ -22,7 +25,11 @@ public record GroupSplit(
     int salt,
     String site,
     Stage stage,
-    List<NodeId> copied) {
+    List<NodeId> copied,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unacknowledged) {
+  /** Maps of a lower level cannot hold that mark. */
+  public static final int ACKNOWLEDGING_LEVEL = 3;
+
   /** The split is over once the child's {@link Placement} shows that it has been founded. */
   public enum Stage {
     /** The parent's replicas prepare the child's store. The child's number is only reserved. */
@@ -36,6 +43,19 @@ public record GroupSplit(
   public GroupSplit {
     zones = zones.stream().distinct().sorted().toList();
     copied = copied.stream().distinct().sorted().toList();
+  }
+
+  /** Describes one that needs no acknowledgement. */
+  public GroupSplit(
+      long version,
+      int parent,
+      int child,
+      List<String> zones,
+      int salt,
+      String site,
+      Stage stage,
+      List<NodeId> copied) {
+    this(version, parent, child, zones, salt, site, stage, copied, /* unacknowledged= */ false);
   }
 
   public ZoneChoice choice() {
@@ -68,11 +88,16 @@ public record GroupSplit(
   }
 
   GroupSplit withCopied(List<NodeId> nodes) {
-    return new GroupSplit(version, parent, child, zones, salt, site, stage, nodes);
+    return new GroupSplit(version, parent, child, zones, salt, site, stage, nodes, unacknowledged);
+  }
+
+  GroupSplit withUnacknowledged(boolean isMarked) {
+    return new GroupSplit(version, parent, child, zones, salt, site, stage, copied, isMarked);
   }
 
   GroupSplit decided() {
-    return new GroupSplit(version, parent, child, zones, salt, site, Stage.DECIDED, List.of());
+    return new GroupSplit(
+        version, parent, child, zones, salt, site, Stage.DECIDED, List.of(), unacknowledged);
   }
 
   GroupSplit calledOff() {
@@ -80,6 +105,7 @@ public record GroupSplit(
   }
 
   GroupSplit in(String newSite) {
-    return new GroupSplit(version, parent, child, zones, salt, newSite, stage, copied);
+    return new GroupSplit(
+        version, parent, child, zones, salt, newSite, stage, copied, unacknowledged);
   }
 }

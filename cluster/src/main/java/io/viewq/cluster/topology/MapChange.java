@@ -64,13 +64,24 @@ public sealed interface MapChange {
    *
    * @param earlier how often that has been done to the group. If more often, this does nothing
    * @param salt picks the half
+   * @param acknowledge whether the split is {@linkplain GroupSplit#unacknowledged marked} until an
+   *     {@link Acknowledge}
    */
   @JsonTypeName("split")
   record Halve(
       int group,
       @JsonSetter(nulls = Nulls.AS_EMPTY) int earlier,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) int salt)
-      implements MapChange {}
+      @JsonSetter(nulls = Nulls.AS_EMPTY) int salt,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean acknowledge)
+      implements MapChange {
+    public Halve(int group, int earlier, int salt) {
+      this(group, earlier, salt, /* acknowledge= */ false);
+    }
+  }
+
+  /** Says that the proposer of the split with that child knows its outcome. */
+  @JsonTypeName("acknowledge_split")
+  record Acknowledge(int child) implements MapChange {}
 
   /** Has every node refuse the tokens with these ids. */
   @JsonTypeName("revoke")

@@ -76,7 +76,16 @@ record Splits(ClusterConfig cluster) {
     while (used.contains(salt)) {
       salt = (salt + 1) & Integer.MAX_VALUE;
     }
-    return begin(map, group, List.of(), salt, map.siteOf(group));
+    Topology begun = begin(map, group, List.of(), salt, map.siteOf(group));
+    boolean marks = halve.acknowledge() && map.level() >= GroupSplit.ACKNOWLEDGING_LEVEL;
+    return begun.with(SplitLineage.of(begun, group).halvings().getLast().withUnacknowledged(marks));
+  }
+
+  static Topology acknowledge(Topology map, int child) {
+    return map.with(
+        map.splitOf(child)
+            .orElseThrow(() -> new ConfigException("no split has made a group " + child))
+            .withUnacknowledged(false));
   }
 
   static Topology record(Topology map, MapChange.Copied report) {
