@@ -51,9 +51,9 @@ public final class Adoption {
                 .formatted(inTheWay));
   }
 
-  /** Returns the present map's nodes that are all that keeps the older one's sites out. */
+  /** Returns the present map's nodes that are all that keeps the older one's groups out. */
   public List<NodeId> nodesInTheWay() {
-    List<Member> needed = older.nodes().stream().filter(unknown::isOfASite).toList();
+    List<Member> needed = older.nodes().stream().filter(unknown::isNeeded).toList();
     return present.nodes().stream()
         .filter(member -> needed.stream().anyMatch(it -> isInTheWayOf(it, member)))
         .filter(_ -> !haveBothGivenOutZones())
@@ -126,7 +126,11 @@ public final class Adoption {
     for (Member member : unknown.nodes()) {
       // One that is leaving would be forgotten before its groups could say that they are there.
       // Nothing may begin to move to the others before then either.
-      map = withNode(map, member.in(member.takesReplicas() ? State.JOINING : State.DRAINING));
+      boolean wasRemoved = NodeNumbers.isUsed(present, member.node()) && !unknown.isOfASite(member);
+      map =
+          withNode(
+              map,
+              member.in(member.takesReplicas() && !wasRemoved ? State.JOINING : State.DRAINING));
     }
     map = withProgress(NodeNumbers.withThoseOf(map, older));
     return unknown.takesZones() ? awaitingSecondOwners(withSitesAndSplits(map)) : map;

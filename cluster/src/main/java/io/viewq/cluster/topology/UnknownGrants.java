@@ -76,12 +76,28 @@ public record UnknownGrants(Topology present, Topology older) {
         .toList();
   }
 
-  /** A node whose number has been used is taken for removed, unless an unknown site needs it. */
+  /** A node whose number has been used is taken for removed, unless it {@link #isNeeded}. */
   List<Member> nodes() {
     return older.nodes().stream()
         .filter(it -> present.find(it.node()).isEmpty())
-        .filter(it -> !NodeNumbers.isUsed(present, it.node()) || isOfASite(it))
+        .filter(it -> !NodeNumbers.isUsed(present, it.node()) || isNeeded(it))
         .toList();
+  }
+
+  /** Whether an unknown site or group could neither serve nor be recovered without the node. */
+  boolean isNeeded(Member node) {
+    return isOfASite(node)
+        || groups()
+            .mapToObj(older::replicasOf)
+            .anyMatch(seats -> seats.contains(node.node()) && !hasMajority(seats));
+  }
+
+  private boolean hasMajority(List<NodeId> seats) {
+    long kept =
+        seats.stream()
+            .filter(it -> present.lists(it, older) || !NodeNumbers.isUsed(present, it))
+            .count();
+    return Majority.spare((int) kept, seats.size()) >= 0;
   }
 
   /** Whether the node belongs to one of the unknown sites, open or planned. */

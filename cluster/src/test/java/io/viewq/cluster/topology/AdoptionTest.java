@@ -266,6 +266,20 @@ class AdoptionTest {
   }
 
   @Test
+  void removedNodesComeBackDrainedIfAnAdoptedGroupHasNoMajorityWithoutThem() {
+    Topology forgotten = moveAZone();
+    List<NodeId> lost = forgotten.replicasOf(3).subList(0, 2);
+    recoverFrom(old);
+    lost.forEach(node -> cluster.make(new MapChange.Replace(node, cluster.newAddress())).settle());
+
+    cluster.make(new MapChange.Remind(forgotten));
+
+    assertThat(lost)
+        .map(node -> cluster.map.member(node).state())
+        .containsOnly(Member.State.DRAINING);
+  }
+
+  @Test
   void aReplacementThatIsRepeatedAfterARecoveryIsNotUndoneByTheForgottenOne() {
     MapChange replace = new MapChange.Replace(new NodeId(2), cluster.newAddress());
     Topology forgotten = cluster.make(addNodes("", 1)).make(replace).settle().map;

@@ -71,6 +71,9 @@ final class ProcessDirectory {
 
   /** Like a real one, the process ends once its saved map shows that it has been removed. */
   void start(Host host) {
+    if (cache.get().find(config.self()).isEmpty()) {
+      lane.execute(node::crash);
+    }
     directory.start(
         saved -> {
           host.follow(saved);

@@ -58,7 +58,10 @@ record SimulatedDirectoryLinks(SimulatedProcess process, ProcessDirectory own)
 
   private static boolean isCut(Node one, Node other) {
     Network network = one.cluster.network();
-    return network.isCut(one.id(), other.id()) || network.isCut(other.id(), one.id());
+    return network.isCut(one.id(), other.id())
+        || network.isCut(other.id(), one.id())
+        || !one.reachesRegistry()
+        || !other.reachesRegistry();
   }
 
   private static final class End implements Link {

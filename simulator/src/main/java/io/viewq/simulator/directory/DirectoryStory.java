@@ -121,6 +121,16 @@ final class DirectoryStory {
     operator.recoverGroups();
   }
 
+  /** Reboots the machines that are cut off, so that they return with their logs unapplied. */
+  void cutPowerElsewhere() {
+    List<Node> away =
+        machines.installed().stream()
+            .filter(it -> it.isRunning() && machines.sideOf(it) != 0)
+            .toList();
+    away.forEach(Node::reboot);
+    away.forEach(Node::start);
+  }
+
   /** Mends the cuts. From soon after, nothing excuses a second owner. */
   void reunite() {
     lastOfEachSide.addAll(owners.suspend());

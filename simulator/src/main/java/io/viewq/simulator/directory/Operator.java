@@ -23,10 +23,12 @@ import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.cluster.NodeFiles;
 import io.viewq.simulator.cluster.RunningNode;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** Does what the {@code viewq} command does, with the machines that are in reach. */
@@ -36,6 +38,7 @@ final class Operator {
 
   private final Machines machines;
   private final ClusterConfig cluster;
+  private final Set<Address> discarded = new HashSet<>();
 
   Operator(Machines machines, ClusterConfig cluster) {
     this.machines = machines;
@@ -193,10 +196,30 @@ final class Operator {
       if (machines.answer(node.directory().discard(node.host()::setTasksAside)).orElseThrow()) {
         machines.world.trace().reach("discarded");
         ended.add(node.machine());
+        discarded.add(node.machine().address());
       }
     }
     ended.forEach(Node::crash);
     ended.stream().filter(machine -> isIn(map, machine)).forEach(Node::start);
+  }
+
+  /** Whether the history has a node that has been discarded, and that the cluster does not list. */
+  boolean hasGivenUp(ForgottenPage.History history) {
+    return history.map().nodes().stream()
+        .anyMatch(it -> discarded.contains(it.address()) && !map().lists(it.node(), history.map()));
+  }
+
+  /** Starts the machines that had been removed, if an adoption has brought them back. */
+  void startReturnedNodes() {
+    Topology map = map();
+    for (Node machine : machines.installed()) {
+      if (!machine.isRunning() && isIn(map, machine)) {
+        machine.install(
+            new NodeFiles(machine.files().config(), Optional.of(map), machine.files().founded()));
+        machine.wipe();
+        machine.start();
+      }
+    }
   }
 
   /** Whether {@code viewq cluster discard} would go ahead. */
