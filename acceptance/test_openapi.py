@@ -309,6 +309,9 @@ class OpenApiTest(unittest.TestCase):
             move = {"change": {"action": "move_zones", "zones": ["wh01"], "site": "wh02"}}
             eventually(lambda: "map" in self.call("changeCluster", move))
             eventually(lambda: "decided" in str(self.call("getMap")))
+            halve = {"action": "split", "group": 0, "acknowledge": True}
+            split = {"change": halve, "dry_run": True}
+            eventually(lambda: "unacknowledged" in str(self.call("changeCluster", split)))
             add = {"action": "add", "nodes": [{"address": "127.0.0.1:1100", "site": "wh01"}]}
             self.call("changeCluster", {"change": add})
             drain = {"action": "drain", "nodes": ["n1"]}

@@ -46,7 +46,10 @@ Of 300 seeds, 8 failed, and 3 of the next 600.
 | After an adoption, an outranked replica served until the node had saved the map | A replica refuses requests as soon as any map shows a later era of its group |
 | An adopted group served while the second owner had yet to log that it gives the zones up | The map lists its `second_owners`, and it waits until each has reported |
 | A discard took a known group's majority. It had seemed to serve, on fenced nodes' votes | The check counts ready replicas |
+| An adopted group had most of its seats on nodes that had been removed since, so it could not even be recovered | Those come back as draining |
+| A forgotten group that had lost power and its majority saved no task of its log's tail | `discard` refuses, or needs `--without-last-tasks` |
 
+The last two came once the seeds also restarted nodes and cut the power.
 A wrong guess was that the hello alone keeps two histories apart. Links outlive the map under which they were made.
 
 ## Beside 0.4.0
@@ -59,6 +62,7 @@ A node of 0.4.0 knows no fence, and does not compare addresses. So at level 2 it
 
 - **A forgotten site that is cut off serves on.** The nodes in reach are the same to the byte as those of a cluster that never had it. Its zones get a second owner only when an operator recovers a group, and `recover` says so first.
 - **No number is skipped, and that has a price.** 0.4.0 took a site back after a later move or a new node. Now a move rules that out, and leaves only the discard. A new node with one of the site's names must be replaced first.
+- **Nodes that have removed every node of the recovered directory never hear of it.** One seed in a thousand reached that. To believe a removed key would let it take any cluster over, and to believe the removal would let one stale disk stop the live cluster. `status` names such members, and the simulated operator stops them.
 - A forgotten node outside a forgotten site cannot be adopted once its name has been given out. Its seats count as lost disks.
 - At level 2, two recoveries from one map still give out the same names. Forgotten nodes of 0.4.0 then serve on until the new node is removed, or the level is raised.
 - The marks on unheard nodes stay. They keep a history adoptable while a known node may bring it, and `revoke` needs them.

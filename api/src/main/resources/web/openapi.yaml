@@ -1326,7 +1326,8 @@ paths:
         | `replace` | `node`, `address` |
         | `rebalance`, `upgrade` | |
         | `move_zones` | `zones: [NAME]`, `site?`. Refused if a disk lacks room for the copy or, without `force`, if a node that needs one is silent |
-        | `split` | `group`; `earlier?`, how often it has been halved before; `salt?`, which picks the half. Likewise |
+        | `split` | `group`; `earlier?`, how often it has been halved before; `salt?`, which picks the half; `acknowledge?`, which marks it until an `acknowledge_split`. Likewise |
+        | `acknowledge_split` | `child` |
         | `revoke` | `tokens: [ID]` |
         | `remind` | `map`, an older one with nodes, sites, splits or revocations that a recovery has lost |
       requestBody:
@@ -1370,14 +1371,16 @@ paths:
       summary: List what this node knows and a recovered directory does not
       responses:
         "200":
-          description: Both lists are empty unless the directory has been recovered.
+          description: The lists are empty unless the directory has been recovered.
           content:
             application/json:
               schema:
                 type: object
-                required: [node, fenced, histories, strangers]
+                required: [node, directory_era, fenced, histories, strangers, stalled]
                 properties:
                   node: { type: string }
+                  directory_era: { type: integer, format: int64, description: That of the last recovery of which it has heard. }
+                  stalled: { type: array, description: Its forgotten groups that have no majority. }
                   fenced: { type: boolean, description: Whether it answers no client for that reason. }
                   histories:
                     type: array
@@ -1990,6 +1993,7 @@ components:
                   site: { type: string }
                   stage: { enum: [copying, decided, called_off] }
                   copied: { $ref: "#/components/schemas/Nodes" }
+                  unacknowledged: { type: boolean, description: Its proposer has yet to say that it knows the outcome. }
             groups:
               description: "By number: the shared groups, the directory, and those of sites and splits. A number that was skipped names only n999999999, which is no node. An adopted group lists the `second_owners` that have yet to give up its zones."
               type: array

@@ -94,8 +94,12 @@ class FencedNodesTest extends OldCopiesScenario {
     String discard =
         "cluster discard " + IntStream.of(SITE).mapToObj(cluster::address).collect(joining(" "));
 
-    cluster.start(SITE);
-    await(() -> withOldFiles("status").err().contains("n6 at " + cluster.address(6)));
+    cluster.start(4);
+    await(() -> withOldFiles("status").err().contains("NOT known to be fenced: n5"));
+    assertThat(withOldFiles("cluster discard " + cluster.address(4)).err())
+        .contains("--without-last-tasks");
+    cluster.start(5, 6);
+    await(() -> withOldFiles(discard + " --dry-run").out().split("would save", -1).length == 4);
     assertThat(withOldFiles("cluster adopt " + cluster.address(4)).err()).contains("split a group");
     assertThat(withOldFiles("cluster discard n4").exitCode()).isEqualTo(ExitCode.USAGE.number());
     assertThat(succeed(withOldFiles(discard)).out()).contains("ready.jsonl", "keep it stopped");

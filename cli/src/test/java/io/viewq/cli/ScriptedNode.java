@@ -214,7 +214,13 @@ final class ScriptedNode implements Backend, AutoCloseable {
     @Override
     public CompletableFuture<ForgottenPage> forgotten() {
       return CompletableFuture.completedFuture(
-          new ForgottenPage(new NodeId(map.getNode()), /* fenced= */ false, List.of(), List.of()));
+          new ForgottenPage(
+              new NodeId(map.getNode()),
+              /* directoryEra= */ 0,
+              /* fenced= */ false,
+              List.of(),
+              List.of(),
+              List.of()));
     }
 
     @Override

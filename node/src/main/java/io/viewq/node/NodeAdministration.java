@@ -15,6 +15,7 @@ import io.viewq.group.Checkpoint;
 import io.viewq.node.directory.Directory;
 import io.viewq.node.directory.Founders;
 import io.viewq.node.host.Host;
+import io.viewq.node.host.HostedReplicas;
 import io.viewq.node.relay.Router;
 import java.util.List;
 import java.util.Map;
@@ -149,7 +150,7 @@ record NodeAdministration(
 
   @Override
   public CompletableFuture<ForgottenPage> forgotten() {
-    return directory.forgotten();
+    return directory.forgotten(new HostedReplicas(host)::isStalled);
   }
 
   @Override

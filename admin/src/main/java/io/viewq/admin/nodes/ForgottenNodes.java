@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -24,8 +25,10 @@ import java.util.stream.Stream;
  * cluster's map lists them.
  *
  * @param silent the other nodes of forgotten maps, which did not answer
+ * @param unaware those that answer, and have not heard of the directory's last recovery
  */
-public record ForgottenNodes(Map<Address, ForgottenPage> pages, List<Address> silent) {
+public record ForgottenNodes(
+    Map<Address, ForgottenPage> pages, List<Address> silent, List<Address> unaware) {
   /** One to the map's nodes, one to those that have called them, and one to the rest of theirs. */
   private static final int ROUNDS = 3;
 
@@ -43,8 +46,14 @@ public record ForgottenNodes(Map<Address, ForgottenPage> pages, List<Address> si
       pages.putAll(answers);
       due = answers.values().stream().flatMap(ForgottenNodes::leadsOf).filter(asked::add).toList();
     }
+    long era = pages.values().stream().mapToLong(ForgottenPage::directoryEra).max().orElse(0);
+    List<Address> unaware =
+        pages.entrySet().stream()
+            .filter(it -> it.getValue().directoryEra() < era)
+            .map(Map.Entry::getKey)
+            .toList();
     pages.values().removeIf(page -> page.histories().isEmpty());
-    return new ForgottenNodes(pages, silent);
+    return new ForgottenNodes(pages, silent, unaware);
   }
 
   /** Returns the latest map that any of them has of the same history as that one. */
@@ -58,12 +67,20 @@ public record ForgottenNodes(Map<Address, ForgottenPage> pages, List<Address> si
 
   /** Says, for each forgotten history, what it has and what an operator can do. */
   public List<String> describe() {
-    return pages.keySet().stream()
-        .collect(groupingBy(it -> historyAt(it).map().directoryEra(), TreeMap::new, toList()))
-        .values()
-        .stream()
-        .map(this::describe)
-        .toList();
+    Stream<String> histories =
+        pages.keySet().stream()
+            .collect(groupingBy(it -> historyAt(it).map().directoryEra(), TreeMap::new, toList()))
+            .values()
+            .stream()
+            .map(this::describe);
+    return Stream.concat(histories, describeUnaware().stream()).toList();
+  }
+
+  private Optional<String> describeUnaware() {
+    return Optional.of(
+            "the nodes at %s have not heard that the directory was recovered, and may serve the same zones. If that lasts, they are cut off, or refuse its nodes as removed ones: stop one side"
+                .formatted(unaware))
+        .filter(_ -> !unaware.isEmpty());
   }
 
   private String describe(List<Address> holders) {
@@ -104,7 +121,7 @@ public record ForgottenNodes(Map<Address, ForgottenPage> pages, List<Address> si
     if (history.secondOwners().isEmpty()) {
       return "The directory takes that back as soon as it hears of it";
     }
-    return "Groups %s may have served the same zones since. To keep the forgotten tasks, run 'viewq cluster adopt %s'. To keep those groups', run %s. Either saves the other side's tasks for import"
+    return "Groups %s may have served the same zones since, so stop the robots there. To keep the forgotten tasks, run 'viewq cluster adopt %s'. To keep those groups', run %s. Either saves the other side's tasks for import"
         .formatted(history.secondOwners(), holders.getFirst(), discard);
   }
 

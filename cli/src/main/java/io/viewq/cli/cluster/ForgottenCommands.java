@@ -162,12 +162,19 @@ final class ForgottenCommands {
         description = "A node, as 'viewq status' shows.")
     private List<String> addresses;
 
+    @Option(
+        names = "--without-last-tasks",
+        description =
+            "Go on though a forgotten group has no majority, so that its files may lack its last tasks.")
+    private boolean waivesLastTasks;
+
     @Override
     void run(DirectoryClient directory, Nodes nodes, Topology present)
         throws IOException, InterruptedException {
       Map<Address, ForgottenPage> pages = ask(nodes, addresses);
       pages.values().removeIf(page -> page.histories().isEmpty());
       requireGroupsServeWithout(List.copyOf(pages.values()), nodes, present);
+      pages.values().forEach(this::requireAllTasks);
       if (!dryRun && !pages.isEmpty()) {
         updateFiles(commit(directory, keepingRevocations(List.copyOf(pages.values()), present)));
       }
@@ -202,6 +209,15 @@ final class ForgottenCommands {
               "groups %s do not serve without %s, whose data would be set aside. Start their other nodes, or use 'viewq cluster adopt'"
                   .formatted(needy, page.node()));
         }
+      }
+    }
+
+    private void requireAllTasks(ForgottenPage page) {
+      if (!page.stalled().isEmpty() && !waivesLastTasks) {
+        throw new CommandException(
+            ExitCode.REFUSED,
+            "the forgotten groups %s have no majority, so %s may not have applied their last tasks, and could not save those for import. Start their other nodes, or add --without-last-tasks"
+                .formatted(page.stalled(), page.node()));
       }
     }
 

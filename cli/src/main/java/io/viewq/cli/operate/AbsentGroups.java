@@ -98,10 +98,12 @@ public final class AbsentGroups {
     if (recoversGroups && (plan.recoversDirectory() || plan.map().directoryEra() > 0)) {
       // No answer can show such a site, so only the operator can rule it out.
       out.printf(
-          "The directory's map is a recovered one, and has the sites %s. If the cluster has another, or"
+          "The directory's map is a recovered one, and has %s. If the cluster has a further site, or"
               + " a move that 'viewq cluster show' lacks, its nodes may be serving zones that these groups"
               + " will take for their own. Then stop those nodes, or mend the link to them, first.%n%n",
-          plan.map().sites().stream().map(Site::name).toList());
+          plan.map().sites().isEmpty()
+              ? "no site"
+              : "the sites " + plan.map().sites().stream().map(Site::name).toList());
     }
     List<Integer> absent = absent(plan, isUnheard);
     // Any other group goes by its own log.

@@ -36,6 +36,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -199,16 +200,24 @@ public final class Directory implements MapSource {
     return cache.standing() == MapStanding.FENCED;
   }
 
-  public CompletableFuture<ForgottenPage> forgotten() {
+  /** {@code isStalled} says whether this node has a replica of that group which does not serve. */
+  public CompletableFuture<ForgottenPage> forgotten(IntPredicate isStalled) {
     return CompletableFuture.supplyAsync(
         () ->
             new ForgottenPage(
                 self,
+                cache.newest().directoryEra(),
                 isFenced(),
                 cache.forgottenMaps().stream()
                     .map(it -> ForgottenPage.History.of(cache.newest(), it))
                     .toList(),
-                strangers.recent()),
+                strangers.recent(),
+                new Adoption(cache.newest(), map())
+                    .unknown()
+                    .groups()
+                    .filter(isStalled)
+                    .boxed()
+                    .toList()),
         loop);
   }
 

@@ -153,6 +153,8 @@ final class MapTreeLink implements DirectoryLinks.Listener {
           compared();
         }
       }
+      case DirectoryFrame.Gives _, DirectoryFrame.FromData _, DirectoryFrame.Permits _
+          when isOnlyToListen() -> {}
       case DirectoryFrame.Gives(long version, byte[] map) ->
           take(new Register.Content(version, map));
       case DirectoryFrame.Asks(long id, int _, Proposal proposal) when !mayPass(proposal) ->
@@ -195,6 +197,15 @@ final class MapTreeLink implements DirectoryLinks.Listener {
     return !sender.name().equals(Introduction.GUEST)
         && (!(proposal.change() instanceof MapChange.Report)
             || sender.directoryEra().orElse(Long.MAX_VALUE) >= end.directoryEra());
+  }
+
+  /**
+   * A guest's key may be a removed node's. Only one from a later history has news for this node.
+   */
+  private boolean isOnlyToListen() {
+    Introduction sender = link.introduction();
+    return sender.name().equals(Introduction.GUEST)
+        && sender.directoryEra().orElse(0) <= end.directoryEra();
   }
 
   private void tellHeld(long id, List<Integer> groups) {

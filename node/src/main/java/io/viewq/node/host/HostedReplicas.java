@@ -28,6 +28,12 @@ public record HostedReplicas(Host host) implements LocalReplicas {
         && !host.isFenced();
   }
 
+  /** Whether this node has a replica of the group, and that is in no primary view. */
+  public boolean isStalled(int group) {
+    HostedGroup hosted = host.group(group);
+    return hosted != null && !hosted.status().serving();
+  }
+
   @Override
   public int sequencerOf(int group) {
     HostedGroup hosted = host.group(group);

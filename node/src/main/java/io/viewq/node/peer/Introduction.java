@@ -11,7 +11,8 @@ import java.util.OptionalLong;
  *
  * @param name {@link #GUEST} if this node's map has removed it or given its name to another, or if
  *     its program is too old
- * @param directoryEra that of its map. Release 0.4.0 does not say
+ * @param directoryEra that of its map. Release 0.4.0 does not say, and a removed node is not
+ *     believed
  * @param stranger its address, if it is of another history and this node's map does not list it
  */
 public record Introduction(NodeId name, OptionalLong directoryEra, Optional<Address> stranger) {

@@ -105,7 +105,10 @@ public record PeerIdentity(
     boolean isUnlisted = addressOf(hello.from()).isEmpty() && isFromBeforeARecovery(hello);
     return new Introduction(
         isGuest ? Introduction.GUEST : hello.from(),
-        hello.place().stream().mapToLong(Hello.Place::directoryEra).findAny(),
+        hello.place().stream()
+            .filter(_ -> !isRemoved(hello.from()))
+            .mapToLong(Hello.Place::directoryEra)
+            .findAny(),
         claimedAddress(hello).filter(_ -> isUnlisted || isNamesake(hello)));
   }
 

@@ -63,6 +63,7 @@ class TwoHistoriesTest {
     assertThat(present.answerTo(hello).to()).isEqualTo(hello.from());
     assertThat(greet(forgottenNode(), present, Purpose.DIRECTORY).name())
         .isEqualTo(Introduction.GUEST);
+    assertThat(greet(forgottenNode(), present, Purpose.DIRECTORY).directoryEra()).isEmpty();
   }
 
   /** It then stops, as {@code MapCacheTest} shows. */

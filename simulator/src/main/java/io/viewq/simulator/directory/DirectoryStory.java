@@ -137,6 +137,7 @@ final class DirectoryStory {
     machines.reunite();
 
     machines.runFor(CONTACT_MILLIS);
+    operator.stopNodesThatRefuseAll();
     owners.allowSidesToDiffer(false);
     owners.resume();
     machines.runFor(10_000);
@@ -157,7 +158,10 @@ final class DirectoryStory {
         });
     Topology map = operator.map();
     for (Written task : lastOfEachSide) {
-      if (!owners.isSetAside(task) && !wasGivenUp(task, map) && !isServed(task)) {
+      if (!owners.isSetAside(task)
+          && !wasGivenUp(task, map)
+          && !operator.hasWaivedLastTasks(task.machine(), task.group())
+          && !isServed(task)) {
         throw new CheckFailure("a task has vanished", task.toString());
       }
     }

@@ -11,18 +11,27 @@ import io.viewq.cluster.topology.EraGrant;
 import io.viewq.cluster.topology.ForgottenPage;
 import io.viewq.cluster.topology.MapChange;
 import io.viewq.cluster.topology.MapPage;
+import io.viewq.cluster.topology.NodeNumbers;
 import io.viewq.cluster.topology.Proposal;
 import io.viewq.cluster.topology.ProposalResult;
 import io.viewq.cluster.topology.SplitLineage;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
+import io.viewq.group.Status;
 import io.viewq.group.flush.Consent;
 import io.viewq.group.log.Mark;
 import io.viewq.node.directory.Founders;
+import io.viewq.node.host.HostedReplicas;
+import io.viewq.protocol.wire.QuarantineInfo;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Resume;
+import io.viewq.protocol.wire.Search;
+import io.viewq.protocol.wire.Sought;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.cluster.NodeFiles;
 import io.viewq.simulator.cluster.RunningNode;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,6 +47,10 @@ final class Operator {
 
   private final Machines machines;
   private final ClusterConfig cluster;
+
+  /** By machine, the groups that were discarded without a majority. */
+  private final Map<NodeId, List<Integer>> withoutLastTasks = new HashMap<>();
+
   private final Set<Address> discarded = new HashSet<>();
 
   Operator(Machines machines, ClusterConfig cluster) {
@@ -167,6 +180,7 @@ final class Operator {
         machines.world.trace().reach("group recovered");
       }
     }
+    resume();
   }
 
   /** Returns the nodes that know something which the directory lacks, with what they say. */
@@ -174,7 +188,7 @@ final class Operator {
     Map<RunningNode, ForgottenPage> pages = new LinkedHashMap<>();
     for (RunningNode node : machines.inReach()) {
       machines
-          .answer(node.directory().forgotten())
+          .answer(node.directory().forgotten(new HostedReplicas(node.host())::isStalled))
           .filter(page -> !page.histories().isEmpty())
           .ifPresent(page -> pages.put(node, page));
     }
@@ -191,6 +205,13 @@ final class Operator {
   void discard(List<RunningNode> nodes) {
     List<Node> ended = new ArrayList<>();
     Topology map = map();
+    forgotten()
+        .forEach(
+            (node, page) -> {
+              if (nodes.stream().anyMatch(it -> it.machine().equals(node.machine()))) {
+                withoutLastTasks.put(node.machine().id(), page.stalled());
+              }
+            });
     for (RunningNode node : nodes) {
       machines.world.trace().print(node.machine().id(), () -> "OPERATOR discards");
       if (machines.answer(node.directory().discard(node.host()::setTasksAside)).orElseThrow()) {
@@ -201,6 +222,53 @@ final class Operator {
     }
     ended.forEach(Node::crash);
     ended.stream().filter(machine -> isIn(map, machine)).forEach(Node::start);
+  }
+
+  /** Whether that machine's group was discarded with {@code --without-last-tasks}. */
+  boolean hasWaivedLastTasks(NodeId machine, int group) {
+    return withoutLastTasks.getOrDefault(machine, List.of()).contains(group);
+  }
+
+  /**
+   * Stops the nodes that can never hear of the recovery, since they have removed all that know of
+   * it. {@code viewq status} tells an operator to.
+   */
+  void stopNodesThatRefuseAll() {
+    long era = map().directoryEra();
+    List<RunningNode> aware =
+        machines.running().stream().filter(it -> it.map().directoryEra() == era).toList();
+    for (RunningNode node : machines.running()) {
+      if (!node.directory().isFenced()
+          && aware.stream().allMatch(it -> NodeNumbers.isRemoved(node.map(), it.config().self()))) {
+        machines.world.trace().reach("node stopped that refused all");
+        node.machine().crash();
+      }
+    }
+  }
+
+  /** Ends the quarantine of the groups in reach, without which no new site opens. */
+  void resume() {
+    for (RunningNode node : machines.inReach()) {
+      for (ReplicaState replica : machines.answer(node.host().replicas()).orElse(List.of())) {
+        if (replica.isQuarantined() && replica.status().role() == Status.Role.SEQUENCER) {
+          resume(node, replica.group());
+        }
+      }
+    }
+  }
+
+  private static void resume(RunningNode node, int group) {
+    Search.Builder search = Search.newBuilder().setSought(Sought.QUARANTINES).setGroup(group);
+    ZoneProbes.send(
+        node,
+        group,
+        Request.newBuilder().setSearch(search),
+        reply -> {
+          for (QuarantineInfo found : reply.getFound().getQuarantinesList()) {
+            Resume.Builder resume = Resume.newBuilder().setGroup(group).setEra(found.getEra());
+            ZoneProbes.send(node, group, Request.newBuilder().setResume(resume), _ -> {});
+          }
+        });
   }
 
   /** Whether the history has a node that has been discarded, and that the cluster does not list. */

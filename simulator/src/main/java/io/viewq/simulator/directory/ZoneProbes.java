@@ -112,8 +112,7 @@ final class ZoneProbes {
         });
   }
 
-  private static void send(
-      RunningNode node, int group, Request.Builder request, Consumer<Reply> answer) {
+  static void send(RunningNode node, int group, Request.Builder request, Consumer<Reply> answer) {
     Caller caller =
         new Caller() {
           @Override
