@@ -55,6 +55,7 @@ class Lanes:
 
     def lint(self) -> Iterator[Step]:
         scripts = ["viewq", "dist/bin/viewq", ".ci/run", ".ci/build", "bench/compare", "bench/wide"]
+        scripts.append("frozen/rebuild")
         shellcheck = ["shellcheck", "--external-sources", *scripts, *ROOT.glob("scripts/*")]
         yield Step("shellcheck", [*map(str, shellcheck)], ROOT, expected_s=_FIRST)
         yield Step("python-lint", ["scripts/check-clients", "--lint"], ROOT, expected_s=_FIRST)

@@ -553,3 +553,19 @@ tests:
           - exp_labels: { job: viewq, peer: n5, severity: warning }
             exp_annotations:
               summary: "Most nodes that work with n5 cannot reach it."
+
+  - name: one site of two is quarantined, and later resumed
+    interval: 1m
+    input_series:
+      - { series: 'viewq_node_info{job="viewq", instance="n1", node="n1", site="a"}', values: 1x12 }
+      - { series: 'viewq_node_info{job="viewq", instance="n2", node="n2", site="b"}', values: 1x12 }
+      - { series: 'viewq_quarantined{job="viewq", instance="n1"}', values: 8x4 0x7 }
+      - { series: 'viewq_quarantined{job="viewq", instance="n2"}', values: 0x12 }
+    alert_rule_test:
+      - alertname: ViewqQuarantined
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { job: viewq, site: a, severity: critical }
+            exp_annotations:
+              summary: "Zones at a were recovered or restored, and give out no task until 'viewq resume'."
+      - { alertname: ViewqQuarantined, eval_time: 8m }

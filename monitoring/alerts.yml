@@ -58,6 +58,14 @@ groups:
         annotations:
           summary: "{{ $value }} group(s) {{ with $labels.site }}of {{ . }} {{ end }}would stop at one more failure."
 
+      - alert: ViewqQuarantined
+        expr: |
+          group by (job, site) (viewq_node_info and on (job, instance) viewq_quarantined > 0)
+        labels: { severity: critical }
+        annotations:
+          summary: >-
+            Zones {{ with $labels.site }}at {{ . }} {{ end }}were recovered or restored, and give out no task until 'viewq resume'.
+
       - alert: ViewqReplicaStopped
         expr: viewq_group_stopped == 1
         labels: { severity: critical }

@@ -52,6 +52,7 @@ interface GroupHealth {
   group: number;
   state: "serving" | "waiting" | "unknown";
   can_lose: number;
+  quarantined?: boolean;
   view: number;
   sequencer?: string;
   ready: string[];
@@ -77,8 +78,9 @@ interface Counts {
   cancelled: number;
   arrivals?: number;
   deaths?: number;
-  /** Only a queue's counts have it. */
+  /** Only a queue's counts have these two. */
   paused?: boolean;
+  quarantined?: boolean;
 }
 
 interface Queue extends Counts {

@@ -14,6 +14,9 @@ export function conditionOfGroup(group) {
       ? { tone: "bad", text: "not serving" }
       : { tone: "", text: "not surveyed yet" };
   }
+  if (group.quarantined) {
+    return { tone: "bad", text: "is quarantined" };
+  }
   const degraded = group.can_lose === 0 ? "poor" : "fair";
   return {
     tone: group.not_ready.length === 0 ? "good" : degraded,

@@ -14,7 +14,7 @@ import { nameOf, readCounts } from "./task-set.js";
 
 const REST_MS = 2_000;
 
-/** @type {Exclude<keyof Counts, "paused">[]} */
+/** @type {Exclude<keyof Counts, "paused" | "quarantined">[]} */
 const STATES = [
   "completed",
   "cancelled",
@@ -90,7 +90,9 @@ function showCounts(counts, failure) {
   );
   const total = parts.reduce((sum, { count }) => sum + count, 0);
   const finished = counts ? counts.completed + counts.cancelled : 0;
-  show("progress-counts", [parts, failure, !counts, counts?.paused], () => [
+  show("progress-counts", [parts, failure, !counts, counts?.paused, counts?.quarantined], () => [
+    counts?.quarantined &&
+      el("p", {}, badge("bad", "quarantined"), " No device is given its tasks until viewq resume."),
     counts?.paused && el("p", {}, badge("fair", "paused"), " No device is given its tasks."),
     failure && note("problem", `${counts ? "These counts are old." : "Not known."} ${failure}`),
     counts &&

@@ -51,10 +51,11 @@ function columns(deepest) {
     { title: "Zone", cell: ({ zone }) => userText(zone) },
     {
       title: "Queue",
-      cell: ({ zone, queue, paused, isOld }) => [
+      cell: ({ zone, queue, paused, quarantined, isOld }) => [
         setLink({ zone, kind: "queue", name: queue }),
         " ",
         paused && badge("fair", "paused"),
+        quarantined && badge("bad", "quarantined"),
         oldMark(isOld),
       ],
     },

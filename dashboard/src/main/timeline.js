@@ -7,6 +7,7 @@ const TONES = {
   removed: "poor",
   cold_start: "fair",
   recovered: "bad",
+  new_era: "bad",
   joined: "good",
   resumed: "good",
   founded: "good",

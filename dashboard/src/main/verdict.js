@@ -7,6 +7,9 @@ import { conditionOfGroup, conditionOfNode, RANK, siteOfGroup } from "./health.j
 /** @typedef {{tone: import("./dom.js").Tone, headline: string, detail: string, advice?: string}} Verdict */
 
 const MAX_NAMED = 5;
+const QUARANTINE_ADVICE =
+  "A recovery or restore may have lost claims and completions, so no device there is given a task. " +
+  "Stop the robots, check the floor against the held tasks, and then run viewq resume.";
 
 /** @param {Overview} overview @returns {Verdict} */
 export function verdictOn({ groups, directory, nodes, sites = [] }) {
@@ -39,7 +42,7 @@ export function verdictOn({ groups, directory, nodes, sites = [] }) {
 function adviceOn(groups, nodes) {
   const waiting = groups.filter(({ state }) => state === "waiting");
   if (waiting.length === 0) {
-    return undefined;
+    return groups.some(({ quarantined }) => quarantined) ? QUARANTINE_ADVICE : undefined;
   }
   const needed = new Set(waiting.flatMap((group) => group.not_ready).map(({ node }) => node));
   const absent = nodes
@@ -114,6 +117,10 @@ function verdictOnGroups(groups) {
   }
   if (waiting > 0) {
     return { tone: "bad", headline: `${number(waiting)} of ${all} not serving` };
+  }
+  const quarantined = groups.filter((group) => group.quarantined).length;
+  if (quarantined > 0) {
+    return { tone: "bad", headline: `${number(quarantined)} of ${all} quarantined` };
   }
   const serving = groups.filter((group) => group.state === "serving");
   const [weakest] = serving.toSorted((a, b) => a.can_lose - b.can_lose);

@@ -72,6 +72,13 @@ export class Cluster {
     this.#processes.get(node)?.kill("SIGSTOP");
   }
 
+  /** Gives this cluster, which has not started, the other's data. @param {Cluster} other */
+  restoreFrom(other) {
+    const backup = join(this.#scratch, "backup");
+    other.run("backup", backup);
+    viewq("restore", backup, this.directory);
+  }
+
   /** Runs a command on this cluster, and returns its JSON. @param {string[]} command */
   run(...command) {
     return JSON.parse(viewq(...command, "--cluster", this.directory, "--json"));

@@ -176,3 +176,21 @@ test("a link keeps the keyboard's focus while its list is drawn anew", async (t)
     /^<a [^>]*zone=focus/,
   );
 });
+
+test("a restored cluster says that it is quarantined, until it is resumed", async (t) => {
+  enqueue("restored", 1);
+  const restored = new Cluster(1, "--groups", "2", "--for-restore");
+  t.after(() => restored.close());
+  restored.restoreFrom(cluster);
+  await restored.mend();
+  const page = await openTab(t, browser, restored.url(1));
+  await page.goto(`${restored.url(1)}#zone=restored&queue=pick`);
+
+  await sees(page, "#verdict", /2 of 2 groups quarantined.*run viewq resume/);
+  await sees(page, "#queues tr", "restoredpick quarantined");
+  await sees(page, "#progress-counts", "quarantined");
+  await photograph(page, "quarantined");
+
+  restored.run("resume");
+  await sees(page, "#verdict", "All 2 groups serving");
+});
