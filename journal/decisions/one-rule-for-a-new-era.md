@@ -41,6 +41,10 @@ The first view has a new cause, which 0.4.0 cannot decode, and old recoveries in
 
 No recovery skips the quarantine. Whenever the disks can show that nothing is lost, an ordinary flush serves without one.
 
+## Adoption
+
+A group that is adopted from a second owner has lost nothing of its own, so it was first left out. A trial then gave one pallet to two robots, the second with token 11 after one of sixteen digits. A log entry that only quarantines would have needed its own rules for tokens, sessions and later eras. Instead the map requires an era above the second owners', and the usual flush begins it. The duty is judged by the lineup's era, not the epoch's: a failed flush can leave a later, ordinary one in the new era without its first view.
+
 ## Removed nodes
 
 Two hellos within a minute, from peers with valid certificates, stop the node. It first writes a file, since its next start may reach only nodes as old. A node that is leaving waits 3 s for its last map, or an orderly removal would end in an exit by chance. Old nodes that reach no present member still serve.

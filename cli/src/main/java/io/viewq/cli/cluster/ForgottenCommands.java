@@ -135,7 +135,7 @@ final class ForgottenCommands {
     private static String cost(History history) {
       return history.secondOwners().isEmpty()
           ? ""
-          : " Any tasks that groups %s have in those zones go to files, which 'viewq status' then names."
+          : " Any tasks that groups %s have in those zones go to files, which 'viewq status' then names. Robots may be carrying those out, so the adopted groups end their sessions, and give no task out until you have checked the floor and run 'viewq resume'."
               .formatted(history.secondOwners());
     }
   }

@@ -256,6 +256,9 @@ public final class Adoption {
     List<Placement> groups = new ArrayList<>(map.groups());
     for (int group : unknown.groups().filter(it -> !wasGivenUp(it)).toArray()) {
       Placement adopted = groups.get(group);
+      for (int owner : owners) {
+        adopted = adopted.outranking(present.group(owner).era());
+      }
       groups.set(
           group,
           adopted.withSecondOwners(

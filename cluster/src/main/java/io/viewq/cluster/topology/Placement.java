@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param grant the last one, if there has been any
  * @param secondOwners the groups that must give up its zones before it serves them again, since an
  *     {@link Adoption} has brought it back
+ * @param leastEra above the eras of all second owners that it has had, or 0. Their robots may be at
+ *     its pallets, with higher tokens, so it must begin an era, and with that a quarantine
  */
 public record Placement(
     Assignment assignment,
@@ -31,7 +33,9 @@ public record Placement(
     @JsonInclude(JsonInclude.Include.NON_NULL) @JsonSetter(nulls = Nulls.SET)
         @Nullable EraGrant grant,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Integer> secondOwners) {
+        List<Integer> secondOwners,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        long leastEra) {
   /**
    * That of a number which was {@linkplain GroupNumbers skipped}. Nothing is ever due for it. It
    * names a node that no cluster can have, since the commands of 0.3.0 cannot read an empty one.
@@ -45,7 +49,7 @@ public record Placement(
 
   /** Makes that of a group which has never been granted an era. */
   public Placement(Assignment assignment, List<NodeId> target, boolean founded) {
-    this(assignment, target, founded, null, List.of());
+    this(assignment, target, founded, null, List.of(), 0);
   }
 
   static Placement at(List<NodeId> replicas) {
@@ -128,11 +132,17 @@ public record Placement(
   }
 
   Placement withGrant(EraGrant newGrant) {
-    return new Placement(assignment, target, founded, newGrant, secondOwners);
+    return new Placement(assignment, target, founded, newGrant, secondOwners, leastEra);
   }
 
   Placement withSecondOwners(List<Integer> groups) {
-    return new Placement(assignment, target, founded, grant, groups);
+    return new Placement(assignment, target, founded, grant, groups, leastEra);
+  }
+
+  /** Returns it with the duty to begin an era above that one, and above its own. */
+  Placement outranking(long otherEra) {
+    long least = Math.max(leastEra, Math.max(era(), otherEra) + 1);
+    return new Placement(assignment, target, founded, grant, secondOwners, least);
   }
 
   boolean isVacant() {
@@ -140,15 +150,16 @@ public record Placement(
   }
 
   Placement asFounded() {
-    return new Placement(assignment, target, /* founded= */ true, grant, secondOwners);
+    return new Placement(assignment, target, /* founded= */ true, grant, secondOwners, leastEra);
   }
 
   Placement towards(List<NodeId> newTarget) {
-    return new Placement(assignment, newTarget, founded, grant, secondOwners);
+    return new Placement(assignment, newTarget, founded, grant, secondOwners, leastEra);
   }
 
   Placement wishing(List<NodeId> replicas) {
-    return new Placement(assignment.wishing(replicas), target, founded, grant, secondOwners);
+    return new Placement(
+        assignment.wishing(replicas), target, founded, grant, secondOwners, leastEra);
   }
 
   /** Returns it without the step under way, and with the same target. */
@@ -166,7 +177,8 @@ public record Placement(
         target,
         /* founded= */ true,
         grant,
-        secondOwners);
+        secondOwners,
+        leastEra);
   }
 
   static <T> List<T> without(List<T> items, List<T> others) {

@@ -304,7 +304,7 @@ public final class Flush {
   private View nextView(Cut cut, NavigableMap<NodeId, ReplicaReport> reports, long downtimeMillis) {
     View last = log.lastView();
     TreeSet<NodeId> members = new TreeSet<>(cut.counted());
-    boolean recovers = cut.cause() == Cause.RECOVERED;
+    boolean recovers = cut.cause() == Cause.RECOVERED || beginsRequiredEra(cut);
     Roster roster =
         new Roster(recovers ? cut.lineup().recoveredIn(epoch) : cut.lineup(), List.of());
     // After a recovery the absent replicas may hold a different history, so they lose their votes.
@@ -331,8 +331,14 @@ public final class Flush {
         downtimeMillis);
   }
 
+  /** A flush that set out without an era ends as usual, and its sequencer then gives up. */
+  private boolean beginsRequiredEra(Cut cut) {
+    return intent.era != null && local.location().owesEra(cut.log());
+  }
+
   private Cause cause(Cut cut) {
-    if (cut.needsNewEra() && Invariant.present(intent.era).isGranted()) {
+    if ((cut.needsNewEra() || beginsRequiredEra(cut))
+        && Invariant.present(intent.era).isGranted()) {
       return Cause.NEW_ERA;
     }
     return cut.isWide() || intent.isWide() ? cut.cause() : intent.cause;

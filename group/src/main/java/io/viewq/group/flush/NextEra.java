@@ -34,7 +34,10 @@ final class NextEra {
   @Nullable Era eraFor(Cut cut, Epoch newest) {
     Epoch logged = cut.log().end().epoch();
     // A flush that failed has left promises in its era, and may be tried again there.
-    if (era != null && era.number() >= newest.era() && era.number() > logged.era()) {
+    if (era != null
+        && era.number() >= newest.era()
+        && era.number() > logged.era()
+        && era.number() >= local.location().leastEra()) {
       return era;
     }
     era = null;
@@ -42,7 +45,9 @@ final class NextEra {
       Epoch highest = logged.isAfter(newest) ? logged : newest;
       ask(
           new Era.Request(
-              highest.nextEra(local.environment().clock().wallMillis()),
+              Math.max(
+                  highest.nextEra(local.environment().clock().wallMillis()),
+                  local.location().leastEra()),
               cut.lineup().era(),
               local.environment().random().nextLong(),
               cut.cause() == Cause.RECOVERED));

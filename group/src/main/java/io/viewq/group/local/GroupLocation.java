@@ -5,6 +5,7 @@ import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
 import io.viewq.group.View;
 import io.viewq.group.log.GroupLog;
+import io.viewq.group.log.LogOutline;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -25,6 +26,7 @@ public final class GroupLocation {
   private Assignment assignment;
   private Optional<String> foundingAwaits = Optional.empty();
   private Optional<NodeId> backupHolder = Optional.empty();
+  private long leastEra;
   private boolean isKnownFounded;
   private boolean isDismissed;
   private @Nullable KnownPeers known;
@@ -54,6 +56,21 @@ public final class GroupLocation {
       backupHolder = holder;
       known = null;
     }
+  }
+
+  /** See {@link io.viewq.group.replica.Replica#requireEra}. */
+  public void requireEra(long least) {
+    leastEra = least;
+  }
+
+  public long leastEra() {
+    return leastEra;
+  }
+
+  /** Whether a group with that log has yet to begin the era that the host requires. */
+  public boolean owesEra(LogOutline outline) {
+    View last = outline.lastView();
+    return last != null && outline.holdsData() && last.lineup().era() < leastEra;
   }
 
   public void dismiss() {

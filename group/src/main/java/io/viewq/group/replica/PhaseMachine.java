@@ -227,12 +227,18 @@ final class PhaseMachine {
       sequencer.tick(retiring, lagsInApplying);
       if (hasSlowLinks && !hadSlowLinks && isNeededToReplaceItself()) {
         giveUp(local.self() + " has slow links");
+      } else if (owesEra()) {
+        giveUp("the host requires a new era");
       } else if (sequencer.mustResign()) {
         giveUp(local.self() + " resigned");
       } else if (sequencer.needsColdStart() && isWilling()) {
         flush(Flush.Intent.coldStart(local.location().latest().replicas()));
       }
     }
+  }
+
+  private boolean owesEra() {
+    return local.location().leastEra() > 0 && local.location().owesEra(local.log().outline());
   }
 
   private boolean isNeededToReplaceItself() {

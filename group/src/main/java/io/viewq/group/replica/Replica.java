@@ -456,6 +456,15 @@ public final class Replica implements Group {
   }
 
   /**
+   * Has the group go on as after a recovery, in that era or a later one, unless it has done so. It
+   * needs no consent, since the usual flush loses no entry. A host asks for it when others have
+   * acted in the group's place.
+   */
+  public void requireEra(long least) {
+    local.location().requireEra(least);
+  }
+
+  /**
    * Names a node outside the group that runs a replica on a backup, for a recovery to go on from.
    * The others count it among their peers, and it does not depart meanwhile.
    */

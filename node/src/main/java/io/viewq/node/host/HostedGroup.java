@@ -190,7 +190,8 @@ public final class HostedGroup {
 
   /**
    * Whether the map shows that another history has the group's zones: a later era of it, of which
-   * the replica hears only once the map is saved, or one of its {@link #secondOwners}.
+   * the replica hears only once the map is saved, or one of its {@link #secondOwners}. After the
+   * latter, the group must also have begun its {@link Placement#leastEra}.
    */
   boolean isSuperseded() {
     Topology map = maps.get();
@@ -200,6 +201,11 @@ public final class HostedGroup {
     Placement placement = map.group(number());
     long era = placement.assignment().lineup().era();
     return !placement.secondOwners().isEmpty()
+        || (placement.leastEra() > 0
+            && delivered
+                .view()
+                .filter(view -> view.lineup().era() >= placement.leastEra())
+                .isEmpty())
         || (era > 0 && delivered.view().filter(view -> view.epoch().era() < era).isPresent());
   }
 

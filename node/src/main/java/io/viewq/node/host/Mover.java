@@ -87,9 +87,7 @@ final class Mover {
     start(this::seatsThisNode);
     ordering
         .replicas()
-        .forEach(
-            host ->
-                host.assign(map.group(host.group()).assignment(), map.showsFounded(host.group())));
+        .forEach(host -> host.assign(map.group(host.group()), map.showsFounded(host.group())));
     if (map.find(node.self()).isEmpty()) {
       // A removed node hears of no later map, so a replica must not wait for one.
       ordering.replicas().forEach(host -> host.touch().dismiss());

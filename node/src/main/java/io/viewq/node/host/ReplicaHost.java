@@ -2,6 +2,7 @@ package io.viewq.node.host;
 
 import io.viewq.api.backend.Backend.ReplicaState;
 import io.viewq.api.backend.Backend.SeenView;
+import io.viewq.cluster.topology.Placement;
 import io.viewq.group.Application;
 import io.viewq.group.Assignment;
 import io.viewq.group.Checkpoint;
@@ -100,7 +101,8 @@ final class ReplicaHost {
     isLeaving = !newest.wish().wants(self);
   }
 
-  void assign(Assignment newest, boolean isFounded) {
+  void assign(Placement placement, boolean isFounded) {
+    Assignment newest = placement.assignment();
     // A wish that a recovery has forgotten would keep a replica here that its group never calls.
     boolean isNewlyRecovered = newest.lineup().era() > assignment.lineup().era();
     setAssignment(newest);
@@ -109,6 +111,7 @@ final class ReplicaHost {
     } else {
       touch().reassign(newest);
     }
+    touch().requireEra(placement.leastEra());
   }
 
   /** Returns the replica's state, with those views as its recent ones. */

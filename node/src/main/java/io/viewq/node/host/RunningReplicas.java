@@ -93,7 +93,9 @@ final class RunningReplicas {
                 node.tuning().replicas(),
                 splitter.inheritanceOf(map, number),
                 ZoneSets.firstPosition(map, number));
-        ordering.add(open(number, config, cacheBytes / numbers.size()));
+        ReplicaHost host = open(number, config, cacheBytes / numbers.size());
+        ordering.add(host);
+        host.touch().requireEra(map.group(number).leastEra());
       }
     }
   }

@@ -58,6 +58,28 @@ final class ForgottenScenariosTest {
   }
 
   @Test
+  void aSiteThatIsAdoptedFromASecondOwnerIsQuarantinedInALaterEra() {
+    begin(3);
+    Written forgotten = addWest();
+    forgetAndServe("west-dock");
+    story.reunite();
+    long secondOwnersEra = operator.map().group(0).era();
+
+    operator.adopt(history());
+    machines.runFor(20_000);
+
+    assertThat(story.isServed(forgotten)).isTrue();
+    int group = operator.map().site("west").orElseThrow().firstGroup();
+    assertThat(operator.map().group(group).assignment().lineup().era())
+        .isGreaterThan(secondOwnersEra);
+    assertThat(machines.inReach())
+        .flatMap(node -> machines.answer(node.host().replicas()).orElseThrow())
+        .filteredOn(replica -> replica.group() == group)
+        .hasSize(3)
+        .allMatch(replica -> replica.isQuarantined());
+  }
+
+  @Test
   void aDiscardedSiteSavesItsTasksAndTheSecondOwnerGoesOn() {
     begin(3);
     Written forgotten = addWest();
