@@ -82,6 +82,14 @@
         <artifactId>viewq-protocol</artifactId>
         <version>${project.version}</version>
       </dependency>
+      <!-- For @KnownIssue. -->
+      <dependency>
+        <groupId>io.viewq</groupId>
+        <artifactId>viewq-protocol</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+        <scope>test</scope>
+      </dependency>
       <dependency>
         <groupId>io.viewq</groupId>
         <artifactId>viewq-group</artifactId>
@@ -249,13 +257,6 @@
     <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <!-- For @ExpectedToFail, which marks the test of each known issue. -->
-    <dependency>
-      <groupId>org.junit-pioneer</groupId>
-      <artifactId>junit-pioneer</artifactId>
-      <version>2.3.0</version>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -5,21 +5,13 @@ import os
 import re
 import subprocess
 from collections import defaultdict
-from dataclasses import dataclass
 from pathlib import Path
 from xml.etree import ElementTree
 
-from results import java_cases, method_of
+from results import Test, java_cases, method_of
 
 _POM = {"": "http://maven.apache.org/POM/4.0.0"}
 _SUREFIRE = ".//plugin[artifactId='maven-surefire-plugin']/configuration/"
-
-
-@dataclass(frozen=True)
-class Test:
-    method: str
-    """As class#method."""
-    unique_id: str
 
 
 class Module:
@@ -41,11 +33,11 @@ class Module:
 
         The tag `manual` marks a tool that is written as a test.
         """
-        everything = ["--scan-classpath=target/test-classes", "--include-classname=.*"]
-        everything += ["--exclude-tag=manual"]
-        dry = ["--config=junit.platform.execution.dryRun.enabled=true", "--details=none"]
-        subprocess.run(self.junit(reports, *everything, *dry), cwd=self.directory, check=True)
-        return sorted(map(_test_of, java_cases(reports)), key=lambda test: test.unique_id)
+        cases = self._dry_run(reports / "all", "--exclude-tag=manual", "--fail-if-no-tests")
+        # A report does not name a test's tags.
+        known = set(map(method_of, self._dry_run(reports / "known", "--include-tag=known-issue")))
+        tests = (Test(method_of(it), _unique_id_of(it), method_of(it) in known) for it in cases)
+        return sorted(tests, key=lambda test: test.unique_id)
 
     def junit(self, reports: Path, *arguments: str) -> list[str]:
         """Returns a command to run in the module's directory."""
@@ -58,21 +50,27 @@ class Module:
         path = f"{target}/test-classes:{target}/classes:{(target / 'test.classpath').read_text()}"
         java = [f"{os.environ['JAVA_HOME']}/bin/java", "-ea", *options.split(), "-cp", path]
         launcher = ["org.junit.platform.console.ConsoleLauncher", "execute", "--disable-banner"]
-        reporting = ["--disable-ansi-colors", "--fail-if-no-tests", f"--reports-dir={reports}"]
+        reporting = ["--disable-ansi-colors", f"--reports-dir={reports}"]
         return [*java, *launcher, *reporting, *arguments]
 
     def environment(self) -> dict[str, str]:
         variables = self._poms[0].findall(_SUREFIRE + "environmentVariables/*", _POM)
         return {each.tag.rpartition("}")[2]: each.text or "" for each in variables}
 
+    def _dry_run(self, reports: Path, *options: str) -> list[ElementTree.Element]:
+        everything = ["--scan-classpath=target/test-classes", "--include-classname=.*"]
+        dry = ["--config=junit.platform.execution.dryRun.enabled=true", "--details=none"]
+        command = self.junit(reports, *everything, *dry, *options)
+        subprocess.run(command, cwd=self.directory, check=True)
+        return java_cases(reports)
+
     def _setting(self, path: str) -> str:
         found = (pom.findtext(path, namespaces=_POM) for pom in self._poms)
         return next(text for text in found if text is not None)
 
 
-def _test_of(case: ElementTree.Element) -> Test:
-    unique_id = case.findtext("system-out", "").split("unique-id: ")[1].splitlines()[0]
-    return Test(method_of(case), unique_id)
+def _unique_id_of(case: ElementTree.Element) -> str:
+    return case.findtext("system-out", "").split("unique-id: ")[1].splitlines()[0]
 
 
 def by_class(tests: list[Test]) -> dict[str, list[Test]]:

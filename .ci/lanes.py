@@ -9,8 +9,8 @@ from pathlib import Path
 
 import costs
 from costs import Cost
-from java import Module, Test, by_class, deal
-from results import Tally, count_java, count_node, count_planted, count_unittest, java_cases
+from java import Module, by_class, deal
+from results import Tally, Test, count_java, count_node, count_planted, count_unittest, java_cases
 from scheduler import Step
 
 ROOT = Path(__file__).resolve().parent.parent
@@ -73,7 +73,7 @@ class Lanes:
             reports = [copy / it.name / "target/surefire-reports" for it in modules]
             return count_java(
                 (case for each in reports for case in java_cases(each)),
-                (test.method for it in modules for test in self._tests[it]),
+                [test for it in modules for test in self._tests[it]],
             )
 
         command = ["mvn", "verify", "--batch-mode", "--no-transfer-progress", "--threads", "1"]
@@ -164,7 +164,7 @@ class Lanes:
 
 
 def _count_shard(reports: Path, tests: list[Test], _: str) -> Tally:
-    return count_java(java_cases(reports), (test.method for test in tests))
+    return count_java(java_cases(reports), tests)
 
 
 LANES: dict[str, Callable[[Lanes], Iterator[Step]]] = {

@@ -89,8 +89,8 @@ def _report(finished: list[Finished]) -> int:
     for each in failed:
         for failure in each.tally.failures:
             print(f"FAIL {each.step.name}: {failure}")
-    known = sum(each.tally.expected_failures for each in finished)
-    print(f"{known} tests of known issues failed as they are marked to. Logs are in {_LOGS}.")
+    known = sum(each.tally.known_issues for each in finished)
+    print(f"{known} tests of known issues showed their wrong outcomes. Logs are in {_LOGS}.")
     passed = sum(each.tally.passed for each in finished)
     print(f"{passed} passed, {sum(len(each.tally.failures) for each in failed)} failed")
     return 1 if failed else 0

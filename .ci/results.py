@@ -1,17 +1,25 @@
 """Counts tests from their runners' reports. A test that did not run is a failure."""
 
 import re
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 from xml.etree import ElementTree
 
 
+@dataclass(frozen=True)
+class Test:
+    method: str
+    """As class#method."""
+    unique_id: str
+    is_known_issue: bool = False
+
+
 @dataclass
 class Tally:
     passed: int = 0
-    expected_failures: int = 0
-    """Tests of known issues, which ran and failed as they are marked to."""
+    known_issues: int = 0
+    """Tests of known issues, which ran and showed their wrong outcomes."""
     failures: list[str] = field(default_factory=list)
 
 
@@ -26,17 +34,18 @@ def method_of(case: ElementTree.Element) -> str:
     return case.attrib["classname"] + "#" + re.split(r"[(\[]", case.attrib["name"])[0]
 
 
-def count_java(cases: Iterable[ElementTree.Element], discovered: Iterable[str]) -> Tally:
-    """Takes the methods that should have run, as `method_of` names them."""
+def count_java(cases: Iterable[ElementTree.Element], discovered: Collection[Test]) -> Tally:
+    """Takes the tests that should have run."""
     tally = Tally()
-    missing = set(discovered)
+    missing = {test.method for test in discovered}
+    known_issues = {test.method for test in discovered if test.is_known_issue}
     for case in cases:
         missing.discard(method_of(case))
         problem = next((it for it in case if it.tag in ("failure", "error", "skipped")), None)
-        if problem is None:
+        if problem is None and method_of(case) in known_issues:
+            tally.known_issues += 1
+        elif problem is None:
             tally.passed += 1
-        elif problem.tag == "skipped" and _is_expected_failure(problem.text or ""):
-            tally.expected_failures += 1
         else:
             why = problem.get("message") or problem.text or ""
             name = f"{case.attrib['classname']}#{case.attrib['name']}"
@@ -45,36 +54,30 @@ def count_java(cases: Iterable[ElementTree.Element], discovered: Iterable[str]) 
     return tally
 
 
-def _is_expected_failure(trace: str) -> bool:
-    """An assumption that fails within such a test is thrown from elsewhere, and is a plain skip."""
-    first_frame = re.search(r"^\s+at (.*)", trace, re.MULTILINE)
-    return first_frame is not None and "ExpectedToFailExtension" in first_frame[1]
-
-
 def count_unittest(output: str) -> Tally:
     closing = re.search(r"^Ran (\d+) tests? in .*\n\n(?:OK|FAILED)(.*)", output, re.MULTILINE)
     if closing is None:
         return Tally(failures=["ran no test"])
     counts = {kind: int(n) for kind, n in re.findall(r"(\w[\w ]*)=(\d+)", closing[2])}
-    return _tally(int(closing[1]), counts.pop("expected failures", 0), counts)
+    return _tally(int(closing[1]), counts)
 
 
 def count_node(output: str) -> Tally:
     """Reads the closing lines of the TAP reporter."""
     counts = {kind: int(n) for kind, n in re.findall(r"^# (\w+) (\d+)$", output, re.MULTILINE)}
-    bad = {kind: counts.get(kind, 0) for kind in ("fail", "cancelled", "skipped")}
-    return _tally(counts.get("tests", 0), counts.get("todo", 0), bad)
+    bad = {kind: counts.get(kind, 0) for kind in ("fail", "cancelled", "skipped", "todo")}
+    return _tally(counts.get("tests", 0), bad)
 
 
 def count_planted(output: str) -> Tally:
     closing = re.search(r"^(\d+) of (\d+) bugs survived$", output, re.MULTILINE)
     if closing is None:
         return Tally(failures=["gave no verdict"])
-    return _tally(int(closing[2]), 0, {"survived": int(closing[1])})
+    return _tally(int(closing[2]), {"survived": int(closing[1])})
 
 
-def _tally(ran: int, expected_failures: int, bad: dict[str, int]) -> Tally:
+def _tally(ran: int, bad: dict[str, int]) -> Tally:
     failures = [f"{kind} ({i + 1} of {n})" for kind, n in bad.items() for i in range(n)]
     if ran == 0 and not failures:
         return Tally(failures=["ran no test"])
-    return Tally(max(0, ran - expected_failures - len(failures)), expected_failures, failures)
+    return Tally(max(0, ran - len(failures)), failures=failures)

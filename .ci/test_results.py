@@ -7,9 +7,9 @@ import unittest
 from pathlib import Path
 from xml.etree import ElementTree
 
-from java import Module, Test, deal
+from java import Module, deal
 from lanes import ROOT
-from results import Tally, count_java, count_node, count_planted, count_unittest, java_cases
+from results import Tally, Test, count_java, count_node, count_planted, count_unittest, java_cases
 
 
 class JavaTest(unittest.TestCase):
@@ -22,18 +22,19 @@ class JavaTest(unittest.TestCase):
                 module.junit(Path(scratch), *selectors), cwd=module.directory, check=True
             )
 
-            tally = count_java(java_cases(Path(scratch)), [test.method for test in found])
+            tally = count_java(java_cases(Path(scratch)), found)
 
         self.assertGreaterEqual(tally.passed, len(others))
         self.assertEqual(tally.failures, [f"{left_out.method}: was discovered but did not run"])
 
-    def test_only_an_expected_failure_may_be_skipped(self) -> None:
-        marked = "Aborted\n\tat org.junitpioneer.jupiter.ExpectedToFailExtension.invoke()"
-        assumed = "Aborted\n\tat org.junit.jupiter.api.Assumptions.assumeTrue()\n" + marked
+    def test_a_known_issue_is_counted_apart(self) -> None:
+        self.assertEqual(_count("", is_known_issue=True), Tally(known_issues=1))
+        self.assertEqual(_count("", is_known_issue=False), Tally(passed=1))
 
-        self.assertEqual(_count(f"<skipped>{marked}</skipped>"), Tally(expected_failures=1))
-        for outcome in (f"<skipped>{assumed}</skipped>", "<skipped/>", "<failure/>", "<error/>"):
-            self.assertEqual(len(_count(outcome).failures), 1, outcome)
+    def test_not_even_a_known_issue_may_fail_or_be_skipped(self) -> None:
+        for is_known_issue in (False, True):
+            for outcome in ("<skipped/>", "<failure/>", "<error/>"):
+                self.assertEqual(len(_count(outcome, is_known_issue).failures), 1, outcome)
 
     def test_shards_hold_each_test_once(self) -> None:
         tests = [Test(f"T#{number}", "") for number in range(7)]
@@ -52,12 +53,13 @@ class T(unittest.TestCase):
     def test_fails(self): self.fail()
     def test_skips(self): self.skipTest("")
     @unittest.expectedFailure
-    def test_known(self): self.fail()
+    def test_may_fail_anywhere(self): self.fail()
 unittest.main()
 """
         tally = count_unittest(_output(sys.executable, "-c", source))
 
-        self.assertEqual(tally, Tally(1, 1, ["failures (1 of 1)", "skipped (1 of 1)"]))
+        kinds = ("failures", "skipped", "expected failures")
+        self.assertEqual(tally, Tally(1, 0, [f"{kind} (1 of 1)" for kind in kinds]))
 
     def test_node(self) -> None:
         source = """
@@ -79,9 +81,9 @@ test.skip("skips", () => {});
         self.assertTrue(count_unittest("Ran 0 tests in 0.000s\n\nOK").failures)
 
 
-def _count(outcome: str) -> Tally:
+def _count(outcome: str, is_known_issue: bool) -> Tally:
     case = ElementTree.fromstring(f'<testcase classname="T" name="t(int)[1]">{outcome}</testcase>')
-    return count_java([case], ["T#t"])
+    return count_java([case], [Test("T#t", "", is_known_issue)])
 
 
 def _output(*command: str) -> str:

@@ -47,6 +47,11 @@
       <artifactId>viewq-cluster</artifactId>
       <type>test-jar</type>
     </dependency>
+    <dependency>
+      <groupId>io.viewq</groupId>
+      <artifactId>viewq-protocol</artifactId>
+      <type>test-jar</type>
+    </dependency>
   </dependencies>
 
   <build>

@@ -47,6 +47,11 @@
       <artifactId>archunit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.viewq</groupId>
+      <artifactId>viewq-protocol</artifactId>
+      <type>test-jar</type>
+    </dependency>
   </dependencies>
 
   <build>

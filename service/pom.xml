@@ -36,5 +36,10 @@
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.viewq</groupId>
+      <artifactId>viewq-protocol</artifactId>
+      <type>test-jar</type>
+    </dependency>
   </dependencies>
 </project>

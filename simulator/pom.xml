@@ -39,6 +39,11 @@
       <artifactId>junit-platform-launcher</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.viewq</groupId>
+      <artifactId>viewq-protocol</artifactId>
+      <type>test-jar</type>
+    </dependency>
   </dependencies>
 
   <build>

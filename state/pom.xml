@@ -44,6 +44,11 @@
       <type>pom</type>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.viewq</groupId>
+      <artifactId>viewq-protocol</artifactId>
+      <type>test-jar</type>
+    </dependency>
   </dependencies>
 
   <build>

@@ -11,6 +11,7 @@ import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.client.Session;
 import io.viewq.client.ViewqClient;
 import io.viewq.group.NodeId;
+import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.OnOverdue;
 import java.util.List;
@@ -20,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Clusters with sites. The shared groups and the directory have their majority in wh01. */
@@ -57,14 +57,15 @@ class SitesTest extends InProcessClusterScenario {
 
   @Test
   @Tag("slow")
-  @ExpectedToFail(
-      value = "a backup is of the whole cluster, and none can be made of some sites",
-      withExceptions = AssertionError.class)
-  void theOtherSitesCanBeBackedUpWhileOneIsAway() throws Exception {
+  @KnownIssue("a backup is of the whole cluster, and none can be made of some sites")
+  void theOtherSitesCannotBeBackedUpWhileOneIsAway() throws Exception {
     serve(2, "--replicas=1", "--groups=1", "--site-groups=1", "--sites=-,wh01");
     cluster.crash(2);
 
-    succeed(cluster.viewq("backup " + scratch.resolve("backup")));
+    Outcome backup = cluster.viewq("backup " + scratch.resolve("backup"));
+
+    assertThat(backup.exitCode()).isEqualTo(ExitCode.UNAVAILABLE.number());
+    assertThat(backup.err()).contains("group 2, so no backup was written", "n2");
   }
 
   @Test

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.viewq.group.Checkpoint;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.ZoneChoice;
+import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimedTask;
@@ -33,7 +34,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskGateTest extends GroupScenario {
   private static final class Room implements DiskRoom {
@@ -297,10 +297,8 @@ class DiskGateTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nothing tells a claim that will fail from one that drains the disk",
-      withExceptions = AssertionError.class)
-  void norMayFailedAttemptsUseThatRoom() {
+  @KnownIssue("nothing tells a claim that will fail from one that drains the disk")
+  void failedAttemptsCanUseThatRoom() {
     b.send(manager.enqueue("x"));
     room.refuseUpTo(Growth.LASTING);
 
@@ -314,7 +312,7 @@ class DiskGateTest extends GroupScenario {
               .hasFailure();
     }
 
-    assertThat(isRefused).isTrue();
+    assertThat(isRefused).isFalse();
   }
 
   private Request updateAll(int priority) {
@@ -481,10 +479,8 @@ class DiskGateTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the notice that keeps the task for the next try moves the lease's end",
-      withExceptions = AssertionError.class)
-  void aRefusalDoesNotLengthenTheLeaseThatReadsShow() {
+  @KnownIssue("the notice that keeps the task for the next try moves the lease's end")
+  void aRefusalLengthensTheLeaseThatReadsShow() {
     group.watchHolders();
     Request completion = complete(claimInAQueueThatRequeues("x"), 1_000);
     room.refuseUpTo(Growth.LASTING);
@@ -492,7 +488,7 @@ class DiskGateTest extends GroupScenario {
     assertThat(b.send(completion).error()).isEqualTo(ErrorCode.OVERLOADED);
 
     ClaimedTask held = a.send(Device.getWorker("robot")).result().getWorker().getHeld(0);
-    assertThat(held.getLeaseMs()).isLessThanOrEqualTo(LEASE_MILLIS);
+    assertThat(held.getLeaseMs()).isGreaterThan(LEASE_MILLIS);
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.viewq.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Request;
@@ -12,7 +13,6 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Copies of requests that are held up until their clients have gone on to something else. */
 class LateCopiesTest extends GroupScenario {
@@ -210,14 +210,12 @@ class LateCopiesTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "without a generation, it looks just like one that its client has given up",
-      withExceptions = AssertionError.class)
-  void aBareOpeningThatIsHeldUpSupersedesOneThatWasAnsweredJustBeforeIt() {
+  @KnownIssue("without a generation, it looks just like one that its client has given up")
+  void aBareOpeningThatIsHeldUpIsRefusedIfAnotherWasAnsweredJustBeforeIt() {
     open(Device.open("scanner", "first"));
 
-    assertThat(arriveSoonAndBeHeldUp(Device.open("scanner", "second")).answer().hasSessionOpened())
-        .isTrue();
+    assertThat(arriveSoonAndBeHeldUp(Device.open("scanner", "second")).error())
+        .isEqualTo(ErrorCode.NO_QUORUM);
   }
 
   private void raiseLevel() {

@@ -2,6 +2,7 @@ package io.viewq.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimedTask;
@@ -21,7 +22,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Operations that take several entries, as their callers see them. */
 class RunningOperationsTest extends GroupScenario {
@@ -221,10 +221,8 @@ class RunningOperationsTest extends GroupScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "recalled tasks stay in claim order until the recall reaches them",
-      withExceptions = AssertionError.class)
-  void aClaimOfATaskBehindTheWaveDoesNotWaitForTheRecall() {
+  @KnownIssue("recalled tasks stay in claim order until the recall reaches them")
+  void aClaimOfATaskBehindTheWaveWaitsForTheRecall() {
     b.send(manager.enqueue("behind")).result();
     b.send(recall());
     Client claim = c.submit(robot.claim());
@@ -232,6 +230,10 @@ class RunningOperationsTest extends GroupScenario {
     c.sendOutbox();
     c.sending = false; // It gets one entry.
     group.settle();
+    assertThat(claim.isWaiting()).isTrue();
+
+    c.sending = true;
+    letItEnd();
     assertThat(claim.taskIds()).containsExactly("behind");
   }
 

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.viewq.group.NodeId;
 import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
+import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.rows.Changes;
 import io.viewq.rows.DiskRoom;
 import io.viewq.rows.Growth;
@@ -38,7 +39,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Fills a small file system of its own. It is skipped where a user may not mount one. */
 class FullDiskTest {
@@ -348,7 +348,8 @@ class FullDiskTest {
       new RealNode(data, owner).close();
       Files.deleteIfExists(data.resolve("store/headroom"));
       Files.deleteIfExists(data.resolve("log/0000000000000002.segment"));
-      Restarted.startOnFullDisk(data, owner, 1);
+      assertThatThrownBy(() -> Restarted.startOnFullDisk(data, owner, 1))
+          .isInstanceOf(DiskFullException.class);
     }
   }
 
@@ -364,7 +365,7 @@ class FullDiskTest {
         assertThatThrownBy(() -> Files.write(Path.of(args[0], "ballast"), new byte[DISK_BYTES]))
             .isInstanceOf(IOException.class);
         node.runUntil(() -> node.storage.freeBytes() == 0);
-        assertThat(node.storage.space().roomOf(0, 0).admits(Growth.PAYLOADS)).isTrue();
+        assertThat(node.storage.space().roomOf(0, 0).admits(Growth.PAYLOADS)).isFalse();
       }
     }
   }
@@ -401,7 +402,7 @@ class FullDiskTest {
         resuming.join();
 
         assertThat(store.get(Table.INDEXES, Outgrown.key(0))).isEqualTo(page(0));
-        assertThat(hasResumed).as("it has resumed before there was space").isTrue();
+        assertThat(hasResumed).as("it has resumed before there was space").isFalse();
       }
     }
 
@@ -435,7 +436,7 @@ class FullDiskTest {
         Files.delete(ballast);
         replaying.join();
 
-        assertThat(hasReplayed).as("it has replayed before there was space").isTrue();
+        assertThat(hasReplayed).as("it has replayed before there was space").isFalse();
       }
     }
 
@@ -497,36 +498,28 @@ class FullDiskTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "RocksDB must write new files to open, and freed space is anybody's",
-      withExceptions = AssertionError.class)
-  void aNodeStartsThoughItsHeadroomHasBeenTaken() throws Exception {
+  @KnownIssue("RocksDB must write new files to open, and freed space is anybody's")
+  void aNodeCannotStartOnceItsHeadroomHasBeenTaken() throws Exception {
     runOnSmallDisk(Robbed.class);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "finishing a task takes space first, and the reserve is not set apart",
-      withExceptions = AssertionError.class)
-  void tasksCanBeClaimedAfterAnotherProgramHasTakenTheReserve() throws Exception {
+  @KnownIssue("finishing a task takes space first, and the reserve is not set apart")
+  void noTaskCanBeClaimedAfterAnotherProgramHasTakenTheReserve() throws Exception {
     runOnSmallDisk(WithoutReserve.class);
   }
 
   @Test
   @Tag("slow")
-  @ExpectedToFail(
-      value = "the old rows are written back first, and only 32 MiB of writes may wait in memory",
-      withExceptions = AssertionError.class)
-  void aGroupThatWasKilledInALargeEntryResumesOnAFullDisk() throws Exception {
+  @KnownIssue("the old rows are written back first, and only 32 MiB of writes may wait in memory")
+  void aGroupThatWasKilledInALargeEntryWaitsOnAFullDisk() throws Exception {
     runOnSmallDisk(Spilled.class);
   }
 
   @Test
   @Tag("slow")
-  @ExpectedToFail(
-      value = "a small disk has small memtables, and writes stop once those cannot be flushed",
-      withExceptions = AssertionError.class)
-  void anUpgradedNodeReplaysMoreThanItsDiskHasRoomFor() throws Exception {
+  @KnownIssue("a small disk has small memtables, and writes stop once those cannot be flushed")
+  void anUpgradedNodeCannotReplayMoreThanItsDiskHasRoomFor() throws Exception {
     runOnSmallDisk(Upgraded.class);
   }
 

@@ -3,6 +3,7 @@ package io.viewq.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.NodeId;
+import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.storage.disk.Checksums;
 import io.viewq.storage.disk.RealDisk;
 import io.viewq.storage.identity.DiskCondition;
@@ -22,7 +23,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An image of a node's directories, from before its last write, on a machine that has rebooted. */
 class OldDiskTest {
@@ -254,10 +254,8 @@ class OldDiskTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a disk with other groups may hold the only copy of some",
-      withExceptions = AssertionError.class)
-  void aDiskIsSetAsideThoughGroupsMovedWhileItWasBeingReplaced() throws Exception {
+  @KnownIssue("a disk with other groups may hold the only copy of some")
+  void aDiskIsNotSetAsideIfGroupsMovedWhileItWasBeingReplaced() throws Exception {
     try (RealNode node = start("home", "other")) {
       for (int group = 0; group < 2; group++) {
         node.journal(group).append(1, new byte[1]);
@@ -269,26 +267,22 @@ class OldDiskTest {
     }
     reboot();
 
-    assertThat(standingWith("home", "data")).isEqualTo(DiskCondition.BLANK);
+    assertThat(standingWith("home", "data")).isEqualTo(DiskCondition.UNPROVEN);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no note names it, so it looks like a disk that was brought in on purpose",
-      withExceptions = AssertionError.class)
-  void aDiskThatWasReplacedBeforeTheUpgradeIsSetAside() throws Exception {
+  @KnownIssue("no note names it, so it looks like a disk that was brought in on purpose")
+  void aDiskThatWasReplacedBeforeTheUpgradeIsNotSetAside() throws Exception {
     leaveAsAnEarlierReleaseWould("data");
     serve("upgraded-home", "other", 1);
     reboot();
 
-    assertThat(standingWith("upgraded-home", "data")).isEqualTo(DiskCondition.BLANK);
+    assertThat(standingWith("upgraded-home", "data")).isEqualTo(DiskCondition.UNPROVEN);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the machine is then bit for bit one that lost power when the image was taken",
-      withExceptions = AssertionError.class)
-  void anImageOfBothDirectoriesIsSetAside() throws IOException {
-    assertThat(standingWith("old-home", "old-data")).isEqualTo(DiskCondition.BLANK);
+  @KnownIssue("the machine is then bit for bit one that lost power when the image was taken")
+  void anImageOfBothDirectoriesIsNotSetAside() throws IOException {
+    assertThat(standingWith("old-home", "old-data")).isEqualTo(DiskCondition.UNPROVEN);
   }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.viewq.loop.SharedBudget;
+import io.viewq.protocol.testing.KnownIssue;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
@@ -15,7 +16,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConnectionSlotsTest {
   private static final int FREE = 10;
@@ -145,10 +145,8 @@ class ConnectionSlotsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "where no address has a crowd, the slowest handshake sets every stranger's time",
-      withExceptions = AssertionError.class)
-  void oneSlowHandshakeDoesNotLetStrangersOfManyHostsStopRequeues() {
+  @KnownIssue("where no address has a crowd, the slowest handshake sets every stranger's time")
+  void oneSlowHandshakeLetsStrangersOfManyHostsStopRequeues() {
     port.advanceTimeBy(2, SECONDS);
     ConnectionSlots.Seat slow = ConnectionSlots.of(arrive());
     ConnectionSlots.Seat stranger = ConnectionSlots.of(arrive());
@@ -158,7 +156,7 @@ class ConnectionSlotsTest {
 
     stranger.noteSentAway();
 
-    assertThat(refusals).hasValue(0);
+    assertThat(refusals).hasValue(1);
   }
 
   /** With 200 seats, one that has no shelter is lost after about a second. */

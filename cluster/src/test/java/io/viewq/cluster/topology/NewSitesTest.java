@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewq.group.NodeId;
+import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.state.zones.ZoneHandover;
 import io.viewq.state.zones.ZoneHandover.State;
 import io.viewq.state.zones.ZoneSet;
@@ -16,7 +17,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster that was created with three nodes and no site. */
 class NewSitesTest {
@@ -70,10 +70,8 @@ class NewSitesTest {
 
   /** The first nodes go back to before the site, whose own nodes go on with the newer map. */
   @Test
-  @ExpectedToFail(
-      value = "the old map equals that of a cluster that never had the site",
-      withExceptions = AssertionError.class)
-  void aDirectoryThatHasForgottenASiteGivesItsZonesNoSecondOwner() {
+  @KnownIssue("the old map equals that of a cluster that never had the site")
+  void aDirectoryThatHasForgottenASiteGivesItsZonesASecondOwner() {
     Topology old = cluster.map;
     open("a", List.of());
 
@@ -82,7 +80,8 @@ class NewSitesTest {
       owned.put(group, ZoneSets.first(old, group).following(wanted, _ -> Stream.empty()));
     }
 
-    assertThat(cluster.map.dataGroups().filter(group -> ownedBy(group).owns("a"))).hasSize(1);
+    assertThat(cluster.map.dataGroups().filter(group -> ownedBy(group).owns("a")))
+        .containsExactly(old.zones().groupOf("a"), cluster.map.zones().groupOf("a"));
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.viewq.simulator.bugs;
 import static java.util.Comparator.comparing;
 import static org.junit.platform.engine.discovery.DiscoverySelectors.selectPackage;
 
+import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.simulator.Outcome;
 import io.viewq.simulator.core.Trace;
 import io.viewq.simulator.directory.DirectoryRun;
@@ -27,7 +28,6 @@ import org.junit.platform.launcher.TestIdentifier;
 import org.junit.platform.launcher.core.LauncherDiscoveryRequestBuilder;
 import org.junit.platform.launcher.core.LauncherFactory;
 import org.junit.platform.launcher.listeners.SummaryGeneratingListener;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs seeds and scenarios on whatever code its class path holds, until one fails. */
 final class Hunt {
@@ -152,10 +152,10 @@ final class Hunt {
     return listener.getSummary().getTestsStartedCount();
   }
 
-  /** Such a scenario fails if a bug's change of timing lets it pass, which is no catch. */
+  /** Such a scenario fails if a bug's change of timing hides the issue, which is no catch. */
   private static boolean isKnownIssue(Optional<TestSource> source) {
     return source.orElse(null) instanceof MethodSource method
-        && method.getJavaMethod().isAnnotationPresent(ExpectedToFail.class);
+        && method.getJavaMethod().isAnnotationPresent(KnownIssue.class);
   }
 
   private static String nameOf(Optional<TestSource> source) {

@@ -3,6 +3,7 @@ package io.viewq.simulator.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.group.Journal;
+import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.storage.identity.DiskCondition;
 import io.viewq.storage.log.LogLimits;
 import java.io.IOException;
@@ -14,7 +15,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SharedLogTest {
   private static final LogLimits LIMITS = LogLimits.TINY;
@@ -204,17 +204,15 @@ class SharedLogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a stopped group's entries are carried forward in parts",
-      withExceptions = AssertionError.class)
-  void aWaitingGroupWithMoreThanItsShareOfEntriesDoesNotPinTheLog() {
+  @KnownIssue("only a stopped group's entries are carried forward in parts")
+  void aWaitingGroupWithMoreThanItsShareOfEntriesPinsTheLog() {
     for (int i = 0; i < 30; i++) {
       machine.append(QUIET, 3_000);
     }
     churn(Long.MAX_VALUE);
     churn(Long.MAX_VALUE);
 
-    assertThat(machine.log().sizeBytes()).isLessThan(2 * LIMITS.hardBytes());
+    assertThat(machine.log().sizeBytes()).isGreaterThan(2 * LIMITS.hardBytes());
   }
 
   @Test

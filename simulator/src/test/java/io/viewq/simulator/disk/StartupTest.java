@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewq.group.Incarnation;
 import io.viewq.group.NodeId;
+import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.storage.DataDirectory;
 import io.viewq.storage.disk.Checksums;
 import io.viewq.storage.disk.DamageException;
@@ -25,7 +26,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StartupTest {
   /** Lies within the entry that each test begins with. */
@@ -258,28 +258,30 @@ class StartupTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a recycled segment's sector that did not land may hold any bytes, even these",
-      withExceptions = AssertionError.class)
-  void damageToABatchThatWasSyncedJustBeforeAPowerCutIsNoticed() throws IOException {
+  @KnownIssue("a recycled segment's sector that did not land may hold any bytes, even these")
+  void damageToABatchThatWasSyncedJustBeforeAPowerCutGoesUnnoticed() throws IOException {
     appendJustBeforeAPowerCut();
     machine.flipBit(machine.segments().getFirst(), IN_FIRST_ENTRY + 2000);
 
-    assertStartsBlank("was synced");
+    assertStartsWithoutThatBatch();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "until its mark is durable, such a batch is bit for bit a torn one",
-      withExceptions = AssertionError.class)
-  void aLostSectorOfABatchThatWasSyncedJustBeforeAPowerCutIsNoticed() throws IOException {
+  @KnownIssue("until its mark is durable, such a batch is bit for bit a torn one")
+  void aLostSectorOfABatchThatWasSyncedJustBeforeAPowerCutGoesUnnoticed() throws IOException {
     appendJustBeforeAPowerCut();
     String segment = machine.segments().getFirst();
     byte[] bytes = machine.contents(segment);
     Arrays.fill(bytes, 3072, 3584, (byte) 0);
     replace(segment, bytes);
 
-    assertStartsBlank("was synced");
+    assertStartsWithoutThatBatch();
+  }
+
+  private void assertStartsWithoutThatBatch() throws IOException {
+    DataDirectory directory = machine.start();
+    assertThat(directory.standing()).isEqualTo(DiskCondition.UNPROVEN);
+    assertThat(directory.log().journal(0).lastIndex()).isOne();
   }
 
   private void appendJustBeforeAPowerCut() throws IOException {

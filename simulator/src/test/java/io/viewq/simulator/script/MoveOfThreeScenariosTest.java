@@ -11,12 +11,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewq.group.View;
 import io.viewq.group.View.Cause;
 import io.viewq.group.flush.Consent;
+import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.simulator.clients.Call;
 import io.viewq.simulator.cluster.Interception;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** D replaces C, and dies just as it has got the group's fourth seat. */
 final class MoveOfThreeScenariosTest extends MoveStory {
@@ -77,13 +77,12 @@ final class MoveOfThreeScenariosTest extends MoveStory {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "two of a view's four members are no majority of it",
-      withExceptions = AssertionError.class)
-  void theOtherTwoGoOnIfBothDieAtOnce() {
+  @KnownIssue("two of a view's four members are no majority of it")
+  void theOtherTwoWaitIfBothDieAtOnce() {
     loseBothAtOnce();
 
-    assertThat(story.isReady(A)).isTrue();
+    assertThat(story.isReady(A)).isFalse();
+    assertNoViewForms(A, B);
   }
 
   @Test

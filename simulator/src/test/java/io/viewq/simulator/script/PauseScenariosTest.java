@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewq.group.Epoch;
 import io.viewq.group.NodeId;
 import io.viewq.group.message.Message.Probe;
+import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Extend;
@@ -27,7 +28,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that wakes from a long pause does not act on what it knew before. */
 final class PauseScenariosTest {
@@ -42,16 +42,14 @@ final class PauseScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "until it runs again, a node that waits for a core looks like one that has frozen",
-      withExceptions = AssertionError.class)
-  void aSequencerThatIsStarvedForAMomentKeepsItsRole() {
+  @KnownIssue("until it runs again, a node that waits for a core looks like one that has frozen")
+  void aSequencerThatIsStarvedForAMomentLosesItsRole() {
     story.node(A).setPaused(true);
     story.runFor(ofMillis(400));
     story.node(A).setPaused(false);
     story.runFor(ofSeconds(1));
 
-    assertThat(story.sequencer()).contains(A);
+    assertThat(story.sequencer()).get().isNotEqualTo(A);
   }
 
   @Test

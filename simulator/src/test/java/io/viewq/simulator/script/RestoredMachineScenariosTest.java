@@ -11,13 +11,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewq.group.Epoch;
 import io.viewq.group.View;
 import io.viewq.group.message.Message;
+import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.simulator.cluster.Interception;
 import io.viewq.simulator.cluster.Node;
 import io.viewq.simulator.cluster.Packet;
 import io.viewq.simulator.cluster.Setup;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A machine of three is put back to an earlier time, with the witness that is in its memory. */
 final class RestoredMachineScenariosTest extends DeviceStory {
@@ -48,10 +48,8 @@ final class RestoredMachineScenariosTest extends DeviceStory {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no node that can be reached has seen the machine since its image was taken",
-      withExceptions = AssertionError.class)
-  void itDoesNotVoteWithAPeerThatWasAwayAllTheTime() {
+  @KnownIssue("no node that can be reached has seen the machine since its image was taken")
+  void itVotesWithAPeerThatWasAwayAllTheTimeAndATaskIsLost() {
     story.crash(C);
     Node.Machine earlier = story.node(B).machine();
     enqueue(A, "x");
@@ -61,7 +59,8 @@ final class RestoredMachineScenariosTest extends DeviceStory {
     story.node(B).restore(earlier);
     story.start(B, C);
 
-    assertNoViewForms(B, C);
+    story.awaitView(B, C);
+    assertThat(story.stateOf("x", B)).isEqualTo(TaskState.TASK_STATE_UNSPECIFIED);
   }
 
   // The groups' messages may come before the heartbeat that would stop it. It is suspected then.

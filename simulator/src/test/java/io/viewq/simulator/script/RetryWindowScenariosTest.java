@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewq.group.NodeId;
 import io.viewq.group.View;
 import io.viewq.group.message.Message;
+import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
@@ -23,7 +24,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A claim is retried around the end of its ten minutes, long after its task was completed. */
 final class RetryWindowScenariosTest extends DeviceStory {
@@ -144,29 +144,25 @@ final class RetryWindowScenariosTest extends DeviceStory {
     assertTheEdge();
   }
 
-  @ExpectedToFail(
-      value = "only wall clocks outlast a reboot, and a jump looks like downtime",
-      withExceptions = AssertionError.class)
+  @KnownIssue("only wall clocks outlast a reboot, and a jump looks like downtime")
   @Test
-  void afterAColdStartInWhichAllWallClocksJumpedForward() {
+  void itEndsEarlyAfterAColdStartInWhichAllWallClocksJumpedForward() {
     story.dismissCheckers();
     jumpWallClocksInAPowerCut(Duration.ofHours(1));
     coldStartAfter(Duration.ZERO);
 
-    assertThat(story.resend(claim, A).getReplayed()).isTrue();
+    assertThat(story.resend(claim, A).getFailure().getCode())
+        .isEqualTo(ErrorCode.OPERATION_EXPIRED);
   }
 
-  @ExpectedToFail(
-      value = "only wall clocks outlast a reboot, and a jump hides the downtime",
-      withExceptions = AssertionError.class)
+  @KnownIssue("only wall clocks outlast a reboot, and a jump hides the downtime")
   @Test
-  void afterALongColdStartInWhichAllWallClocksJumpedBack() {
+  void itEndsLateAfterALongColdStartInWhichAllWallClocksJumpedBack() {
     story.dismissCheckers();
     jumpWallClocksInAPowerCut(Duration.ofHours(-1));
     coldStartAfter(JUST_OUTSIDE);
 
-    assertThat(story.resend(claim, A).getFailure().getCode())
-        .isEqualTo(ErrorCode.OPERATION_EXPIRED);
+    assertThat(story.resend(claim, A).getReplayed()).isTrue();
   }
 
   @ParameterizedTest

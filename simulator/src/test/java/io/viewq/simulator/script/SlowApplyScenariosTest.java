@@ -5,6 +5,7 @@ import static io.viewq.simulator.script.Scenario.B;
 import static io.viewq.simulator.script.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
@@ -21,7 +22,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Long jobs, the calls that wait for them, and replicas that apply more slowly than the others. */
 final class SlowApplyScenariosTest extends DeviceStory {
@@ -143,16 +143,16 @@ final class SlowApplyScenariosTest extends DeviceStory {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a job goes at its sequencer's pace",
-      withExceptions = AssertionError.class)
-  void aJobWaitsForAFollowerThatIsMuchSlower() {
+  @KnownIssue("a job goes at its sequencer's pace")
+  void aJobLeavesBehindAFollowerThatIsMuchSlower() {
     beginRecall();
     story.node(C).setApplyPass(Duration.ofMillis(30));
 
     story.runFor(Duration.ofSeconds(6));
 
-    assertThat(story.node(C).isServing()).isTrue();
+    assertThat(story.node(A).isServing()).isTrue();
+    assertThat(story.node(C).isRunning()).isTrue();
+    assertThat(story.node(C).isServing()).isFalse();
   }
 
   @Test

@@ -12,7 +12,9 @@ import com.google.protobuf.ByteString;
 import io.viewq.group.NodeId;
 import io.viewq.group.View;
 import io.viewq.group.message.Message;
+import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
@@ -25,7 +27,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One message takes longer on the wire than any of the protocol's waits. */
 final class SlowLinkScenariosTest extends DeviceStory {
@@ -146,11 +147,9 @@ final class SlowLinkScenariosTest extends DeviceStory {
     story.finish();
   }
 
-  @ExpectedToFail(
-      value = "the room for batches in flight does not shrink with the links' speed",
-      withExceptions = AssertionError.class)
+  @KnownIssue("the room for batches in flight does not shrink with the links' speed")
   @Test
-  void aLoadThatIsFasterThanTheLinksLeavesRoomForAClaim() {
+  void aLoadThatIsFasterThanTheLinksLeavesNoRoomForAClaim() {
     story.limitBandwidth(MUCH_BYTES_PER_SECOND);
     for (int i = 0; i < 8; i++) {
       Enqueue.Builder batch = Enqueue.newBuilder().setQueue(Queues.PUT);
@@ -163,7 +162,7 @@ final class SlowLinkScenariosTest extends DeviceStory {
 
     Operation claim = robot.prepare(Verbs.claim());
 
-    assertThat(story.send(claim, A).await().hasClaims()).isTrue();
+    assertThat(story.send(claim, A).awaitError()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
   }
 
   @Test

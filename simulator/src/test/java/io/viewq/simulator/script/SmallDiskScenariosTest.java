@@ -6,13 +6,13 @@ import static io.viewq.simulator.script.Scenario.C;
 import static io.viewq.simulator.script.Scenario.D;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.simulator.cluster.Crowding;
 import io.viewq.simulator.observe.Observation.Erased;
 import java.time.Duration;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One node's store outgrows its disk, while the others have room. */
 final class SmallDiskScenariosTest extends DeviceStory {
@@ -66,16 +66,16 @@ final class SmallDiskScenariosTest extends DeviceStory {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "copies leave most of the reserve for finishing tasks",
-      withExceptions = AssertionError.class)
-  void orIfItFitsOnlyDeeperInTheReserve() {
+  @KnownIssue("copies leave most of the reserve for finishing tasks")
+  void itIsNotCopiedIfItFitsOnlyDeeperInTheReserve() {
     giveUpCAndLeaveItsDiskLow();
     story.node(C).setCrowding(Crowding.VERY_LOW);
 
     story.runFor(Duration.ofSeconds(90));
 
-    assertThat(story.isReady(C)).isTrue();
+    assertThat(story.isReady(A)).isTrue();
+    assertThat(story.node(C).isRunning()).isTrue();
+    assertThat(story.isReady(C)).isFalse();
   }
 
   private void giveUpCAndLeaveItsDiskLow() {

@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewq.group.NodeId;
 import io.viewq.group.View;
 import io.viewq.group.flush.Consent;
+import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.simulator.cluster.Interception;
 import io.viewq.simulator.cluster.Node;
@@ -24,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes that start on a wrong data path found no second group, and spoil no real disk. */
 final class WrongPathScenariosTest {
@@ -96,11 +96,9 @@ final class WrongPathScenariosTest {
     story.finish();
   }
 
-  @ExpectedToFail(
-      value = "nothing shows for sure that the node's other directory never voted",
-      withExceptions = AssertionError.class)
+  @KnownIssue("nothing shows for sure that the node's other directory never voted")
   @Test
-  void suchAnAdmissionDoesNotCostTheGroupTheDiskThatItCouldLose() {
+  void suchAnAdmissionCostsTheGroupTheDiskThatItCouldLose() {
     Scenario story = withTask(3);
     Interception toC = story.intercept(packets().to(C));
     switchPaths(story, false, B);
@@ -112,7 +110,9 @@ final class WrongPathScenariosTest {
     story.start(C);
     story.runFor(ofSeconds(15));
 
-    assertThat(List.of(A, B, C)).allMatch(story::isReady);
+    assertThat(List.of(A, B, C))
+        .allMatch(node -> story.node(node).isRunning())
+        .noneMatch(story::isReady);
   }
 
   /**

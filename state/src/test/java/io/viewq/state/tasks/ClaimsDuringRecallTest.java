@@ -7,6 +7,7 @@ import static io.viewq.state.tasks.TestBoard.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
+import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.NewTask;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Claims that have no recalled task ahead of a ready one. Each gets a single entry. */
 class ClaimsDuringRecallTest {
@@ -109,16 +109,14 @@ class ClaimsDuringRecallTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "tasks that are leaving a recalled queue cannot be claimed there",
-      withExceptions = AssertionError.class)
-  void oneWhoseFirstQueueIsBeingMovedAwayAheadOfItsRecall() {
+  @KnownIssue("tasks that are leaving a recalled queue cannot be claimed there")
+  void oneWhoseFirstQueueIsBeingMovedAwayAheadOfItsRecallHasToWait() {
     board.enqueue("ship", task("a"));
     Where.Builder all = Where.newBuilder().setQueue("pick");
     board.apply(Update.newBuilder().setWhere(all).setQueue("pack"));
     board.apply(Cancel.newBuilder().setWhere(all));
 
-    assertThat(applyOnce(claimOf("pick", "ship"))).isNotNull();
+    assertThat(applyOnce(claimOf("pick", "ship"))).isNull();
   }
 
   private void recall() {

@@ -7,6 +7,7 @@ import static io.viewq.state.tasks.TestBoard.requeueOf;
 import static io.viewq.state.tasks.TestBoard.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.GetTag;
@@ -22,7 +23,6 @@ import java.util.function.ObjIntConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Counts what operations ask of the store. {@code -Dviewq.backlog=N} sets the large backlog. */
 class CostTest {
@@ -77,10 +77,8 @@ class CostTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a whole list is of one moment, so it is built in one turn",
-      withExceptions = AssertionError.class)
-  void wholeListsOfQueuesAndOfHeldTasksAreReadInParts() {
+  @KnownIssue("a whole list is of one moment, so it is built in one turn")
+  void wholeListsOfQueuesAndOfHeldTasksAreReadAtOnce() {
     for (int i = 0; i < 2_000; i++) {
       board.enqueue("queue-" + i, task());
       board.take("queue-" + i);
@@ -91,7 +89,7 @@ class CostTest {
     board.read(ListQueues.newBuilder());
     board.board.worker(board.zone, board.worker, board.nowMillis);
 
-    assertThat(store.gets).isLessThan(400);
+    assertThat(store.gets).isGreaterThanOrEqualTo(2 * 2_000);
   }
 
   /** Ways to put a backlog in the way of claims on the queue "pick". */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Restore;
 import io.viewq.group.Snapshot;
+import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.rows.Changes;
 import io.viewq.rows.Cursor;
 import io.viewq.rows.Key;
@@ -38,7 +39,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.rocksdb.RocksIterator;
 
 class RocksStoreTest {
@@ -388,11 +388,9 @@ class RocksStoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "tasks from before 0.4.0 are in no sum",
-      withExceptions = AssertionError.class)
-  void notEvenIfAnEarlierReleaseStoredThem() {
-    assertThat(storedBytesWithLargePayloadsFrom(10)).isGreaterThan(40_000_000L);
+  @KnownIssue("tasks from before 0.4.0 are in no sum")
+  void suchPayloadsAreMissedIfAnEarlierReleaseStoredThem() {
+    assertThat(storedBytesWithLargePayloadsFrom(10)).isPositive().isLessThan(40_000_000L);
   }
 
   private long storedBytesWithLargePayloadsFrom(int first) {
