@@ -63,6 +63,9 @@ public final class Catalog {
       Locks locks,
       boolean hasTags) {}
 
+  /** What is drawn for a task. Its payload begins at that offset in the random text. */
+  record Traits(int payloadOffset, long priority, @Nullable String lock) {}
+
   /** The independent random choices that are made for each number. */
   private enum Choice {
     ID,
@@ -72,18 +75,23 @@ public final class Catalog {
   }
 
   private final String queue;
+  private final String idPrefix;
   private final Contents contents;
   private final long salt;
 
   public Catalog(String zone, String queue, Contents contents) {
     this.queue = queue;
+    idPrefix = queue + "-";
     this.contents = contents;
     salt = UUID.nameUUIDFromBytes((zone + "/" + queue).getBytes(UTF_8)).getMostSignificantBits();
   }
 
   /** Returns a JSON string of random text, of the given length with its quotes. */
   public static byte[] payload(RandomGenerator random, int bytes) {
-    int offset = random.nextInt(OFFSETS);
+    return payload(random.nextInt(OFFSETS), bytes);
+  }
+
+  private static byte[] payload(int offset, int bytes) {
     byte[] payload = Arrays.copyOfRange(TEXT, offset, offset + bytes);
     payload[0] = '"';
     payload[bytes - 1] = '"';
@@ -100,29 +108,44 @@ public final class Catalog {
   }
 
   NewTask task(TaskNumber number) {
-    SplittableRandom random = random(number.packed(), Choice.CONTENTS);
-    String id = id(number);
-    byte[] payload = payload(random, contents.payloadBytes());
+    Traits traits = traits(number);
+    byte[] payload = payload(traits.payloadOffset(), contents.payloadBytes());
     String tag =
         contents.hasTags()
             ? "wave-" + number.series() + "-" + number.index() / TASKS_PER_WAVE
             : null;
+    return new NewTask(id(number), payload, traits.priority(), traits.lock(), tag);
+  }
+
+  /** Whether it is the task's payload, which this does not make again. */
+  boolean isPayloadOf(Traits traits, byte[] seen) {
+    int last = contents.payloadBytes() - 1;
+    int offset = traits.payloadOffset();
+    return seen.length == contents.payloadBytes()
+        && seen[0] == '"'
+        && seen[last] == '"'
+        && Arrays.equals(seen, 1, last, TEXT, offset + 1, offset + last);
+  }
+
+  Traits traits(TaskNumber number) {
+    SplittableRandom random = random(number.packed(), Choice.CONTENTS);
+    int offset = random.nextInt(OFFSETS);
     if (hasPallets()) {
       long place = number.index() % LARGEST_PALLET;
       SplittableRandom shared = random(number.packed() - place, Choice.PALLET);
       if (shared.nextDouble() < onSharedPallets() * LARGEST_PALLET / MEAN_SHARED_PALLET
           && place < shared.nextInt(2, LARGEST_PALLET + 1)) {
-        return new NewTask(id, payload, shared.nextInt(contents.priorities()), pallet(shared), tag);
+        return new Traits(offset, shared.nextInt(contents.priorities()), pallet(shared));
       }
     }
-    return new NewTask(id, payload, random.nextInt(contents.priorities()), lock(random), tag);
+    return new Traits(offset, random.nextInt(contents.priorities()), lock(random));
   }
 
   /** Every update of a task gives it this, so its priority shows whether it has had one. */
   long updatedPriority(TaskNumber number) {
     int priorities = Math.max(2, contents.priorities());
     int step = random(number.packed(), Choice.UPDATE).nextInt(1, priorities);
-    return (task(number).priority() + step) % priorities;
+    return (traits(number).priority() + step) % priorities;
   }
 
   /** A UUID carries the number in its lower half, masked by a hash of its upper half. */
@@ -134,18 +157,13 @@ public final class Catalog {
     }
     String digits = Long.toString(number.index());
     String zeros = "0".repeat(Math.max(0, ORDER_DIGITS - digits.length()));
-    return queue
-        + "-"
-        + Integer.toString(number.series(), Character.MAX_RADIX)
-        + "-"
-        + zeros
-        + digits;
+    return idPrefix + Integer.toString(number.series(), Character.MAX_RADIX) + "-" + zeros + digits;
   }
 
   /** Returns null if no task of this queue could have the id. */
   @Nullable TaskNumber numberOf(String id) {
     try {
-      TaskNumber number = id.startsWith(queue + "-") ? ofOrder(id) : ofUuid(UUID.fromString(id));
+      TaskNumber number = id.startsWith(idPrefix) ? ofOrder(id) : ofUuid(UUID.fromString(id));
       return id(number).equals(id) ? number : null;
     } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
       return null;
@@ -155,7 +173,7 @@ public final class Catalog {
   private TaskNumber ofOrder(String id) {
     int dash = id.lastIndexOf('-');
     return new TaskNumber(
-        Integer.parseInt(id, queue.length() + 1, dash, Character.MAX_RADIX),
+        Integer.parseInt(id, idPrefix.length(), dash, Character.MAX_RADIX),
         Long.parseLong(id, dash + 1, id.length(), 10));
   }
 

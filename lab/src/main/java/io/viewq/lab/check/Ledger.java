@@ -2,6 +2,7 @@ package io.viewq.lab.check;
 
 import static java.util.Objects.requireNonNull;
 
+import io.viewq.lab.check.Holds.Stripe;
 import io.viewq.lab.check.QueueLedger.Task;
 import io.viewq.lab.check.Violation.Kind;
 import io.viewq.lab.link.Answer;
@@ -11,13 +12,14 @@ import io.viewq.lab.link.Grant;
 import io.viewq.lab.link.Operation;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -26,22 +28,25 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An operation counts from when it is sent, since its effects may be seen before its answer is.
  * The ledger has an entry for each task and lock that is held; other tasks take a few bits at most.
+ *
+ * <p>Any number of threads may send and answer at once. All that is known of a task is read and
+ * changed under the monitor of its stripe in {@link #tasks}, and likewise for a lock. A thread that
+ * needs both takes the task's first. Each fact about a whole queue or zone is one atomic value.
  */
 public final class Ledger {
   /** An operation in flight, with what its answer is checked against. */
   public static final class Sent {
     private final Operation operation;
     private final long afterPosition;
-    private final long answeredBefore;
+    private long answeredBefore;
     private long claimable;
     private boolean mustCancel;
     private @Nullable Hold task;
     private @Nullable Hold lock;
 
-    private Sent(Operation operation, long afterPosition, long answeredBefore) {
+    private Sent(Operation operation, long afterPosition) {
       this.operation = operation;
       this.afterPosition = afterPosition;
-      this.answeredBefore = answeredBefore;
     }
   }
 
@@ -53,13 +58,12 @@ public final class Ledger {
   private final Holds tasks = new Holds();
   private final Holds locks = new Holds();
   // A task has one of these in flight at most, so that each has only its holders to race with.
-  private final Map<String, Operation.ById> namedById = new HashMap<>();
-  private final Set<String> cancelRequested = new HashSet<>();
-  private long sentCount;
-  private long answeredCount;
-  private long highestPosition;
-  private long latestClaimPosition;
-  private long latestClaimToken = Long.MIN_VALUE;
+  private final Map<String, Operation.ById> namedById = new ConcurrentHashMap<>();
+  private final Set<String> cancelRequested = ConcurrentHashMap.newKeySet();
+  private final LongAdder sentCount = new LongAdder();
+  private final LongAdder answeredCount = new LongAdder();
+  private final AtomicLong highestPosition = new AtomicLong();
+  private final TokenOrder tokens = new TokenOrder();
 
   /**
    * Begins with no queues.
@@ -74,12 +78,13 @@ public final class Ledger {
     series = 1 + Math.floorMod(start.toEpochMilli(), TaskNumber.SERIES_LIMIT - 1);
   }
 
-  public synchronized void addQueue(String queue, Catalog.Contents contents) {
+  /** Call this before other threads use the ledger. */
+  public void addQueue(String queue, Catalog.Contents contents) {
     queues.put(queue, new QueueLedger(new Catalog(zone, queue, contents), series));
   }
 
   /** Takes over a queue into which an earlier run has loaded a backlog of that size. */
-  public synchronized void inherit(String queue, Counts counts, long backlog) {
+  public void inherit(String queue, Counts counts, long backlog) {
     queue(queue).inherit(counts, backlog);
   }
 
@@ -89,7 +94,7 @@ public final class Ledger {
   }
 
   /** Call this once, while nothing is in flight. */
-  public synchronized void backlogIsWhole() {
+  public void backlogIsWhole() {
     queues.values().forEach(QueueLedger::backlogIsWhole);
   }
 
@@ -102,7 +107,7 @@ public final class Ledger {
    * Makes up a cancel, an update or a look-up of any unfinished task, which the caller must then
    * send. Returns null if it finds no task.
    */
-  public synchronized Operation.@Nullable ById issueById(String queue, RandomGenerator random) {
+  public Operation.@Nullable ById issueById(String queue, RandomGenerator random) {
     Task task = queue(queue).draw(random);
     if (task == null) {
       return null;
@@ -113,60 +118,145 @@ public final class Ledger {
           case 1 -> new Operation.Update(queue, task.id(), task.updatedPriority());
           default -> new Operation.LookUp(queue, task.id());
         };
-    return namedById.putIfAbsent(operation.id(), operation) == null ? operation : null;
+    synchronized (tasks.stripeOf(task.id())) {
+      return !task.isFinished() && namedById.putIfAbsent(task.id(), operation) == null
+          ? operation
+          : null;
+    }
   }
 
   /** Notes an operation just before it is sent. */
-  public synchronized Sent sending(Operation operation) {
-    Sent sent = new Sent(operation, highestPosition, answeredCount);
-    sentCount++;
+  public Sent sending(Operation operation) {
+    Sent sent = new Sent(operation, highestPosition.get());
+    sentCount.increment();
     Operation.Claim claim = operation.claim();
     if (claim != null) {
-      sent.claimable = queue(claim.queues().getFirst()).claimable();
+      noteClaimable(queue(claim.queues().getFirst()), sent);
     }
     switch (operation) {
       case Operation.Enqueue _, Operation.Claim _, Operation.Extend _ -> {}
-      case Operation.Complete(Grant task, _) -> {
-        release(task, sent).completed();
-        cancelRequested.remove(task.id());
-      }
-      case Operation.Requeue(Grant task) -> {
-        release(task, sent).requeued(task.attempt());
-        sent.mustCancel = cancelRequested.contains(task.id());
-      }
+      case Operation.Complete(Grant task, _) -> release(task, sent);
+      case Operation.Requeue(Grant task) -> release(task, sent);
       case Operation.ById named -> {
-        namedById.put(named.id(), named);
-        sent.task = tasks.last(named.id());
+        Stripe stripe = tasks.stripeOf(named.id());
+        synchronized (stripe) {
+          namedById.put(named.id(), named);
+          sent.task = stripe.last(named.id());
+        }
       }
     }
     return sent;
   }
 
   /** Checks an answer. Returns the task that the device now holds, if it rightly got one. */
-  public synchronized @Nullable Grant answered(Sent sent, Answer answer) {
-    answeredCount++;
+  public @Nullable Grant answered(Sent sent, Answer answer) {
     long position = answer.position();
     // A read has the position of the last write that it reflects.
     long earliest = sent.afterPosition + (sent.operation instanceof Operation.LookUp ? 0 : 1);
     check(position >= earliest, Kind.POSITION_OUT_OF_ORDER, sent, answer);
-    highestPosition = Math.max(highestPosition, position);
-    if (sent.operation instanceof Operation.ById named) {
-      answeredById(named, sent, answer);
-      return null;
+    if (position > highestPosition.get()) {
+      highestPosition.accumulateAndGet(position, Math::max);
     }
+    Grant granted = null;
+    if (sent.operation instanceof Operation.ById named) {
+      Task task = requireNonNull(queue(named.queue()).task(named.id()));
+      synchronized (tasks.stripeOf(named.id())) {
+        answeredById(named, task, sent, answer);
+      }
+    } else {
+      checkEffect(sent, answer);
+      granted = checkClaim(sent, answer);
+    }
+    // Last, so that a claim sent meanwhile counts this as overlapping until its effects are noted.
+    answeredCount.increment();
+    return granted;
+  }
+
+  public void refused(Sent sent, Throwable refusal) {
+    report(Kind.REFUSED, sent.operation.verb() + ": " + refusal.getMessage());
+  }
+
+  /** Returns what each queue that has been used must hold, once nothing is in flight. */
+  public Map<String, Counts> expectedCounts() {
+    Map<String, Counts> counts = new LinkedHashMap<>();
+    queues.forEach((name, queue) -> counts.put(name, queue.counts()));
+    counts.values().removeIf(Counts.ZERO::equals);
+    return counts;
+  }
+
+  /** Checks the cluster's own counts of a queue, once nothing is in flight. */
+  public void counted(String queue, Counts actual) {
+    Counts expected = queue(queue).counts();
+    if (!actual.equals(expected)) {
+      report(Kind.MISCOUNTED, "queue %s has %s, not %s".formatted(queue, actual, expected));
+    }
+  }
+
+  public Optional<String> queueWithReadyTask() {
+    return queues.entrySet().stream()
+        .filter(queue -> queue.getValue().counts().ready() > 0)
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
+
+  private Operation.Enqueue issue(String queue, boolean forBacklog, int count) {
+    TaskNumber first = queue(queue).issue(forBacklog, count);
+    Catalog catalog = queue(queue).catalog();
+    List<Operation.NewTask> issued = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      issued.add(catalog.task(first.plus(i)));
+    }
+    return new Operation.Enqueue(queue, issued);
+  }
+
+  private void noteClaimable(QueueLedger queue, Sent sent) {
+    if (queue.catalog().hasPallets()) {
+      // In this order, so that each answer whose effects are missing counts as overlapping.
+      sent.answeredBefore = answeredCount.sum();
+      sent.claimable = queue.claimable();
+    }
+  }
+
+  private void release(Grant grant, Sent sent) {
+    Stripe stripe = tasks.stripeOf(grant.id());
+    synchronized (stripe) {
+      Hold hold = requireNonNull(stripe.last(grant.id()));
+      sent.task = hold;
+      hold.releaseSent();
+      if (sent.operation instanceof Operation.Requeue) {
+        hold.task().requeued(grant.attempt());
+        sent.mustCancel = cancelRequested.contains(grant.id());
+      } else {
+        hold.task().completed();
+        cancelRequested.remove(grant.id());
+      }
+      if (grant.lock() != null) {
+        Stripe lockStripe = locks.stripeOf(grant.lock());
+        synchronized (lockStripe) {
+          sent.lock = requireNonNull(lockStripe.last(grant.lock()));
+          sent.lock.releaseSent();
+        }
+      }
+    }
+  }
+
+  private void checkEffect(Sent sent, Answer answer) {
     check(answer.tookEffect(), Kind.NO_EFFECT, sent, answer);
-    check(sent.task == null || tasks.end(sent.task, position), Kind.TASK_HELD_TWICE, sent, answer);
-    check(sent.lock == null || locks.end(sent.lock, position), Kind.LOCK_HELD_TWICE, sent, answer);
-    if (sent.operation instanceof Operation.Enqueue(String queue, var added)) {
+    if (sent.task != null) {
+      released(sent.task, sent, answer);
+    } else if (sent.operation instanceof Operation.Enqueue(String queue, var added)) {
       queue(queue).enqueued(added.getFirst().id(), added.size());
-    } else if (sent.operation instanceof Operation.Requeue(Grant task)) {
-      requeued(task, sent, answer);
     } else if (sent.operation instanceof Operation.Extend) {
       check(answer.state() == State.HELD, Kind.WRONG_STATE, sent, answer);
     }
+  }
+
+  private @Nullable Grant checkClaim(Sent sent, Answer answer) {
     if (answer.tasks().isEmpty()) {
-      long overlapping = sentCount - sent.answeredBefore;
-      check(sent.claimable <= overlapping * Catalog.LARGEST_PALLET, Kind.LOST_TASK, sent, answer);
+      if (sent.claimable > 0) {
+        long overlapping = sentCount.sum() - sent.answeredBefore;
+        check(sent.claimable <= overlapping * Catalog.LARGEST_PALLET, Kind.LOST_TASK, sent, answer);
+      }
       return null;
     }
     Grant grant = answer.tasks().getFirst();
@@ -175,76 +265,39 @@ public final class Ledger {
     return task != null && accept(task, grant, sent, answer) ? grant : null;
   }
 
-  public void refused(Sent sent, Throwable refusal) {
-    report(Kind.REFUSED, sent.operation.verb() + ": " + refusal.getMessage());
-  }
-
-  /** Returns what each queue that has been used must hold, once nothing is in flight. */
-  public synchronized Map<String, Counts> expectedCounts() {
-    Map<String, Counts> counts = new LinkedHashMap<>();
-    queues.forEach((name, queue) -> counts.put(name, queue.counts()));
-    counts.values().removeIf(Counts.ZERO::equals);
-    return counts;
-  }
-
-  /** Checks the cluster's own counts of a queue, once nothing is in flight. */
-  public synchronized void counted(String queue, Counts actual) {
-    Counts expected = queue(queue).counts();
-    if (!actual.equals(expected)) {
-      report(Kind.MISCOUNTED, "queue %s has %s, not %s".formatted(queue, actual, expected));
+  private void released(Hold hold, Sent sent, Answer answer) {
+    Stripe stripe = tasks.stripeOf(hold.name());
+    synchronized (stripe) {
+      check(stripe.end(hold, answer.position()), Kind.TASK_HELD_TWICE, sent, answer);
+      if (sent.lock != null) {
+        Stripe lockStripe = locks.stripeOf(sent.lock.name());
+        synchronized (lockStripe) {
+          check(lockStripe.end(sent.lock, answer.position()), Kind.LOCK_HELD_TWICE, sent, answer);
+        }
+      }
+      if (sent.operation instanceof Operation.Requeue) {
+        requeued(hold.task(), sent, answer);
+      }
     }
   }
 
-  public synchronized Optional<String> queueWithReadyTask() {
-    return queues.entrySet().stream()
-        .filter(queue -> queue.getValue().counts().ready() > 0)
-        .map(Map.Entry::getKey)
-        .findFirst();
-  }
-
-  private Operation.Enqueue issue(String queue, boolean forBacklog, int count) {
-    TaskNumber first;
-    Catalog catalog;
-    synchronized (this) {
-      first = queue(queue).issue(forBacklog, count);
-      catalog = queue(queue).catalog();
-    }
-    // Making a large batch under the lock would lengthen the waits of the zone's devices.
-    List<Operation.NewTask> issued = new ArrayList<>(count);
-    for (int i = 0; i < count; i++) {
-      issued.add(catalog.task(first.plus(i)));
-    }
-    return new Operation.Enqueue(queue, issued);
-  }
-
-  private Task release(Grant grant, Sent sent) {
-    sent.task = requireNonNull(tasks.last(grant.id()));
-    sent.task.releaseSent();
-    if (grant.lock() != null) {
-      sent.lock = requireNonNull(locks.last(grant.lock()));
-      sent.lock.releaseSent();
-    }
-    return task(grant.queue(), grant.id());
-  }
-
-  private void requeued(Grant grant, Sent sent, Answer answer) {
+  private void requeued(Task task, Sent sent, Answer answer) {
     boolean mayBeCancelled =
-        cancelRequested.contains(grant.id())
-            || namedById.get(grant.id()) instanceof Operation.Cancel;
+        cancelRequested.contains(task.id()) || namedById.get(task.id()) instanceof Operation.Cancel;
     if (answer.state() == State.CANCELLED && mayBeCancelled) {
-      cancelRequested.remove(grant.id());
-      task(grant.queue(), grant.id()).cancelled();
+      cancelRequested.remove(task.id());
+      task.cancelled();
     } else {
       check(answer.state() == State.READY && !sent.mustCancel, Kind.WRONG_STATE, sent, answer);
     }
   }
 
-  private void answeredById(Operation.ById named, Sent sent, Answer answer) {
+  private void answeredById(Operation.ById named, Task task, Sent sent, Answer answer) {
     namedById.remove(named.id());
-    Task task = task(named.queue(), named.id());
     State state = answer.state();
     if (state == State.CANCELLED && named instanceof Operation.Cancel && answer.tookEffect()) {
-      boolean wasFree = !task.isFinished() && tasks.isFreeAt(named.id(), answer.position());
+      boolean wasFree =
+          !task.isFinished() && tasks.stripeOf(named.id()).isFreeAt(named.id(), answer.position());
       check(wasFree, Kind.WRONG_STATE, sent, answer);
       task.cancelled();
       return;
@@ -304,42 +357,46 @@ public final class Ledger {
   private boolean accept(Task task, Grant grant, Sent sent, Answer answer) {
     long position = answer.position();
     String lock = grant.lock();
+    Stripe stripe = tasks.stripeOf(grant.id());
+    synchronized (stripe) {
+      boolean right =
+          check(!task.isFinished(), Kind.CLAIMED_AFTER_COMPLETION, sent, answer)
+              && check(stripe.isFreeAt(grant.id(), position), Kind.TASK_HELD_TWICE, sent, answer)
+              && (lock == null
+                  ? isAsExpected(task, grant, sent, answer)
+                  : acceptWithLock(lock, task, grant, sent, answer));
+      if (right) {
+        check(task.isInTurn(grant, position), Kind.CLAIMED_OUT_OF_ORDER, sent, answer);
+        task.claimed();
+        stripe.begin(grant.id(), task);
+      }
+      return right;
+    }
+  }
+
+  private boolean acceptWithLock(String lock, Task task, Grant grant, Sent sent, Answer answer) {
+    Stripe stripe = locks.stripeOf(lock);
+    synchronized (stripe) {
+      boolean right =
+          check(stripe.isFreeAt(lock, answer.position()), Kind.LOCK_HELD_TWICE, sent, answer)
+              && isAsExpected(task, grant, sent, answer);
+      if (right) {
+        stripe.begin(lock, task);
+      }
+      return right;
+    }
+  }
+
+  /** The token comes last, since one that is in order is noted as the zone's latest. */
+  private boolean isAsExpected(Task task, Grant grant, Sent sent, Answer answer) {
     boolean isUpdating = namedById.get(grant.id()) instanceof Operation.Update;
-    boolean right =
-        check(!task.isFinished(), Kind.CLAIMED_AFTER_COMPLETION, sent, answer)
-            && check(tasks.isFreeAt(grant.id(), position), Kind.TASK_HELD_TWICE, sent, answer)
-            && check(
-                lock == null || locks.isFreeAt(lock, position), Kind.LOCK_HELD_TWICE, sent, answer)
-            && check(task.isIntact(grant, isUpdating), Kind.DAMAGED_TASK, sent, answer)
-            && check(task.isNextAttempt(grant.attempt()), Kind.WRONG_ATTEMPT, sent, answer)
-            && check(isInOrder(grant.token(), position), Kind.TOKEN_OUT_OF_ORDER, sent, answer);
-    if (right) {
-      check(task.isInTurn(grant, position), Kind.CLAIMED_OUT_OF_ORDER, sent, answer);
-      task.claimed();
-      hold(grant, position);
-    }
-    return right;
-  }
-
-  private boolean isInOrder(long token, long position) {
-    return position > latestClaimPosition
-        ? token > latestClaimToken
-        : position < latestClaimPosition && token < latestClaimToken;
-  }
-
-  private void hold(Grant task, long position) {
-    tasks.begin(task.id());
-    if (task.lock() != null) {
-      locks.begin(task.lock());
-    }
-    if (position > latestClaimPosition) {
-      latestClaimPosition = position;
-      latestClaimToken = task.token();
-    }
-  }
-
-  private Task task(String queue, String id) {
-    return requireNonNull(queue(queue).task(id));
+    return check(task.isIntact(grant, isUpdating), Kind.DAMAGED_TASK, sent, answer)
+        && check(task.isNextAttempt(grant.attempt()), Kind.WRONG_ATTEMPT, sent, answer)
+        && check(
+            tokens.claimed(answer.position(), grant.token()),
+            Kind.TOKEN_OUT_OF_ORDER,
+            sent,
+            answer);
   }
 
   private QueueLedger queue(String name) {

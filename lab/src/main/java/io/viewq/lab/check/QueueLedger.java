@@ -5,40 +5,49 @@ import static java.util.Objects.requireNonNull;
 import io.viewq.lab.link.Answer.State;
 import io.viewq.lab.link.Counts;
 import io.viewq.lab.link.Grant;
-import io.viewq.lab.link.Operation.NewTask;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Numbers one queue's tasks, counts them by state, and knows what each must be like. */
+/**
+ * Numbers one queue's tasks, counts them by state, and knows what each must be like. Threads may
+ * use it at once for different tasks.
+ */
 final class QueueLedger {
+  /** What a claim takes from {@link #claimable}: its task, and those that its lock may hide. */
+  private static final int TAKEN_BY_A_HOLD = 1 + Catalog.LARGEST_PALLET;
+
   private final Catalog catalog;
   private final int ownSeries;
-  private final Map<Integer, Series> seriesByNumber = new HashMap<>();
+  private final Map<Integer, Series> seriesByNumber = new ConcurrentHashMap<>();
   private final ClaimOrder order = new ClaimOrder();
-  private Counts inherited = Counts.ZERO;
-  private long issued;
-  private long unanswered;
-  private long held;
-  private long completed;
-  private long cancelled;
+  private final LongAdder ready = new LongAdder();
+  private final LongAdder held = new LongAdder();
+  private final LongAdder completed = new LongAdder();
+  private final LongAdder cancelled = new LongAdder();
+  // Not worked out from the counts, since it must be exact while they change.
+  private final AtomicLong claimable = new AtomicLong();
+  private volatile Counts inherited = Counts.ZERO;
 
   /** One of the queue's tasks. */
   final class Task {
+    private final String id;
     private final TaskNumber number;
     private final Series series;
 
-    private Task(TaskNumber number, Series series) {
+    private Task(String id, TaskNumber number, Series series) {
+      this.id = id;
       this.number = number;
       this.series = series;
     }
 
     String id() {
-      return catalog.id(number);
+      return id;
     }
 
     long updatedPriority() {
@@ -65,7 +74,7 @@ final class QueueLedger {
     }
 
     boolean isIntact(Grant seen, boolean updateIsInFlight) {
-      NewTask original = catalog.task(number);
+      Catalog.Traits original = catalog.traits(number);
       boolean wasUpdated = series.isUpdated(number.index());
       boolean hasItsPriority =
           seen.priority() == original.priority()
@@ -73,9 +82,9 @@ final class QueueLedger {
               : (wasUpdated || updateIsInFlight || series.isInherited())
                   && seen.priority() == updatedPriority();
       return hasItsPriority
-          && seen.id().equals(original.id())
+          && seen.id().equals(id)
           && seen.queue().equals(catalog.queue())
-          && Arrays.equals(seen.payload(), original.payload())
+          && catalog.isPayloadOf(original, seen.payload())
           && Objects.equals(seen.lock(), original.lock());
     }
 
@@ -94,22 +103,21 @@ final class QueueLedger {
     }
 
     void claimed() {
-      held++;
+      move(ready, held, -TAKEN_BY_A_HOLD);
     }
 
     void requeued(int attempt) {
-      held--;
+      move(held, ready, TAKEN_BY_A_HOLD);
       series.requeued(number.index(), attempt);
     }
 
     void completed() {
-      held--;
-      completed++;
+      move(held, completed, TAKEN_BY_A_HOLD - 1);
       foundFinished();
     }
 
     void cancelled() {
-      cancelled++;
+      move(ready, cancelled, -1);
       foundFinished();
     }
 
@@ -135,6 +143,7 @@ final class QueueLedger {
 
   void inherit(Counts counts, long backlog) {
     inherited = counts;
+    addClaimable(counts.ready() - counts.held() * Catalog.LARGEST_PALLET);
     seriesByNumber.put(TaskNumber.BACKLOG, Series.inherited(backlog));
   }
 
@@ -145,15 +154,14 @@ final class QueueLedger {
   /** Returns the first number of a new batch. */
   TaskNumber issue(boolean forBacklog, int count) {
     int series = forBacklog ? TaskNumber.BACKLOG : ownSeries;
-    issued += count;
-    unanswered += count;
+    ready.add(count);
     return new TaskNumber(series, series(series).issue(count));
   }
 
   void enqueued(String firstId, int count) {
     Task first = requireNonNull(task(firstId));
-    first.series.enqueued(first.number.index());
-    unanswered -= count;
+    first.series.enqueued(first.number.index(), count);
+    addClaimable(count);
   }
 
   /** Returns null if nobody has enqueued a task with that id here. */
@@ -166,7 +174,7 @@ final class QueueLedger {
       seriesByNumber.computeIfAbsent(number.series(), _ -> Series.inherited(Long.MAX_VALUE));
     }
     Series series = seriesByNumber.get(number.series());
-    return series != null && series.wasIssued(number.index()) ? new Task(number, series) : null;
+    return series != null && series.wasIssued(number.index()) ? new Task(id, number, series) : null;
   }
 
   /** Draws a task that should be unfinished, from the backlog or from those of this run. */
@@ -175,22 +183,36 @@ final class QueueLedger {
     long all = inBacklog + series(ownSeries).unfinished();
     int series = all > 0 && random.nextLong(all) < inBacklog ? TaskNumber.BACKLOG : ownSeries;
     OptionalLong index = series(series).draw(random);
-    return index.isEmpty()
-        ? null
-        : new Task(new TaskNumber(series, index.getAsLong()), series(series));
+    if (index.isEmpty()) {
+      return null;
+    }
+    TaskNumber number = new TaskNumber(series, index.getAsLong());
+    return new Task(catalog.id(number), number, series(series));
   }
 
-  /** Returns how many tasks a claim could surely take, if nothing else were in flight. */
+  /**
+   * Returns how many tasks a claim could surely take, if nothing else were in flight. That is none
+   * unless its locks are pallets.
+   */
   long claimable() {
-    Counts now = counts();
-    return catalog.hasPallets()
-        ? now.ready() - unanswered - now.held() * Catalog.LARGEST_PALLET
-        : 0;
+    return claimable.get();
   }
 
+  /** They are exact while nothing is sent or answered. */
   Counts counts() {
-    return inherited.plus(
-        new Counts(issued - held - completed - cancelled, held, completed, cancelled, 0));
+    return inherited.plus(new Counts(ready.sum(), held.sum(), completed.sum(), cancelled.sum(), 0));
+  }
+
+  private void move(LongAdder from, LongAdder to, int moreClaimable) {
+    from.decrement();
+    to.increment();
+    addClaimable(moreClaimable);
+  }
+
+  private void addClaimable(long tasks) {
+    if (catalog.hasPallets()) {
+      claimable.addAndGet(tasks);
+    }
   }
 
   private Series series(int number) {

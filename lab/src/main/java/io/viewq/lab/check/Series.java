@@ -1,25 +1,28 @@
 package io.viewq.lab.check;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.OptionalLong;
-import java.util.TreeSet;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
 
-/** What this run has seen of the tasks in one series of {@link TaskNumber}s, in a few bits each. */
+/**
+ * What this run has seen of the tasks in one series of {@link TaskNumber}s, in a few bits each.
+ * Threads may use it at once for different tasks.
+ */
 final class Series {
   private final boolean inherited;
-  private final NavigableSet<Long> unansweredBatches = new TreeSet<>();
+  private final NumberSet enqueued = new NumberSet();
   private final NumberSet finished = new NumberSet();
   private final NumberSet updated = new NumberSet();
-  private final List<NumberSet> requeuedByAttempt = new ArrayList<>();
-  private long issued;
-  private long finishedCount;
+  private final List<NumberSet> requeuedByAttempt = new CopyOnWriteArrayList<>();
+  private final AtomicLong issued;
+  private final LongAdder finishedCount = new LongAdder();
 
   private Series(boolean inherited, long issued) {
     this.inherited = inherited;
-    this.issued = issued;
+    this.issued = new AtomicLong(issued);
   }
 
   static Series fresh() {
@@ -37,26 +40,27 @@ final class Series {
 
   /** Returns the first index of a new batch. */
   long issue(int count) {
-    unansweredBatches.add(issued);
-    issued += count;
-    return issued - count;
+    return issued.getAndAdd(count);
   }
 
-  void enqueued(long firstIndex) {
-    unansweredBatches.remove(firstIndex);
+  void enqueued(long firstIndex, int count) {
+    for (int i = 0; i < count; i++) {
+      enqueued.add(firstIndex + i);
+    }
   }
 
   boolean wasIssued(long index) {
-    return index < issued;
+    return index < issued.get();
   }
 
   long unfinished() {
-    return issued - finishedCount;
+    long finishedSoFar = finishedCount.sum();
+    return issued.get() - finishedSoFar;
   }
 
   /** Draws a task that is known to have been enqueued, and not known to have finished. */
   OptionalLong draw(RandomGenerator random) {
-    long end = unansweredBatches.isEmpty() ? issued : unansweredBatches.first();
+    long end = inherited ? issued.get() : enqueued.nextAbsent(0);
     long oldest = finished.nextAbsent(0);
     if (oldest >= end) {
       return OptionalLong.empty();
@@ -67,7 +71,7 @@ final class Series {
 
   void finished(long index) {
     if (finished.add(index)) {
-      finishedCount++;
+      finishedCount.increment();
     }
   }
 
@@ -84,6 +88,7 @@ final class Series {
   }
 
   void requeued(long index, int attempt) {
+    // Threads that race here may add a set too many, which does no harm while it is empty.
     while (requeuedByAttempt.size() < attempt) {
       requeuedByAttempt.add(new NumberSet());
     }

@@ -1,6 +1,6 @@
 package io.viewq.lab.link;
 
-import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.viewq.client.Call;
 import io.viewq.client.Session;
 import io.viewq.client.TaskException;
@@ -34,8 +34,7 @@ final class NativeLink implements Link {
   public CompletableFuture<Answer> send(Operation operation) {
     Call<?> call =
         switch (operation) {
-          case Operation.Enqueue(String queue, var tasks) ->
-              session.enqueue(queue, tasks.stream().map(NativeLink::encode).toList());
+          case Operation.Enqueue(String queue, var tasks) -> session.enqueue(queue, encode(tasks));
           case Operation.Claim claim -> session.claim(claim.longestWait(), encode(claim));
           case Operation.Complete complete -> session.complete(encode(complete));
           case Operation.Requeue(Grant task) ->
@@ -72,12 +71,21 @@ final class NativeLink implements Link {
     return Claim.newBuilder().addAllQueues(claim.queues()).build();
   }
 
+  private static List<NewTask> encode(List<Operation.NewTask> tasks) {
+    List<NewTask> messages = new ArrayList<>(tasks.size());
+    for (Operation.NewTask task : tasks) {
+      messages.add(encode(task));
+    }
+    return messages;
+  }
+
   private static NewTask encode(Operation.NewTask task) {
+    // Nothing changes a payload once it is made, so the message can share its bytes.
     NewTask.Builder message =
         NewTask.newBuilder()
             .setId(task.id())
             .setPriority(task.priority())
-            .setPayload(ByteString.copyFrom(task.payload()));
+            .setPayload(UnsafeByteOperations.unsafeWrap(task.payload()));
     if (task.tag() != null) {
       message.setTag(task.tag());
     }
@@ -139,7 +147,13 @@ final class NativeLink implements Link {
   }
 
   private static long created(Reply reply) {
-    return reply.getEnqueued().getTasksList().stream().filter(EnqueuedTask::getCreated).count();
+    long created = 0;
+    for (EnqueuedTask task : reply.getEnqueued().getTasksList()) {
+      if (task.getCreated()) {
+        created++;
+      }
+    }
+    return created;
   }
 
   private static List<Grant> grants(Claims claims) {

@@ -10,6 +10,8 @@ import io.viewq.lab.link.Grant;
 import io.viewq.lab.link.Operation;
 import io.viewq.lab.link.Operation.NewTask;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +55,23 @@ class LedgerTest {
     claim(10, new Grant(a.id(), "q", b.payload(), 0, 1, 100, a.lock()));
     claim(11, new Grant(a.id(), "q", a.payload(), 0, 1, 101, null));
     assertFound(Kind.DAMAGED_TASK, Kind.DAMAGED_TASK);
+  }
+
+  @Test
+  void findsAChangeToAnyByteOfAPayloadOrToItsLength() {
+    List<byte[]> wrong = new ArrayList<>();
+    for (int i = 0; i < a.payload().length; i++) {
+      wrong.add(a.payload().clone());
+      wrong.getLast()[i]++;
+    }
+    wrong.add(new byte[0]);
+    wrong.add(Arrays.copyOf(a.payload(), a.payload().length + 1));
+    int position = 10;
+    for (byte[] payload : wrong) {
+      claim(position++, new Grant(a.id(), "q", payload, 0, 1, 100, a.lock()));
+    }
+    assertThat(violations.count()).isEqualTo(wrong.size());
+    assertThat(violations.first()).extracting(Violation::kind).containsOnly(Kind.DAMAGED_TASK);
   }
 
   @Test

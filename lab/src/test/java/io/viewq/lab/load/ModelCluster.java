@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -71,11 +72,18 @@ final class ModelCluster implements Connector {
   private final Map<String, Set<Task>> readyByQueue = new HashMap<>();
   private final Set<String> heldLocks = new HashSet<>();
   private final List<Poll> polls = new ArrayList<>();
+  private final Executor receivers;
   private volatile Fault fault;
   private long position;
   private long readyEvents;
 
   ModelCluster(Fault fault) {
+    this(fault, Runnable::run);
+  }
+
+  /** Hands its answers to the devices on those threads. */
+  ModelCluster(Fault fault, Executor receivers) {
+    this.receivers = receivers;
     this.fault = fault;
   }
 
@@ -96,7 +104,8 @@ final class ModelCluster implements Connector {
           public CompletableFuture<Answer> send(Operation operation) {
             return CompletableFuture.completedFuture(operation)
                 .thenComposeAsync(sent -> receive(zone, sent), thread)
-                .thenComposeAsync(answer -> deliver(operation, answer), thread);
+                .thenComposeAsync(answer -> deliver(operation, answer), thread)
+                .thenApplyAsync(answer -> answer, receivers);
           }
 
           @Override
