@@ -65,7 +65,7 @@ final class ReplyText {
       case FOUND -> FoundText.print(out, reply.getFound());
       case HISTORY -> EventText.printHistory(out, reply.getHistory().getEventsList());
       case EVENTS -> EventText.printFeed(out, reply.getEvents().getEventsList());
-      case SESSION_OPENED, CLUSTER, KIND_NOT_SET ->
+      case SESSION_OPENED, CLUSTER, RESUMED, KIND_NOT_SET ->
           throw new IllegalArgumentException("no command prints " + reply.getKindCase().name());
     }
     if (reply.getRevokedCount() > 0) {
