@@ -98,6 +98,7 @@ class RevokedTokensTest {
     assertThat(status(stolen, other, zone + "/queues")).isEqualTo(401);
     assertThat(status(good, other, feed)).isEqualTo(200);
     assertThat(status(stolen, other, feed)).isEqualTo(401);
+    assertThat(status(stolen, other, "/v1/events")).isEqualTo(401);
     assertThat(status(good, other, zone + "/events")).isEqualTo(200);
     assertThat(status(stolen, other, zone + "/events")).isEqualTo(401);
     assertThat(post(stolen, other, zone + "/sessions", "{}")).isEqualTo(401);

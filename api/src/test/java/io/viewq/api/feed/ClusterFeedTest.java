@@ -90,9 +90,8 @@ class ClusterFeedTest {
               .build();
     }
 
-    private static String cursorAt(int index) {
-      return CursorFormat.PROTOBUF.format(
-          SCOPE, new EventCursor.InGroup(new Place(1, FIRST, FIRST + index)));
+    private String cursorAt(int index) {
+      return format.format(SCOPE, new EventCursor.InGroup(new Place(1, FIRST, FIRST + index)));
     }
   }
 
@@ -151,6 +150,7 @@ class ClusterFeedTest {
   private final SharedBudget memory = new SharedBudget(MEMORY_BYTES);
   private Reply tokenVerdict = Reply.getDefaultInstance();
   private long nowMillis;
+  private CursorFormat format = CursorFormat.PROTOBUF;
   private final ClusterFeed feed =
       new ClusterFeed(
           new MadeUpMap(),
@@ -175,6 +175,7 @@ class ClusterFeedTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
   void aReaderGetsEveryEventOnceWhateverIsSlowOrDown(int seed) {
+    format = seed % 2 == 0 ? CursorFormat.PROTOBUF : CursorFormat.FORMER;
     Random random = new Random(seed * 7_919L);
     List<Event> got = new ArrayList<>();
     ReadEvents.Builder read = afterFirstPage();
@@ -347,6 +348,7 @@ class ClusterFeedTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
   void aZoneThatMovesAgainAndAgainKeepsItsOrderWhateverIsSlowOrDown(int seed) {
+    format = seed % 2 == 0 ? CursorFormat.PROTOBUF : CursorFormat.FORMER;
     Random random = new Random(seed * 7_919L);
     List<Group> owners = new ArrayList<>(List.of(a));
     List<Event> got = new ArrayList<>();
@@ -611,7 +613,7 @@ class ClusterFeedTest {
     Reader reader = new Reader();
     feed.read(
         Request.newBuilder()
-            .setReadEvents(read.setProtobufCursors(true))
+            .setReadEvents(read.setProtobufCursors(format == CursorFormat.PROTOBUF))
             .setBearer(Bearer.getDefaultInstance())
             .build(),
         reader);

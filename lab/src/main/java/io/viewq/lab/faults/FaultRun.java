@@ -23,6 +23,7 @@ import io.viewq.lab.history.Recorder;
 import io.viewq.lab.history.Text;
 import io.viewq.lab.traffic.Traffic;
 import io.viewq.node.host.HostedGroup;
+import io.viewq.protocol.Framing;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.Site;
 import java.io.IOException;
@@ -100,7 +101,7 @@ public final class FaultRun {
             cluster.getRetryWindowMs(),
             cluster.getSitesList().stream().map(Site::getName).toList(),
             cluster.getSitesCount() == 0 ? 0 : cluster.getSites(0).getGroupsCount(),
-            /* mayHaveOlderNodes= */ true);
+            /* mayHaveOlderNodes= */ cluster.getRevision() < Framing.REVISION);
     try (Recorder recorder = new Recorder(directory.resolve(RECORD), setup)) {
       record(nodes, credentials, setup, recorder, (_, _, _) -> Thread.sleep(plan.duration()));
     }

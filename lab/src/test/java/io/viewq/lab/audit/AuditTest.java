@@ -135,6 +135,24 @@ class AuditTest {
   }
 
   @Test
+  void anOlderNodeMayListItsSuccessorsTaskButNotAnotherWorkers() throws IOException {
+    assertCaught(
+        Rule.SINGLE_HOLDER,
+        (s, lie) -> {
+          s.mayHaveOlderNodes = true;
+          s.enqueue(task("t"));
+          s.open("b", "later", "b2");
+          s.claim(lie ? "a" : "b2", grant("t", 1));
+          SessionOpened.Builder opened = SessionOpened.newBuilder().setSession("b").setWorker("b");
+          s.read(
+              request().setOpenSession(OpenSession.newBuilder().setWorker("b").setKey("key")),
+              Reply.newBuilder()
+                  .setReplayed(true)
+                  .setSessionOpened(opened.addHeld(grant("t", 1).setResumed(0))));
+        });
+  }
+
+  @Test
   void catchesAnEnqueueAppliedTwice() throws IOException {
     assertCaught(
         Rule.RESULT,

@@ -50,17 +50,21 @@ import java.util.stream.Stream;
  */
 final class Story {
   static final long WINDOW_MILLIS = 60_000;
-  private static final Setup SETUP = new Setup(1, 3, WINDOW_MILLIS, /* mayHaveOlderNodes= */ false);
 
   final List<Entry> entries = new ArrayList<>();
   long nowNanos;
   long position;
   int node = 1;
+  boolean mayHaveOlderNodes;
   private long seq;
 
   Story() {
     open("a", "key", "a");
     open("b", "key", "b");
+  }
+
+  private Setup setup() {
+    return new Setup(1, 3, WINDOW_MILLIS, mayHaveOlderNodes);
   }
 
   void pass(long millis) {
@@ -178,7 +182,7 @@ final class Story {
   }
 
   void reportDirectory(int reporter, String digest) {
-    entries.add(new Replica(++nowNanos, reporter, SETUP.lastGroup(), 7, digest, List.of()));
+    entries.add(new Replica(++nowNanos, reporter, setup().lastGroup(), 7, digest, List.of()));
   }
 
   /** Ends the run properly, with replicas that agree. */
@@ -189,7 +193,7 @@ final class Story {
   }
 
   Findings audit(Path file) throws IOException {
-    try (Recorder recorder = new Recorder(file, SETUP)) {
+    try (Recorder recorder = new Recorder(file, setup())) {
       entries.forEach(recorder::add);
     }
     return Audit.of(file);

@@ -9,7 +9,8 @@ import java.util.List;
 
 /**
  * Lists all the ways in which a reply at level 2 may differ from that of release 0.4.0. Only what
- * is never stored may be listed: the digests are compared whole.
+ * is never stored may be listed: the digests are compared whole. {@link SupersededOpenings} has the
+ * one way that depends on earlier replies.
  */
 final class ComparedReply {
   private ComparedReply() {}
@@ -20,18 +21,7 @@ final class ComparedReply {
     switch (reply.getKindCase()) {
       case FAILURE -> part.setFailure(reply.getFailure().toBuilder().clearMessage().clearCause());
       case RESOLVED -> part.setResolved(of(reply.getResolved()));
-      // Release 0.4.0 listed a successor's tasks when a superseded session's opening was repeated.
-      case SESSION_OPENED -> {
-        if (reply.getReplayed()) {
-          part.setSessionOpened(reply.getSessionOpened().toBuilder().clearHeld());
-        }
-      }
-      // Clients cannot look into a cursor, so a release may write its own.
-      case EVENTS ->
-          part.setEvents(
-              EventPage.newBuilder()
-                  .addAllEvents(reply.getEvents().getEventsList())
-                  .setMore(reply.getEvents().getMore()));
+      case EVENTS -> part.setEvents(of(reply.getEvents()));
       case QUEUE -> part.setQueue(of(reply.getQueue()));
       case QUEUES ->
           part.setQueues(
@@ -44,6 +34,18 @@ final class ComparedReply {
       default -> {}
     }
     return part.build();
+  }
+
+  /** Today's code gives no clock, whose field is gone, and says only whether it dropped events. */
+  private static EventPage of(EventPage page) {
+    EventPage.Builder part =
+        EventPage.newBuilder()
+            .addAllEvents(page.getEventsList())
+            .setNext(page.getNext())
+            .setMore(page.getMore())
+            .setChildren(page.getChildren())
+            .setStart(page.getStart());
+    return (page.hasDroppedAgoMs() ? part.setDroppedAgoMs(0) : part).build();
   }
 
   private static List<QueueInfo> of(List<QueueInfo> queues) {

@@ -15,6 +15,7 @@ import io.viewq.state.tasks.Dice;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 
 /**
  * Two replicas of one group, one on the release and one on today's code. Each call goes to both,
@@ -37,6 +38,7 @@ final class MachinePair {
   private final Machine.Settings settings;
   private final Machine.Release released;
   private final Machine current = new CurrentMachine();
+  private final SupersededOpenings openings = new SupersededOpenings();
 
   /** While it is not 0, the release is alone, and takes messages to have this version. */
   private int earlierVersion;
@@ -81,12 +83,13 @@ final class MachinePair {
   /** Both replicas go on as a child of this entry, if the predicate takes its number. */
   Entry deliver(List<byte[]> messages, Checkpoint after, IntPredicate followsChild) {
     if (earlierVersion != 0) {
-      return entryOf(released.deliverAs(earlierVersion, messages, after.encode()));
+      return entryOf(
+          released.deliverAs(earlierVersion, messages, after.encode()), openings::corrected);
     }
     Effects former = released.deliver(messages, after.encode());
     Effects present = current.deliver(messages, after.encode());
-    Entry entry = entryOf(former);
-    Entry todays = entryOf(present);
+    Entry entry = entryOf(former, openings::corrected);
+    Entry todays = entryOf(present, UnaryOperator.identity());
     for (int i = 0; i < messages.size(); i++) {
       expectSame("message " + i, entry.answers().get(i), todays.answers().get(i));
     }
@@ -113,7 +116,7 @@ final class MachinePair {
     Reply former = parse(Reply.parser(), released.read(request.toByteArray(), nowMillis));
     if (earlierVersion == 0) {
       Reply present = replyIn(current.read(request.toByteArray(), nowMillis));
-      expectSame(request, ComparedReply.of(former), present);
+      expectSame(request, openings.corrected(ComparedReply.of(former)), present);
     }
     return former;
   }
@@ -145,10 +148,10 @@ final class MachinePair {
     machine.open(settings, new Machine.Tuning(cacheBytes, overrunBytes, dice.below(1_000)), image);
   }
 
-  private static Entry entryOf(Effects effects) {
+  private static Entry entryOf(Effects effects, UnaryOperator<Reply> correction) {
     return new Entry(
         effects.answers().stream()
-            .map(it -> new Answer(it.verdict(), replyIn(it.reply())))
+            .map(it -> new Answer(it.verdict(), correction.apply(replyIn(it.reply()))))
             .toList(),
         effects.ended().stream()
             .map(it -> new Ended(it.session(), it.seq(), replyIn(it.reply())))

@@ -57,8 +57,11 @@ public final class ZoneModel {
     SessionOpened opened = step.reply().getSessionOpened();
     if (!endsBySession.containsKey(opened.getSession())) {
       reads.check(request, step.reply());
-    } else if (opened.getHeldCount() > 0 && !mayHaveOlderNodes) {
-      throw new Objection(Rule.SESSION, "a superseded session holds no task");
+    } else if (opened.getHeldCount() > 0) {
+      if (!mayHaveOlderNodes) {
+        throw new Objection(Rule.SESSION, "a superseded session holds no task");
+      }
+      reads.check(request, step.reply());
     }
     if (request.hasOpenSession()) {
       String session = step.reply().getSessionOpened().getSession();
