@@ -716,7 +716,8 @@ paths:
       summary: Follow the events of all zones
       description: >-
         A reader that passes each `next` as `after`, to any node and with the same `zone_prefix`, gets
-        every event once, and each zone's in order. A device's token may not read this.
+        every event once, and each zone's in order. A read without a cursor gets 503 while any of its
+        groups is out of reach. A device's token may not read this.
       parameters:
         - $ref: "#/components/parameters/ZonePrefix"
         - $ref: "#/components/parameters/AfterEvents"

@@ -49,7 +49,7 @@ public final class TallyText {
                 "not added, because a cancelled task has the id. To add such rows, run this again with --reopen-cancelled."),
             new Remedy(
                 totals.conflicting(),
-                "not added, because the id is that of a task with another queue, payload, lock, tag, `reply_to` or `after`, or a shorter delay. Compare them with 'viewq task'. If yours are other work, give those rows other ids, or cancel the unfinished tasks and give --reopen-cancelled."),
+                "not added, because the id is that of a task with another queue, payload, lock, tag, `reply_to` or `after`, or a shorter delay. Compare them with 'viewq task' first: a task that has only been moved to another queue is yours already. If yours are other work, give those rows other ids, or cancel the unfinished tasks and give --reopen-cancelled."),
             new Remedy(
                 totals.cancelRequested(),
                 "not added, because a task with the id is being cancelled, and is still held. Once the holders have stopped, run this again with --reopen-cancelled."),

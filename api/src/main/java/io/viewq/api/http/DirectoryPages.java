@@ -177,9 +177,9 @@ final class DirectoryPages {
     ZoneTable zones = map.zones();
     List<String> sites =
         groups.stream().flatMap(it -> zones.siteOf(it).stream()).distinct().toList();
-    return "The revocation holds in all groups but %d, which cannot be reached: %s%s.%s They may take the token until they are back, and then copy the revocation by themselves. Revoke it again to confirm that."
+    return "The revocation holds except in %s that cannot be reached: %s%s.%s Such a group may take the token until it is back, and then copies the revocation by itself. Revoke it again to confirm that."
         .formatted(
-            groups.size(),
+            groups.size() == 1 ? "one group" : groups.size() + " groups",
             groups.stream()
                 .limit(GROUPS_NAMED)
                 .map(group -> "group %d on %s".formatted(group, map.replicasOf(group)))

@@ -147,7 +147,7 @@ public final class EnqueueCommand extends WriteCommand {
       if (task.getConflict()) {
         throw notAdded(
             task,
-            "is that of a %s task with another queue, payload, lock, tag, --reply-to or --after, or a shorter --delay. If yours is other work, choose another id%s."
+            "is that of a %s task with another queue, payload, lock, tag, --reply-to or --after, or a shorter --delay. Look it up with 'viewq task' first: if it has only been moved to another queue, it is yours already. If yours is other work, choose another id%s."
                 .formatted(
                     Terminal.word(task.getState()),
                     task.getState() == TaskState.COMPLETED
