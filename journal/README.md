@@ -14,10 +14,17 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A late copy of a request undid what its client had done since](decisions/late-copies.md)
 - [An opening names the session that it replaces](decisions/openings-in-order.md)
 - [Changing what a verb does](decisions/changing-a-verb.md)
+- [One rule for a new era](decisions/one-rule-for-a-new-era.md)
 - [Operation IDs and remembered results](decisions/operation-ids.md)
+- [Remembering the earlier steps of an open order](decisions/earlier-steps.md)
 - [What a refusal proves behind a proxy, and which answers have a date](decisions/refusals-behind-proxies.md)
+- [What makes a repeated id a conflict](decisions/repeated-ids.md)
 - [What the windows and the result log buy](decisions/backlogs-and-results.md)
 - [When a client may say "not applied"](decisions/unknown-outcomes.md)
+
+### Feeds and searches
+
+- [A feed's first page fixes a place in every group](decisions/feed-cursors.md)
 
 ### Replication and failover
 
@@ -77,6 +84,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [Finding a task by its id](decisions/hash-index.md)
 - [Finding what is held under a name](decisions/search-by-name.md)
 - [How tasks are stored](decisions/task-storage.md)
+- [One meaning for each log entry](decisions/one-meaning-for-each-entry.md)
 - [Pages of held tasks follow their tokens](decisions/listing-of-moving-leases.md)
 - [Replicated jobs, and forgotten queues](decisions/jobs.md)
 - [Requeues wait for the holders that asked in time](decisions/holders-that-wait.md)
@@ -86,12 +94,14 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [Tasks that wait for other tasks](decisions/steps.md)
 - [The second day](decisions/second-day.md)
 - [Turns during a job](decisions/turns-during-jobs.md)
+- [Walks that grew with the state](decisions/walks-that-grow-with-the-state.md)
 - [Waves, and a recall that holds at once](decisions/waves.md)
 
 ### Testing
 
 - [A second reading of the tests of 0.4.0](decisions/second-reading-of-tests-in-0.4.md)
 - [CI from 47 minutes to under 10](decisions/fast-ci.md)
+- [Comparing the state machine with the last release](decisions/comparing-with-the-last-release.md)
 - [Fitting the tests into ten minutes on two cores](decisions/test-time.md)
 - [Five tests that each failed once on a loaded machine](decisions/failures-on-a-loaded-machine.md)
 - [Five tests that had become weaker than in 0.2.0](decisions/tests-made-strict-again.md)
@@ -104,16 +114,22 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [Three tests had become easier than they were](decisions/three-tests-made-strict-again.md)
 - [What the fault tests found](decisions/fault-findings.md)
 
+### The Python client
+
+- [A Python handler's children of `fork`](decisions/children-of-fork.md)
+
 ### The cluster
 
 - [A revocation is a write in every group](decisions/revocations-in-every-group.md)
 - [Adding a site to a running cluster](decisions/adding-a-site.md)
 - [Backup and restore](decisions/backup.md)
 - [Backups and fault runs around a split](decisions/backups-around-a-split.md)
+- [Grants, fences and adoption](decisions/grants-and-fences.md)
 - [Guards against operators' mistakes](decisions/operators-mistakes.md)
 - [Host names, and nodes that stay down](decisions/names.md)
 - [Measuring a chain of sites](decisions/the-chain.md)
 - [Moving zones: ownership and operation](decisions/moving-zones.md)
+- [Old data is left to a frozen copy of 0.4.0](decisions/frozen-release.md)
 - [Old files counted as permission to begin](decisions/old-files-found-nothing.md)
 - [Placing sequencers by load](decisions/placing-by-load.md)
 - [Rolling upgrades](decisions/rolling-upgrades.md)
@@ -124,8 +140,13 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [What a thousand nodes would have tripped over](decisions/scale.md)
 - [Who may found a group](decisions/founding.md)
 
+### Tokens and certificates
+
+- [Revoking a name](decisions/revoking-a-name.md)
+
 ### Tools
 
+- [A label names one file](decisions/label-names-one-file.md)
 - [A manual that can be learnt in an hour](decisions/manual.md)
 - [A worker in one call, and asyncio](decisions/workers.md)
 - [An import that does not guess](decisions/import-refuses-to-guess.md)
@@ -135,8 +156,14 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [Importing a file exactly once](decisions/import.md)
 - [JVM options that a host sets](decisions/host-java-options.md)
 - [Metrics of queues, from one node each](decisions/queue-metrics.md)
+- [Repeating an interrupted split](decisions/repeating-a-split.md)
 - [The Java client beside another protobuf runtime](decisions/other-protobuf.md)
+- [The bench checks a zone without a lock for the whole zone](decisions/bench-ledger.md)
 - [The dashboard for a supervisor](decisions/dashboard-for-a-supervisor.md)
+
+### Workers
+
+- [The clock by which a Worker judges its lease](decisions/lease-clocks.md)
 
 ## Measurements
 
@@ -146,6 +173,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [Large clusters, as measured before 0.2.0](measurements/measured-scale.md)
 - [Runs on many machines](measurements/real-machines.md)
 - [Seeds and fault runs before 0.2.0](measurements/measured-seeds-and-faults.md)
+- [Speed after the new modules and level 3](measurements/speed-after-the-modules.md)
 - [The figures of release 0.3.0](measurements/release-figures.md)
 - [The figures of releases 0.1.0 and 0.2.0](measurements/earlier-releases-figures.md)
 - [The first version](measurements/first-version.md)
