@@ -1,5 +1,6 @@
 package io.viewq.cli;
 
+import static io.viewq.cli.CommandTest.run;
 import static io.viewq.cli.InProcessCluster.await;
 import static io.viewq.cli.InProcessCluster.succeed;
 import static java.util.stream.Collectors.joining;
@@ -52,6 +53,15 @@ class FencedNodesTest extends OldCopiesScenario {
     await(() -> withOldFiles("status").err().contains("ready.jsonl"));
     await(() -> UnheardNodes.in(cluster.mapAt(1)).isEmpty());
     succeed(withOldFiles("zone move office"));
+
+    Path backup = scratch.resolve("backup");
+    succeed(withOldFiles("backup " + backup));
+    Path restored = scratch.resolve("restored");
+    String init =
+        "init %s --for-restore --groups-of=%s --groups=1 --replicas=1 --site-groups=1 --sites=-,west --nodes=%s,%s"
+            .formatted(restored, backup, cluster.address(8), cluster.address(9));
+    succeed(run(init.split(" ", -1)));
+    succeed(run("restore", backup.toString(), restored.toString()));
   }
 
   @Test
