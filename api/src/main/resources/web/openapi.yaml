@@ -1331,6 +1331,7 @@ paths:
         | `acknowledge_split` | `child` |
         | `revoke` | `tokens: [ID]` |
         | `remind` | `map`, an older one with nodes, sites, splits or revocations that a recovery has lost |
+        | `adopt` | `map`. Likewise, even if recovered groups must give up zones that they have served since |
       requestBody:
         required: true
         content:

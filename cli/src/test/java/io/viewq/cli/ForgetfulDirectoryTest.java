@@ -79,14 +79,15 @@ class ForgetfulDirectoryTest extends OldCopiesScenario {
   }
 
   @Test
-  void filesThatAreFoundAfterTheRecoveryCanStillBeGiven() throws Exception {
+  void filesThatAreFoundAfterTheRecoveryGiveTheirRevocationsAndTakeNoZoneAway() throws Exception {
     loseANewSite();
     succeed(withOldFiles("recover --yes"));
 
-    succeed(cluster.viewq("cluster recover"));
+    assertThat(succeed(cluster.viewq("cluster recover")).err()).contains("have site west");
 
     await(() -> cluster.statusOf(1, QUEUES, stolen) == 401);
-    await(() -> !cluster.mapAt(1).sites().isEmpty());
+    assertThat(cluster.mapAt(1).sites()).isEmpty();
+    assertThat(cluster.statusOf(1, "/v1/zones/west-dock/queues", "")).isEqualTo(200);
   }
 
   @Test

@@ -47,6 +47,21 @@ public record FiledMaps(List<Topology> maps) {
     return maps.stream().anyMatch(filed -> knowsMore(filed, present));
   }
 
+  /** Says what they have that the directory lacks, and does not take from files. */
+  public Optional<String> describeDisputed(Topology present) {
+    List<String> grants =
+        maps.stream()
+            .map(filed -> new Adoption(present, filed))
+            .filter(adoption -> !adoption.isUncontested())
+            .flatMap(adoption -> adoption.unknown().describe().stream())
+            .distinct()
+            .toList();
+    return Optional.of(
+            "the maps under --cluster have %s, but the cluster has gone on without that. Unless it was discarded, its nodes may be serving the same zones: stop them, or bring them back and see 'viewq status'"
+                .formatted(String.join(", ", grants)))
+        .filter(_ -> !grants.isEmpty());
+  }
+
   /**
    * Leaves them with the nodes of a directory that is about to be recovered, so that it begins with
    * them. Groups that were recovered earlier do not wait for {@link #remind}.
@@ -59,8 +74,7 @@ public record FiledMaps(List<Topology> maps) {
             .toList();
     for (Topology filed : maps) {
       if (knowsMore(filed, present)) {
-        MapChange reminder =
-            new MapChange.Remind(filed.withRevoked(lostRevocations(filed, present)));
+        MapChange reminder = new MapChange.Remind(reminderOf(filed, present));
         directory.leaveWith(keepers, Proposal.of(reminder));
       }
     }
@@ -72,19 +86,22 @@ public record FiledMaps(List<Topology> maps) {
     Topology map = present;
     for (Topology filed : maps.reversed()) {
       if (knowsMore(filed, map)) {
-        map = remindOf(directory, filed.withRevoked(lostRevocations(filed, map)));
+        map = directory.propose(Proposal.of(new MapChange.Remind(reminderOf(filed, map)))).map();
       }
     }
     return map;
   }
 
-  private Topology remindOf(DirectoryClient directory, Topology filed)
-      throws IOException, InterruptedException {
-    return directory.propose(Proposal.of(new MapChange.Remind(filed))).map();
+  /** Old files are no word to take zones from a group that has served them since. */
+  private static Topology reminderOf(Topology filed, Topology present) {
+    Adoption adoption = new Adoption(present, filed);
+    return (adoption.isUncontested() ? filed : adoption.undisputedPart())
+        .withRevoked(lostRevocations(filed, present));
   }
 
   private static boolean knowsMore(Topology filed, Topology present) {
-    return new Adoption(present, filed).isDue() || !lostRevocations(filed, present).isEmpty();
+    return new Adoption(present, reminderOf(filed, present)).isDue()
+        || !lostRevocations(filed, present).isEmpty();
   }
 
   private static List<String> lostRevocations(Topology filed, Topology present) {

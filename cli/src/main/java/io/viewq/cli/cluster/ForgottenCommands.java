@@ -104,7 +104,7 @@ final class ForgottenCommands {
       }
       List<String> revoked = Revocations.missingFrom(present.revoked(), older.revoked());
       MapPage made =
-          commit(directory, Proposal.of(new MapChange.Remind(older.withRevoked(revoked))));
+          commit(directory, Proposal.of(MapChange.Adopt.of(older.withRevoked(revoked), present)));
       var _ = requireAdoptable(made.map(), older, page); // Another change may have come first.
       updateFiles(made);
       conclude(

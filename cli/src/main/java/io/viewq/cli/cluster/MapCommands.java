@@ -102,6 +102,7 @@ final class MapCommands {
           FiledMaps.of(cluster.directory(), reached.map().getClusterId(), output::warn);
       String refusal = "";
       Topology known = directory.map(0).map();
+      filed.describeDisputed(known).ifPresent(output::warn);
       filed.leaveForRecovery(directory, known);
       for (Member member : keepers(known)) {
         DirectoryClient.Recovery answer = directory.recoverAt(member.address());

@@ -46,7 +46,9 @@ public final class Editor {
           case MapChange.Rebalance() ->
               each(map, Pool.allOf(map), (m, pool) -> replan(m, pool, Double.POSITIVE_INFINITY));
           case MapChange.Revoke(var tokens) -> revoke(map, tokens);
-          case MapChange.Remind(var older) -> adopt(map, older);
+          case MapChange.Remind(var older) ->
+              adopt(map, older, map.level() < MapChange.Adopt.LEVEL);
+          case MapChange.Adopt(var older) -> adopt(map, older, /* hasWord= */ true);
           case MapChange.Upgrade(var programs) -> Upgrades.raise(map, programs, proposal.force());
           case MapChange.MoveZones move -> new Splits(cluster).move(map, move, proposal.force());
           case MapChange.Halve halve -> new Splits(cluster).halve(map, halve, proposal.force());
@@ -64,7 +66,8 @@ public final class Editor {
           case MapChange.Stalled(int group, long wish) -> callOff(map, group, wish);
           case MapChange.Ceded report -> recordCession(map, report);
         };
-    if (!(proposal.change() instanceof MapChange.Remind)) {
+    if (!(proposal.change() instanceof MapChange.Remind
+        || proposal.change() instanceof MapChange.Adopt)) {
       requireSafe(proposal, map, next);
     }
     return new UnfoundedGroups(cluster)
@@ -83,9 +86,11 @@ public final class Editor {
     }
   }
 
-  private Topology adopt(Topology map, Topology older) {
+  private Topology adopt(Topology map, Topology older, boolean hasWord) {
     MapShape.require(older, cluster);
-    Topology merged = new Adoption(map, older).adopted();
+    Adoption adoption = new Adoption(map, older);
+    Topology merged =
+        hasWord || adoption.isUncontested() ? adoption.adopted() : adoption.undisputedPart();
     merged = remove(merged, new Adoption(merged, older).removedNodes());
     return older.revoked().isEmpty() ? merged : revoke(merged, older.revoked());
   }

@@ -93,6 +93,18 @@ public sealed interface MapChange {
   @JsonTypeName("remind")
   record Remind(Topology map) implements MapChange {}
 
+  /** Like {@link Remind}, with an operator's word that second owners are to give their zones up. */
+  @JsonTypeName("adopt")
+  record Adopt(Topology map) implements MapChange {
+    /** Below it, every reminder counts as that word, since its sender may know no fence. */
+    public static final int LEVEL = 3;
+
+    /** Returns the change that gives the word to a directory with the present map. */
+    public static MapChange of(Topology older, Topology present) {
+      return present.level() < LEVEL ? new Remind(older) : new Adopt(older);
+    }
+  }
+
   /** What a node runs. */
   record NodeProgram(NodeId node, Program program) {}
 

@@ -219,6 +219,7 @@ class AdoptionTest {
     recover(1);
 
     assertThat(new Adoption(cluster.map, forgotten).secondOwners()).containsExactly(1);
+    assertThat(cluster.make(new MapChange.Remind(forgotten)).map.sites()).isEmpty();
   }
 
   @Test
@@ -229,7 +230,7 @@ class AdoptionTest {
     recover(0);
     recover(1);
 
-    cluster.make(new MapChange.Remind(forgotten));
+    cluster.make(new MapChange.Adopt(forgotten));
     assertThat(cluster.map.group(adopted).secondOwners()).containsExactly(0, 1);
     cluster.make(new MapChange.Yielded(1, List.of(adopted)));
     assertThat(cluster.map.group(adopted).secondOwners()).containsExactly(0);

@@ -141,7 +141,9 @@ final class Operator {
             () ->
                 "OPERATOR %s: %s"
                     .formatted(
-                        change instanceof MapChange.Remind ? name : change,
+                        change instanceof MapChange.Remind || change instanceof MapChange.Adopt
+                            ? name
+                            : change,
                         made.<Object>map(Topology::version).orElse(result.get())));
     made.ifPresent(it -> machines.poll(PROPOSAL_MILLIS, () -> map().version() >= it.version()));
     return made;
@@ -198,7 +200,7 @@ final class Operator {
   void adopt(ForgottenPage.History history) {
     machines.world.trace().print("all", () -> "OPERATOR adopts " + history.grants());
     machines.world.trace().reach("adopted");
-    var _ = change(new MapChange.Remind(history.map()));
+    var _ = change(MapChange.Adopt.of(history.map(), map()));
   }
 
   /** Discards what those nodes know, and starts the members among them again. */
