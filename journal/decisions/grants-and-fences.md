@@ -52,6 +52,8 @@ Of 300 seeds, 8 failed, and 3 of the next 600.
 The last two came once the seeds also restarted nodes and cut the power.
 A wrong guess was that the hello alone keeps two histories apart. Links outlive the map under which they were made.
 
+A model testing on real nodes then found that a recovery adopted whatever the maps under `--cluster` had, even a discarded site. Files are no word, so the word is now a change of its own (`MapChange.Adopt`).
+
 ## Beside 0.4.0
 
 A node of 0.4.0 knows no fence, and does not compare addresses. So at level 2 it must always be adoptable: a recovery still skips numbers there, and no site or split begins until the level is raised. It shows its map by itself, and is adopted without a word, as before.
@@ -63,6 +65,7 @@ A node of 0.4.0 knows no fence, and does not compare addresses. So at level 2 it
 - **A forgotten site that is cut off serves on.** The nodes in reach are the same to the byte as those of a cluster that never had it. Its zones get a second owner only when an operator recovers a group, and `recover` says so first.
 - **No number is skipped, and that has a price.** 0.4.0 took a site back after a later move or a new node. Now a move rules that out, and leaves only the discard. A new node with one of the site's names must be replaced first.
 - **Nodes that have removed every node of the recovered directory never hear of it.** One seed in a thousand reached that. To believe a removed key would let it take any cluster over, and to believe the removal would let one stale disk stop the live cluster. `status` names such members, and the simulated operator stops them.
+- A fence and a discard take a whole node. A known site that runs one forgotten group therefore waits with all its zones, and can only be adopted. So no group is made while such nodes are unheard, even if they have been replaced.
 - A forgotten node outside a forgotten site cannot be adopted once its name has been given out. Its seats count as lost disks.
 - At level 2, two recoveries from one map still give out the same names. Forgotten nodes of 0.4.0 then serve on until the new node is removed, or the level is raised.
 - The marks on unheard nodes stay. They keep a history adoptable while a known node may bring it, and `revoke` needs them.

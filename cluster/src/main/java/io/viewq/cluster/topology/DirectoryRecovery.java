@@ -61,11 +61,26 @@ public final class DirectoryRecovery {
     if (!UnheardNodes.in(before).isEmpty()) {
       throw new ConfigException(UnheardNodes.describe(before) + ", and run this again");
     }
+    List<Integer> stranded =
+        before.dataGroups().filter(it -> needsUnheardNodes(before, it)).boxed().toList();
+    if (!stranded.isEmpty()) {
+      throw new ConfigException(
+          "groups %s have no majority without nodes that the directory has not heard from since it was recovered, and that may know of groups which it has forgotten. Start those nodes, on empty disks only if theirs are lost, and run this again"
+              .formatted(stranded));
+    }
     if (before.level() < FENCING_LEVEL && before.directoryEra() > 0) {
       throw new ConfigException(
           "the directory has been recovered, and at level %d a new group could keep out a site or a move that it has forgotten. Run 'viewq cluster upgrade' first"
               .formatted(before.level()));
     }
+  }
+
+  /** Such nodes cannot be discarded, even if they are leaving, so they must stay adoptable. */
+  private static boolean needsUnheardNodes(Topology map, int group) {
+    List<NodeId> seats = map.replicasOf(group);
+    long heard =
+        seats.stream().filter(node -> map.find(node).filter(Member::unheard).isEmpty()).count();
+    return Majority.spare((int) heard, seats.size()) < 0;
   }
 
   private static Topology reserving(Topology map) {

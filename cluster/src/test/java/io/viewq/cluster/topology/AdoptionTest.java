@@ -211,6 +211,27 @@ class AdoptionTest {
   }
 
   @Test
+  void noGroupIsMadeWhileReplacedNodesThatAreUnheardHaveAGroupsMajority() {
+    recoverFrom(openSite());
+    int group = cluster.map.sites().getFirst().firstGroup();
+    List<NodeId> absent = cluster.map.replicasOf(group);
+    cluster.map = UnheardNodes.marking(cluster.map, absent);
+    absent.forEach(node -> cluster.make(new MapChange.Replace(node, cluster.newAddress())));
+    cluster.map =
+        cluster.map.withGroups(
+            cluster.map.groups().stream()
+                .map(
+                    it ->
+                        absent.containsAll(it.replicas())
+                            ? it
+                            : Placement.at(nodes(1, 2, 3)).asFounded())
+                .toList());
+
+    assertThatThrownBy(() -> cluster.make(new MapChange.MoveZones(List.of("x"), "")))
+        .hasMessageContaining("have no majority without");
+  }
+
+  @Test
   void aSiteIsContestedOnlyOnceAFormerOwnerOfItsZonesHasBeenRecovered() {
     Topology forgotten = openSite();
     recoverFrom(old);
