@@ -16,6 +16,7 @@ import io.viewq.client.ViewqClient;
 import io.viewq.client.ViewqException;
 import io.viewq.client.Zone;
 import io.viewq.protocol.Limits;
+import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.QuarantineInfo;
@@ -28,6 +29,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -58,14 +60,15 @@ public final class ResumeCommand implements Runnable {
       long resumed,
       long leftPaused,
       SortedSet<Integer> groups,
+      SortedSet<String> similarZonesLeft,
       SortedSet<Integer> unavailableGroups) {}
 
   @Parameters(
       converter = NotEmpty.class,
       arity = "0..1",
-      paramLabel = "PREFIX",
-      description = "Only the zones whose names begin with this.")
-  private String zonePrefix = "";
+      paramLabel = "NAME",
+      description = "Only this zone or site: NAME, and the zones that begin with NAME and a dash.")
+  private String name = "";
 
   @Mixin private ClusterOptions cluster;
   @Mixin private Output output;
@@ -73,6 +76,7 @@ public final class ResumeCommand implements Runnable {
   private final SortedSet<Integer> groups = new TreeSet<>();
   private final SortedSet<Integer> partlyResumed = new TreeSet<>();
   private final SortedSet<Integer> unavailable = new TreeSet<>();
+  private final NavigableSet<String> similarZonesLeft = new TreeSet<>();
   private int revision;
   private long resumed;
   private long leftPaused;
@@ -83,7 +87,12 @@ public final class ResumeCommand implements Runnable {
     try (ViewqClient client = cluster.client()) {
       revision = ClusterFinder.mapOf(client).getRevision();
       List<QuarantineInfo> checked = quarantines(client);
-      forEachPage(client, Sought.ALL_QUEUES, page -> takeQueues(client, page.getQueuesList()));
+      // Also those that only begin with the name, to say that they are left.
+      forEachPage(
+          client,
+          Sought.ALL_QUEUES,
+          ZonePrefix.of(name),
+          page -> takeQueues(client, page.getQueuesList()));
       newer = resume(client, checked);
     } catch (ViewqException e) {
       throw new CommandException(
@@ -91,7 +100,8 @@ public final class ResumeCommand implements Runnable {
           "stopped after %d groups, and is safe to run again: %s"
               .formatted(groups.size(), e.getMessage()));
     }
-    output.print(new Tally(resumed, leftPaused, groups, unavailable), this::print);
+    output.print(
+        new Tally(resumed, leftPaused, groups, similarZonesLeft, unavailable), this::print);
     if (!newer.isEmpty()) {
       throw new CommandException(
           ExitCode.UNAVAILABLE,
@@ -106,9 +116,22 @@ public final class ResumeCommand implements Runnable {
     }
   }
 
+  /** A check of wh1 says nothing about the floor of wh10. */
+  private ZonePrefix zones() {
+    return name.isEmpty() || name.endsWith("-") ? ZonePrefix.of(name) : ZonePrefix.ofSite(name);
+  }
+
   private void print(PrintWriter out) {
     out.printf(
         Locale.ROOT, "Queues resumed: %,d. Left paused, as they were: %,d.%n", resumed, leftPaused);
+    if (!similarZonesLeft.isEmpty()) {
+      out.printf(
+          Locale.ROOT,
+          "Zones that only begin with %s were left as they are: %,d, such as %s.%n",
+          name,
+          similarZonesLeft.size(),
+          similarZonesLeft.first());
+    }
     if (!partlyResumed.isEmpty()) {
       out.printf(
           "Other zones stay quarantined in groups %s.%n",
@@ -132,10 +155,10 @@ public final class ResumeCommand implements Runnable {
 
   private void resume(ViewqClient client, QuarantineInfo quarantine) {
     Resume request =
-        Resume.newBuilder()
+        zones()
+            .setIn(Resume.newBuilder())
             .setGroup(quarantine.getGroup())
             .setEra(quarantine.getEra())
-            .setZonePrefix(zonePrefix)
             .build();
     if (client.resume(request).deadline(TIMEOUT).run().hasQuarantine()) {
       partlyResumed.add(quarantine.getGroup());
@@ -146,17 +169,16 @@ public final class ResumeCommand implements Runnable {
   private List<QuarantineInfo> quarantines(ViewqClient client) {
     List<QuarantineInfo> all = new ArrayList<>();
     if (revision >= QUARANTINE_REVISION) {
-      forEachPage(client, Sought.QUARANTINES, page -> all.addAll(page.getQuarantinesList()));
+      forEachPage(
+          client, Sought.QUARANTINES, zones(), page -> all.addAll(page.getQuarantinesList()));
     }
     return all;
   }
 
-  private void forEachPage(ViewqClient client, Sought sought, Consumer<Found> action) {
+  private void forEachPage(
+      ViewqClient client, Sought sought, ZonePrefix prefix, Consumer<Found> action) {
     Search.Builder search =
-        Search.newBuilder()
-            .setSought(sought)
-            .setZonePrefix(zonePrefix)
-            .setLimit(Limits.TASKS_PER_REQUEST);
+        prefix.setIn(Search.newBuilder()).setSought(sought).setLimit(Limits.TASKS_PER_REQUEST);
     Found page;
     do {
       page = client.search(search.build()).deadline(TIMEOUT).run();
@@ -167,7 +189,13 @@ public final class ResumeCommand implements Runnable {
   }
 
   /** Counts them, and unpauses those that a restore by a release before 0.5.0 has paused. */
-  private void takeQueues(ViewqClient client, List<QueueInfo> queues) {
+  private void takeQueues(ViewqClient client, List<QueueInfo> found) {
+    List<QueueInfo> queues = found.stream().filter(it -> zones().covers(it.getZone())).toList();
+    found.stream()
+        .filter(it -> it.getQuarantined() || it.getPausedByRestore())
+        .map(QueueInfo::getZone)
+        .filter(zone -> !zones().covers(zone))
+        .forEach(similarZonesLeft::add);
     for (QueueInfo queue : queues) {
       boolean isPaused = queue.getSettings().getPaused();
       leftPaused += isPaused && !queue.getPausedByRestore() ? 1 : 0;

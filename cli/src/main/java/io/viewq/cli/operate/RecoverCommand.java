@@ -75,7 +75,7 @@ public final class RecoverCommand implements Callable<Integer> {
       What is left to do:
       1. Stop the robots of those groups' zones, and compare the tasks with the floor. Cancel any
          that were done, release those that nobody has, and enqueue again what is missing.
-      2. Run 'viewq resume', or 'viewq resume PREFIX' for the zones that are checked.
+      2. Run 'viewq resume', or 'viewq resume NAME' for a zone or site that is checked.
       3. Start or replace the nodes that 'viewq status' shows as missing.\
       """;
 

@@ -164,17 +164,17 @@ public record TokenGrant(
   private Request.@Nullable Builder confine(Request request) throws InvalidRequestException {
     if (request.hasSearch()) {
       Search.Builder search = request.getSearch().toBuilder();
-      confinePrefix(search.getZonePrefix()).setIn(search);
+      confinePrefix(ZonePrefix.of(request.getSearch())).setIn(search);
       return request.toBuilder().setSearch(search);
     }
     if (request.hasResume()) {
       Resume.Builder resume = request.getResume().toBuilder();
-      confinePrefix(resume.getZonePrefix()).setIn(resume);
+      confinePrefix(ZonePrefix.of(resume.getZonePrefix(), resume.getWithSiteZone())).setIn(resume);
       return request.toBuilder().setResume(resume);
     }
     if (request.hasReadEvents() && request.getZone().isEmpty()) {
       ReadEvents.Builder read = request.getReadEvents().toBuilder();
-      confinePrefix(read.getZonePrefix()).setIn(read);
+      confinePrefix(ZonePrefix.of(read.getZonePrefix())).setIn(read);
       return request.toBuilder().setReadEvents(read);
     }
     requireZone(request.getZone());
@@ -237,12 +237,12 @@ public record TokenGrant(
     return false;
   }
 
-  private ZonePrefix confinePrefix(String asked) throws InvalidRequestException {
-    if (zones().stem().startsWith(asked)) {
+  private ZonePrefix confinePrefix(ZonePrefix asked) throws InvalidRequestException {
+    if (zones().stem().startsWith(asked.text())) {
       return zones();
     }
-    requireZone(asked);
-    return ZonePrefix.of(asked);
+    requireZone(asked.text());
+    return zones().covers(asked.stem()) ? asked : ZonePrefix.of(asked.text());
   }
 
   /** A made-up name follows from the key, if there is one, so that opening stays safe to repeat. */

@@ -170,7 +170,7 @@ final class ForgottenScenariosTest {
     secondOwners.forEach(machine -> machine.setApplyBlocked(true));
     operator.adopt(history());
     Written before = lastTaskIn("west-dock");
-    machines.runFor(3_000);
+    machines.runFor(15_000); // Long enough for the site to begin its era, and for new sessions.
 
     assertThat(fenced()).isEmpty();
     assertThat(lastTaskIn("west-dock")).isEqualTo(before);
