@@ -48,3 +48,9 @@ A group that is adopted from a second owner has lost nothing of its own, so it w
 ## Removed nodes
 
 Two hellos within a minute, from peers with valid certificates, stop the node. It first writes a file, since its next start may reach only nodes as old. A node that is leaving waits 3 s for its last map, or an orderly removal would end in an exit by chance. Old nodes that reach no present member still serve.
+
+## Reproductions that had to change
+
+Three scripts for earlier bugs went on after a recovery or a restore without a resume. Their mended copies run `viewq resume` first: those on the order of held tasks, on a moved zone's set-aside copy, and on restored tokens. The last also opens a new session after its recovery, and takes the renewed token from it. Their verdicts are unchanged.
+
+A fourth failed now and then, and showed a race that 0.4.0 has too. A recovered parent told its host of a split before it asked for the child's backup, so the host could start the child empty.
