@@ -175,16 +175,17 @@ final class DirectoryStory {
 
   boolean isServed(Written task) {
     Set<Boolean> answers = new TreeSet<>();
-    machines.await(
-        "a zone answers",
-        30_000,
-        () -> {
-          for (RunningNode node : machines.running()) {
-            node.groups().forEach(group -> probes.find(node, group, task, answers::add));
-          }
-          machines.runFor(100);
-          return !answers.isEmpty();
-        });
+    machines.await("a zone answers", 30_000, () -> answers.addAll(answersAbout(task)));
     return answers.equals(Set.of(true));
+  }
+
+  /** Asks every replica for the task, and returns whether those that answer at once have it. */
+  Set<Boolean> answersAbout(Written task) {
+    Set<Boolean> answers = new TreeSet<>();
+    for (RunningNode node : machines.running()) {
+      node.groups().forEach(group -> probes.find(node, group, task, answers::add));
+    }
+    machines.runFor(100);
+    return Set.copyOf(answers);
   }
 }
