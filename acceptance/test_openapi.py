@@ -228,6 +228,9 @@ class OpenApiTest(unittest.TestCase):
             self.call("getTask", id=task)
         self.call("listQueues")
         self.call("getQueue", queue="q")
+        ranked = [{"payload": 0, "priority": priority} for priority in range(120)]
+        self.call("enqueue", {"queue": "ranked", "tasks": ranked})
+        self.assertTrue(self.call("getQueue", queue="ranked")["oldest_ready_is_bound"])
         page = self.call("listTasks", queue="q", state="ready", limit=1)
         self.call("listTasks", queue="q", state="ready", after=page["next"])
         self.call("getLock", lock="pallet")
@@ -363,6 +366,7 @@ class OpenApiTest(unittest.TestCase):
             self.assertTrue(self.call("getQueue", queue="q")["quarantined"])
             self.assertTrue(self.call("getNode")["groups"][0]["quarantined"])
             eventually(lambda: self.call("getOverview")["groups"][0].get("quarantined"))
+            eventually(lambda: "grant" in self.call("getMap")["map"]["groups"][0])
             self.call("getReport")
             first = self.call("searchQuarantines", limit=1)["quarantines"][0]
             resume = {"group": first["group"], "era": first["era"]}

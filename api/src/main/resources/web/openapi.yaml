@@ -849,6 +849,7 @@ paths:
                 zone_prefix:
                   type: [string, "null"]
                   description: Only zones whose names begin with this, also later ones. A token's zones narrow it.
+            example: { group: 0, era: 1799553908 }
       responses:
         "200":
           description: With `quarantine` if any is left.
@@ -2006,6 +2007,7 @@ components:
                   assignment: { type: object, description: Its replicas and the move under way. }
                   target: { $ref: "#/components/schemas/Nodes" }
                   founded: { type: boolean, description: Whether it has ever served. }
+                  grant: { type: object, description: The last era that the directory has granted it for a recovery or restore. }
             revoked: { type: array, items: { type: string } }
     Overview:
       allOf: [$ref: "#/components/schemas/Speaker"]
