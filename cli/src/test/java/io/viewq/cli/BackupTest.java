@@ -136,7 +136,7 @@ class BackupTest {
       assertThat(succeed("status --cluster", site))
           .contains("quarantined", "groups 0-1", "viewq resume");
 
-      assertThat(succeed("resume d --cluster", site))
+      assertThat(succeed("resume dock --cluster", site))
           .contains("resumed: 2.", "as they were: 1.", "Other zones stay quarantined");
       assertThat(client.zone("yard").openSession().run().claim("pick").run()).isEmpty();
       Session robot = dock.openSession("robot").run();
