@@ -108,14 +108,12 @@ class UpgradeTest {
     assertThat(refused.out()).contains(refusal);
     assertThat(filesIn(home)).isEqualTo(files);
 
-    // Without any record of the level, it is its peers that refuse it.
+    // Without any record of the level, it stops once its peers tell it the map.
     late.wipe();
     Files.delete(home.resolve(MapSeed.NAME));
-    late.install(present);
-    late.start();
-    InProcessCluster.await(() -> Files.readString(late.log()).contains(refusal));
-    InProcessCluster.await(
-        () -> viewq(present, "status").out().contains("refused until upgraded: n3"));
+    Outcome told = run(present.viewq("node", home.toString()));
+    assertThat(told.exitCode()).isEqualTo(ExitCode.USAGE.number());
+    assertThat(told.out()).contains(refusal);
     assertThat(cluster.inspector().isReady(late.address())).isFalse();
 
     restartOn(next, "n3");
