@@ -59,3 +59,7 @@ Three external loads had models or commands of earlier releases. Each ran once a
 | `test_openapi.py` | Checks integers' widths, aliases, the version and a restored cluster. Two fields go uncovered, where three did | Stricter |
 | `waves.test.js` | A retried recall meets more new tasks than it counted. The trend's tests gave way to one with exact figures in `true-words.test.js`, and level 1's test is gone | Stricter |
 | `supervisor.test.js` | Expects a reworded message | As strict |
+
+## Changed after this reading
+
+`UpgradeTest` now expects a node that is too old to stop once it hears the map, where it used to stay up and be named by `viewq status`. That line of `status` has no test now. `BackupTest` resumes its zone by its whole name. Nobody else has read these two changes.
