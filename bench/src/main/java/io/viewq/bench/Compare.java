@@ -2,6 +2,7 @@ package io.viewq.bench;
 
 import static io.viewq.bench.Scoreboard.format;
 
+import io.viewq.admin.local.Launcher;
 import io.viewq.admin.local.LocalCluster;
 import io.viewq.bench.load.Result;
 import io.viewq.bench.load.Timing;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -48,6 +50,12 @@ public final class Compare implements Callable<Integer> {
   @Option(names = "--data", description = "A directory on the disk to measure.")
   private Path data = LocalCluster.SCRATCH;
 
+  @Option(
+      names = "--launcher",
+      paramLabel = "FILE",
+      description = "Run viewq's nodes with another build's viewq.")
+  private Optional<Path> launcher = Optional.empty();
+
   @Option(names = "--help", usageHelp = true, description = "Show this help.")
   @SuppressWarnings("unused") // Picocli reads it.
   private boolean help;
@@ -69,12 +77,13 @@ public final class Compare implements Callable<Integer> {
   public Integer call() throws Exception {
     Timing timing =
         new Timing(Duration.ofSeconds(warmupSeconds), Duration.ofSeconds(measuredSeconds));
+    Launcher build = launcher.map(Launcher::of).orElseGet(Launcher::current);
     Scoreboard scoreboard = new Scoreboard();
     for (int round = 0; round < rounds; round++) {
       for (Workload workload : workloads) {
         for (Contender system : systems) {
           double stolenBefore = stolenSeconds();
-          Result result = workload.run(system, data, timing);
+          Result result = workload.run(system, build, data, timing);
           scoreboard.add(workload, system, result);
           report(workload, system, result, stolenSeconds() - stolenBefore);
         }

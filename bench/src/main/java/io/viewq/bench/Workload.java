@@ -1,5 +1,6 @@
 package io.viewq.bench;
 
+import io.viewq.admin.local.Launcher;
 import io.viewq.bench.load.ClosedLoop;
 import io.viewq.bench.load.OpenLoop;
 import io.viewq.bench.load.Queues;
@@ -19,8 +20,8 @@ enum Workload {
   private static final int RATE = 30_000;
 
   /** Runs it on a fresh cluster. */
-  Result run(Contender contender, Path data, Timing timing) throws Exception {
-    try (Queues queues = contender.start(data, this == ONE_QUEUE ? 1 : QUEUES)) {
+  Result run(Contender contender, Launcher viewq, Path data, Timing timing) throws Exception {
+    try (Queues queues = contender.start(viewq, data, this == ONE_QUEUE ? 1 : QUEUES)) {
       return switch (this) {
         case MANY_QUEUES -> ClosedLoop.run(queues, QUEUES, SESSIONS, timing);
         case ONE_QUEUE -> ClosedLoop.run(queues, 1, contender.sessionsForOneQueue(), timing);

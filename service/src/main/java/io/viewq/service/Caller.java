@@ -1,12 +1,22 @@
 package io.viewq.service;
 
+import com.google.protobuf.UnsafeByteOperations;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.state.tasks.StoredResult;
 import java.util.OptionalLong;
 
 /** Whoever waits for one request's reply. Its methods may be called from any thread. */
 public interface Caller {
   /** Takes the reply, at most once. Its {@code id} and {@code sequencer} are not set. */
   void reply(Reply reply);
+
+  /**
+   * Takes a write's result as it is stored, in place of a {@link #reply}. A caller that has a
+   * thread of its own should encode it there. The array never changes.
+   */
+  default void replyStored(byte[] result) {
+    reply(StoredResult.decode(UnsafeByteOperations.unsafeWrap(result)));
+  }
 
   /** Whether the caller has left, so that its waiting claim must take no task. */
   boolean isGone();

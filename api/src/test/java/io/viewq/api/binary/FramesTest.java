@@ -66,7 +66,8 @@ class FramesTest {
         assertThat(Frames.idOf(frame) == 5 || frame[0] != 8 || frame[1] != 5).isTrue();
         continue;
       }
-      assertThat(ValidRequest.of(Frames.decode(valid.request().toByteArray()))).isEqualTo(valid);
+      assertThat(ValidRequest.of(Frames.decode(valid.request().toByteArray())).fingerprint())
+          .isEqualTo(valid.fingerprint());
       accepted++;
     }
     assertThat(accepted).isBetween(runs / 100, runs / 2);

@@ -1,5 +1,6 @@
 package io.viewq.bench.systems;
 
+import io.viewq.admin.local.Launcher;
 import io.viewq.bench.load.Queues;
 import java.nio.file.Path;
 
@@ -29,9 +30,9 @@ public enum Contender {
   }
 
   /** Starts a fresh cluster, with its data under that directory. */
-  public Queues start(Path parent, int queues) throws Exception {
+  public Queues start(Launcher viewq, Path parent, int queues) throws Exception {
     return switch (this) {
-      case VIEWQ -> new ViewqQueues(parent);
+      case VIEWQ -> new ViewqQueues(viewq, parent);
       case NATS, NATS_SYNC -> new NatsQueues(parent, this == NATS_SYNC).start(queues);
       case RABBITMQ -> new RabbitQueues(parent).start(queues);
       case JGROUPS -> new JGroupsQueues(parent).start(queues);

@@ -23,8 +23,8 @@ final class ViewqQueues implements Queues {
   private final List<ViewqClient> clients = new ArrayList<>();
   private final AtomicInteger workers = new AtomicInteger();
 
-  ViewqQueues(Path parent) throws IOException, InterruptedException {
-    cluster = LocalCluster.temporary(Launcher.current(), parent, LocalCluster.Shape.DEFAULT);
+  ViewqQueues(Launcher launcher, Path parent) throws IOException, InterruptedException {
+    cluster = LocalCluster.temporary(launcher, parent, LocalCluster.Shape.DEFAULT);
     cluster.start();
     // A client connects to each node that it needs.
     for (int i = 0; i < CONNECTIONS / NODES; i++) {

@@ -5,6 +5,8 @@ import static io.viewq.state.validation.InvalidRequestException.invalid;
 import io.viewq.group.Invariant;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.Requests;
+import io.viewq.protocol.wire.Bearer;
+import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.GetOperation;
 import io.viewq.protocol.wire.ListOrder;
 import io.viewq.protocol.wire.ListTasks;
@@ -19,13 +21,190 @@ import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
 import io.viewq.state.validation.JsonText.RepeatedNames;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/**
- * A request that is within every limit of the API, so that delivering it cannot fail.
- *
- * @param fingerprint for a write, a hash of its command's meaning; otherwise 0
- */
-public record ValidRequest(Request request, long fingerprint) {
+/** A request that is within every limit of the API, so that delivering it cannot fail. */
+public final class ValidRequest {
+  private final Request request;
+  private final long fingerprint;
+
+  public ValidRequest(Request request, long fingerprint) {
+    this.request = request;
+    this.fingerprint = fingerprint;
+  }
+
+  /** Returns it as protobuf's objects. For a write that is slow, so keep it to rare cases. */
+  public Request request() {
+    return request;
+  }
+
+  /** Returns for a write a hash of its command's meaning, and otherwise 0. */
+  public long fingerprint() {
+    return fingerprint;
+  }
+
+  public long id() {
+    return request.getId();
+  }
+
+  public Request.KindCase kind() {
+    return request.getKindCase();
+  }
+
+  /** Returns {@code COMMAND_NOT_SET} unless it is a write. */
+  public Write.CommandCase command() {
+    return request.getWrite().getCommandCase();
+  }
+
+  public boolean isWrite() {
+    return request.hasWrite();
+  }
+
+  public String zone() {
+    return request.getZone();
+  }
+
+  /** Returns that of a write or a {@code resolve}, and otherwise the empty string. */
+  public String session() {
+    return request.hasResolve()
+        ? request.getResolve().getSession()
+        : request.getWrite().getSession();
+  }
+
+  /** Returns that of a write or a {@code resolve}, and otherwise 0. */
+  public long seq() {
+    return request.hasResolve() ? request.getResolve().getSeq() : request.getWrite().getSeq();
+  }
+
+  public long after() {
+    return request.getWrite().getAfter();
+  }
+
+  public boolean afterApplied() {
+    return request.getWrite().getAfterApplied();
+  }
+
+  /** See {@link Requests#waitMillis}. */
+  public int waitMillis() {
+    return Requests.waitMillis(request);
+  }
+
+  public String actingAs() {
+    return request.getActingAs();
+  }
+
+  public @Nullable Bearer bearer() {
+    return request.hasBearer() ? request.getBearer() : null;
+  }
+
+  public boolean withoutPayloads() {
+    return request.getWithoutPayloads();
+  }
+
+  /** Returns about how many bytes it takes on the wire. */
+  public int size() {
+    return request.getSerializedSize();
+  }
+
+  /** See {@link Requests#work}. */
+  public int work() {
+    return Requests.work(request);
+  }
+
+  /** See {@link Requests#decodedBytes}. */
+  public int decodedBytes() {
+    return Requests.decodedBytes(request);
+  }
+
+  /** Returns how many entries an enqueue or a {@code complete} has in its {@code tasks}. */
+  public int taskCount() {
+    Write write = request.getWrite();
+    return write.getEnqueue().getTasksCount() + write.getComplete().getTasksCount();
+  }
+
+  /** Returns the task of a cancel, update or {@code claim_task}, and otherwise the empty string. */
+  public String namedTask() {
+    Write write = request.getWrite();
+    return switch (write.getCommandCase()) {
+      case CANCEL -> write.getCancel().getTask();
+      case UPDATE -> write.getUpdate().getTask();
+      case CLAIM_TASK -> write.getClaimTask().getTask();
+      default -> "";
+    };
+  }
+
+  /** Returns the size of its longest result or reason, in bytes of UTF-8. */
+  public int longestText() {
+    Write write = request.getWrite();
+    int longest =
+        Math.max(
+            write.getComplete().getResult().size(),
+            Math.max(
+                write.getRequeue().getReasonBytes().size(),
+                write.getRelease().getReasonBytes().size()));
+    for (var each : write.getComplete().getTasksList()) {
+      longest = Math.max(longest, each.getResult().size());
+    }
+    return longest;
+  }
+
+  public boolean hasWhere() {
+    return Requests.whereOf(request.getWrite()).isPresent();
+  }
+
+  /** Returns the queues of a claim, or of the {@code next} of a {@code complete}. */
+  public List<String> claimQueues() {
+    return claim().getQueuesList();
+  }
+
+  /** Returns the most tasks that it claims from {@link #claimQueues}, or 0 if there are none. */
+  public int claimMax() {
+    return claim().getQueuesCount() == 0 ? 0 : Math.max(1, claim().getMax());
+  }
+
+  private Claim claim() {
+    Write write = request.getWrite();
+    return write.hasComplete() ? write.getComplete().getNext() : write.getClaim();
+  }
+
+  /** Whether it is one that the holder of a task sends to keep it or to end its claim. */
+  public boolean isHolders() {
+    return switch (command()) {
+      case COMPLETE, REQUEUE, EXTEND -> true;
+      default -> kind() == Request.KindCase.RESOLVE;
+    };
+  }
+
+  public boolean isWaitingClaim() {
+    return isWrite() && waitMillis() > 0;
+  }
+
+  /** See {@link Requests#mayChangeState}. */
+  public boolean mayChangeState() {
+    return Requests.mayChangeState(request);
+  }
+
+  /** See {@link Requests#isBareOpening}. */
+  public boolean isBareOpening() {
+    return Requests.isBareOpening(request);
+  }
+
+  /** Whether both are writes that would be answered alike, so that they can share one message. */
+  public boolean isCopyOf(ValidRequest other) {
+    return isWrite()
+        && other.isWrite()
+        && fingerprint == other.fingerprint
+        && seq() == other.seq()
+        && after() == other.after()
+        && afterApplied() == other.afterApplied()
+        && session().equals(other.session())
+        && zone().equals(other.zone())
+        && actingAs().equals(other.actingAs())
+        && Objects.equals(bearer(), other.bearer())
+        && request.getWrite().getOnlyFrom().equals(other.request.getWrite().getOnlyFrom());
+  }
+
   /** Checks a request. Any thread may call this. */
   public static ValidRequest of(Request request) throws InvalidRequestException {
     Fields.allKnown(request);
