@@ -90,13 +90,22 @@ record SharedRows(PrintWriter out) {
         figure("  " + kind, "%9.2f", nodes, cores);
       }
     }
+    figure(
+        "in the kernel",
+        "%9.2f",
+        nodes,
+        node -> node.kernelCoresByThread().values().stream().mapToDouble(it -> it).sum());
+    figure("waiting for a core", "%9.2f", nodes, Meter.Cost::queuedThreads);
     figure("disk writes, MB/s", "%9.1f", nodes, node -> node.writtenBytes() / node.seconds() / 1e6);
     figure("disk reads, MB/s", "%9.1f", nodes, node -> node.readBytes() / node.seconds() / 1e6);
     figure("resident, MiB", "%,9.0f", nodes, node -> node.residentBytes() / MIB);
     figure("  at most", "%,9.0f", nodes, node -> node.peakResidentBytes() / MIB);
+    Meter.Cost any = nodes.getFirst();
     out.printf(
-        "This machine's disks took %,.1f MB/s, from all its processes.%n",
-        nodes.getFirst().machineWrittenBytes() / nodes.getFirst().seconds() / 1e6);
+        "This machine's disks took %,.1f MB/s from all its processes, and were busy for %.0f%% of the time. Its host took %.1f cores.%n",
+        any.machineWrittenBytes() / any.seconds() / 1e6,
+        100 * any.diskBusyShare(),
+        any.stolenCores());
     out.println();
   }
 

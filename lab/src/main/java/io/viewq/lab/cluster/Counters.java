@@ -10,12 +10,21 @@ import java.util.List;
  * What Linux has counted for a process or a thread.
  *
  * @param ticks of CPU time
+ * @param kernelTicks the part of that which the kernel took
+ * @param queuedNanos for which a thread waited for a core
  * @param passedBytes to calls that write, also to sockets
  * @param dirtiedBytes of the page cache, or written past it
  * @param readBytes from disk
  */
-record Counters(long ticks, long writeCalls, long passedBytes, long dirtiedBytes, long readBytes) {
-  static final Counters ZERO = new Counters(0, 0, 0, 0, 0);
+record Counters(
+    long ticks,
+    long kernelTicks,
+    long queuedNanos,
+    long writeCalls,
+    long passedBytes,
+    long dirtiedBytes,
+    long readBytes) {
+  static final Counters ZERO = new Counters(0, 0, 0, 0, 0, 0, 0);
 
   // Counted from the field that follows the name in a stat file.
   private static final int USER_TICKS_FIELD = 11;
@@ -28,6 +37,8 @@ record Counters(long ticks, long writeCalls, long passedBytes, long dirtiedBytes
     List<String> io = Files.readAllLines(task.resolve("io"));
     return new Counters(
         Long.parseLong(fields[USER_TICKS_FIELD]) + Long.parseLong(fields[USER_TICKS_FIELD + 1]),
+        Long.parseLong(fields[USER_TICKS_FIELD + 1]),
+        Long.parseLong(Files.readString(task.resolve("schedstat")).split(" ", -1)[1]),
         Usage.numberAt(io, "syscw:"),
         Usage.numberAt(io, "wchar:"),
         Usage.numberAt(io, "write_bytes:"),
@@ -37,6 +48,8 @@ record Counters(long ticks, long writeCalls, long passedBytes, long dirtiedBytes
   Counters minus(Counters other) {
     return new Counters(
         ticks - other.ticks,
+        kernelTicks - other.kernelTicks,
+        queuedNanos - other.queuedNanos,
         writeCalls - other.writeCalls,
         passedBytes - other.passedBytes,
         dirtiedBytes - other.dirtiedBytes,

@@ -6,7 +6,6 @@ import io.viewq.admin.local.Usage;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,14 +18,16 @@ import java.util.Optional;
 public final class Meter {
   // Linux reports CPU time in these units, whatever its own clock does.
   private static final double TICKS_PER_SECOND = 100;
-  private static final int SECTORS_WRITTEN_FIELD = 6;
-  private static final int SECTOR_BYTES = 512;
   private static final String ENDED_THREADS = "ended";
 
   /**
    * What a node used while it was measured.
    *
    * @param coresByThread by kind of thread, the busiest first
+   * @param kernelCoresByThread the part of those that the kernel took, mostly for sockets and files
+   * @param queuedThreads how many of its threads waited for a core, on average
+   * @param stolenCores from the whole machine, by its host
+   * @param diskBusyShare of the time, for the whole machine
    * @param writtenBytes to disk, estimated, without the file system's own records
    * @param machineWrittenBytes what all the machine's disks really took, from any process
    * @param readBytes from disk, and so not from the page cache
@@ -38,6 +39,10 @@ public final class Meter {
       double seconds,
       double cores,
       Map<String, Double> coresByThread,
+      Map<String, Double> kernelCoresByThread,
+      double queuedThreads,
+      double stolenCores,
+      double diskBusyShare,
       long writtenBytes,
       long machineWrittenBytes,
       long readBytes,
@@ -47,7 +52,7 @@ public final class Meter {
   private record ThreadReading(String kind, Counters counters) {}
 
   private record Reading(
-      long nanos, Counters process, Map<Path, ThreadReading> threads, long machineWrittenBytes) {}
+      long nanos, Counters process, Map<Path, ThreadReading> threads, MachineCounters machine) {}
 
   private final String node;
   private final long pid;
@@ -80,9 +85,14 @@ public final class Meter {
     double coresPerTick = 1 / TICKS_PER_SECOND / seconds;
     Counters all = last.process().minus(first.process());
     Map<String, Long> byKind = new HashMap<>();
+    Map<String, Double> kernelCores = new HashMap<>();
+    long queuedNanos = 0;
     long writtenBytes = 0;
     for (ThreadReading used : threadsBetween(first, last)) {
       byKind.merge(used.kind(), used.counters().ticks(), Long::sum);
+      kernelCores.merge(used.kind(), used.counters().kernelTicks() * coresPerTick, Double::sum);
+      // A process shows only its first thread's wait, so that of ended threads is unknown.
+      queuedNanos += used.kind().equals(ENDED_THREADS) ? 0 : used.counters().queuedNanos();
       writtenBytes += used.counters().writtenBytes();
     }
     Map<String, Double> cores =
@@ -95,14 +105,19 @@ public final class Meter {
                     kind -> kind.getValue() * coresPerTick,
                     Double::sum,
                     LinkedHashMap::new));
+    MachineCounters machine = last.machine().minus(first.machine());
     return Optional.of(
         new Cost(
             node,
             seconds,
             all.ticks() * coresPerTick,
             cores,
+            kernelCores,
+            queuedNanos / 1e9 / seconds,
+            machine.stolenTicks() * coresPerTick,
+            machine.diskBusyMillis() / 1e3 / seconds,
             writtenBytes,
-            last.machineWrittenBytes() - first.machineWrittenBytes(),
+            machine.writtenBytes(),
             all.readBytes(),
             Usage.bytesOf(pid, "VmRSS:"),
             Usage.bytesOf(pid, "VmHWM:")));
@@ -143,22 +158,6 @@ public final class Meter {
         }
       }
     }
-    return new Reading(System.nanoTime(), Counters.of(directory), threads, machineWrittenBytes());
-  }
-
-  /** Counts only disks that are devices, since the others pass their writes on to those. */
-  private static long machineWrittenBytes() throws IOException {
-    long sectors = 0;
-    try (DirectoryStream<Path> disks =
-        Files.newDirectoryStream(
-            Path.of("/sys/block"), disk -> Files.exists(disk.resolve("device")))) {
-      for (Path disk : disks) {
-        String[] fields = Files.readString(disk.resolve("stat")).strip().split(" +", -1);
-        sectors += Long.parseLong(fields[SECTORS_WRITTEN_FIELD]);
-      }
-    } catch (NoSuchFileException _) {
-      // A container may show no disks.
-    }
-    return sectors * SECTOR_BYTES;
+    return new Reading(System.nanoTime(), Counters.of(directory), threads, MachineCounters.read());
   }
 }

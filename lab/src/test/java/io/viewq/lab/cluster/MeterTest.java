@@ -25,13 +25,16 @@ class MeterTest {
     Meter.Cost cost = burn.get().getFirst();
 
     assertThat(cost.coresByThread().get("a (b) c") * cost.seconds()).isBetween(0.17, 0.5);
+    assertThat(cost.kernelCoresByThread().get("a (b) c"))
+        .isLessThanOrEqualTo(cost.coresByThread().get("a (b) c"));
+    assertThat(cost.queuedThreads()).isNotNegative();
     assertThat(cost.residentBytes()).isGreaterThan(10 << 20);
   }
 
   @Test
   void chargesSmallAppendsForTheirBlocksAndSocketsForNothing() {
-    assertThat(new Counters(0, 100, 50_000, 100 << 21, 0).writtenBytes()).isEqualTo(459_600);
-    assertThat(new Counters(0, 100, 50_000, 0, 0).writtenBytes()).isZero();
+    assertThat(new Counters(0, 0, 0, 100, 50_000, 100 << 21, 0).writtenBytes()).isEqualTo(459_600);
+    assertThat(new Counters(0, 0, 0, 100, 50_000, 0, 0).writtenBytes()).isZero();
   }
 
   @Test
