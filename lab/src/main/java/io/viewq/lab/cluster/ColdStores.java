@@ -7,14 +7,18 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import io.viewq.admin.local.LocalCluster;
 import io.viewq.admin.local.LocalNode;
 import java.io.File;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 
 /**
  * Keeps dropping a cluster's store files from the page cache, as if the backlog were far larger
@@ -49,6 +53,13 @@ public final class ColdStores {
                 LockSupport.parkNanos(period.toNanos());
               }
             });
+  }
+
+  /** Drops a stopped node's log and store once, as a reboot would. */
+  public static void evictAllOf(LocalNode node) throws IOException {
+    try (Stream<Path> files = Files.walk(node.store().resolve(".."))) {
+      files.map(Path::toFile).forEach(ColdStores::evict);
+    }
   }
 
   private static MethodHandle function(String name, MemoryLayout... arguments) {

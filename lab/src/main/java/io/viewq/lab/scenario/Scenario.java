@@ -23,6 +23,8 @@ public enum Scenario {
   SIGTERM(Restarts.BUSIEST_SEQUENCER, 10, "1s"),
   ROLLING_RESTART(Restarts.ALL_IN_TURN, 10, "1s"),
   ROLLING_UPGRADE(new RollingUpgrade(), 3, "1s"),
+  ALL_RESTART(AllDown.PROCESSES, 3, "100ms"),
+  POWER_CUT(AllDown.POWER, 3, "100ms"),
   FOLLOWER_KILLED(FollowerFault.KILLED, 5, "10s"),
   FOLLOWER_SLOW_DISK(FollowerFault.SLOW_DISK, 5, "10s"),
   TWO_SILENT(DoubleFault.BOTH_SILENT, 10, "10s"),
@@ -99,6 +101,7 @@ public enum Scenario {
     return switch (this) {
       case TWO_SILENT, SUCCESSOR_KILLED, REBUILD -> 5;
       case DEDUP_GROWTH, OVERLOAD, WAVE, RECALL, STEPS, COMING_DUE, FEED, HTTP, STEADY, PAUSES -> 1;
+      case ALL_RESTART, POWER_CUT -> 1;
       default -> 3;
     };
   }
