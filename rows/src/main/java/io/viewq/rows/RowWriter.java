@@ -119,6 +119,24 @@ public final class RowWriter {
     return this;
   }
 
+  /** Drops all but that many bytes. */
+  public RowWriter truncate(int kept) {
+    size = kept;
+    return this;
+  }
+
+  /** Replaces the number of one byte at that offset, which was written in place of this one. */
+  public void fillIn(int offset, long value) {
+    int more = sizeOf(value) - 1;
+    reserve(MAX_VARINT_BYTES + more);
+    if (more > 0) {
+      System.arraycopy(bytes, offset + 1, bytes, offset + 1 + more, size - offset - 1);
+    }
+    int end = size + more;
+    truncate(offset).unsigned(value);
+    size = end;
+  }
+
   /** Returns the writer's own array, whose first {@link #size} bytes are the row so far. */
   public byte[] array() {
     return bytes;

@@ -1,8 +1,9 @@
 package io.viewq.state;
 
 import io.viewq.protocol.wire.Reply;
-import io.viewq.state.tasks.Result;
+import io.viewq.rows.RowWriter;
 import io.viewq.state.tasks.StoredResult;
+import java.util.Arrays;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -13,11 +14,28 @@ public interface Outcome {
   /** That of a timer, of a lease notice, and of a probe that found no task. */
   Outcome NONE = () -> null;
 
-  /** That of a write that has just been applied. */
-  record Applied(Result result, long position) implements Outcome {
+  /** That of a write that has just been applied. The next message overwrites its bytes. */
+  final class Applied implements Outcome {
+    private final byte[] bytes;
+    private final int size;
+
+    Applied(RowWriter result) {
+      bytes = result.array();
+      size = result.size();
+    }
+
+    @Override
+    public byte[] stored() {
+      return Arrays.copyOf(bytes, size);
+    }
+
+    public int storedBytes() {
+      return size;
+    }
+
     @Override
     public Reply reply() {
-      return StoredResult.asReply(result, position);
+      return StoredResult.decode(stored());
     }
   }
 
@@ -76,4 +94,12 @@ public interface Outcome {
 
   /** Builds the reply from the state as it is, so call it before the next message is applied. */
   @Nullable Reply reply();
+
+  /**
+   * Returns a copy of the {@link StoredResult} of a write that has just been applied, and otherwise
+   * null. Call it before the next message is applied.
+   */
+  default byte @Nullable [] stored() {
+    return null;
+  }
 }

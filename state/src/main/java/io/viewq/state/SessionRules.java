@@ -13,7 +13,7 @@ import io.viewq.state.sessions.RunningOperation;
 import io.viewq.state.sessions.Session;
 import io.viewq.state.tasks.Instruction;
 import io.viewq.state.tasks.Instruction.Hold;
-import io.viewq.state.tasks.Result;
+import io.viewq.state.tasks.ResultWriter;
 import io.viewq.state.tasks.StoredResult;
 import io.viewq.state.tasks.TaskBoard;
 import java.util.List;
@@ -41,7 +41,7 @@ final class SessionRules {
   private final StateMachine state;
   private final StateReplies replies;
   private final StateMachine.Listener listener;
-  private final RowWriter resultWriter = new RowWriter();
+  private final ResultWriter result = new ResultWriter();
 
   SessionRules(StateMachine state, StateReplies replies, StateMachine.Listener listener) {
     this.state = state;
@@ -111,7 +111,7 @@ final class SessionRules {
           .putOff(operation.zone(), holds, operation.version(), state.checkpoint().timeMillis());
       return isInOrder || followsRunning ? new Outcome.Deferred() : () -> Refusals.OUT_OF_ORDER;
     }
-    Result result =
+    boolean isApplied =
         state
             .board()
             .apply(
@@ -119,16 +119,17 @@ final class SessionRules {
                 session.worker(),
                 operation.instruction(),
                 operation.version(),
-                state.checkpoint().timeMillis());
-    if (result == null) {
+                state.checkpoint().timeMillis(),
+                result.begin(position));
+    if (!isApplied) {
       return new Outcome.Deferred();
-    } else if (result instanceof Result.Running(long number)) {
+    } else if (result.runningNumber() != 0) {
       state
           .sessions()
           .begin(
               session,
               new RunningOperation(
-                  number,
+                  result.runningNumber(),
                   operation.zone(),
                   operation.session(),
                   operation.seq(),
@@ -138,17 +139,18 @@ final class SessionRules {
     } else if (operation.isProbe() && result.isEmptyClaim()) {
       return Outcome.NONE;
     }
+    Outcome applied = new Outcome.Applied(result.bytes());
     state
         .sessions()
         .remember(
             session,
             operation.seq(),
             operation.fingerprint(),
-            StoredResult.encode(result, position, resultWriter),
+            result.bytes(),
             state.checkpoint().elapsedMillis());
     listener.decided(operation.session(), operation.seq());
     state.spillResults();
-    return new Outcome.Applied(result, position);
+    return applied;
   }
 
   /** An operation that takes several entries has the position and the retry window of its last. */
@@ -157,16 +159,12 @@ final class SessionRules {
     if (ended == null) {
       return;
     }
+    RowWriter stored = result.begin(position).other(ended.result()).bytes();
+    Reply reply = new Outcome.Applied(stored).reply();
     RunningOperation operation =
-        state
-            .sessions()
-            .end(
-                ended.number(),
-                StoredResult.encode(ended.result(), position, resultWriter),
-                state.checkpoint().elapsedMillis());
+        state.sessions().end(ended.number(), stored, state.checkpoint().elapsedMillis());
     if (operation != null) {
-      listener.ended(
-          operation.session(), operation.seq(), StoredResult.asReply(ended.result(), position));
+      listener.ended(operation.session(), operation.seq(), reply);
     }
   }
 

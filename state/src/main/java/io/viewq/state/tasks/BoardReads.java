@@ -87,7 +87,11 @@ final class BoardReads {
       }
       Task held = tables.live().peek(entry);
       ClaimedTask task =
-          tables.live().asGrant(held, nowMillis).message().toBuilder()
+          Grants.describe(
+                  held,
+                  tables.live().payload(held),
+                  tables.ledger().tokenOf(held),
+                  Deadlines.remainingMillis(held.dueMillis, nowMillis))
               .setResumed(resumed.applyAsInt(held))
               .build();
       info.addHeld(task);

@@ -33,17 +33,17 @@ record BulkChanges(Tables tables, Lifecycle lifecycle, long nowMillis) {
   }
 
   /**
-   * Returns null, having changed nothing, if too many run already. So does a release of overdue
+   * Returns false, having changed nothing, if too many run already. So does a release of overdue
    * tasks while some lack the event by which it knows them.
    */
-  @Nullable Result begin(String zone, String worker, Write command) throws Refusal {
+  boolean begin(String zone, String worker, Write command, ResultWriter result) throws Refusal {
     if (hasNewcomers(zone, Requests.whereOf(command).orElseThrow())) {
       throw Refusal.uncountedTasks();
     }
     if (!tables.bulk().hasRoomIn(zone)
         || (command.getRelease().getState() == TaskState.OVERDUE
             && new OverdueEvents(tables).areWaiting())) {
-      return null;
+      return false;
     }
     BulkOperation.Start start =
         new BulkOperation.Start(
@@ -53,14 +53,20 @@ record BulkChanges(Tables tables, Lifecycle lifecycle, long nowMillis) {
     operation.heldTasks = operation.isRecall() ? countHeld(operation) : 0;
     tables.bulk().add(operation);
     if (followsAnother(operation)) {
-      return leaveToJob(operation);
+      leaveToJob(operation, result);
+      return true;
     }
     EntryBudget budget = tables.budget();
     budget.allowSteps(EntryLimits.FIRST_STEPS);
     int allowed = budget.stepsLeft();
     boolean isOver = advance(operation);
     budget.spendOnSteps(allowed - budget.stepsLeft());
-    return isOver ? operation.result() : leaveToJob(operation);
+    if (isOver) {
+      result.other(operation.result());
+    } else {
+      leaveToJob(operation, result);
+    }
+    return true;
   }
 
   /** Whether it may cover tasks that its sender has not counted. */
@@ -83,9 +89,9 @@ record BulkChanges(Tables tables, Lifecycle lifecycle, long nowMillis) {
         .has(it -> it.zone.equals(zone) && it.command.getUpdate().getQueue().equals(queue));
   }
 
-  private Result leaveToJob(BulkOperation operation) {
+  private void leaveToJob(BulkOperation operation, ResultWriter result) {
     tables.jobs().add(new Rest(operation.number));
-    return new Result.Running(operation.number);
+    result.running(operation.number);
   }
 
   /**

@@ -140,7 +140,7 @@ final class BulkOperation {
             || (held.claimedAtMillis == 0 && held.dueMillis <= start.millis()));
   }
 
-  Result result() {
+  Reply result() {
     Reply.Builder reply = Reply.newBuilder();
     if (isRecall()) {
       reply.setRecalled(
@@ -150,7 +150,7 @@ final class BulkOperation {
     } else {
       reply.setReleased(changedTasks);
     }
-    return new Result.Other(reply.build());
+    return reply.build();
   }
 
   void write(RowWriter out) {

@@ -1,10 +1,11 @@
 package io.viewq.state.tasks;
 
+import com.google.protobuf.ByteString;
 import io.viewq.group.Invariant;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Cancel;
-import io.viewq.protocol.wire.Changed;
 import io.viewq.protocol.wire.ClaimTask;
+import io.viewq.protocol.wire.Claims;
 import io.viewq.protocol.wire.Completed;
 import io.viewq.protocol.wire.Completion;
 import io.viewq.protocol.wire.Configure;
@@ -22,7 +23,6 @@ import io.viewq.protocol.wire.Write;
 import io.viewq.rows.Key;
 import io.viewq.state.tasks.Lifecycle.Attempt;
 import io.viewq.state.tasks.RecalledOffers.Cleared;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,81 +31,102 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One worker's write, with the rules of each verb. Every check comes before the first change. */
-record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, long nowMillis) {
+record Command(
+    Tables tables,
+    Lifecycle lifecycle,
+    String zone,
+    String worker,
+    long nowMillis,
+    ResultWriter result) {
 
-  /** Returns null, having changed no task, if the command must be deferred. */
-  @Nullable Result apply(Instruction instruction) throws Refusal {
+  /** Writes the result. Returns false, having changed no task, if the command must be deferred. */
+  boolean apply(Instruction instruction) throws Refusal {
     return switch (instruction) {
-      case Instruction.Add add -> new Enqueuing(tables, lifecycle, zone, add, nowMillis).apply();
-      case Instruction.Take take -> {
-        Cleared cleared = clearWayFor(take, List.of());
-        yield cleared == null ? null : claim(cleared.claim(), search(cleared));
-      }
+      case Instruction.Add add ->
+          new Enqueuing(tables, lifecycle, zone, add, nowMillis, result).apply();
+      case Instruction.Take take -> claim(take);
       case Instruction.Finish finish -> complete(finish);
       case Instruction.FinishMany many -> complete(many);
       case Instruction.Other(Write write) ->
           Requests.whereOf(write).isPresent()
-              ? new BulkChanges(tables, lifecycle, nowMillis).begin(zone, worker, write)
+              ? new BulkChanges(tables, lifecycle, nowMillis).begin(zone, worker, write, result)
               : apply(write);
     };
   }
 
-  private @Nullable Result apply(Write write) throws Refusal {
-    return switch (write.getCommandCase()) {
-      case CLAIM_TASK -> claimTask(write.getClaimTask());
-
-      case REQUEUE -> changed(requeue(write.getRequeue()));
-      case EXTEND -> changed(extend(write.getExtend()));
-      case CANCEL -> changed(cancel(write.getCancel()));
-      case RELEASE -> changed(release(write.getRelease()));
-      case UPDATE -> changed(update(write.getUpdate()));
+  private boolean apply(Write write) throws Refusal {
+    switch (write.getCommandCase()) {
+      case CLAIM_TASK -> {
+        return claimTask(write.getClaimTask());
+      }
+      case REQUEUE -> requeue(write.getRequeue());
+      case EXTEND -> extend(write.getExtend());
+      case CANCEL -> cancel(write.getCancel());
+      case RELEASE -> release(write.getRelease());
+      case UPDATE -> update(write.getUpdate());
       case CONFIGURE ->
-          new Result.Other(
-              Reply.newBuilder().setConfigured(configure(write.getConfigure())).build());
+          result.other(Reply.newBuilder().setConfigured(configure(write.getConfigure())).build());
       case ENQUEUE, CLAIM, COMPLETE, COMMAND_NOT_SET ->
           throw new Invariant.Violation("an instruction has the wrong command");
-    };
+    }
+    return true;
   }
 
-  private Result.@Nullable Claimed claim(Instruction.Take claim, ClaimSearch search) {
-    if (tables.ledger().quarantine.covers(zone)) {
-      return new Result.Claimed(List.of());
+  private boolean claim(Instruction.Take claim) {
+    Cleared cleared = clearWayFor(claim, List.of());
+    result.beginClaimed();
+    if (cleared == null || !claim(cleared.claim(), search(cleared), result)) {
+      return false;
     }
-    List<GrantedTask> granted = new ArrayList<>(1);
-    ReplyRoom room = new ReplyRoom(claim.max());
+    result.endGrants();
+    return true;
+  }
+
+  /** Returns false if the search ran out of lanes. */
+  private boolean claim(Instruction.Take claim, ClaimSearch search, Grants grants) {
+    if (tables.ledger().quarantine.covers(zone)) {
+      return true;
+    }
     ClaimSearch.InRun lone = search.findInRun(claim);
     if (lone != null) {
-      granted.add(take(tables.runs().takeOutUnlisted(lone.queue(), lone.slot()), claim, room));
-      return new Result.Claimed(granted);
+      take(tables.runs().takeOutUnlisted(lone.queue(), lone.slot()), claim, grants);
+      return true;
     }
     List<IndexEntry> offers = search.find(claim);
     if (offers == null) {
-      return null;
+      return false;
     }
+    ReplyRoom room = new ReplyRoom(claim.max());
     for (int i = 0; i < offers.size() && !room.isFull(); i++) {
       tables.room().make();
-      granted.add(take(tables.live().get(offers.get(i)), claim, room));
+      room.add(take(tables.live().get(offers.get(i)), claim, grants));
     }
-    return new Result.Claimed(granted);
+    return true;
+  }
+
+  /** Makes the claim that follows a completion, which has been rehearsed. */
+  private void claimNext(Cleared next, Set<String> freed, Grants grants) {
+    Invariant.check(
+        claim(next.claim(), search(next).afterCompletion(freed), grants),
+        "a rehearsed claim was deferred");
   }
 
   private ClaimSearch search(Cleared cleared) {
     return new ClaimSearch(tables, zone, cleared.ends());
   }
 
-  private GrantedTask take(Task task, Instruction.Take claim, ReplyRoom room) {
+  private ByteString take(Task task, Instruction.Take claim, Grants grants) {
     boolean hasLease = claim.leaseMillis() != Instruction.QUEUES_LEASE;
-    GrantedTask grant =
-        take(task, hasLease ? claim.leaseMillis() : tables.queues().of(task).settings.getLeaseMs());
-    room.add(grant.payload());
-    return grant;
+    return take(
+        task,
+        hasLease ? claim.leaseMillis() : tables.queues().of(task).settings.getLeaseMs(),
+        grants);
   }
 
-  private @Nullable Result claimTask(ClaimTask claim) throws Refusal {
-
+  private boolean claimTask(ClaimTask claim) throws Refusal {
     Task task = unfinished(claim.getTask());
     if (task.state == TaskState.BLOCKED && lifecycle.dependants().haveOutcomesToCome(zone)) {
-      return null;
+      return false;
     }
     QueueSettings settings = tables.queues().of(task).settings;
     boolean isReady = tables.states().of(task) == TaskState.READY;
@@ -114,19 +135,27 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
     } else if (tables.ledger().quarantine.covers(zone)) {
       throw Refusal.quarantined();
     }
-    return new Result.Claimed(
-        List.of(take(task, claim.hasLeaseMs() ? claim.getLeaseMs() : settings.getLeaseMs())));
+    result.beginClaimed();
+    take(task, claim.hasLeaseMs() ? claim.getLeaseMs() : settings.getLeaseMs(), result);
+    result.endGrants();
+    return true;
   }
 
-  private GrantedTask take(Task task, long leaseMillis) {
+  /** Returns the task's payload. */
+  private ByteString take(Task task, long leaseMillis, Grants grants) {
     lifecycle.claim(task, worker, leaseMillis, nowMillis);
-    GrantedTask grant = tables.live().asGrant(task, nowMillis);
-    tables.budget().spendOnBytes(grant.payload().size());
+    ByteString payload = tables.live().payload(task);
+    grants.add(
+        task,
+        payload,
+        tables.ledger().tokenOf(task),
+        Deadlines.remainingMillis(task.dueMillis, nowMillis));
+    tables.budget().spendOnBytes(payload.size());
     tables.budget().spendOnPagesOf(task.key);
-    return grant;
+    return payload;
   }
 
-  private @Nullable Result complete(Instruction.Finish complete) throws Refusal {
+  private boolean complete(Instruction.Finish complete) throws Refusal {
     Cleared next = complete.next() == null ? null : new Cleared(complete.next(), Map.of());
     if (next != null) {
       String lock = heldWith(complete.task(), complete.token()).lock;
@@ -134,7 +163,7 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
       next =
           rehearse(next.claim(), List.of(complete.task()), lock == null ? Set.of() : Set.of(lock));
       if (next == null) {
-        return null;
+        return false;
       }
     }
     Task task = heldWith(complete.task(), complete.token());
@@ -142,14 +171,16 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
     lifecycle.complete(task, complete.result(), nowMillis);
     lifecycle.dependants().settleAfterCommand(nowMillis); // So `next` can take the following step.
     if (next == null) {
-      return new Result.Finished(null);
+      result.completed();
+    } else {
+      result.beginCompletedWithNext();
+      claimNext(next, task.lock == null ? Set.of() : Set.of(task.lock), result);
+      result.endGrants();
     }
-    Set<String> freed = task.lock == null ? Set.of() : Set.of(task.lock);
-    return new Result.Finished(
-        Invariant.present(claim(next.claim(), search(next).afterCompletion(freed))));
+    return true;
   }
 
-  private @Nullable Result complete(Instruction.FinishMany many) throws Refusal {
+  private boolean complete(Instruction.FinishMany many) throws Refusal {
     Set<String> locks = new LinkedHashSet<>();
     for (Completion each : many.tasks()) {
       Optional.ofNullable(heldWith(each).lock).ifPresent(locks::add);
@@ -159,7 +190,7 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
     if (many.next() != null) {
       next = rehearse(many.next(), many.tasks().stream().map(Completion::getTask).toList(), locks);
       if (next == null) {
-        return null;
+        return false;
       }
     }
     for (Completion each : many.tasks()) {
@@ -169,12 +200,16 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
     Completed.Builder completed = Completed.newBuilder().setCount(many.tasks().size());
     if (next != null) {
       tables.locks().reopenLanesOf(zone, locks, next.claim().queues());
-      completed.setNext(
-          Invariant.present(claim(next.claim(), search(next).afterCompletion(locks)))
-              .reply()
-              .getClaims());
+      Claims.Builder claims = Claims.newBuilder();
+      claimNext(
+          next,
+          locks,
+          (task, payload, token, leaseMillis) ->
+              claims.addTasks(Grants.describe(task, payload, token, leaseMillis)));
+      completed.setNext(claims);
     }
-    return new Result.Other(Reply.newBuilder().setCompleted(completed).build());
+    result.other(Reply.newBuilder().setCompleted(completed).build());
+    return true;
   }
 
   /** Returns a completion's {@code next} as it can surely be made after that, or else null. */
@@ -201,7 +236,7 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
         : null;
   }
 
-  private Changed.Builder requeue(Requeue requeue) throws Refusal {
+  private void requeue(Requeue requeue) throws Refusal {
     Task task = heldWith(requeue.getTask(), requeue.getToken());
     Lifecycle.Comeback comeback =
         new Lifecycle.Comeback(
@@ -214,24 +249,24 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
                     ? Attempt.UNCOUNTED
                     : Attempt.COUNTED);
     lifecycle.requeue(task, comeback, nowMillis);
-    return stateOf(task);
+    result.changed(tables.states().of(task));
   }
 
-  private Changed.Builder extend(Extend extend) throws Refusal {
+  private void extend(Extend extend) throws Refusal {
     Task task = heldWith(extend.getTask(), extend.getToken());
     long leaseMillis =
         extend.hasLeaseMs() ? extend.getLeaseMs() : tables.queues().of(task).settings.getLeaseMs();
     lifecycle.extend(task, leaseMillis, nowMillis);
-    return stateOf(task).setCancelRequested(task.cancelRequested);
+    result.changed(tables.states().of(task), task.cancelRequested);
   }
 
-  private Changed.Builder cancel(Cancel cancel) throws Refusal {
+  private void cancel(Cancel cancel) throws Refusal {
     Task task = unfinished(cancel.getTask());
     lifecycle.cancel(task, nowMillis);
-    return stateOf(task).setCancelRequested(true);
+    result.changed(tables.states().of(task), true);
   }
 
-  private Changed.Builder release(Release release) throws Refusal {
+  private void release(Release release) throws Refusal {
 
     Task task = unfinished(release.getTask());
     Expected expected = release.getExpect();
@@ -251,7 +286,7 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
     }
     lifecycle.release(
         task, release.hasReason() ? release.getReason() : null, /* mayJoinRun= */ true, nowMillis);
-    return stateOf(task);
+    result.changed(tables.states().of(task));
   }
 
   private boolean meets(Task task, Expected expected) {
@@ -262,7 +297,7 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
         && (!expected.hasEpisode() || expected.getEpisode() == task.episode());
   }
 
-  private Changed.Builder update(Update update) throws Refusal {
+  private void update(Update update) throws Refusal {
 
     Task task = unfinished(update.getTask());
     if (!task.isWaiting() && task.state != TaskState.BLOCKED) {
@@ -273,7 +308,7 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
         update.hasQueue() ? update.getQueue() : task.queue,
         update.hasPriority() ? update.getPriority() : task.priority,
         nowMillis);
-    return stateOf(task);
+    result.changed(tables.states().of(task));
   }
 
   private Configured.Builder configure(Configure configure) {
@@ -285,14 +320,6 @@ record Command(Tables tables, Lifecycle lifecycle, String zone, String worker, l
     tables.locks().noteConfigured(queue);
     tables.offers().announce(queue);
     return Configured.newBuilder().setQueue(queue.name).setSettings(queue.settings);
-  }
-
-  private static Result changed(Changed.Builder changed) {
-    return new Result.Other(Reply.newBuilder().setChanged(changed).build());
-  }
-
-  private Changed.Builder stateOf(Task task) {
-    return Changed.newBuilder().setState(tables.states().of(task));
   }
 
   private Task heldWith(String id, long token) throws Refusal {

@@ -1,30 +1,38 @@
 package io.viewq.state.tasks;
 
+import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.Enqueued;
 import io.viewq.protocol.wire.Label;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Key;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** One {@code enqueue}, as it is applied. */
 record Enqueuing(
-    Tables tables, Lifecycle lifecycle, String zone, Instruction.Add enqueue, long nowMillis) {
+    Tables tables,
+    Lifecycle lifecycle,
+    String zone,
+    Instruction.Add enqueue,
+    long nowMillis,
+    ResultWriter result) {
   /** An enqueue of this many tasks is taken for a load, which devices will not keep up with. */
   private static final int BULK_TASKS = 500;
 
-  /** Returns null, having changed no task, if it must be deferred. */
-  @Nullable Result apply() throws Refusal {
+  /** Writes the result. Returns false, having changed no task, if it must be deferred. */
+  boolean apply() throws Refusal {
     if (hasLabelChanged()) {
-      return new Result.Other(
+      result.other(
           Reply.newBuilder().setEnqueued(Enqueued.newBuilder().setLabelChanged(true)).build());
+    } else if (mayReopenBlocked()) {
+      return false;
+    } else {
+      addTasks();
     }
-    return mayReopenBlocked() ? null : addTasks();
+    return true;
   }
 
   private boolean hasLabelChanged() {
@@ -54,40 +62,36 @@ record Enqueuing(
     return false;
   }
 
-  private Result addTasks() throws Refusal {
-    List<Result.Added.Entry> added = new ArrayList<>(enqueue.tasks().size());
+  private void addTasks() throws Refusal {
     List<AwaitedIds.Verdict> plan = AwaitedIds.of(enqueue, tables, zone, nowMillis);
     Set<String> reserved = reservedIds();
     Label label = enqueue.label();
     Set<Integer> ownIds = label == null ? Set.of() : Set.copyOf(label.getOwnIdsList());
     int labelled = 0;
     TaskQueue queue = null;
-    for (Instruction.Add.Entry given : enqueue.tasks()) {
+    result.beginEnqueued(enqueue.tasks().size());
+    for (int i = 0; i < enqueue.tasks().size(); i++) {
+      Instruction.Add.Entry given = enqueue.tasks().get(i);
       tables.room().make(); // The queue is kept only for its names.
       String id =
           given.id() != null ? given.id() : TaskIds.madeUp(tables, zone, reserved, nowMillis);
       Key key = Keys.task(zone, id);
       tables.budget().spendOnTask();
       IdUse use = given.id() == null ? null : IdUse.ofGiven(key, enqueue, tables, nowMillis);
-      Result.Added.Entry entry =
-          use == null ? Result.Added.Entry.created(key) : answerFor(key, use, given);
+      boolean isCreated = use == null || !answerIfTaken(key, use, given);
       // A reopened task was counted when its id was new.
-      if (label != null && use != null && use.state() == null && !ownIds.contains(added.size())) {
+      if (label != null && use != null && use.state() == null && !ownIds.contains(i)) {
         labelled++;
       }
-      if (entry.isCreated()) {
+      if (isCreated) {
+        result.created(key);
         queue = queue != null ? queue : tables.queues().findOrCreate(zone, enqueue.queue());
-        create(
-            new Task(key, queue),
-            given,
-            plan.isEmpty() ? AwaitedIds.Verdict.FREE : plan.get(added.size()));
+        create(new Task(key, queue), given, plan.isEmpty() ? AwaitedIds.Verdict.FREE : plan.get(i));
       }
-      added.add(entry);
     }
     if (label != null) {
       count(label, labelled);
     }
-    return new Result.Added(added);
   }
 
   private void count(Label label, int tasks) {
@@ -105,8 +109,8 @@ record Enqueuing(
         .collect(Collectors.toSet());
   }
 
-  /** Returns the answer for a task whose id may be taken. */
-  private Result.Added.Entry answerFor(Key key, IdUse use, Instruction.Add.Entry given) {
+  /** Returns whether the id is taken, and has then written the answer for its task. */
+  private boolean answerIfTaken(Key key, IdUse use, Instruction.Add.Entry given) {
     if (!version().isAtLeast(LogVersion.V8)) {
       return answerAtLevel2(key, use, given);
     } else if (use.live() != null && use.state() == TaskState.CANCELLED) {
@@ -114,15 +118,15 @@ record Enqueuing(
       use = IdUse.of(key, tables, nowMillis);
     }
     if (use.isFreeFor(enqueue)) {
-      return Result.Added.Entry.created(key);
+      return false;
     }
     boolean differs =
         new RepeatCheck(tables, nowMillis).differs(use.task(), enqueue.queue(), given);
-    return new Result.Added.Entry(key, false, use.state(), differs);
+    return answerAsTaken(key, use, differs);
   }
 
   /** It compares only the lock and the payload, and only of an unfinished task. */
-  private Result.Added.Entry answerAtLevel2(Key key, IdUse use, Instruction.Add.Entry given) {
+  private boolean answerAtLevel2(Key key, IdUse use, Instruction.Add.Entry given) {
     Task live = use.live();
     if (live != null && use.state() == TaskState.CANCELLED) {
       lifecycle.catchUp(Linked.row(tables.find(key), key), nowMillis);
@@ -131,11 +135,14 @@ record Enqueuing(
       boolean isAlike =
           Objects.equals(live.lock, given.lock())
               && new PayloadComparison(tables).isLike(live, given.payload());
-      return new Result.Added.Entry(key, false, use.state(), !isAlike);
+      return answerAsTaken(key, use, !isAlike);
     }
-    return use.isFreeFor(enqueue)
-        ? Result.Added.Entry.created(key)
-        : new Result.Added.Entry(key, false, use.state(), false);
+    return !use.isFreeFor(enqueue) && answerAsTaken(key, use, /* isConflict= */ false);
+  }
+
+  private boolean answerAsTaken(Key key, IdUse use, boolean isConflict) {
+    result.existing(key, Invariant.present(use.state()), isConflict);
+    return true;
   }
 
   private void create(Task task, Instruction.Add.Entry given, AwaitedIds.Verdict after) {

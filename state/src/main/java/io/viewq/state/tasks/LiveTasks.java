@@ -159,21 +159,6 @@ final class LiveTasks {
     return Linked.row(rowsOfPayload(task).peek(key), key);
   }
 
-  /** Returns a held task as its holder sees it. */
-  GrantedTask asGrant(Task task, long nowMillis) {
-    return new GrantedTask(
-        task.key,
-        task.queue,
-        payload(task),
-        task.priority,
-        task.attempt,
-        ledger.tokenOf(task),
-        Deadlines.remainingMillis(task.dueMillis, nowMillis),
-        task.lock,
-        task.enqueuedAtMillis,
-        task.tag);
-  }
-
   private Rows<ByteString> rowsOfPayload(Task task) {
     return task.payloadNumber == 0 ? formerPayloads : payloads;
   }

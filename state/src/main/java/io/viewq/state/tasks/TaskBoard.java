@@ -45,8 +45,11 @@ public final class TaskBoard {
     default void hasNewEvent(String zone) {}
   }
 
-  /** The result of an operation that was {@link Result.Running} under that number. */
-  public record Ended(long number, Result result) {}
+  /**
+   * The result of an operation that was {@linkplain ResultWriter#runningNumber running} under that
+   * number.
+   */
+  public record Ended(long number, Reply result) {}
 
   /** Settling a claim takes about as long as drafting rows of this size. */
   private static final long DRAFTED_BYTES_PER_CLAIM = 2 << 10;
@@ -95,27 +98,33 @@ public final class TaskBoard {
   }
 
   /**
-   * Applies a valid command and returns its result or refusal. A claim that finds nothing changes
-   * no task, and leaves {@link #claimable} at 0 for its queues unless a recall is running.
+   * Applies a valid command and writes its result or refusal. A claim that finds nothing changes no
+   * task, and leaves {@link #claimable} at 0 for its queues unless a recall is running.
    *
-   * @return null if the command has more to do than this entry has room for. No task has changed
+   * @return false if the command has more to do than this entry has room for. No task has changed
    *     then, but that a lease may last longer and a recall may have gone on, and a later copy of
    *     the command has no more to do.
    */
-  public @Nullable Result apply(
-      String zone, String worker, Instruction instruction, LogVersion version, long nowMillis) {
+  public boolean apply(
+      String zone,
+      String worker,
+      Instruction instruction,
+      LogVersion version,
+      long nowMillis,
+      ResultWriter result) {
     beginOperation(zone, version, worker);
-    Command command = new Command(tables, lifecycle, zone, worker, nowMillis);
+    Command command = new Command(tables, lifecycle, zone, worker, nowMillis, result);
     try {
-      Result result = tables.budget().hasRoom() ? command.apply(instruction) : null;
+      boolean isApplied = tables.budget().hasRoom() && command.apply(instruction);
       lifecycle.dependants().settleAfterCommand(nowMillis);
-      if (result == null) {
+      if (!isApplied) {
         keepLeaseOfDeferred(zone, instruction.holds(), nowMillis);
       }
-      return result;
+      return isApplied;
     } catch (Refusal refusal) {
       lifecycle.dependants().settleAfterCommand(nowMillis); // It may have met a recalled task.
-      return new Result.Other(refusal.reply().build());
+      result.other(refusal.reply().build());
+      return true;
     }
   }
 

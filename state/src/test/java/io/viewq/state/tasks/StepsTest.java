@@ -150,8 +150,9 @@ class StepsTest {
             Write.newBuilder()
                 .setCancel(Cancel.newBuilder().setWhere(Where.newBuilder().setQueue("pack")))
                 .build());
-    assertThat(board.board.apply(board.zone, "office", recall, board.version, 0))
-        .isInstanceOf(Result.Running.class);
+    ResultWriter result = new ResultWriter().begin(1);
+    assertThat(board.board.apply(board.zone, "office", recall, board.version, 0, result)).isTrue();
+    assertThat(result.runningNumber()).isPositive();
     assertThat(board.queue("pack").getBlocked()).isZero();
     board.enqueue("ship", task("late").addAfter(String.valueOf(MANY)));
     assertThat(board.state("late")).isEqualTo(TaskState.CANCELLED);

@@ -3,16 +3,13 @@ package io.viewq.state.tasks;
 import static io.viewq.rows.RowFuzzer.fuzz;
 import static io.viewq.state.tasks.TestBoard.task;
 
-import com.google.protobuf.ByteString;
 import io.viewq.group.Checkpoint;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Key;
 import io.viewq.rows.RowCodec;
 import io.viewq.rows.RowReader;
-import io.viewq.rows.RowWriter;
 import io.viewq.rows.Table;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,30 +59,25 @@ class TaskRowsFuzzTest {
 
   @Test
   void rememberedResults() {
-    GrantedTask grant =
-        new GrantedTask(
-            Keys.task("z", "a"),
-            "q",
-            TestBoard.json("{}"),
-            -1,
-            1,
-            7,
-            1_000,
-            "pallet",
-            1L << 40,
-            "wave");
-    List<Result> results =
-        List.of(
-            new Result.Added(
-                List.of(
-                    Result.Added.Entry.created(Keys.task("z", "a")),
-                    new Result.Added.Entry(Keys.task("z", "b"), false, TaskState.DEAD, true))),
-            new Result.Finished(new Result.Claimed(List.of(grant, grant))),
-            new Result.Other(Reply.newBuilder().setPosition(300).setReplayed(true).build()));
-    for (Result result : results) {
-      byte[] stored = StoredResult.encode(result, 9, new RowWriter()).finish();
-      fuzz(stored, row -> StoredResult.decode(ByteString.copyFrom(row)));
-    }
+    ResultWriter result = new ResultWriter();
+    result.begin(9).beginEnqueued(2);
+    result.created(Keys.task("z", "a"));
+    result.existing(Keys.task("z", "b"), TaskState.DEAD, true);
+    fuzz(result.bytes().finish(), StoredResult::decode);
+
+    Task task = new Task(Keys.task("z", "a"), "q");
+    task.priority = -1;
+    task.lock = "pallet";
+    task.enqueuedAtMillis = 1L << 40;
+    task.tag = "wave";
+    result.begin(9).beginCompletedWithNext();
+    result.add(task, TestBoard.json("{}"), 7, 1_000);
+    result.add(task, TestBoard.json("{}"), 8, 1_000);
+    result.endGrants();
+    fuzz(result.bytes().finish(), StoredResult::decode);
+
+    result.begin(9).other(Reply.newBuilder().setPosition(300).setReplayed(true).build());
+    fuzz(result.bytes().finish(), StoredResult::decode);
   }
 
   private void fuzzStored(Table table, Key key, RowCodec<?> codec) {

@@ -147,7 +147,7 @@ final class TestBoard {
     TaskBoard.Ended last = board.takeEnded();
     if (last != null) {
       lastEnded = last.number();
-      ended.add(last.result().reply().build());
+      ended.add(last.result());
     }
   }
 
@@ -202,17 +202,19 @@ final class TestBoard {
   /** Returns null if the command is deferred. */
   Reply applyInThisEntry(byte[] sent) {
     Instruction instruction = Instructions.read(new RowReader(sent));
-    Result result = board.apply(zone, worker, instruction, version, nowMillis);
-    if (result == null) {
+    ResultWriter result = new ResultWriter().begin(position + 1);
+    if (!board.apply(zone, worker, instruction, version, nowMillis, result)) {
       return null;
-    } else if (result instanceof Result.Running(long number)) {
-      lastBegun = number;
+    } else if (result.runningNumber() != 0) {
+      lastBegun = result.runningNumber();
       return RUNNING;
     }
-    byte[] stored = StoredResult.encode(result, ++position, new RowWriter()).finish();
-    assertThat(StoredResult.decode(ByteString.copyFrom(stored)))
-        .isEqualTo(StoredResult.asReply(result, position));
-    return result.reply().build();
+    Reply.Builder reply = StoredResult.decode(result.bytes().finish()).toBuilder();
+    assertThat(reply.getPosition()).isEqualTo(++position);
+    if (reply.hasFailure()) {
+      reply.setFailure(reply.getFailure().toBuilder().clearMessage());
+    }
+    return reply.clearPosition().build();
   }
 
   Reply read(MessageLite.Builder query) {
