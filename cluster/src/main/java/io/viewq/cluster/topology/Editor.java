@@ -57,6 +57,9 @@ public final class Editor {
           case MapChange.Yielded(int group, var heirs) ->
               each(map, heirs, (m, heir) -> recordYield(m, group, heir));
           case MapChange.Acknowledge(int child) -> Splits.acknowledge(map, child);
+          case MapChange.AddStandby standby -> Standbys.add(map, standby, cluster.replicas());
+          case MapChange.RemoveStandby(var site) -> Standbys.remove(map, site);
+          case MapChange.Filled report -> Standbys.record(map, report);
           case MapChange.Ask() -> map;
           case MapChange.Reorder report -> reorder(map, report);
           case MapChange.Started(var node) -> start(map, node);
@@ -71,7 +74,7 @@ public final class Editor {
       requireSafe(proposal, map, next);
     }
     return new UnfoundedGroups(cluster)
-        .replaceLeavingFounders(Splits.advance(newSites.advance(next)));
+        .replaceLeavingFounders(Standbys.advance(Splits.advance(newSites.advance(next))));
   }
 
   private void requireSafe(Proposal proposal, Topology map, Topology next) {
@@ -83,6 +86,7 @@ public final class Editor {
       for (Pool pool : poolsWithOtherRings(map, next)) {
         requireRacksAsSafe(pool, map, next);
       }
+      Standbys.requireDirectoryAsSafe(map, next);
     }
   }
 

@@ -58,7 +58,10 @@ final class GroupMoves {
   static Topology advance(Topology map) {
     List<Placement> groups = new GroupMoves(map).begin(map.groups());
     Set<NodeId> hosts =
-        groups.stream().flatMap(group -> group.assignment().nodes().stream()).collect(toSet());
+        Stream.concat(
+                groups.stream().flatMap(group -> group.assignment().nodes().stream()),
+                Standbys.keepers(map))
+            .collect(toSet());
     return map.withGroups(groups)
         .withNodes(
             map.nodes().stream()

@@ -83,6 +83,20 @@ public sealed interface MapChange {
   @JsonTypeName("acknowledge_split")
   record Acknowledge(int child) implements MapChange {}
 
+  /**
+   * Has the host keep copies of the site's groups, or changes those settings.
+   *
+   * @param replicas 0 keeps the present number, which at first is that of a group's replicas
+   */
+  @JsonTypeName("add_standby")
+  record AddStandby(
+      String site, String host, int mbit, @JsonSetter(nulls = Nulls.AS_EMPTY) int replicas)
+      implements MapChange {}
+
+  /** Deletes the copies of the site's groups. */
+  @JsonTypeName("remove_standby")
+  record RemoveStandby(String site) implements MapChange {}
+
   /** Has every node refuse the tokens with these ids. */
   @JsonTypeName("revoke")
   record Revoke(List<String> tokens) implements MapChange {}
@@ -155,6 +169,10 @@ public sealed interface MapChange {
   /** A replica of a group that is being split has its copy for the child ready. */
   @JsonTypeName("copied")
   record Copied(int child, NodeId node) implements Report {}
+
+  /** A node that the site's {@link Standby} awaits has had all that the other copies had. */
+  @JsonTypeName("filled")
+  record Filled(String site, NodeId node) implements Report {}
 
   /** A replica keeps finding no room for its copy, in the split that began with that version. */
   @JsonTypeName("no_room")

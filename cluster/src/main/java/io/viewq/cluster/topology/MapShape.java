@@ -47,10 +47,18 @@ final class MapShape {
     List<NodeId> ring = site.ring();
     return site.groups() == cluster.groupsOfASite()
         && site.added() >= 0
+        && (site.standby() == null || isWhole(site.standby()))
         && ring.size() >= cluster.replicas()
         && isDistinct(ring)
         && ring.stream().allMatch(node -> map.find(node).isPresent())
         && site.keptZones().values().stream().allMatch(group -> hasZones(group, map, cluster));
+  }
+
+  private static boolean isWhole(Standby standby) {
+    return standby.mbit() > 0
+        && standby.mbit() <= Standby.MAX_MBIT
+        && !standby.nodes().isEmpty()
+        && isDistinct(standby.keepers());
   }
 
   private static boolean isWhole(GroupSplit split, Topology map, ClusterConfig cluster) {

@@ -155,6 +155,7 @@ record NewSites(ClusterConfig cluster) {
                 site.keptZones(),
                 site.lastNumber(),
                 /* learnedBack= */ 0,
+                null,
                 null));
   }
 

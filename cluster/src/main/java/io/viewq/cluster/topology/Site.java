@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  *     if its zones had gone to a newer site meanwhile. Otherwise 0
  * @param foundedBeside the {@link #innerSitesAtFounding}, if that release's taking back has changed
  *     which sites are older than this one
+ * @param standby if another site keeps copies of its groups
  */
 @JsonIgnoreProperties("replaced_nodes") // That release's note of a forgotten site of this name.
 public record Site(
@@ -42,7 +43,9 @@ public record Site(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
         long learnedBack,
     @JsonInclude(JsonInclude.Include.NON_NULL) @JsonSetter(nulls = Nulls.SET)
-        @Nullable Map<String, Long> foundedBeside) {
+        @Nullable Map<String, Long> foundedBeside,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @JsonSetter(nulls = Nulls.SET)
+        @Nullable Standby standby) {
   public Site {
 
     ring = List.copyOf(ring);
@@ -65,6 +68,7 @@ public record Site(
         keptZones,
         /* lastNumber= */ 0,
         /* learnedBack= */ 0,
+        null,
         null);
   }
 
@@ -98,11 +102,35 @@ public record Site(
         keptZones,
         lastNumber,
         learnedBack,
-        foundedBeside);
+        foundedBeside,
+        standby);
   }
 
   Site keeping(Map<String, Integer> zones) {
     return new Site(
-        name, firstGroup, groups, ring, added, zones, lastNumber, learnedBack, foundedBeside);
+        name,
+        firstGroup,
+        groups,
+        ring,
+        added,
+        zones,
+        lastNumber,
+        learnedBack,
+        foundedBeside,
+        standby);
+  }
+
+  Site withStandby(@Nullable Standby next) {
+    return new Site(
+        name,
+        firstGroup,
+        groups,
+        ring,
+        added,
+        keptZones,
+        lastNumber,
+        learnedBack,
+        foundedBeside,
+        next);
   }
 }

@@ -409,7 +409,8 @@ public record Topology(
   public boolean isSettled() {
     return groups.stream().allMatch(Placement::hasArrived)
         && unfinishedSites().isEmpty()
-        && splitsUnderWay().isEmpty();
+        && splitsUnderWay().isEmpty()
+        && Standbys.areSettled(this);
   }
 
   /** Whether, once all moves are over, every group keeps a majority when a whole rack fails. */

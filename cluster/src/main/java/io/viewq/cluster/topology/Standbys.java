@@ -1,0 +1,214 @@
+package io.viewq.cluster.topology;
+
+import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingInt;
+import static java.util.Objects.requireNonNull;
+
+import io.viewq.cluster.config.ConfigException;
+import io.viewq.cluster.config.FirstSites;
+import io.viewq.group.NodeId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The directory's rules for {@link Standby}s, and which groups each covers.
+ *
+ * <p>All of a site's copies are on the same few nodes. So one node can hold the site's traffic to
+ * its cap, and the child of a split is made where its parent's copy is.
+ */
+public final class Standbys {
+  private Standbys() {}
+
+  /** Returns the sites that have one. */
+  public static List<Site> sitesOf(Topology map) {
+    return map.sites().stream().filter(site -> site.standby() != null).toList();
+  }
+
+  public static Optional<Standby> of(Topology map, String site) {
+    return map.site(site).map(Site::standby);
+  }
+
+  /** Returns the groups that the standby of that site copies, in ascending order. */
+  public static List<Integer> groupsOf(Topology map, String site) {
+    return map.dataGroups().filter(group -> covers(map, site, group)).boxed().toList();
+  }
+
+  /**
+   * Whether that site's standby copies the group: from when the group is meant for the site, and
+   * until it has moved away. The shared groups have seats at every site, so one that joins them has
+   * left once the site no longer has its majority.
+   */
+  public static boolean covers(Topology map, String site, int group) {
+    String home = map.siteOf(group);
+    if (home.equals(site) || map.splitOf(group).isEmpty()) {
+      return home.equals(site);
+    }
+    List<NodeId> seats = map.replicasOf(group);
+    int elsewhere = countOutside(map, site, seats);
+    boolean isOfSharedLine =
+        SplitLineage.of(map, group).line().stream().anyMatch(it -> map.siteOf(it).isEmpty());
+    return isOfSharedLine ? Majority.spare(elsewhere, seats.size()) < 0 : elsewhere < seats.size();
+  }
+
+  /** Adds a standby, or changes its rate or its number of copies. */
+  static Topology add(Topology map, MapChange.AddStandby change, int clusterReplicas) {
+    Site site = requireSite(map, change.site());
+    Site host = requireSite(map, change.host());
+    Standby old = site.standby();
+    int replicas =
+        change.replicas() != 0
+            ? change.replicas()
+            : old == null ? clusterReplicas : old.nodes().size();
+    if (map.level() < Standby.LEVEL) {
+      throw new ConfigException(
+          "standbys need level %d; run 'viewq cluster upgrade' first".formatted(Standby.LEVEL));
+    } else if (site.equals(host)) {
+      throw new ConfigException(
+          "a standby at %s itself would be lost with it; name another site".formatted(site.name()));
+    } else if (change.mbit() < 1 || change.mbit() > Standby.MAX_MBIT) {
+      throw new ConfigException(
+          "the rate must be from 1 to %d Mbit/s, not %d"
+              .formatted(Standby.MAX_MBIT, change.mbit()));
+    } else if (replicas < 1 || replicas > clusterReplicas) {
+      throw new ConfigException(
+          "a standby has from 1 to %d replicas, as many as a group has, not %d"
+              .formatted(clusterReplicas, replicas));
+    } else if (old != null && !old.host().equals(host.name())) {
+      throw new ConfigException(
+          "%s has a standby at %s, and can have only one; 'viewq standby remove %1$s' deletes that"
+              .formatted(site.name(), old.host()));
+    } else if (old == null && !directoryOutlives(map, site.name())) {
+      throw new ConfigException(
+          "the directory would not outlive %s, which has the majority of its replicas %s, so nothing could take that site's place; add a third site first"
+              .formatted(site.name(), map.directoryReplicas()));
+    }
+    Standby asked =
+        old == null
+            ? new Standby(host.name(), change.mbit(), List.of(), List.of(), List.of())
+            : new Standby(host.name(), change.mbit(), old.nodes(), old.former(), old.awaited());
+    return map.with(site.withStandby(placed(map, asked, replicas)));
+  }
+
+  static Topology remove(Topology map, String name) {
+    return map.with(requireSite(map, name).withStandby(null));
+  }
+
+  static Topology record(Topology map, MapChange.Filled report) {
+    return map.site(report.site())
+        .flatMap(site -> of(map, site.name()).map(it -> site.withStandby(filled(it, report))))
+        .map(map::with)
+        .orElse(map);
+  }
+
+  private static Standby filled(Standby standby, MapChange.Filled report) {
+    List<NodeId> awaited = Placement.without(standby.awaited(), List.of(report.node()));
+    return new Standby(standby.host(), standby.mbit(), standby.nodes(), standby.former(), awaited);
+  }
+
+  /** Moves copies off the nodes that are being emptied. */
+  static Topology advance(Topology map) {
+    Topology next = map;
+    for (Site site : sitesOf(map)) {
+      Standby standby = requireNonNull(site.standby());
+      boolean canBe =
+          map.level() >= Standby.LEVEL
+              && !site.ring().isEmpty()
+              && !ringOf(map, standby.host()).isEmpty();
+      next =
+          next.with(site.withStandby(canBe ? placed(next, standby, standby.nodes().size()) : null));
+    }
+    return next;
+  }
+
+  /** Refuses a change after which the directory would be lost with a site that has a standby. */
+  static void requireDirectoryAsSafe(Topology before, Topology after) {
+    for (Site site : sitesOf(after)) {
+      if (directoryOutlives(before, site.name()) && !directoryOutlives(after, site.name())) {
+        throw new ConfigException(
+            "the directory would then be lost with %s, which has a standby; add nodes elsewhere first, or force the change"
+                .formatted(site.name()));
+      }
+    }
+  }
+
+  /** Returns the nodes that keep any copies. */
+  static Stream<NodeId> keepers(Topology map) {
+    return sitesOf(map).stream().flatMap(site -> requireNonNull(site.standby()).keepers().stream());
+  }
+
+  /** Whether no copy is moving to another node. */
+  static boolean areSettled(Topology map) {
+    return sitesOf(map).stream().allMatch(it -> requireNonNull(it.standby()).former().isEmpty());
+  }
+
+  /** A node that is taken off may have the only copy, so it keeps that until its heir is filled. */
+  private static Standby placed(Topology map, Standby standby, int replicas) {
+    List<NodeId> ring = ringOf(map, standby.host());
+    List<NodeId> nodes =
+        new ArrayList<>(
+            standby.nodes().stream()
+                .filter(ring::contains)
+                .sorted(comparing(standby.awaited()::contains))
+                .limit(replicas)
+                .toList());
+    List<NodeId> awaited =
+        new ArrayList<>(standby.awaited().stream().filter(nodes::contains).toList());
+    while (nodes.size() < Math.min(replicas, ring.size())) {
+      NodeId next = choose(map, Placement.without(ring, nodes), nodes);
+      nodes.add(next);
+      awaited.add(next);
+    }
+    List<NodeId> former =
+        standby.keepers().stream()
+            .filter(node -> !nodes.contains(node) && map.find(node).isPresent())
+            .filter(node -> !standby.awaited().contains(node))
+            .toList();
+    return former.isEmpty() || awaited.isEmpty()
+        ? new Standby(standby.host(), standby.mbit(), nodes, List.of(), List.of())
+        : new Standby(standby.host(), standby.mbit(), nodes, former, awaited);
+  }
+
+  /** Picks a node in the rack that has the fewest of these copies, and then with the fewest. */
+  private static NodeId choose(Topology map, List<NodeId> candidates, List<NodeId> chosen) {
+    List<String> racks = chosen.stream().map(node -> map.member(node).rack()).toList();
+    List<NodeId> busy = keepers(map).toList();
+    return Collections.min(
+        candidates,
+        comparingInt((NodeId node) -> Collections.frequency(racks, map.member(node).rack()))
+            .thenComparingInt(node -> Collections.frequency(busy, node)));
+  }
+
+  private static List<NodeId> ringOf(Topology map, String site) {
+    return map.site(site).map(Site::ring).orElse(List.of());
+  }
+
+  private static boolean directoryOutlives(Topology map, String site) {
+    List<NodeId> seats = map.group(map.directory()).target();
+    return Majority.spare(countOutside(map, site, seats), seats.size()) >= 0;
+  }
+
+  private static int countOutside(Topology map, String site, List<NodeId> nodes) {
+    return (int)
+        nodes.stream()
+            .filter(node -> map.find(node).filter(it -> it.site().equals(site)).isEmpty())
+            .count();
+  }
+
+  private static Site requireSite(Topology map, String name) {
+    if (map.plannedSite(name).isPresent()) {
+      throw new ConfigException(
+          "site %s is still being added; start its nodes, and run 'viewq cluster wait' first"
+              .formatted(name));
+    }
+    FirstSites.requireName(name);
+    return map.site(name)
+        .filter(site -> !site.ring().isEmpty())
+        .orElseThrow(
+            () ->
+                new ConfigException(
+                    "there is no site %s: %s".formatted(name, NewSites.describeSites(map))));
+  }
+}
