@@ -11,7 +11,6 @@ import io.viewq.cli.CommandTest.Outcome;
 import io.viewq.client.Session;
 import io.viewq.client.ViewqClient;
 import io.viewq.group.NodeId;
-import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.OnOverdue;
 import java.util.List;
@@ -53,19 +52,6 @@ class SitesTest extends InProcessClusterScenario {
     assertThat(outcome.exitCode()).isEqualTo(ExitCode.USAGE.number());
     assertThat(outcome.err()).contains(cause);
     assertThat(cluster.files()).doesNotExist();
-  }
-
-  @Test
-  @Tag("slow")
-  @KnownIssue("a backup is of the whole cluster, and none can be made of some sites")
-  void theOtherSitesCannotBeBackedUpWhileOneIsAway() throws Exception {
-    serve(2, "--replicas=1", "--groups=1", "--site-groups=1", "--sites=-,wh01");
-    cluster.crash(2);
-
-    Outcome backup = cluster.viewq("backup " + scratch.resolve("backup"));
-
-    assertThat(backup.exitCode()).isEqualTo(ExitCode.UNAVAILABLE.number());
-    assertThat(backup.err()).contains("group 2, so no backup was written", "n2");
   }
 
   @Test

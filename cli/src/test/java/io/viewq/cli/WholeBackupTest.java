@@ -3,7 +3,6 @@ package io.viewq.cli;
 import static io.viewq.cli.CommandTest.run;
 import static io.viewq.cli.InProcessCluster.succeed;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewq.admin.ExitCode;
 import io.viewq.admin.backup.BackupWriter;
@@ -59,12 +58,15 @@ class WholeBackupTest extends InProcessClusterScenario {
   }
 
   @Test
-  void itFailsAndNamesASiteThatItCannotCopy() throws Exception {
+  void itNamesASiteThatItCannotCopy() throws Exception {
     startSite();
     cluster.crash(2);
 
-    assertThatThrownBy(this::backUpByOldMap).hasMessageContaining("lack the tasks of the site wh2");
-    assertThat(backup).doesNotExist();
+    backUpByOldMap();
+
+    Outcome check = run("backup", "--check", backup.toString());
+    assertThat(check.exitCode()).isEqualTo(ExitCode.UNAVAILABLE.number());
+    assertThat(check.err()).contains("not whole", "lacks the site wh2");
   }
 
   @Test
@@ -119,7 +121,7 @@ class WholeBackupTest extends InProcessClusterScenario {
 
   private void backUpByOldMap() throws Exception {
     new BackupWriter(
-            backup, cluster.operator(), Instant.now(), new PrintWriter(Writer.nullWriter()))
+            backup, "", cluster.operator(), Instant.now(), new PrintWriter(Writer.nullWriter()))
         .write(oldMap);
   }
 

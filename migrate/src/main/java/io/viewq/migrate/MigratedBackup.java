@@ -44,6 +44,11 @@ public record MigratedBackup(BackupSource original, long keepFinishedMillis, Pat
   }
 
   @Override
+  public boolean has(int group) {
+    return original.has(group);
+  }
+
+  @Override
   public BackupPoint frozen(int group) {
     return original.frozen(group);
   }

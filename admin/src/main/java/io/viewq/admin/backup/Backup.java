@@ -1,6 +1,10 @@
 package io.viewq.admin.backup;
 
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.viewq.admin.CommandException;
+import io.viewq.admin.ExitCode;
 import io.viewq.admin.text.Terminal;
 import io.viewq.cluster.backup.BackupPoint;
 import io.viewq.cluster.config.ClusterConfig;
@@ -31,17 +35,31 @@ import java.util.function.Consumer;
  */
 public record Backup(Path directory, Sums sums, Manifest manifest, Duration keepEvents)
     implements BackupSource {
-  /** What commands say of a backup. */
+  /**
+   * What commands say of a backup.
+   *
+   * @param site the only one that was asked for, or empty
+   * @param missing what it lacks of that which was asked for
+   */
   public record Summary(
-      String clusterId, Instant takenAt, int groups, long bytes, String initOptions) {
+      String clusterId,
+      Instant takenAt,
+      int groups,
+      long bytes,
+      String initOptions,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) String site,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Gap> missing) {
     public String inWords() {
-      return String.format(
-          Locale.ROOT,
-          "cluster %s as of %s, %d groups, %,.1f MiB",
-          Terminal.escape(clusterId),
-          takenAt,
-          groups,
-          bytes / 1_048_576.0);
+      return Terminal.escape(
+          String.format(
+              Locale.ROOT,
+              "%scluster %s as of %s, %d groups, %,.1f MiB%s",
+              site.isEmpty() ? "" : "only the site " + site + " of ",
+              clusterId,
+              takenAt,
+              groups,
+              bytes / 1_048_576.0,
+              missing.isEmpty() ? "" : ", WITHOUT " + Gap.describe(missing)));
     }
   }
 
@@ -57,7 +75,39 @@ public record Backup(Path directory, Sums sums, Manifest manifest, Duration keep
   }
 
   /**
-   * Finds damage anywhere, and any site that is missing, before anything is written.
+   * Throws unless the backup has all that is wanted, but for what the operator does without.
+   *
+   * @param site empty for the whole cluster
+   * @param code for a backup that has gaps in it
+   */
+  public void requireWhole(String site, List<String> waivedSites, ExitCode code) {
+    if (!manifest.site().isEmpty() && !manifest.site().equals(site)) {
+      throw CommandException.usage(
+          "the backup in %s is only of the site %s. To restore that, give '--site %2$s'"
+              .formatted(directory, manifest.site()));
+    } else if (!site.isEmpty() && !manifest.knows(site)) {
+      throw CommandException.usage("the backup in %s has no site %s".formatted(directory, site));
+    }
+    List<Gap> gaps = manifest.gapsIn(site);
+    if (!gaps.stream().map(Gap::word).allMatch(waivedSites::contains)) {
+      throw new CommandException(
+          code,
+          "the backup in %s is not whole: it lacks %s. Use another, or give '--without-sites=%s' to do without what it lacks"
+              .formatted(
+                  directory,
+                  Gap.describe(gaps),
+                  gaps.stream().map(Gap::word).collect(joining(","))));
+    }
+  }
+
+  /** Finds damage in those groups' files, before anything is written. */
+  public void checkFilesOf(List<Integer> groups) throws IOException, InterruptedException {
+    Program.CURRENT.requireKnown(manifest.level());
+    Parallel.map(groups, group -> checkedInside(group, frozen(group).chunkCheck(_ -> {})));
+  }
+
+  /**
+   * Finds damage anywhere, and any site that is missing unnoted, before anything is written.
    *
    * @param waivedSites those that the operator does without
    * @return the backup, with what its rows have told
@@ -71,7 +121,7 @@ public record Backup(Path directory, Sums sums, Manifest manifest, Duration keep
         group ->
             checkedInside(group, frozen(group).chunkCheck(missing::add, keptMillis::accumulate)));
     missing.removeIf(site -> manifest.accountsFor(site) || waivedSites.contains(site));
-    if (!missing.isEmpty()) {
+    if (!missing.isEmpty() && manifest.site().isEmpty()) {
       throw new IOException(
           "the backup in %s lacks the site %s, to which its groups had given zones. Unless the site was still being added at %s, its tasks are missing. Use another backup, or give '--without-sites %s' to do without them"
               .formatted(
@@ -99,8 +149,13 @@ public record Backup(Path directory, Sums sums, Manifest manifest, Duration keep
   }
 
   @Override
+  public boolean has(int group) {
+    return manifest.group(group).isPresent();
+  }
+
+  @Override
   public BackupPoint frozen(int group) {
-    return manifest.group(group);
+    return manifest.group(group).orElseThrow();
   }
 
   @Override
@@ -114,7 +169,9 @@ public record Backup(Path directory, Sums sums, Manifest manifest, Duration keep
         manifest.takenAt(),
         manifest.groups().size(),
         sums.bytes(),
-        initOptions());
+        initOptions(),
+        manifest.site(),
+        manifest.gapsIn(manifest.site()));
   }
 
   public String initOptions() {

@@ -1,5 +1,9 @@
 package io.viewq.admin.backup;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toList;
+
 import io.viewq.admin.ClusterException;
 import io.viewq.admin.CommandException;
 import io.viewq.admin.ExitCode;
@@ -7,23 +11,33 @@ import io.viewq.admin.connect.ClusterFinder;
 import io.viewq.admin.connect.Credentials;
 import io.viewq.admin.connect.DirectoryClient;
 import io.viewq.admin.text.SignalNotice;
-import io.viewq.cluster.config.Address;
+import io.viewq.admin.text.Terminal;
+import io.viewq.cluster.backup.BackupPoint;
 import io.viewq.protocol.Placements;
 import io.viewq.protocol.wire.ClusterMap;
+import io.viewq.protocol.wire.Site;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Writes a backup of all of a cluster's groups. Any map may be old, so the copied groups have the
- * last word on which others there are: each says what it has given away.
+ * Writes a backup of the groups that it can reach, and names the others in its manifest. Any map
+ * may be old, so the copied groups have the last word on which others there are: each says what it
+ * has given away.
+ *
+ * @param site the only one to copy, or empty for the whole cluster
+ * @param err hears why a group or a site is missing
  */
-public record BackupWriter(Path target, Credentials credentials, Instant began, PrintWriter err) {
+public record BackupWriter(
+    Path target, String site, Credentials credentials, Instant began, PrintWriter err) {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
   /** Begins with the groups of that map. */
@@ -38,38 +52,98 @@ public record BackupWriter(Path target, Credentials credentials, Instant began, 
    * Writes the backup, or else returns a map with a site that this one lacks. All groups must then
    * be copied again: one that was frozen before it gave zones up does not say which it has kept.
    */
-  private Optional<ClusterMap> tryWith(ClusterMap map) throws IOException, InterruptedException {
-    Download download =
-        new Download(map, older -> ClusterFinder.mapAfter(older, credentials), credentials);
+  private Optional<ClusterMap> tryWith(ClusterMap first) throws IOException, InterruptedException {
+    Sources sources = new Sources(first, older -> ClusterFinder.mapAfter(older, credentials));
+    if (!site.isEmpty()) {
+      sources.renewMapAt(siteIn(first));
+    }
+    ClusterMap unsplit = sources.map().toBuilder().clearSplitGroups().build();
+    long keepEventsMillis = keepEventsMillis(sources);
+    Download download = new Download(sources, credentials);
     try (Draft draft = new Draft(target);
         var _ = new SignalNotice(err, "no backup was written; delete " + draft.directory())) {
-      ClusterMap unsplit = map.toBuilder().clearSplitGroups().build();
+      // A group that changes sites meanwhile must not be missed by both of them unnoticed.
+      Map<Integer, String> siteOfGroup = new ConcurrentHashMap<>();
       Contents contents =
           Contents.copy(
               List.copyOf(Placements.all(unsplit).keySet()),
-              group -> download.copy(group, draft.directory()),
-              download::firstSplits,
+              group ->
+                  isWanted(siteOfGroup.computeIfAbsent(group, sources::siteOf))
+                      ? copy(group, download, draft)
+                      : Optional.empty(),
+              download,
               download::begunGroups);
-      List<String> otherSites = download.sitesMissingFrom(map);
-      Optional<ClusterMap> newer = download.mapWithAnyOf(otherSites);
-      if (newer.isEmpty()) {
-        draft.publish(Manifest.of(unsplit, began, contents, otherSites, keepEventsMillis(map)));
+      if (contents.groups().isEmpty()) {
+        throw new CommandException(
+            ExitCode.UNAVAILABLE,
+            "no group could be copied, so no backup was written; see 'viewq status'");
       }
-      return newer;
+      List<Gap> gaps = gapsIn(contents, siteOfGroup);
+      List<String> sitesWithoutGroups = new ArrayList<>();
+      for (String other : site.isEmpty() ? download.sitesMissingFrom(unsplit) : List.<String>of()) {
+        try {
+          Optional<ClusterMap> newer = download.mapWith(other);
+          if (newer.isPresent()) {
+            return newer;
+          }
+          sitesWithoutGroups.add(other);
+        } catch (Download.Unreached e) {
+          Terminal.complain(
+              err, "the site %s cannot be copied. %s".formatted(other, e.getMessage()));
+          gaps.add(new Gap(other, List.of()));
+        }
+      }
+      draft.publish(
+          Manifest.of(unsplit, began, contents, sitesWithoutGroups, keepEventsMillis, site, gaps));
+      return Optional.empty();
     }
   }
 
+  private boolean isWanted(String siteOfGroup) {
+    return site.isEmpty() || site.equals(siteOfGroup);
+  }
+
+  private Optional<BackupPoint> copy(int group, Download download, Draft draft)
+      throws IOException, InterruptedException {
+    try {
+      return Optional.of(download.copy(group, draft.directory()));
+    } catch (Download.Unreached e) {
+      if (!"".equals(e.getMessage())) {
+        Terminal.complain(
+            err, "no replica could give group %d. %s".formatted(group, e.getMessage()));
+      }
+      return Optional.empty();
+    }
+  }
+
+  private static List<Gap> gapsIn(Contents contents, Map<Integer, String> siteOfGroup) {
+    List<Gap> gaps = new ArrayList<>();
+    contents.absent().stream()
+        .collect(groupingBy(group -> siteOfGroup.getOrDefault(group, ""), TreeMap::new, toList()))
+        .forEach((name, groups) -> gaps.add(new Gap(name, groups)));
+    return gaps;
+  }
+
+  private Site siteIn(ClusterMap map) {
+    List<Site> sites = map.getSitesList().stream().filter(it -> it.getNodesCount() > 0).toList();
+    String names = sites.stream().map(Site::getName).collect(joining(", "));
+    return sites.stream()
+        .filter(it -> it.getName().equals(site))
+        .findAny()
+        .orElseThrow(
+            () ->
+                CommandException.usage(
+                    "there is no site %s: the cluster has %s"
+                        .formatted(site, sites.isEmpty() ? "none" : names)));
+  }
+
   /** The clients' map lacks it. Nodes before 0.3.0 have no events, and so no setting. */
-  private long keepEventsMillis(ClusterMap map) throws IOException, InterruptedException {
-    if (map.getRevision() == 0) {
+  private long keepEventsMillis(Sources sources) throws IOException, InterruptedException {
+    if (sources.map().getRevision() == 0) {
       return 0;
     }
-    List<Address> nodes =
-        map.getNodesList().stream()
-            .sorted(Comparator.comparing(it -> it.getNumber() != map.getNode()))
-            .map(it -> new Address(it.getHost(), it.getPort()))
-            .toList();
-    try (DirectoryClient directory = new DirectoryClient(nodes, credentials, PATIENCE)) {
+    try (DirectoryClient directory =
+        new DirectoryClient(sources.addresses(), credentials, PATIENCE)) {
       return directory.withLongestKeptEvents(directory.map(0)).settings().keepEvents().toMillis();
     } catch (ClusterException _) {
       throw new CommandException(

@@ -7,12 +7,18 @@ import io.viewq.cluster.config.PastGroups;
 import io.viewq.cluster.config.PastSplit;
 import io.viewq.node.backup.Parallel;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * The groups of one backup. They are frozen at different moments, so the map cannot say which
@@ -23,16 +29,21 @@ import java.util.TreeMap;
  * <p>A restored cluster keeps the groups' numbers, and has no gap in them but those of the map. So
  * a split that has not ended is listed too if there is a later group. The restore makes its child
  * from the parent.
+ *
+ * @param absent the groups that were not asked for, or not reached, in ascending order
  */
-record Contents(List<BackupPoint> groups, List<PastSplit> splits) {
+record Contents(List<BackupPoint> groups, List<Integer> absent, List<PastSplit> splits) {
   /** The cluster. Several threads may use it. */
   interface Source {
-    BackupPoint copy(int group) throws IOException, InterruptedException;
+    Optional<BackupPoint> copy(int group) throws IOException, InterruptedException;
   }
 
   /** Says which groups have been split off another. */
   interface Children {
     List<PastSplit> first(int count, int parent) throws InterruptedException;
+
+    /** For a parent that is absent, and so cannot say how many it has. */
+    List<PastSplit> finished(int parent);
   }
 
   /** Lists all the splits that have begun, oldest first, and the numbers that were skipped. */
@@ -60,15 +71,27 @@ record Contents(List<BackupPoint> groups, List<PastSplit> splits) {
   /** Returns the numbers that no group has, but for the first, which is the directory's. */
   List<Integer> missingNumbers() {
     BitSet missing = new BitSet();
-    missing.set(0, groups.getLast().group());
+    missing.set(0, lastNumber());
+    absent.forEach(missing::clear);
     groups.forEach(frozen -> missing.clear(frozen.group()));
     splits.forEach(split -> missing.clear(split.child()));
     return missing.stream().skip(1).boxed().toList();
   }
 
+  /** Returns the numbers of all groups, whether it has them or not, in ascending order. */
+  List<Integer> numbers() {
+    return Stream.concat(groups.stream().map(BackupPoint::group), absent.stream())
+        .sorted()
+        .toList();
+  }
+
+  private int lastNumber() {
+    return numbers().getLast();
+  }
+
   private Contents withUnfinished(List<PastSplit> begun) {
-    return new Contents(
-        groups, begun.stream().filter(it -> it.child() <= groups.getLast().group()).toList());
+    int last = lastNumber();
+    return new Contents(groups, absent, begun.stream().filter(it -> it.child() <= last).toList());
   }
 
   static Contents copyMade(List<Integer> roots, Source source, Children children)
@@ -76,17 +99,27 @@ record Contents(List<BackupPoint> groups, List<PastSplit> splits) {
     SortedMap<Integer, BackupPoint> groups = new TreeMap<>();
     SortedMap<Integer, PastSplit> splits = new TreeMap<>();
     Map<Integer, Integer> inheritedSplits = new HashMap<>();
+    SortedSet<Integer> absent = new TreeSet<>();
     for (List<Integer> due = roots; !due.isEmpty(); ) {
-      for (BackupPoint frozen : Parallel.map(due, source::copy)) {
-        groups.put(frozen.group(), frozen);
-        int earlier = inheritedSplits.getOrDefault(frozen.group(), 0);
-        for (PastSplit split : children.first(frozen.splits() - earlier, frozen.group())) {
+      Iterator<Optional<BackupPoint>> copies = Parallel.map(due, source::copy).iterator();
+      List<Integer> next = new ArrayList<>();
+      for (int group : due) {
+        Optional<BackupPoint> frozen = copies.next();
+        frozen.ifPresentOrElse(it -> groups.put(group, it), () -> absent.add(group));
+        int earlier = inheritedSplits.getOrDefault(group, 0);
+        List<PastSplit> made =
+            frozen.isPresent()
+                ? children.first(frozen.get().splits() - earlier, group)
+                : children.finished(group);
+        for (PastSplit split : made) {
           splits.put(split.child(), split);
           inheritedSplits.put(split.child(), ++earlier);
+          next.add(split.child());
         }
       }
-      due = splits.keySet().stream().filter(child -> !groups.containsKey(child)).toList();
+      due = next;
     }
-    return new Contents(List.copyOf(groups.values()), List.copyOf(splits.values()));
+    return new Contents(
+        List.copyOf(groups.values()), List.copyOf(absent), List.copyOf(splits.values()));
   }
 }

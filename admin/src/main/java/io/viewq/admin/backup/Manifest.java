@@ -35,13 +35,15 @@ import tools.jackson.databind.JsonNode;
  * @param takenAt when it began: it holds all that had been acknowledged by then
  * @param keepEventsMs 0 if 0.3.0 or an earlier release wrote it
  * @param retryWindowMs likewise 0 then
- * @param groups all of them, in ascending order
+ * @param groups those that it has files of, in ascending order
  * @param sites in the order of their groups; empty if the cluster has none
  * @param nodesWithoutSite how many a cluster with sites had
  * @param splits those that the groups had made when they were frozen, and those that the restore is
  *     to finish. See {@link Contents}
  * @param sitesWithoutGroups those to which groups had given zones, and which were still being
  *     added. 0.3.0 did not list them
+ * @param site the only one that was asked for, or empty
+ * @param missing all that it lacks, whether that was asked for or not
  */
 public record Manifest(
     int version,
@@ -58,7 +60,10 @@ public record Manifest(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<PastSplit> splits,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<String> sitesWithoutGroups) {
+        List<String> sitesWithoutGroups,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) String site,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Gap> missing) {
   static final String FILE = "manifest.json";
 
   /** Earlier releases can read it. */
@@ -70,18 +75,29 @@ public record Manifest(
   /** Some group is above the first level, and has rows that 0.3.0 cannot read. */
   private static final int VERSION_WITH_LEVELS = 3;
 
+  /** It lacks some groups, and 0.4.0 would take it for whole. */
+  private static final int VERSION_WITH_GAPS = 4;
+
   /** Takes a map without the groups that splits have made. */
   static Manifest of(
       ClusterMap map,
       Instant takenAt,
       Contents contents,
       List<String> sitesWithoutGroups,
-      long keepEventsMs) {
-    int version =
-        map.getSitesCount() == 0 && contents.splits().isEmpty() ? VERSION : VERSION_WITH_SITES;
-
+      long keepEventsMs,
+      String site,
+      List<Gap> missing) {
+    int version;
+    if (!missing.isEmpty()) {
+      version = VERSION_WITH_GAPS;
+    } else if (levelOf(contents.groups()) > Program.FIRST_LEVEL) {
+      version = VERSION_WITH_LEVELS;
+    } else {
+      version =
+          map.getSitesCount() == 0 && contents.splits().isEmpty() ? VERSION : VERSION_WITH_SITES;
+    }
     return new Manifest(
-        levelOf(contents.groups()) > Program.FIRST_LEVEL ? VERSION_WITH_LEVELS : version,
+        version,
         map.getClusterId(),
         takenAt,
         map.getKeepFinishedMs(),
@@ -91,7 +107,9 @@ public record Manifest(
         SiteSummary.allIn(map),
         countNodesWithoutSite(map),
         contents.splits(),
-        sitesWithoutGroups);
+        sitesWithoutGroups,
+        site,
+        missing);
   }
 
   /**
@@ -109,10 +127,10 @@ public record Manifest(
   static Manifest read(Path directory) throws IOException {
     JsonNode json = Json.MAPPER.readTree(Files.readAllBytes(directory.resolve(FILE)));
     int version = json.path("version").asInt(0);
-    if (version < VERSION || version > VERSION_WITH_LEVELS) {
+    if (version < VERSION || version > VERSION_WITH_GAPS) {
       throw new IOException(
           "the backup in %s has format version %d, and this program reads only versions up to %d"
-              .formatted(directory, version, VERSION_WITH_LEVELS));
+              .formatted(directory, version, VERSION_WITH_GAPS));
     }
     return Json.MAPPER.treeToValue(json, Manifest.class);
   }
@@ -123,11 +141,29 @@ public record Manifest(
   }
 
   /** For the child of an unfinished split, it returns the parent. */
-  BackupPoint group(int number) {
+  Optional<BackupPoint> group(int number) {
+    if (missing.stream().anyMatch(gap -> gap.groups().contains(number))) {
+      return Optional.empty();
+    }
     return groups.stream()
         .filter(it -> it.group() == number)
         .findFirst()
-        .orElseGet(() -> group(splitOf(number).orElseThrow().parent()));
+        .or(() -> splitOf(number).flatMap(split -> group(split.parent())));
+  }
+
+  /** Returns what it lacks of one site, or of the whole cluster if the name is empty. */
+  public List<Gap> gapsIn(String wanted) {
+    return missing.stream().filter(gap -> wanted.isEmpty() || gap.site().equals(wanted)).toList();
+  }
+
+  /** Whether the cluster had that site, as far as the backup knows. */
+  public boolean knows(String name) {
+    return siteNames().contains(name) || (!name.isEmpty() && !gapsIn(name).isEmpty());
+  }
+
+  private Contents contents() {
+    return new Contents(
+        groups, missing.stream().flatMap(gap -> gap.groups().stream()).sorted().toList(), splits);
   }
 
   private Optional<PastSplit> splitOf(int child) {
@@ -143,9 +179,9 @@ public record Manifest(
     return groups.stream().mapToInt(BackupPoint::level).reduce(Program.FIRST_LEVEL, Math::max);
   }
 
-  /** Whether the backup is known to have all the tasks that the site had. */
-  boolean accountsFor(String site) {
-    return siteNames().contains(site) || sitesWithoutGroups.contains(site);
+  /** Whether the backup has all the tasks that the site had, or says that it lacks them. */
+  boolean accountsFor(String name) {
+    return knows(name) || sitesWithoutGroups.contains(name);
   }
 
   /** Whether that cluster divides the zones among its groups in the same way. */
@@ -160,7 +196,7 @@ public record Manifest(
     return new PastGroups(
         sites.stream().map(SiteSummary::site).toList(),
         splitsInItsSites(),
-        new Contents(groups, splits).missingNumbers());
+        contents().missingNumbers());
   }
 
   private List<PastSplit> splitsInItsSites() {
@@ -200,7 +236,7 @@ public record Manifest(
     String ofNodes =
         Stream.concat(
                 Collections.nCopies(nodesWithoutSite, FirstSites.NO_SITE).stream(),
-                sites.stream().flatMap(site -> site.nodes().stream().map(_ -> site.site())))
+                sites.stream().flatMap(it -> it.nodes().stream().map(_ -> it.site())))
             .collect(joining(","));
     return sites.isEmpty()
         ? options
@@ -211,7 +247,7 @@ public record Manifest(
   /** By default, {@code init} takes such a site for a misspelling. */
   private boolean hasSmallSite() {
     return IntStream.concat(
-            IntStream.of(nodesWithoutSite), sites.stream().mapToInt(site -> site.nodes().size()))
+            IntStream.of(nodesWithoutSite), sites.stream().mapToInt(it -> it.nodes().size()))
         .anyMatch(nodes -> nodes == 1 || nodes == 2);
   }
 
@@ -226,7 +262,7 @@ public record Manifest(
   }
 
   private int sharedGroups() {
-    int roots = (int) groups.stream().filter(it -> splitOf(it.group()).isEmpty()).count();
+    int roots = (int) contents().numbers().stream().filter(it -> splitOf(it).isEmpty()).count();
     return roots - sites.size() * siteGroups();
   }
 

@@ -33,8 +33,20 @@ public final class SourceConnection implements AutoCloseable {
   static final class NodeFailure extends Exception {
     private static final long serialVersionUID = 1;
 
+    private final boolean isAbsence;
+
     NodeFailure(String why) {
+      this(why, /* isAbsence= */ false);
+    }
+
+    private NodeFailure(String why, boolean isAbsence) {
       super(why);
+      this.isAbsence = isAbsence;
+    }
+
+    /** Whether the node gave no answer, as against one that concerns this group. */
+    boolean isAbsence() {
+      return isAbsence;
     }
   }
 
@@ -115,7 +127,8 @@ public final class SourceConnection implements AutoCloseable {
       return WholeAnswer.to(request.timeout(silence).build(), http).get();
     } catch (ExecutionException e) {
       throw new NodeFailure(
-          e.getCause() instanceof HttpTimeoutException ? "It is silent." : "It cannot be reached.");
+          e.getCause() instanceof HttpTimeoutException ? "It is silent." : "It cannot be reached.",
+          /* isAbsence= */ true);
     }
   }
 }

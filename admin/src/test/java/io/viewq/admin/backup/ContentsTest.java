@@ -7,6 +7,7 @@ import io.viewq.cluster.backup.BackupPoint;
 import io.viewq.cluster.config.PastGroups;
 import io.viewq.cluster.config.PastSplit;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,9 +24,7 @@ class ContentsTest {
 
     Contents contents =
         Contents.copyMade(
-            List.of(0),
-            group -> new BackupPoint(group, 1, 1, 1, 1, 0, splitsWhenFrozen.get(group), 0),
-            ContentsTest::firstSplits);
+            List.of(0), group -> frozen(group, splitsWhenFrozen.get(group)), new Splits());
 
     assertThat(contents.groups())
         .map(it -> String.valueOf(it.group()))
@@ -47,16 +46,40 @@ class ContentsTest {
         .hasMessageContaining("no backup was written");
   }
 
+  @Test
+  void theChildrenOfAnAbsentGroupAreCopiedAllTheSame() throws Exception {
+    Contents contents =
+        Contents.copyMade(
+            List.of(0), group -> group < 3 ? Optional.empty() : frozen(group, 2), new Splits());
+
+    assertThat(contents.groups()).map(BackupPoint::group).containsExactly(3, 4);
+    assertThat(contents.absent()).containsExactly(0, 2);
+    assertThat(contents.splits()).isEqualTo(SPLITS);
+    assertThat(contents.missingNumbers()).isEmpty();
+  }
+
   private static Contents copyWithoutGroup3(List<PastSplit> begun) throws Exception {
     return Contents.copy(
         List.of(0),
-        group -> new BackupPoint(group, 1, 1, 1, 1, 0, group == 2 ? 1 : 2, 0),
-        ContentsTest::firstSplits,
+        group -> frozen(group, group == 2 ? 1 : 2),
+        new Splits(),
         () -> new PastGroups(List.of(), begun, List.of()));
   }
 
-  private static List<PastSplit> firstSplits(int count, int parent) {
-    return SPLITS.stream().filter(it -> it.parent() == parent).toList().subList(0, count);
+  private static Optional<BackupPoint> frozen(int group, int splits) {
+    return Optional.of(new BackupPoint(group, 1, 1, 1, 1, 0, splits, 0));
+  }
+
+  private static final class Splits implements Contents.Children {
+    @Override
+    public List<PastSplit> first(int count, int parent) {
+      return finished(parent).subList(0, count);
+    }
+
+    @Override
+    public List<PastSplit> finished(int parent) {
+      return SPLITS.stream().filter(it -> it.parent() == parent).toList();
+    }
   }
 
   private static PastSplit split(int parent, int child) {

@@ -62,7 +62,8 @@ class DownloadTest {
   void onlyAWholeAndIntactCopyIsKept(Fault fault, @TempDir Path directory) throws Exception {
     ClusterMap moved = mapOf(2, Fault.NONE);
 
-    Download download = new Download(mapOf(1, fault), _ -> moved, Credentials.NONE, SILENCE);
+    Download download =
+        new Download(new Sources(mapOf(1, fault), _ -> moved), Credentials.NONE, SILENCE);
     assertThat(download.copy(0, directory)).isEqualTo(FROZEN);
 
     List<byte[]> chunks = new ArrayList<>();
@@ -75,7 +76,7 @@ class DownloadTest {
   void aChunkMayTakeLongWhileItsBytesKeepComing(@TempDir Path directory) throws Exception {
     ClusterMap map = mapOf(1, Fault.TRICKLES);
 
-    Download download = new Download(map, _ -> map, Credentials.NONE, SILENCE);
+    Download download = new Download(new Sources(map, _ -> map), Credentials.NONE, SILENCE);
     assertThat(download.copy(0, directory)).isEqualTo(FROZEN);
   }
 
@@ -89,7 +90,7 @@ class DownloadTest {
         "/", call -> answerOnceAs("n" + (connections.getAndIncrement() % 2 + 1), call));
     ClusterMap map = startAs(1, balancer);
 
-    Download download = new Download(map, _ -> map, Credentials.NONE);
+    Download download = new Download(new Sources(map, _ -> map), Credentials.NONE);
     assertThat(download.copy(0, directory)).isEqualTo(FROZEN);
   }
 

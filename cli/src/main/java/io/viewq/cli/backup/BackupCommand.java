@@ -5,6 +5,7 @@ import io.viewq.admin.ExitCode;
 import io.viewq.admin.FileErrors;
 import io.viewq.admin.backup.Backup;
 import io.viewq.admin.backup.BackupWriter;
+import io.viewq.admin.backup.Gap;
 import io.viewq.admin.backup.SourceConnection;
 import io.viewq.admin.connect.Reached;
 import io.viewq.cli.ClusterOptions;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -48,12 +50,22 @@ public final class BackupCommand implements Callable<Integer> {
       description = "Only check that BACKUP is a complete and intact backup.")
   private boolean checkOnly;
 
+  @Option(
+      names = "--site",
+      paramLabel = "NAME",
+      description =
+          "Only that site's zones. It needs no other site, so it works while that is cut off.")
+  private Optional<String> site;
+
   @Mixin private WaivedSites waived;
   @Mixin private ClusterOptions cluster;
   @Mixin private Output output;
 
   @Override
   public Integer call() throws InterruptedException {
+    if (site.filter(String::isEmpty).isPresent()) {
+      throw CommandException.usage("--site needs a site's name");
+    }
     try {
       if (checkOnly) {
         check();
@@ -68,13 +80,17 @@ public final class BackupCommand implements Callable<Integer> {
 
   private void check() throws IOException, InterruptedException {
     Backup backup = Backup.open(target).check(waived.names());
+    backup.requireWhole(
+        site.orElse(backup.manifest().site()), waived.names(), ExitCode.UNAVAILABLE);
     Backup.Summary intact = backup.summary();
     output.print(
         intact,
-        out ->
-            out.printf(
-                "The backup is intact: %s.%nA cluster for it needs 'viewq init %s'.%n",
-                intact.inWords(), intact.initOptions()));
+        out -> {
+          out.printf("The backup is intact: %s.%n", intact.inWords());
+          if (site.isEmpty() && intact.site().isEmpty()) {
+            out.printf("A cluster for it needs 'viewq init %s'.%n", intact.initOptions());
+          }
+        });
     backup.question().ifPresent(output.progress()::println);
   }
 
@@ -83,14 +99,22 @@ public final class BackupCommand implements Callable<Integer> {
       throw CommandException.usage(target + " exists; each backup needs a new directory");
     }
     if (!waived.names().isEmpty()) {
-      throw CommandException.usage("--without-sites is for --check; a new backup has every site");
+      throw CommandException.usage(
+          "--without-sites is for --check; a new backup has all that it can reach");
     }
     Instant began = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     Reached reached = cluster.reach(output);
-    new BackupWriter(target, reached.credentials(), began, spec.commandLine().getErr())
+    new BackupWriter(
+            target, site.orElse(""), reached.credentials(), began, spec.commandLine().getErr())
         .write(sourcesIn(reached));
     Backup.Summary written = Backup.open(target).summary();
     output.print(written, out -> out.printf("Wrote %s: %s.%n", target, written.inWords()));
+    if (!written.missing().isEmpty()) {
+      throw new CommandException(
+          ExitCode.UNAVAILABLE,
+          "the backup is not whole: it lacks %s. Keep an earlier backup of that, and see 'viewq status'"
+              .formatted(Gap.describe(written.missing())));
+    }
   }
 
   /** Returns the map with only the nodes that the command can copy from, at working addresses. */

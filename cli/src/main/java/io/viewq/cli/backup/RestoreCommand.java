@@ -111,6 +111,7 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   private void restore(Backup backup) throws IOException, InterruptedException {
+    backup.requireWhole("", waived.names(), ExitCode.USAGE);
     List<Target> targets = targets(backup);
     RestoreProgress progress = new RestoreProgress(directory, backup.manifest());
     Map<Target, Restorer> restorers = new HashMap<>();

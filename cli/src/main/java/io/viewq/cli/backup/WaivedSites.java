@@ -10,7 +10,8 @@ final class WaivedSites {
       names = "--without-sites",
       split = ",",
       paramLabel = "SITE",
-      description = "Accept a backup of 0.3.0 that lacks these sites, and any tasks that they had.")
+      description =
+          "Accept a backup that lacks these sites' tasks, or some. '-' means the shared groups.")
   private List<String> names = new ArrayList<>();
 
   List<String> names() {

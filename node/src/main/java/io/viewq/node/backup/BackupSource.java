@@ -9,6 +9,9 @@ import java.util.function.Consumer;
 public interface BackupSource {
   Instant takenAt();
 
+  /** Whether {@link #frozen} can answer for the group. */
+  boolean has(int group);
+
   /** For the child of a split that had not ended, it returns the parent. */
   BackupPoint frozen(int group);
 

@@ -40,7 +40,8 @@ public final class Restorer {
     this.node = node;
     this.cluster = node.cluster();
     Set<Integer> founded = FoundingRecord.groupsIn(home, cluster.name());
-    List<Integer> seated = Topology.of(cluster).dataGroupsSeating(node.self());
+    List<Integer> seated =
+        Topology.of(cluster).dataGroupsSeating(node.self()).stream().filter(backup::has).toList();
     this.groups = seated.stream().filter(group -> !founded.contains(group)).toList();
     if (groups.isEmpty() && !seated.isEmpty()) {
       throw new ConfigException(

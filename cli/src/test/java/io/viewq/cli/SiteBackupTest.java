@@ -1,0 +1,84 @@
+package io.viewq.cli;
+
+import static io.viewq.cli.CommandTest.run;
+import static io.viewq.cli.InProcessCluster.await;
+import static io.viewq.cli.InProcessCluster.succeed;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.admin.ExitCode;
+import io.viewq.admin.text.Json;
+import io.viewq.cli.CommandTest.Outcome;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Backups while a site is away. Node 1 has the shared group and the directory. */
+@Tag("slow")
+@Timeout(180)
+class SiteBackupTest extends InProcessClusterScenario {
+  private Path backup;
+
+  @BeforeEach
+  void serveTwoSites() throws Exception {
+    serve(3, "--replicas=1", "--groups=1", "--site-groups=2", "--sites=-,wh01,wh02");
+    List.of("office", "wh01-a", "wh02-a").forEach(cluster::enqueue);
+    backup = scratch.resolve("backup");
+  }
+
+  @Test
+  void aSiteThatIsCutOffBacksItselfUp() throws Exception {
+    cluster.crash(1, 3);
+
+    assertThat(cluster.viewq("backup --site=wh1 " + backup).err()).contains("has wh01, wh02");
+    assertThat(backup).doesNotExist();
+    assertThat(succeed(cluster.viewq("backup --site=wh01 " + backup)).out())
+        .contains("only the site wh01", "2 groups");
+
+    assertThat(succeed(check()).out()).contains("only the site wh01").doesNotContain("viewq init");
+    assertThat(check("--site=wh02").exitCode()).isEqualTo(ExitCode.USAGE.number());
+    assertThat(run("restore", backup.toString(), cluster.home(2).toString()).err())
+        .contains("only of the site wh01");
+  }
+
+  @Test
+  void aFullBackupKeepsWhatItReachedAndNeverPassesForWhole() throws Exception {
+    cluster.crash(3);
+
+    Outcome taken = cluster.viewq("backup " + backup);
+
+    assertThat(taken.exitCode()).isEqualTo(ExitCode.UNAVAILABLE.number());
+    assertThat(taken.err()).contains("lacks groups 4-5 of wh02", "n3: It cannot be reached");
+    assertThat(Json.MAPPER.readTree(backup.resolve("manifest.json")).get("version").asInt())
+        .as("a version that 0.4.0 refuses")
+        .isGreaterThan(3);
+    assertThat(check().exitCode()).isEqualTo(ExitCode.UNAVAILABLE.number());
+    assertThat(check("--site=wh02").exitCode()).isEqualTo(ExitCode.UNAVAILABLE.number());
+    succeed(check("--site=wh01"));
+
+    String summary = succeed(check("--json", "--without-sites=wh02")).out();
+    cluster.close();
+    cluster = new InProcessCluster(scratch.resolve("restored"));
+    cluster.init(3, Json.MAPPER.readTree(summary).get("init_options").asString().split(" ", -1));
+    assertThat(run("restore", backup.toString(), cluster.home(1).toString()).err())
+        .contains("not whole", "--without-sites=wh02");
+    assertThat(cluster.data(1)).doesNotExist();
+    for (int node = 1; node <= 3; node++) {
+      String home = cluster.home(node).toString();
+      succeed(run("restore", "--without-sites=wh02", backup.toString(), home));
+      cluster.start(node);
+    }
+    assertThat(cluster.readyIn("office", 1)).isOne();
+    assertThat(cluster.readyIn("wh01-a", 1)).isOne();
+    assertThat(cluster.statusOf(3, "/v1/zones/wh02-a/queues", "")).isEqualTo(503);
+    await(() -> cluster.viewq("recover --yes --start-empty").exitCode() == 0);
+    assertThat(cluster.readyIn("wh02-a", 1)).isZero();
+  }
+
+  private Outcome check(String... options) {
+    return run(
+        ("backup --check " + backup + " " + String.join(" ", options)).strip().split(" ", -1));
+  }
+}
