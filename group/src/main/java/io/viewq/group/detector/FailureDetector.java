@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -100,14 +99,7 @@ public final class FailureDetector {
   private Health told = Health.GOOD;
   private long stuckAt;
   private WaitReports waitReports = WaitReports.NONE;
-  private LinkMeter meter = LinkMeter.NONE;
-  private BooleanSupplier isHeldUp = () -> false;
-
-  // Judged apart, and each verdict is told only to the peers that it is about. So a bad uplink
-  // moves no sequencer of its site's own groups.
-  private OwnLinks linksAtSite = new OwnLinks(1);
-  private OwnLinks linksToOtherSites = new OwnLinks(1);
-
+  private LinkMeter meter = _ -> LinkMeter.Reading.NONE;
   private Waits waits = Waits.NONE;
   private long waitsMillis;
   private Pace ownPace = Pace.GOOD;
@@ -141,17 +133,9 @@ public final class FailureDetector {
     this.waitReports = waitReports;
   }
 
-  /**
-   * Judges the speed of the data links from now on, for groups of that many replicas.
-   *
-   * @param isHeldUp whether the thread that serves them is late itself, so that they are not to
-   *     blame
-   */
-  public void setLinkMeter(LinkMeter meter, int replicas, BooleanSupplier isHeldUp) {
-    this.isHeldUp = isHeldUp;
+  /** Judges the data links too from now on. */
+  public void setLinkMeter(LinkMeter meter) {
     this.meter = meter;
-    linksAtSite = new OwnLinks(replicas);
-    linksToOtherSites = new OwnLinks(replicas);
   }
 
   /** Watches these peers from now on. No verdict is given on a former one. */
@@ -189,35 +173,22 @@ public final class FailureDetector {
     paces.tick();
     long nowMillis = clock.monotonicMillis();
     List<PeerHealth> trusted = new ArrayList<>(peers.size());
-    List<PeerHealth> atSite = new ArrayList<>(peers.size());
-    List<PeerHealth> elsewhere = new ArrayList<>();
+    int atSite = 0;
     int critics = 0;
     for (Peer peer : peers.values()) {
       if (peer.measured.isTrusted()) {
         peer.samplePace(nowMillis);
-        peer.measured.sampleData(
-            paces.now(),
-            meter.receivedBytes(peer.node),
-            meter.stampMillis(peer.node),
-            peer.last.sentMillis());
         trusted.add(peer.measured);
         peer.measured.setOtherSite(otherSites.get(peer.node));
-        if (peer.measured.isAtAnotherSite()) {
-          elsewhere.add(peer.measured);
-        } else {
-          atSite.add(peer.measured);
+        if (!peer.measured.isAtAnotherSite()) {
+          atSite++;
           critics += peer.last.findsYouSlow() ? 1 : 0;
         }
       }
     }
     paces.judge(trusted);
     peers.values().forEach(Peer::reportPace);
-    boolean isLate = health.stuck() || isHeldUp.getAsBoolean();
-    linksAtSite.judge(atSite, isLate, paces.now(), paces.stepMillis());
-    linksToOtherSites.judge(elsewhere, isLate, paces.now(), paces.stepMillis());
-    peers.values().forEach(Peer::sendPadding);
-    Pace byPeers = 2 * critics > atSite.size() ? Pace.SLOW : Pace.GOOD;
-    Pace pace = linksAtSite.areSlow() ? Pace.SLOW_LINKS : byPeers;
+    Pace pace = 2 * critics > atSite ? Pace.SLOW : Pace.GOOD;
     if (pace != ownPace) {
       ownPace = pace;
       output.paceChanged(self, pace);
@@ -287,7 +258,6 @@ public final class FailureDetector {
     void beat() {
       long now = clock.monotonicMillis();
       long echoMillis = last.sentMillis() + now - lastArrivedMillis;
-      OwnLinks ownLinks = otherSites.containsKey(node) ? linksToOtherSites : linksAtSite;
       Heartbeat heartbeat =
           new Heartbeat(
               milestone(),
@@ -297,14 +267,7 @@ public final class FailureDetector {
               pace == Pace.SLOW,
               told,
               witnessed,
-              new LinkReport(
-                  meter.receivedBytes(node),
-                  measured.askedPaddingBytes(),
-                  measured.isTrusted() && measured.inbound().isLate(),
-                  paces.nearestMillis(),
-                  ownLinks.rateToTry(measured, paces.now()),
-                  ownLinks.testedRate(),
-                  ownLinks.areSlow()),
+              new LinkReport(paces.nearestMillis()),
               waits.after(now - waitsMillis));
       boolean isDue =
           Math.floorDiv(now, IDLE_BEAT_MILLIS) != Math.floorDiv(lastSentMillis, IDLE_BEAT_MILLIS);
@@ -334,23 +297,12 @@ public final class FailureDetector {
       if (excusedMillis > 0) {
         dataMillis = Math.max(dataMillis, lastArrivedMillis + excusedMillis);
       }
-      paces.sample(measured, dataMillis, last.echoMillis() + excusedMillis);
-    }
-
-    void sendPadding() {
-      int bytes = measured.takeOwedPadding();
-      if (bytes > 0) {
-        meter.sendPadding(node, bytes);
-      }
+      paces.sample(measured, dataMillis, last.echoMillis() + excusedMillis, meter.read(node));
     }
 
     void reportPace() {
-      // The replicas are not told of a slow uplink of their own, and must not offer to do better.
-      boolean isNoWorse =
-          measured.isAtAnotherSite() && linksToOtherSites.areSlow() && measured.pace().isSlow();
-      Pace judged = isNoWorse ? Pace.GOOD : measured.pace();
-      if (pace != judged) {
-        pace = judged;
+      if (pace != measured.pace()) {
+        pace = measured.pace();
         output.paceChanged(node, pace);
       }
     }
@@ -392,7 +344,7 @@ public final class FailureDetector {
         // That it does not hear this node counts only as time passes: this node may have been
         // paused.
         confirmedAt = heardAt;
-        measured.sampleRoundTrip(roundTripMillis);
+        measured.sampleRoundTrip(roundTripMillis, paces.now());
         confirm(heartbeat.health().stuck() ? Verdict.STUCK : Verdict.TRUSTED);
       }
       if (!wasHeard) {
@@ -411,7 +363,7 @@ public final class FailureDetector {
     }
 
     private long suspicionMillis() {
-      return measured.suspicionMillis() + allowanceMillis();
+      return Math.max(measured.suspicionMillis(), paces.ownStallMillis()) + allowanceMillis();
     }
 
     void suspect(String why) {

@@ -2,38 +2,26 @@ package io.viewq.group.detector;
 
 import io.viewq.group.NodeId;
 
-/** What the failure detector needs of a node's other links, in order to judge their speed. */
+/**
+ * What the failure detector is told of the data links. The thread that serves them sends a
+ * <em>probe</em> on each at every tick, and the peer echoes it in line with the groups' messages.
+ */
 public interface LinkMeter {
-
-  /** The stamp of a link that is closed, or that this node does not read. */
-  long NO_STAMP = Long.MIN_VALUE;
-
-  /** For a node whose links are never found slow. */
-  LinkMeter NONE =
-      new LinkMeter() {
-        @Override
-        public long receivedBytes(NodeId peer) {
-          return 0;
-        }
-
-        @Override
-        public long stampMillis(NodeId peer) {
-          return NO_STAMP;
-        }
-
-        @Override
-        public void sendPadding(NodeId peer, int bytes) {}
-      };
-
-  /** Counts all that this process has got from the peer, on links of any kind. */
-  long receivedBytes(NodeId peer);
+  /** A larger message can make a sound link lag. */
+  int BULKY_BYTES = 16 << 10;
 
   /**
-   * Returns a time by the peer's monotonic clock, before which all that it sent on the data link
-   * has arrived. It may be up to a tenth of a second too early.
+   * A data link as it was when it was last probed.
+   *
+   * @param unansweredProbes counts ticks and not time, so a pause of this node's own adds nothing
+   * @param packets all that the connection has sent and received
+   * @param repairs those that TCP has sent again, or has received behind a gap
+   * @param isAmidBulk whether a message of over {@link #BULKY_BYTES} has begun to arrive
    */
-  long stampMillis(NodeId peer);
+  record Reading(int unansweredProbes, int packets, int repairs, boolean isAmidBulk) {
+    /** Stands for a link that is closed, or that this node does not read. */
+    public static final Reading NONE = new Reading(0, 0, 0, false);
+  }
 
-  /** Sends that much on the data link, for the peer to count and discard. */
-  void sendPadding(NodeId peer, int bytes);
+  Reading read(NodeId peer);
 }

@@ -8,13 +8,6 @@ public enum Pace {
   GOOD,
   /** It has been silent for some tens of milliseconds, in which others have spoken. */
   LATE,
-  /** For seconds, it has taken much longer to answer than any of the others. */
-  SLOW,
-
-  /** Its messages wait in its links, which carry far less than the others' can. */
-  SLOW_LINKS;
-
-  public boolean isSlow() {
-    return this == SLOW || this == SLOW_LINKS;
-  }
+  /** It answers much more slowly than the others, or its links lose far more packets. */
+  SLOW
 }

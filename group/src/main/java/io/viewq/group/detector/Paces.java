@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Judges each peer's {@link Pace} by comparing it with the other peers, so a cluster that is slow
  * or distant everywhere, or a fault of this node's own, makes nobody late or slow. It goes by
- * heartbeats and never by answers to requests, which an overload delays.
+ * heartbeats and {@linkplain PathJudge probes}, and never by answers to requests, which an overload
+ * delays.
  *
  * <p>Its clock counts only the time in which this node listened. That allows for far shorter pauses
  * than an {@link io.viewq.group.AwakeClock}, which would have a waking node find everybody late.
@@ -29,7 +30,10 @@ final class Paces {
   private static final long EXCESS_MILLIS = 10;
 
   private final Clock clock;
-  private final RecentMaximum ownPauses = new RecentMaximum();
+  private final RecentMaximum ownPauses = new RecentMaximum(0);
+  private final StallHabit ownHabit = new StallHabit(LEAST_LIMIT_MILLIS);
+  private final StallHabit anyHabit = new StallHabit(LEAST_LIMIT_MILLIS);
+  private final PathJudge paths = new PathJudge();
 
   /** For how long a silence that was wrongly taken for lateness is tolerated from then on. */
   private final BackOff tolerance = new BackOff(30_000, 1_920_000);
@@ -54,8 +58,9 @@ final class Paces {
     return listenedMillis + Math.min(clock.monotonicMillis() - tickMillis, LONGEST_STEP_MILLIS);
   }
 
-  long stepMillis() {
-    return stepMillis;
+  /** Returns how long this node tends to stand still. Its peers may be no better off. */
+  long ownStallMillis() {
+    return ownHabit.allowanceMillis(listenedMillis);
   }
 
   /** See {@link LinkReport#nearestMillis}. */
@@ -72,14 +77,22 @@ final class Paces {
     if (gapMillis <= LONGEST_HICCUP_MILLIS) {
       ownPauses.add(gapMillis, listenedMillis);
     }
+    ownHabit.add(gapMillis, listenedMillis);
+    anyHabit.add(gapMillis, listenedMillis);
   }
 
   /** Takes the monotonic times of the peer's last data, and of what it last answered. */
-  void sample(PeerHealth peer, long dataMillis, long answeredMillis) {
+  void sample(PeerHealth peer, long dataMillis, long answeredMillis, LinkMeter.Reading link) {
     peer.heard(listenedMillis - Math.max(0, tickMillis - dataMillis));
-    long wrongMillis = peer.sample(listenedMillis, stepMillis, tickMillis - answeredMillis);
-    if (wrongMillis > 0) {
-      toleratedMillis = Math.max(toleratedMillis(), wrongMillis + 2 * LONGEST_STEP_MILLIS);
+    boolean wasLate = peer.isLate();
+    long silenceMillis = peer.sample(listenedMillis, stepMillis, tickMillis - answeredMillis);
+    long lagMillis = peer.samplePath(link, listenedMillis, stepMillis);
+    if (peer.isSettled(listenedMillis) && !peer.isSlow()) {
+      anyHabit.add(silenceMillis, listenedMillis);
+      paths.noteLag(lagMillis, listenedMillis);
+    }
+    if (wasLate && silenceMillis > 0) {
+      toleratedMillis = Math.max(toleratedMillis(), silenceMillis + 2 * LONGEST_STEP_MILLIS);
       toleratedUntil = listenedMillis + tolerance.millis(listenedMillis);
       tolerance.prolong(listenedMillis);
     }
@@ -87,6 +100,7 @@ final class Paces {
 
   void judge(List<PeerHealth> trusted) {
     long limitMillis = limitMillis(trusted);
+    paths.judge(trusted, limitMillis, listenedMillis);
     nearestMillis = trusted.isEmpty() ? 0 : Double.MAX_VALUE;
     for (PeerHealth peer : trusted) {
       nearestMillis = Math.min(nearestMillis, peer.delayMillis());
@@ -114,13 +128,14 @@ final class Paces {
   private long limitMillis(List<PeerHealth> trusted) {
     long longestMillis = ownPauses.get(listenedMillis);
     for (PeerHealth peer : trusted) {
-      if (peer.isSettled(listenedMillis) && !peer.pace().isSlow()) {
+      if (peer.isSettled(listenedMillis) && !peer.isSlow()) {
         longestMillis = Math.max(longestMillis, peer.longestSilenceMillis(listenedMillis));
       }
     }
     // Silences are sampled at ticks, and so were on average half a tick longer.
     long learnedMillis = 2 * longestMillis + FailureDetector.TICK_MILLIS / 2;
-    return Math.max(LEAST_LIMIT_MILLIS, Math.max(learnedMillis, toleratedMillis()));
+    long leastMillis = Math.max(LEAST_LIMIT_MILLIS, anyHabit.allowanceMillis(listenedMillis));
+    return Math.max(leastMillis, Math.max(learnedMillis, toleratedMillis()));
   }
 
   private long toleratedMillis() {

@@ -24,18 +24,15 @@ final class PeerHealth {
   /** A slowness that outlasts its verdict by this much did not come from leading groups. */
   private static final long OWN_FAULT_MILLIS = 5_000;
 
-  /** Data is late if it takes this much longer than heartbeats. A node may pause for 200 ms. */
-  private static final long LATE_DATA_MILLIS = 250;
+  /** A peer gets its groups back within this time of its recovery. */
+  private static final long HAND_BACK_MILLIS = 25_000;
 
-  private final Direction inbound = new Direction();
-  private final Direction outbound = new Direction();
+  /** A fault that lasts shows itself at least this often. */
+  private static final long LATELY_MILLIS = 100;
+
+  private final DataPath path = new DataPath();
+  private final RecentMaximum lags = new RecentMaximum(0);
   private LinkReport report = LinkReport.NONE;
-
-  /** Whether the data link has caught up since it was opened, or was left unread. */
-  private boolean hasDataCaughtUp;
-
-  private long askedPaddingBytes;
-  private long owedPaddingBytes;
 
   private double roundTripMillis;
   private double deviationMillis;
@@ -45,7 +42,7 @@ final class PeerHealth {
   private long trustedAt;
   private long heardAt;
   private long silenceMillis;
-  private final RecentMaximum silences = new RecentMaximum();
+  private final RecentMaximum silences = new RecentMaximum(0);
   private boolean isLate;
 
   private double delayMillis;
@@ -59,10 +56,15 @@ final class PeerHealth {
   private boolean isSlow;
   private final BackOff recovery = new BackOff(FIRST_RECOVERY_MILLIS, LONGEST_RECOVERY_MILLIS);
   private long recoveryMillis;
+  private long recoveredAt;
+
+  /** Whether the last slowness ended as soon as the peer led no group. */
+  private boolean didLeadingSlowIt;
 
   /** Smooths as TCP does. A sample that spans a restart or a long pause is not about the link. */
-  void sampleRoundTrip(long millis) {
+  void sampleRoundTrip(long millis, long now) {
     if (millis >= 0 && millis <= LONGEST_ROUND_TRIP_MILLIS) {
+      path.noteRoundTrip(millis, now);
       deviationMillis += (Math.abs(millis - roundTripMillis) - deviationMillis) / 4;
       roundTripMillis += (millis - roundTripMillis) / 8;
     }
@@ -115,7 +117,7 @@ final class PeerHealth {
    *
    * @param answerAgeMillis how long ago this node sent the last heartbeat that has been answered.
    *     Unlike a round trip, it also grows while the peer waits for a processor or a lost packet
-   * @return the length of a silence that made the peer late and has now ended, or else 0
+   * @return the length of a silence that has now ended, or else 0
    */
   long sample(long now, long stepMillis, long answerAgeMillis) {
     long ageMillis = Math.clamp(answerAgeMillis, 0, LONGEST_ROUND_TRIP_MILLIS);
@@ -128,60 +130,35 @@ final class PeerHealth {
     if (isSettled(now)) {
       silences.add(lastMillis, now);
     }
-    boolean wasLate = isLate;
     isLate = false;
-    return wasLate ? lastMillis : 0;
+    return lastMillis;
+  }
+
+  /** Takes a tick's reading, and returns the peak of a lag that has just ended, or else 0. */
+  long samplePath(LinkMeter.Reading reading, long now, long stepMillis) {
+    long endedMillis = path.sample(reading, now, stepMillis);
+    if (isSettled(now) && !isSlow) {
+      lags.add(endedMillis, now);
+    }
+    return endedMillis;
+  }
+
+  DataPath path() {
+    return path;
+  }
+
+  /** Returns the longest lag that has lately ended. */
+  long longestLagMillis(long now) {
+    return lags.get(now);
   }
 
   /** Takes what the peer's newest heartbeat says. */
   void setReport(LinkReport newer) {
-    if (isTrusted) {
-      owedPaddingBytes += Math.max(0, newer.paddingBytes() - report.paddingBytes());
-    }
     report = newer;
   }
 
   LinkReport report() {
     return report;
-  }
-
-  /**
-   * Measures the other links, at each tick in which the peer is trusted.
-   *
-   * @param stampMillis see {@link LinkMeter#stampMillis}
-   * @param heartbeatMillis when the peer sent its newest heartbeat, by the same clock
-   */
-  void sampleData(long now, long receivedBytes, long stampMillis, long heartbeatMillis) {
-    boolean hasStamp = stampMillis != LinkMeter.NO_STAMP;
-    boolean isLate = hasStamp && heartbeatMillis - stampMillis > LATE_DATA_MILLIS;
-    hasDataCaughtUp = hasStamp && (hasDataCaughtUp || !isLate);
-    inbound.sample(receivedBytes, isLate && hasDataCaughtUp, now);
-    outbound.sample(report.receivedBytes(), report.isYourDataLate(), now);
-  }
-
-  Direction inbound() {
-    return inbound;
-  }
-
-  Direction outbound() {
-    return outbound;
-  }
-
-  /** Has this node and the peer send each other that much. */
-  void exchangePadding(int bytes) {
-    askedPaddingBytes += bytes;
-    owedPaddingBytes += bytes;
-  }
-
-  long askedPaddingBytes() {
-    return askedPaddingBytes;
-  }
-
-  /** Returns how much padding is to be sent now. */
-  int takeOwedPadding() {
-    int bytes = Math.clamp(owedPaddingBytes, 0, SpeedTrial.MOST_BYTES);
-    owedPaddingBytes = 0;
-    return bytes;
   }
 
   long silenceMillis() {
@@ -195,6 +172,10 @@ final class PeerHealth {
 
   double delayMillis() {
     return delayMillis;
+  }
+
+  boolean isLate() {
+    return isLate;
   }
 
   /** It stays late until it is heard, or suspected. */
@@ -212,22 +193,44 @@ final class PeerHealth {
     if (isSlow && now - excessiveAt >= recoveryMillis) {
       isSlow = false;
       excessMillis = 0;
-      if (excessiveAt - slowAt < OWN_FAULT_MILLIS) {
-        recovery.prolong(now);
-      }
+      recoveredAt = now;
+      didLeadingSlowIt = excessiveAt - slowAt < OWN_FAULT_MILLIS;
     } else if (!isSlow && excessMillis == patienceMillis) {
-      isSlow = true;
-      slowAt = now;
-      recoveryMillis = recovery.millis(now);
+      becomeSlow(didLeadingSlowIt, now);
       return true;
     }
     return false;
   }
 
-  Pace pace() {
-    if (report.areSlow()) {
-      return Pace.SLOW_LINKS;
+  /**
+   * Makes it slow at once, or keeps it so. A narrow link looks well while it leads nothing, so only
+   * a verdict during the hand-back shows that the last fault has lasted.
+   */
+  void markSlow(long now) {
+    excessiveAt = now;
+    if (!isSlow) {
+      becomeSlow(didLeadingSlowIt && now - recoveredAt < HAND_BACK_MILLIS, now);
     }
+  }
+
+  private void becomeSlow(boolean isRelapse, long now) {
+    isSlow = true;
+    slowAt = now;
+    if (isRelapse) {
+      recovery.prolong(now);
+    }
+    recoveryMillis = recovery.millis(now);
+  }
+
+  boolean wasLatelyExcessive(long now) {
+    return now - excessiveAt <= LATELY_MILLIS;
+  }
+
+  boolean isSlow() {
+    return isSlow;
+  }
+
+  Pace pace() {
     return isSlow ? Pace.SLOW : isLate ? Pace.LATE : Pace.GOOD;
   }
 }

@@ -4,9 +4,17 @@ package io.viewq.group.detector;
 final class RecentMaximum {
   private static final long PERIOD_MILLIS = 5_000;
 
+  private final long least;
   private long period;
   private long current;
   private long previous;
+
+  /** Takes what it gives while there are no values. */
+  RecentMaximum(long least) {
+    this.least = least;
+    current = least;
+    previous = least;
+  }
 
   void add(long value, long now) {
     advanceTo(now);
@@ -21,8 +29,8 @@ final class RecentMaximum {
   private void advanceTo(long now) {
     long next = now / PERIOD_MILLIS;
     if (next != period) {
-      previous = next == period + 1 ? current : 0;
-      current = 0;
+      previous = next == period + 1 ? current : least;
+      current = least;
       period = next;
     }
   }

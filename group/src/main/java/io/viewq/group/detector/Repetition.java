@@ -31,9 +31,7 @@ final class Repetition {
         || !next.own().equals(last.own())
         || !next.yours().equals(last.yours())
         || !next.health().equals(last.health())
-        || next.findsYouSlow() != last.findsYouSlow()
-        || next.links().paddingBytes() != last.links().paddingBytes()
-        || next.links().isYourDataLate();
+        || next.findsYouSlow() != last.findsYouSlow();
   }
 
   /** Returns the time from the last news to the last heartbeat. */

@@ -13,7 +13,6 @@ import io.viewq.group.flush.FlushRules.Cut;
 import io.viewq.group.flush.FlushRules.Verdict;
 import io.viewq.group.flush.FlushRules.Wait;
 import io.viewq.group.local.Local;
-import io.viewq.group.message.Flow;
 import io.viewq.group.message.Message.Probe;
 import io.viewq.group.message.ReplicaReport;
 import java.util.List;
@@ -40,9 +39,6 @@ public final class Search {
   /** How long a replica leaves to each one that the group would prefer as its sequencer. */
   private static final long TURN_MILLIS = 50;
 
-  /** Replicas find a sequencer slow after seconds, and so not all within one ordinary turn. */
-  private static final long UNHURRIED_TURN_MILLIS = 300;
-
   /** Before a wider flush the nodes are starting up, and find each other at different times. */
   private static final long WIDE_TURN_MILLIS = 500;
 
@@ -52,16 +48,6 @@ public final class Search {
    * not lag.
    */
   private static final long LAG_MILLIS = 1_000;
-
-  /** One with slow links waits longer: its probes must first reach the others. */
-  private static final long SLOW_LINKS_MILLIS = 5_000;
-
-  /**
-   * One that lags behind a majority waits this much more, if any link has been bad in this outage.
-   * They may all have lost the lead on slow links, and would still serve sooner than one that has
-   * to fetch their log through a bad link.
-   */
-  private static final long NEEDLESS_LAGGARD_MILLIS = 2 * SLOW_LINKS_MILLIS;
 
   /** With all five disks, a cold start masks two old ones instead of one. */
   private static final long COLD_START_WAIT_MILLIS = 3_000;
@@ -89,13 +75,8 @@ public final class Search {
   private long beganAt = NOT_YET;
   private long probeAt;
   private long feasibleSince = NOT_YET;
-
-  /** Unlike {@link #feasibleSince}, this outlasts the flushes that fail. */
-  private long firstFeasibleAt = NOT_YET;
-
   private long backoffMillis;
   private int failures;
-  private boolean hasSeenBadLinks;
   private String waitingFor = "";
   private boolean isBlocked;
 
@@ -177,8 +158,6 @@ public final class Search {
   public void succeeded() {
     failures = 0;
     backoffMillis = 0;
-    firstFeasibleAt = feasibleSince;
-    hasSeenBadLinks = false;
     word.end();
     nextEra.end();
   }
@@ -208,12 +187,8 @@ public final class Search {
     return word.insistOn(consent.leastEnd()) && !nextEra.isWithheld();
   }
 
-  /**
-   * Probes when that is due, and returns a candidacy if this replica should flush now.
-   *
-   * @param isStillServed whether the group has a sequencer that is only slow
-   */
-  public @Nullable Candidacy step(boolean willing, boolean isStillServed) {
+  /** Probes when that is due, and returns a candidacy if this replica should flush now. */
+  public @Nullable Candidacy step(boolean willing) {
     long now = local.awake().now();
     if (beganAt == NOT_YET || now >= probeAt) {
       beganAt = Math.min(beganAt, now);
@@ -233,12 +208,11 @@ public final class Search {
       case Cut cut -> {
         waitingFor = "a flush";
         feasibleSince = Math.min(feasibleSince, now);
-        firstFeasibleAt = Math.min(firstFeasibleAt, now);
         if (!nextEra.isWithheld()) {
           word.prolong();
         }
         boolean eligible = willing && cut.counted().contains(local.self());
-        yield eligible && now - feasibleSince >= delayMillis(cut, reports, isStillServed)
+        yield eligible && now - feasibleSince >= delayMillis(cut, reports)
             ? candidacy(cut, seatedAmong(reports, cut.lineup()), consent)
             : null;
       }
@@ -305,8 +279,7 @@ public final class Search {
             && local.suspicions().isWorthWaitingFor(node));
   }
 
-  private long delayMillis(
-      Cut cut, NavigableMap<NodeId, ReplicaReport> reports, boolean isStillServed) {
+  private long delayMillis(Cut cut, NavigableMap<NodeId, ReplicaReport> reports) {
     Set<NodeId> behind = behindAmong(reports, cut);
     Set<NodeId> laggards =
         reports.keySet().stream()
@@ -319,37 +292,17 @@ public final class Search {
             .filter(node -> mightBeCandidate(node, reports.get(node), cut))
             .toList();
     boolean lags = laggards.contains(local.self()) && !laggards.containsAll(ahead);
-    hasSeenBadLinks |= reports.keySet().stream().anyMatch(this::hasBadLinks);
-    // Not for a slow disk: each node may know only of its own, and all would then wait.
-    boolean isNeedless =
-        behind.contains(local.self())
-            && ahead.stream().filter(node -> !laggards.contains(node)).count()
-                >= cut.lineup().majority()
-            && hasSeenBadLinks;
     boolean awaitsMore =
         cut.cause() == Cause.COLD_START && !reports.keySet().containsAll(cut.lineup().replicas());
-    long turnMillis =
-        cut.isWide() ? WIDE_TURN_MILLIS : isStillServed ? UNHURRIED_TURN_MILLIS : TURN_MILLIS;
+    long turnMillis = cut.isWide() ? WIDE_TURN_MILLIS : TURN_MILLIS;
     return ahead.size() * turnMillis
         + (lags ? LAG_MILLIS : 0)
-        + (isNeedless ? NEEDLESS_LAGGARD_MILLIS : slowLinksMillis())
         + backoffMillis
         + (awaitsMore ? COLD_START_WAIT_MILLIS : 0);
   }
 
-  private boolean hasBadLinks(NodeId node) {
-    return local.isPoorSequencer(node) || local.flowTo(node) != Flow.CLEAR;
-  }
-
   private boolean isSlow(NodeId node) {
-    return local.suspicions().isSlow(node) || local.suspicions().paceOf(node) == Pace.SLOW;
-  }
-
-  /** Waited once in each outage, or a candidate that keeps failing would keep this one out. */
-  private long slowLinksMillis() {
-    return local.suspicions().paceOf(local.self()) == Pace.SLOW_LINKS
-        ? Math.max(0, SLOW_LINKS_MILLIS - (feasibleSince - firstFeasibleAt))
-        : 0;
+    return local.suspicions().isSlow(node) || local.isPoorSequencer(node);
   }
 
   private Set<NodeId> behindAmong(NavigableMap<NodeId, ReplicaReport> reports, Cut cut) {

@@ -6,6 +6,7 @@ import io.viewq.group.Clock;
 import io.viewq.group.GroupConfig;
 import io.viewq.group.NodeId;
 import io.viewq.group.Tuning;
+import io.viewq.group.detector.Pace;
 import io.viewq.group.log.GroupLog;
 import io.viewq.group.message.Flow;
 import io.viewq.group.message.Message;
@@ -68,7 +69,7 @@ public record Local(
 
   /** Whether the node is slower than the others. */
   public boolean isPoorSequencer(NodeId node) {
-    return suspicions.paceOf(node).isSlow();
+    return suspicions.paceOf(node) == Pace.SLOW;
   }
 
   public Flow flowTo(NodeId node) {

@@ -10,6 +10,7 @@ import io.viewq.group.flush.Search;
 import io.viewq.group.local.Leader;
 import io.viewq.group.local.Local;
 import io.viewq.group.member.Follower;
+import io.viewq.group.message.Flow;
 import io.viewq.group.message.Message;
 import io.viewq.group.message.Message.Append;
 import io.viewq.group.message.Message.Probe;
@@ -43,7 +44,7 @@ final class PhaseMachine {
   private Phase phase = new Unattached("the replicas restarted");
   private boolean retiring;
   private boolean isSeeking;
-  private boolean hasSlowLinks;
+  private boolean isSlow;
   private boolean isTryingDisk;
   private boolean postponesCopy;
   private long requestedAt = -IDLE_MILLIS - 1;
@@ -221,12 +222,12 @@ final class PhaseMachine {
   }
 
   void tick(boolean lagsInApplying) {
-    boolean hadSlowLinks = hasSlowLinks;
-    hasSlowLinks = local.suspicions().paceOf(local.self()) == Pace.SLOW_LINKS;
+    boolean wasSlow = isSlow;
+    isSlow = local.isPoorSequencer(local.self());
     if (phase instanceof Sequencing(Sequencer sequencer)) {
       sequencer.tick(retiring, lagsInApplying);
-      if (hasSlowLinks && !hadSlowLinks && isNeededToReplaceItself()) {
-        giveUp(local.self() + " has slow links");
+      if (isSlow && !wasSlow && isNeededToReplaceItself()) {
+        giveUp(local.self() + " is slower than the others");
       } else if (owesEra()) {
         giveUp("the host requires a new era");
       } else if (sequencer.mustResign()) {
@@ -261,14 +262,13 @@ final class PhaseMachine {
     }
     NodeId sequencer = follower.leader().node();
     Pace pace = local.suspicions().paceOf(sequencer);
-    if (pace == Pace.GOOD || (pace.isSlow() && local.isPoorSequencer(local.self()))) {
+    if (pace == Pace.GOOD || (pace == Pace.SLOW && local.isPoorSequencer(local.self()))) {
       return null;
     }
-    if (pace == Pace.SLOW_LINKS) {
-      return sequencer + " has slow links"; // The group may only seem idle from here.
-    }
+    // Behind a bad link, the group may only seem idle from here.
     if (local.groupClock().now() - local.log().lastTimeMillis() > IDLE_MILLIS
-        && local.awake().since(requestedAt) > IDLE_MILLIS) {
+        && local.awake().since(requestedAt) > IDLE_MILLIS
+        && (pace == Pace.LATE || local.flowTo(sequencer) == Flow.CLEAR)) {
       return null;
     }
     return sequencer + (pace == Pace.LATE ? " went silent" : " is slower than the others");
@@ -292,11 +292,7 @@ final class PhaseMachine {
       search.end();
       return;
     }
-    boolean isStillServed =
-        phase.loss() == null
-            && phase instanceof Following(Follower follower)
-            && local.suspicions().paceOf(follower.leader().node()) == Pace.SLOW;
-    Search.Candidacy candidacy = search.step(isWilling(), isStillServed);
+    Search.Candidacy candidacy = search.step(isWilling());
     if (candidacy == null) {
       return;
     }

@@ -7,7 +7,6 @@ import io.viewq.group.NodeId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -15,7 +14,6 @@ import org.junit.jupiter.api.Test;
 final class FailureDetectorTest implements Clock {
   private final End a = new End(1, 2);
   private final End b = new End(2, 1);
-  private final List<String> paces = new ArrayList<>();
   private long nowMillis;
 
   @BeforeEach
@@ -86,43 +84,6 @@ final class FailureDetectorTest implements Clock {
     assertThat(a.verdicts).containsExactly("n2 closed its connections");
     run(100);
     assertThat(a.verdicts).containsExactly("n2 closed its connections", "trust n2");
-  }
-
-  /** Or the two would take a shared group from each other again and again. */
-  @Test
-  void aNodeWithASlowUplinkDoesNotHoldAnothersAgainstIt() {
-    NodeId c = new NodeId(3);
-    a.detector.setPeers(List.of(b.self, c));
-    a.detector.setOtherSites(Map.of(b.self, "west", c, "east"));
-    for (int tick = 0; tick < 200; tick++) {
-      nowMillis += FailureDetector.TICK_MILLIS;
-      for (NodeId peer : List.of(b.self, c)) {
-        LinkReport links =
-            new LinkReport(
-                0,
-                0,
-                /* isYourDataLate= */ true,
-                (short) 0,
-                0,
-                /* testedRate= */ 1 << 20,
-                /* areSlow= */ peer.equals(c));
-        a.detector.receive(
-            peer,
-            new Heartbeat(
-                b.last.own(),
-                nowMillis,
-                nowMillis,
-                true,
-                false,
-                Health.GOOD,
-                Milestone.NONE,
-                links,
-                Waits.NONE));
-      }
-      a.detector.tick(Health.GOOD);
-    }
-
-    assertThat(paces).containsExactly("n3 SLOW_LINKS", "n3 GOOD");
   }
 
   @Test
@@ -317,9 +278,7 @@ final class FailureDetectorTest implements Clock {
     public void healthChanged(NodeId node, Health changed) {}
 
     @Override
-    public void paceChanged(NodeId node, Pace pace) {
-      paces.add(node + " " + pace);
-    }
+    public void paceChanged(NodeId node, Pace pace) {}
 
     @Override
     public long lastDataMillis(NodeId node) {

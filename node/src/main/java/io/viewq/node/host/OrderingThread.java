@@ -27,9 +27,6 @@ final class OrderingThread {
 
   private static final long LEAST_UNSYNCED_BYTES = 1 << 20;
 
-  /** With gaps this long between ticks, the thread itself soon makes the data links late. */
-  private static final long HELD_UP_MILLIS = 80;
-
   /** The time between ticks while all replicas {@linkplain Replica#mayRest rest}. */
   private static final int RESTING_MILLIS = Replica.QUIET_TICKS * Replica.TICK_MILLIS;
 
@@ -44,9 +41,7 @@ final class OrderingThread {
   private final GroupTable<ReplicaHost> byGroup = new GroupTable<>();
   private final Agenda nextTick = new Agenda();
   private long ticks;
-  // When the last tick ran or, in a rest, when the last of those that are left out would have.
-  private volatile long tickMillis;
-  private volatile long heldUpMillis;
+  private volatile boolean isProbing;
   private volatile boolean isRefusingEntries;
 
   OrderingThread(HostContext node) {
@@ -54,8 +49,6 @@ final class OrderingThread {
     this.loop = node.threads().ordering();
     this.timers = new QuickTimers(loop, RESTING_MILLIS);
     this.clock = node.clock();
-    this.tickMillis = clock.monotonicMillis();
-    this.heldUpMillis = tickMillis;
     this.directory = node.cluster().directory();
     this.transferSlots = new TransferSlots(node.tuning().transferSlots());
     this.suspicions = new NodeSuspicions(node.self(), loop, this::tellGroups);
@@ -74,10 +67,6 @@ final class OrderingThread {
 
   /** Quiet replicas all tick in the same pass, so that their roll calls share one write a link. */
   private void tick() {
-    long nowMillis = clock.monotonicMillis();
-    if (nowMillis - tickMillis > HELD_UP_MILLIS) {
-      heldUpMillis = nowMillis;
-    }
     boolean isForAll = ++ticks % (isResting() ? 2 : Replica.QUIET_TICKS) == 0;
     boolean mayRest = true;
     for (ReplicaHost host : replicas) {
@@ -87,10 +76,12 @@ final class OrderingThread {
       mayRest = mayRest && host.peek().mayRest();
     }
     nextTick.run();
+    isProbing = !mayRest;
     if (mayRest) {
       timers.beginRest();
+    } else {
+      links.probe();
     }
-    tickMillis = isResting() ? nowMillis + RESTING_MILLIS - Replica.TICK_MILLIS : nowMillis;
   }
 
   /** Whether no replica has had anything to do for seconds, so that timers run less often. */
@@ -120,10 +111,9 @@ final class OrderingThread {
     return Math.min(node.tuning().unsyncedBytes(), Math.max(LEAST_UNSYNCED_BYTES, fittingBytes));
   }
 
-  /** Whether it is short of processor time, or has just been. For any thread. */
-  boolean isHeldUp() {
-    long nowMillis = clock.monotonicMillis();
-    return nowMillis - tickMillis > HELD_UP_MILLIS || nowMillis - heldUpMillis < HELD_UP_MILLIS;
+  /** Whether the links' readings are current, which they are not in a rest. For any thread. */
+  boolean isProbing() {
+    return isProbing;
   }
 
   /** For any thread. */

@@ -1,19 +1,25 @@
 package io.viewq.node.peer;
 
+import static java.util.Objects.requireNonNull;
+
 import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.group.Encoder;
 import io.viewq.group.NodeId;
+import io.viewq.group.detector.LinkMeter.Reading;
 import io.viewq.group.message.Flow;
 import io.viewq.group.message.Message;
 import io.viewq.group.message.Transport;
 import io.viewq.loop.IoLoop;
 import java.nio.ByteBuffer;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** The data links. A frame is a two-byte group number and one {@link Message}. */
 final class DataMesh implements Peers.Data {
   private final Peers.DataListener listener;
   private final Mesh mesh;
+  private final Map<NodeId, PeerLink> links = new ConcurrentHashMap<>();
 
   /** Grows to fit the largest message, which {@link Message#MAX_BYTES} bounds. */
   private final Encoder encoder = new Encoder(0);
@@ -26,6 +32,12 @@ final class DataMesh implements Peers.Data {
   @Override
   public void setPeers(Set<NodeId> wanted) {
     mesh.setPeers(wanted);
+    links.keySet().retainAll(wanted);
+  }
+
+  @Override
+  public void probe() {
+    links.values().forEach(PeerLink::probe);
   }
 
   @Override
@@ -59,11 +71,10 @@ final class DataMesh implements Peers.Data {
     };
   }
 
-  void sendPadding(NodeId to, int bytes) {
-    PeerLink link = mesh.linkTo(to);
-    if (link != null && link.hasRoom()) {
-      link.sendPadding(bytes);
-    }
+  /** For any thread. */
+  Reading readingOf(NodeId peer) {
+    PeerLink link = links.get(peer);
+    return link == null ? Reading.NONE : link.reading();
   }
 
   PeerPort.Acceptor acceptor() {
@@ -98,11 +109,13 @@ final class DataMesh implements Peers.Data {
 
     @Override
     public void connected(NodeId peer) {
+      links.put(peer, requireNonNull(mesh.linkTo(peer)));
       listener.connected(peer);
     }
 
     @Override
     public void disconnected(NodeId peer) {
+      links.remove(peer);
       listener.disconnected(peer);
     }
 

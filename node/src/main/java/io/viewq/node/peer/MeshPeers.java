@@ -2,7 +2,6 @@ package io.viewq.node.peer;
 
 import static java.util.Objects.requireNonNull;
 
-import io.viewq.group.NodeId;
 import io.viewq.group.detector.LinkMeter;
 import io.viewq.loop.IoLoop;
 import org.jspecify.annotations.Nullable;
@@ -35,22 +34,7 @@ public final class MeshPeers implements Peers, AutoCloseable {
 
   @Override
   public LinkMeter meter() {
-    return new LinkMeter() {
-      @Override
-      public long receivedBytes(NodeId peer) {
-        return identity.inflowFrom(peer).bytes.get();
-      }
-
-      @Override
-      public long stampMillis(NodeId peer) {
-        return identity.inflowFrom(peer).stampMillis;
-      }
-
-      @Override
-      public void sendPadding(NodeId peer, int bytes) {
-        ordering.execute(() -> data().sendPadding(peer, bytes));
-      }
-    };
+    return peer -> data().readingOf(peer);
   }
 
   public PeerPort.Acceptor dataAcceptor() {

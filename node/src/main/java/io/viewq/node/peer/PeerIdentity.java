@@ -18,8 +18,6 @@ import io.viewq.group.NodeId;
 import io.viewq.state.levels.Program;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,27 +36,14 @@ public record PeerIdentity(
     Supplier<Topology> map,
     Locator locator,
     PeerProcesses processes,
-    RemovalNotices removals,
-    ConcurrentMap<NodeId, PeerInflow> inflows) {
+    RemovalNotices removals) {
   public PeerIdentity(
       NodeConfig config, long process, @Nullable Tls tls, Supplier<Topology> map, Locator locator) {
-    this(
-        config,
-        process,
-        tls,
-        map,
-        locator,
-        new PeerProcesses(),
-        new RemovalNotices(),
-        new ConcurrentHashMap<>());
+    this(config, process, tls, map, locator, new PeerProcesses(), new RemovalNotices());
   }
 
   public PeerIdentity(NodeConfig config, long process, @Nullable Tls tls, Supplier<Topology> map) {
     this(config, process, tls, map, Locator.SHARED);
-  }
-
-  PeerInflow inflowFrom(NodeId peer) {
-    return inflows.computeIfAbsent(peer, _ -> new PeerInflow());
   }
 
   public NodeId self() {

@@ -1,6 +1,6 @@
 package io.viewq.node.peer;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static io.viewq.group.detector.LinkMeter.BULKY_BYTES;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -13,7 +13,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.viewq.cluster.security.Tls;
 import io.viewq.group.NodeId;
-import io.viewq.group.detector.LinkMeter;
+import io.viewq.group.detector.LinkMeter.Reading;
 import io.viewq.group.message.Flow;
 import io.viewq.loop.Agenda;
 import io.viewq.loop.IoLoop;
@@ -39,7 +39,6 @@ public final class PeerLink {
   private static final long MAX_UNSENT_BYTES = 96 << 20;
 
   private static final int CHUNK_BYTES = 32 << 10;
-  private static final int BULKY_BYTES = 16 << 10;
   private static final int CHECK_MILLIS = 100;
 
   /** A peer sends something in every second check at least, whatever it is waiting for. */
@@ -55,10 +54,8 @@ public final class PeerLink {
 
   private static final int ECHO = -2;
 
-  /** {@link #PADDING_BYTES} follow, which mean nothing. */
-  private static final int PADDING = -3;
-
-  /** The sender's monotonic clock follows, in eight bytes of milliseconds. */
+  // Only release 0.4.0 sends these two, with bytes that are skipped.
+  static final int PADDING = -3;
   static final int STAMP = -4;
 
   private static final int PADDING_BYTES = 4 << 10;
@@ -93,7 +90,6 @@ public final class PeerLink {
   private final Hello theirs;
   private final PeerIdentity identity;
   private final PeerProcesses processes;
-  private final PeerInflow inflow;
   private final Listener listener;
   private final Agenda.Item flush;
 
@@ -105,12 +101,17 @@ public final class PeerLink {
   private Future<?> checks;
   private boolean isResting;
   private boolean isAmidFrame;
+  private boolean isAmidBulk;
 
   private boolean limitsResending;
   private boolean neverRests;
   private @Nullable ByteBuf chunk;
   private boolean sentSinceCheck;
-  // Counts the check that sent the call, and is 0 once that has been echoed.
+  private long calls;
+  private long echoes;
+  private long checkedCall;
+  private volatile Reading reading = Reading.NONE;
+  // Counts the check that sent that call, and is 0 once it has been echoed.
   private int checksAwaitingEcho;
   // Counted in checks and not read from a clock, so that this node's own pause closes nothing.
   private int silentMillis;
@@ -122,11 +123,11 @@ public final class PeerLink {
     this.theirs = connection.theirs;
     this.identity = connection.identity;
     this.processes = connection.identity.processes();
-    this.inflow = connection.identity.inflowFrom(theirs.from());
     this.listener = listener;
     flush = loop.output().item(this::flush);
     checks = loop.atNextMultiple(CHECK_MILLIS, check);
     channel.config().setWriteBufferWaterMark(ROOM);
+    setOption(TcpOptions.RTO_MIN_MICROS, TcpOptions.LEAST_RTO_MICROS);
     channel.pipeline().addLast(new Reader());
     var _ = channel.closeFuture().addListener(_ -> loop.execute(this::ended));
   }
@@ -166,16 +167,29 @@ public final class PeerLink {
   public ByteBuf send(int bytes) {
     if (limitsResending && bytes > BULKY_BYTES && !neverRests) {
       neverRests = true;
-      signal(CALL);
+      call();
     }
     return reserve(Integer.BYTES + bytes).writeInt(bytes);
   }
 
-  /** Sends about that much on a data link, which the peer only counts. */
-  void sendPadding(int bytes) {
-    for (int sent = 0; sent < bytes; sent += PADDING_BYTES) {
-      reserve(Integer.BYTES + PADDING_BYTES).writeInt(PADDING).writeZero(PADDING_BYTES);
+  /** Takes a data link's {@link #reading}, and sends the next probe. */
+  void probe() {
+    if (channel.isActive() && channel.config().isAutoRead()) {
+      reading = TcpOptions.read(channel, (int) (calls - echoes), isAmidBulk);
+      call();
+    } else {
+      reading = Reading.NONE;
     }
+  }
+
+  /** For any thread. */
+  Reading reading() {
+    return reading;
+  }
+
+  private void call() {
+    calls++;
+    signal(CALL);
   }
 
   private void signal(int signal) {
@@ -224,22 +238,15 @@ public final class PeerLink {
     try {
       channel.config().setOption(option, value);
     } catch (ChannelException e) {
-      LOG.debug("the connection with {} has ended already", peer(), e);
+      LOG.debug("the connection with {} has ended, or the kernel lacks {}", peer(), option, e);
     }
   }
 
   /**
    * Stops or resumes reading. TCP then holds the peer back, and its silence is not held against it.
    */
-  void setReading(boolean reading) {
-    channel.config().setAutoRead(reading);
-    forgetStamp();
-  }
-
-  private void forgetStamp() {
-    if (isData()) {
-      inflow.stampMillis = LinkMeter.NO_STAMP;
-    }
+  void setReading(boolean isReading) {
+    channel.config().setAutoRead(isReading);
   }
 
   long peerProcess() {
@@ -290,15 +297,12 @@ public final class PeerLink {
       checks = loop.repeat(MAX_REST_MILLIS, checkRest);
       return;
     }
-    if (isData()) {
-      long nowMillis = NANOSECONDS.toMillis(System.nanoTime());
-      reserve(Integer.BYTES + Long.BYTES).writeInt(STAMP).writeLong(nowMillis);
-    }
     silentMillis += channel.config().isAutoRead() ? CHECK_MILLIS : 0;
     if (silentMillis > theirs.purpose().silenceMillis) {
       abort();
     } else if (isData() && checksAwaitingEcho++ == 0) {
-      signal(CALL);
+      call();
+      checkedCall = calls;
     } else if (!sentSinceCheck) {
       send(0);
     }
@@ -334,20 +338,11 @@ public final class PeerLink {
   private void ended() {
     isResting = false; // Or a late frame would start the checks again.
     checks.cancel(false);
-    forgetStamp();
     releaseChunk();
     listener.closed(this);
   }
 
   private final class Reader extends ByteToMessageDecoder {
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
-      if (message instanceof ByteBuf bytes) {
-        inflow.bytes.addAndGet(bytes.readableBytes());
-      }
-      super.channelRead(context, message);
-    }
-
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
       silentMillis = 0;
@@ -359,7 +354,8 @@ public final class PeerLink {
           if (in.readableBytes() < Integer.BYTES + bodyBytes) {
             return;
           }
-          onSignal(in.readInt(), in);
+          onSignal(in.readInt());
+          in.skipBytes(bodyBytes);
           continue;
         }
         if (bytes < 0 || bytes > maxFrameBytes()) {
@@ -367,6 +363,7 @@ public final class PeerLink {
         }
         int start = in.readerIndex() + Integer.BYTES;
         isAmidFrame = in.writerIndex() - start < bytes;
+        isAmidBulk = isAmidFrame && bytes > BULKY_BYTES;
         if (isAmidFrame) {
           endRest(); // The peer expects signs of life from the moment that it began to send.
           return;
@@ -393,24 +390,22 @@ public final class PeerLink {
           && (isData() ? length >= STAMP : theirs.purpose() == Purpose.RELAY && length >= ECHO);
     }
 
-    private void onSignal(int signal, ByteBuf in) {
+    private void onSignal(int signal) {
       switch (signal) {
         case CALL -> {
           neverRests = true;
           signal(ECHO);
         }
         case ECHO -> {
-          checksAwaitingEcho = 0;
+          if (++echoes >= checkedCall) {
+            checksAwaitingEcho = 0;
+          }
           if (limitsResending) {
             limitsResending = false;
             setOption(EpollChannelOption.TCP_USER_TIMEOUT, 0);
           }
         }
-        case PADDING -> in.skipBytes(PADDING_BYTES);
-        default -> {
-          long stampMillis = in.readLong();
-          inflow.stampMillis = channel.config().isAutoRead() ? stampMillis : LinkMeter.NO_STAMP;
-        }
+        default -> {}
       }
     }
 

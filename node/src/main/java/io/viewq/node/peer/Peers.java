@@ -20,6 +20,9 @@ public interface Peers {
     /** Stops or resumes reading. The links then hold the peers back, and lose nothing. */
     void setReading(boolean reading);
 
+    /** Probes each link, for the {@link LinkMeter}. */
+    void probe();
+
     /** Returns a group's way to its other replicas. What finds no open link is lost. */
     Transport transport(int group);
   }

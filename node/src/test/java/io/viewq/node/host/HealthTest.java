@@ -131,7 +131,7 @@ class HealthTest {
             true,
             new Health(false, true, false, 15, true),
             new Milestone(6, 7, 8),
-            new LinkReport(11, 12, true, (short) 13, 14, 15, true),
+            new LinkReport((short) 13),
             new Waits(9, Map.of(3, 10, 700, Waits.UNBOUNDED_MILLIS)));
 
     assertThat(Heartbeat.decode(ByteBuffer.wrap(sent.encode()))).isEqualTo(sent);

@@ -17,10 +17,9 @@ import io.viewq.cluster.config.NodeConfig;
 import io.viewq.cluster.config.Origin;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
-import io.viewq.group.detector.LinkMeter;
+import io.viewq.group.detector.LinkMeter.Reading;
 import io.viewq.group.message.Flow;
 import io.viewq.loop.IoLoop;
-import io.viewq.loop.SystemClock;
 import io.viewq.state.levels.Program;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -152,51 +151,41 @@ class MeshTest {
     assertThat(one.events).as("the link stayed open").isEmpty();
   }
 
-  /** Data counts as late if its stamps fall behind the heartbeats, which go by the node's clock. */
   @Test
-  void aLinkKeepsStampingItsDataByTheNodesClock() throws Exception {
-    PeerIdentity identity = identity(cluster, 2);
-    PeerInflow inflow = identity.inflowFrom(new NodeId(1));
-    Peer two = new Peer(identity, Purpose.DATA);
-    var _ = new Peer(1);
+  void probesCountAsUnansweredUntilThePeerReadsThem() throws Exception {
+    Peer one = new Peer(1);
+    Peer two = new Peer(2);
+    assertThat(next(one.events)).isEqualTo("connected n2");
     assertThat(next(two.events)).isEqualTo("connected n1");
-    SystemClock clock = new SystemClock();
 
-    for (int round = 0; round < 2; round++) {
-      long sinceMillis = clock.monotonicMillis();
-      TestClusters.await("a newer stamp", () -> inflow.stampMillis > sinceMillis);
-      assertThat(inflow.stampMillis).isLessThanOrEqualTo(clock.monotonicMillis());
-    }
+    two.loop.execute(() -> two.mesh.setReading(false));
+    one.awaitLink(2, "ten probes wait", link -> probe(link).unansweredProbes() >= 10);
+    two.awaitLink(1, "it is not judged", link -> probe(link).equals(Reading.NONE));
+    two.loop.execute(() -> two.mesh.setReading(true));
+    one.awaitLink(2, "no probe waits", link -> probe(link).unansweredProbes() == 0);
+    one.awaitLink(2, "TCP counts packets", link -> probe(link).packets() >= 10);
+  }
+
+  private static Reading probe(PeerLink link) {
+    link.probe();
+    return link.reading();
   }
 
   @Test
-  void aPeersStampCountsOnlyWhileItsLinkIsOpen() throws Exception {
-    PeerIdentity identity = identity(cluster, 2);
-    PeerInflow inflow = identity.inflowFrom(new NodeId(1));
-    Peer two = new Peer(identity, Purpose.DATA);
+  void theStampsAndPaddingOfTheLastReleaseAreSkipped() throws Exception {
+    Peer two = new Peer(2);
     try (Socket socket = connect(2, hello(identity(cluster, 1), 2))) {
       assertThat(next(two.events)).isEqualTo("connected n1");
       DataOutputStream out = new DataOutputStream(socket.getOutputStream());
       out.writeInt(PeerLink.STAMP);
       out.writeLong(7);
+      out.writeInt(PeerLink.PADDING);
+      out.write(new byte[4 << 10]);
+      out.writeInt(1);
+      out.write('x');
 
-      TestClusters.await("the stamp", () -> inflow.stampMillis == 7);
+      assertThat(next(two.events)).isEqualTo("n1: x");
     }
-    TestClusters.await("its end", () -> inflow.stampMillis == LinkMeter.NO_STAMP);
-  }
-
-  @Test
-  void whatArrivesIsCountedForItsSenderWhateverTheLinkIsFor() throws Exception {
-    PeerIdentity identity = identity(cluster, 2);
-    Peer one = new Peer(identity(cluster, 1), Purpose.RELAY);
-    Peer two = new Peer(identity, Purpose.RELAY);
-    assertThat(next(one.events)).isEqualTo("connected n2");
-    assertThat(next(two.events)).isEqualTo("connected n1");
-
-    one.send(2, "x".repeat(50_000));
-    assertThat(next(two.events)).startsWith("n1: x");
-
-    assertThat(identity.inflowFrom(new NodeId(1)).bytes.get()).isBetween(50_000L, 60_000L);
   }
 
   @Test

@@ -2,6 +2,8 @@ package io.viewq.simulator.cluster;
 
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.Heartbeat;
+import io.viewq.group.detector.LinkMeter;
+import io.viewq.group.detector.LinkMeter.Reading;
 import io.viewq.group.message.Flow;
 import io.viewq.group.message.Message;
 import io.viewq.group.message.ReplicaTrust;
@@ -14,11 +16,9 @@ import io.viewq.simulator.observe.Observation.Acknowledged;
 import io.viewq.simulator.observe.Observation.Promised;
 import io.viewq.simulator.observe.ReplicaId;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +39,9 @@ public final class Network {
 
   private static final int REDIAL_MILLIS = 500;
 
+  /** TCP sends a lost packet again after this long. */
+  private static final int REPAIR_MICROS = 20_000;
+
   /** Sees each packet as it is sent. */
   public interface Interceptor {
     /** Returns whether it has taken the packet off the network. */
@@ -47,8 +50,6 @@ public final class Network {
 
   /** What a node has sent so far, whether or not it arrived, and to how many others. */
   public record Sent(long peers, long messages, long heartbeats) {}
-
-  private record Waiting(long sentMicros, long leftMicros) {}
 
   /** One direction between two nodes. */
   private static final class Link {
@@ -71,10 +72,14 @@ public final class Network {
     /** When all that it has been given will have left, if the bandwidth is limited. */
     long idleMicros;
 
-    /** What has yet to leave, if the bandwidth is limited or the link is stuck. Oldest first. */
-    final Queue<Waiting> waiting = new ArrayDeque<>(0);
+    /** When its last bulky message will have left. */
+    long bulkEndMicros;
 
-    long givenBytes;
+    /** The share of packets that TCP has to send again. */
+    double lossRate;
+
+    int packets;
+    int repairs;
     long messages;
     long heartbeats;
   }
@@ -133,6 +138,11 @@ public final class Network {
     link(from, to).bytesPerSecond = bytesPerSecond;
   }
 
+  /** Loses that share of one direction's data packets, which TCP then repairs. */
+  public void losePackets(NodeId from, NodeId to, double rate) {
+    link(from, to).lossRate = rate;
+  }
+
   /** Has a node's links stick at each larger message, as they do with a wrong MTU. */
   public void limitSize(NodeId from, int mostBytes) {
     forPeersOf(from, to -> link(from, to).mostBytes = mostBytes);
@@ -165,6 +175,7 @@ public final class Network {
     limitBandwidth(0);
     lengthen(Duration.ZERO);
     Stream.of(links).flatMap(Stream::of).forEach(link -> link.detourMicros = 0);
+    Stream.of(links).flatMap(Stream::of).forEach(link -> link.lossRate = 0);
     cluster.setup().nodes().forEach(node -> limitSize(node, Integer.MAX_VALUE));
     interceptors.clear();
     mendAll();
@@ -253,27 +264,44 @@ public final class Network {
     return distanceMicros > 0 && scheduler.nowMicros() % (2 * distanceMicros) > BEHIND_MICROS;
   }
 
-  long carriedBytes(NodeId from, NodeId to) {
-    Link link = link(from, to);
-    long busyMicros = Math.max(0, link.idleMicros - scheduler.nowMicros());
-    return link.givenBytes - busyMicros * link.bytesPerSecond / 1_000_000;
+  /** Whether a probe and its echo can pass. */
+  boolean isOpen(NodeId one, NodeId other) {
+    return !isCut(one, other)
+        && !isCut(other, one)
+        && !link(one, other).isStuck
+        && !link(other, one).isStuck;
   }
 
-  /** See {@link io.viewq.group.detector.LinkMeter#stampMillis}. */
-  long stampMillis(NodeId from, NodeId to) {
-    Queue<Waiting> waiting = link(from, to).waiting;
-    while (!waiting.isEmpty() && waiting.element().leftMicros <= scheduler.nowMicros()) {
-      waiting.remove();
-    }
-    long micros = waiting.isEmpty() ? 0 : scheduler.nowMicros() - waiting.element().sentMicros;
-    return cluster.node(from).clock.monotonicMillis() - micros / Scheduler.MICROS_PER_MILLI;
+  /** Returns when the echo will be back, behind all that is in the link now in either direction. */
+  long sendProbe(NodeId from, NodeId to) {
+    return probeAcross(link(to, from), probeAcross(link(from, to), scheduler.nowMicros()));
   }
 
-  void sendPadding(NodeId from, NodeId to, int bytes) {
-    trace.reach("links tried with padding");
-    if (fits(from, to, bytes) && !isCut(from, to)) {
-      occupy(link(from, to), bytes);
+  private long probeAcross(Link link, long sentMicros) {
+    long wayMicros = distanceMicros + cluster.setup().linkMicros() + link.detourMicros;
+    long arrivalMicros = Math.max(sentMicros, link.idleMicros) + wayMicros + repairMicros(link);
+    return Math.max(arrivalMicros, link.lastArrivalMicros);
+  }
+
+  /** Counts a packet, and returns the time that its losses cost. */
+  private long repairMicros(Link link) {
+    long micros = 0;
+    link.packets++;
+    while (link.lossRate > 0 && dice.chance(link.lossRate)) {
+      link.repairs++;
+      micros += micros + REPAIR_MICROS;
     }
+    return micros;
+  }
+
+  Reading read(NodeId from, NodeId to, int unansweredProbes) {
+    Link out = link(from, to);
+    Link in = link(to, from);
+    return new Reading(
+        unansweredProbes,
+        out.packets + in.packets,
+        out.repairs + in.repairs,
+        scheduler.nowMicros() < in.bulkEndMicros);
   }
 
   /** Whether a message of that size can go, and otherwise sticks in the link. */
@@ -288,9 +316,8 @@ public final class Network {
   private void occupy(Link link, int bytes) {
     long wireMicros = link.bytesPerSecond == 0 ? 0 : 1_000_000L * bytes / link.bytesPerSecond;
     link.idleMicros = Math.max(link.idleMicros, scheduler.nowMicros()) + wireMicros;
-    link.givenBytes += bytes;
-    if (link.idleMicros > scheduler.nowMicros()) {
-      link.waiting.add(new Waiting(scheduler.nowMicros(), link.idleMicros));
+    if (bytes > LinkMeter.BULKY_BYTES) {
+      link.bulkEndMicros = link.idleMicros;
     }
   }
 
@@ -343,8 +370,6 @@ public final class Network {
 
   private void stick(NodeId from, NodeId to) {
     link(from, to).isStuck = true;
-    long nowMicros = scheduler.nowMicros();
-    link(from, to).waiting.add(new Waiting(nowMicros, nowMicros + STUCK_MICROS));
     scheduler.afterMicros(
         STUCK_MICROS,
         () -> {
@@ -377,8 +402,8 @@ public final class Network {
     int generation = link.generation;
     link.bytesInFlight += bytes;
     occupy(link, bytes);
-    link.lastArrivalMicros =
-        Math.max(link.lastArrivalMicros, link.idleMicros + latencyMicros() + link.detourMicros);
+    long wayMicros = latencyMicros() + link.detourMicros + repairMicros(link);
+    link.lastArrivalMicros = Math.max(link.lastArrivalMicros, link.idleMicros + wayMicros);
     scheduler.afterMicros(
         link.lastArrivalMicros - scheduler.nowMicros(),
         () -> {

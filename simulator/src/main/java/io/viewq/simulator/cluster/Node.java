@@ -360,6 +360,10 @@ public final class Node {
     disk.crashAfter(changes);
   }
 
+  boolean isPaused() {
+    return paused;
+  }
+
   public void setPaused(boolean pause) {
     if (paused) {
       runningSinceMillis = world.scheduler().nowMillis();

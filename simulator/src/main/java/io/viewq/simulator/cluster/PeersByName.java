@@ -70,6 +70,11 @@ final class PeersByName implements Peers {
       }
 
       @Override
+      public void probe() {
+        links.probe();
+      }
+
+      @Override
       public Transport transport(int group) {
         return new ToMachines(links.transport(group));
       }
@@ -107,22 +112,7 @@ final class PeersByName implements Peers {
   @Override
   public LinkMeter meter() {
     LinkMeter meter = machines.meter();
-    return new LinkMeter() {
-      @Override
-      public long receivedBytes(NodeId peer) {
-        return machineOf(peer).map(meter::receivedBytes).orElse(0L);
-      }
-
-      @Override
-      public long stampMillis(NodeId peer) {
-        return machineOf(peer).map(meter::stampMillis).orElse(NO_STAMP);
-      }
-
-      @Override
-      public void sendPadding(NodeId peer, int bytes) {
-        machineOf(peer).ifPresent(machine -> meter.sendPadding(machine, bytes));
-      }
-    };
+    return peer -> machineOf(peer).map(meter::read).orElse(LinkMeter.Reading.NONE);
   }
 
   /** A real link looks at its hello again with each new map. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.Heartbeat;
 import io.viewq.group.detector.LinkMeter;
+import io.viewq.group.detector.LinkMeter.Reading;
 import io.viewq.group.message.Message;
 import io.viewq.group.message.Transport;
 import io.viewq.node.peer.Peers;
@@ -40,10 +41,17 @@ final class SimulatedPeers implements Peers {
     }
   }
 
+  /** A connection's probes. They are worked out and not sent, which would double the events. */
+  private static final class Probes {
+    final Queue<Long> echoMicros = new ArrayDeque<>();
+    Reading reading = Reading.NONE;
+  }
+
   final SimulatedProcess process;
   final NodeId self;
   private final Network network;
   private final Map<NodeId, Connection> open = new TreeMap<>();
+  private final Map<NodeId, Probes> probes = new TreeMap<>();
 
   /** The connections that have been made, and that the ordering thread has yet to take up. */
   private final List<Connection> accepted = new ArrayList<>();
@@ -77,21 +85,9 @@ final class SimulatedPeers implements Peers {
 
   @Override
   public LinkMeter meter() {
-    return new LinkMeter() {
-      @Override
-      public long receivedBytes(NodeId peer) {
-        return network.carriedBytes(peer, self);
-      }
-
-      @Override
-      public long stampMillis(NodeId peer) {
-        return isReading && open.containsKey(peer) ? network.stampMillis(peer, self) : NO_STAMP;
-      }
-
-      @Override
-      public void sendPadding(NodeId peer, int bytes) {
-        network.sendPadding(self, peer, bytes);
-      }
+    return peer -> {
+      Probes sent = probes.get(peer);
+      return sent == null || !isReading || !open.containsKey(peer) ? Reading.NONE : sent.reading;
     };
   }
 
@@ -123,6 +119,7 @@ final class SimulatedPeers implements Peers {
           accepted.remove(connection);
           if (wants(peer)) {
             open.put(peer, connection);
+            probes.put(peer, new Probes());
             data().connected(peer);
           } else {
             network.hangUp(this, connection);
@@ -200,6 +197,21 @@ final class SimulatedPeers implements Peers {
     data().received(from, group, Message.decode(ByteBuffer.wrap(message)));
   }
 
+  private void probeOne(NodeId peer, Connection connection) {
+    Probes sent = requireNonNull(probes.get(peer));
+    SimulatedPeers other = connection.endOpposite(this);
+    long nowMicros = process.node.world.scheduler().nowMicros();
+    if (other.isReading && other.process.isAlive() && !other.process.node.isPaused()) {
+      while (network.isOpen(self, peer)
+          && !sent.echoMicros.isEmpty()
+          && sent.echoMicros.element() <= nowMicros) {
+        sent.echoMicros.remove();
+      }
+    }
+    sent.reading = network.read(self, peer, sent.echoMicros.size());
+    sent.echoMicros.add(network.sendProbe(self, peer));
+  }
+
   private DataListener data() {
     return requireNonNull(data);
   }
@@ -234,6 +246,11 @@ final class SimulatedPeers implements Peers {
         process.node.world.trace().reach("links left unread");
       }
       isReading = reading;
+    }
+
+    @Override
+    public void probe() {
+      open.forEach(SimulatedPeers.this::probeOne);
     }
 
     @Override

@@ -14,6 +14,7 @@ import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.cluster.Setup;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -65,7 +66,7 @@ final class LongLinkScenariosTest extends DeviceStory {
     load(B, 3);
     misjudgeLinksOf(B);
     story.partition(B);
-    story.runUntil("B stands back", () -> story.sequencer().isEmpty());
+    story.runUntil("B stands back", () -> !story.sequencer().equals(Optional.of(B)));
     story.mend();
 
     story.runFor(Duration.ofSeconds(12));
@@ -93,8 +94,12 @@ final class LongLinkScenariosTest extends DeviceStory {
   }
 
   private void haveAStandBack() {
+    story.runFor(Duration.ofSeconds(5));
     story.limitBandwidth(A, BYTES_PER_SECOND);
-    load(A, 7);
+    for (int i = 0; i < 7; i++) {
+      story.send(manager.prepare(Verbs.enqueue(Queues.PICK, Verbs.task("s" + i, KIBIBYTE))), A);
+    }
+    story.runFor(Duration.ofSeconds(2));
     story.limitBandwidth(0);
     story.runFor(Duration.ofSeconds(10)); // The role cannot rightly return any sooner.
     var handBack = story.intercept(packets().of(Message.Handover.class));
@@ -104,7 +109,7 @@ final class LongLinkScenariosTest extends DeviceStory {
   }
 
   private void misjudgeLinksOf(NodeId slow) {
-    List.of(A, B, C).forEach(node -> story.node(node).misjudge(slow, Pace.SLOW_LINKS));
+    List.of(A, B, C).forEach(node -> story.node(node).misjudge(slow, Pace.SLOW));
   }
 
   /** Enqueues twice as much as a slow link carries. */

@@ -194,15 +194,6 @@ final class PaceScenariosTest extends DeviceStory {
   }
 
   @Test
-  void thePreferredSuccessorTakesOverThoughItIsTheLastToFindTheSequencerSlow() {
-    Stream.of(C, D, E).forEach(node -> story.node(node).misjudge(A, Pace.SLOW));
-    work(ofMillis(150));
-    story.node(B).misjudge(A, Pace.SLOW);
-    work(ofSeconds(1));
-    assertThat(story.sequencer()).contains(B);
-  }
-
-  @Test
   void aSlowNodeIsPassedOverWhenItsSuccessorFails() {
     moveAAway(ofMillis(40));
     work(ofSeconds(5));

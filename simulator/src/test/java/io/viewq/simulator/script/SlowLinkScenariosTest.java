@@ -88,47 +88,17 @@ final class SlowLinkScenariosTest extends DeviceStory {
   }
 
   @Test
-  void aSequencerWhoseLargePacketsAreLostIsReplacedAndNotPreferredAgain() {
-    story.limitSize(A, LARGE_BYTES);
+  void aSequencerWhoseLargePacketsAreLostIsReplacedAndTriedEverMoreSeldom() {
+    story.runFor(Duration.ofSeconds(5)); // A node that has just started is not judged.
+    story.limitSize(A, LARGE_BYTES / 4);
 
-    story.send(manager.prepare(largeEnqueue()), B);
-    story.runFor(Duration.ofSeconds(2));
-
-    assertThat(story.stateOf("large", C)).isEqualTo(TaskState.READY);
-    story.runFor(Duration.ofSeconds(60));
-    assertThat(story.views().getLast().sequencer()).isEqualTo(B);
-    story.finish();
-  }
-
-  @Test
-  void aSequencerWithASlowUplinkIsReplacedUntilItIsMended() {
-    story.limitBandwidth(A, BYTES_PER_SECOND);
-
-    story.send(robot.prepare(enqueueOf(12)), B);
-    story.runFor(Duration.ofSeconds(6));
-
-    assertThat(story.views()).extracting(View::reason).contains("n1 has slow links");
-    Enqueue.Builder second = Enqueue.newBuilder().setQueue(Queues.PICK);
-    List.of("a", "b", "c", "d").forEach(id -> second.addTasks(largeTask(id)));
-    succeed(manager, C, Write.newBuilder().setEnqueue(second));
-    story.runFor(Duration.ofMinutes(6));
-    assertThat(causes()).containsOnlyOnce(View.Cause.FAILOVER).doesNotContain(View.Cause.HANDOVER);
-    assertThat(story.sequencer()).contains(B);
-    story.limitBandwidth(0);
-    story.runFor(Duration.ofSeconds(40));
-    assertThat(story.sequencer()).contains(A);
-    story.finish();
-  }
-
-  @Test
-  void aSequencerThatKeepsItsFollowersUnderASecondBehindIsReplacedToo() {
-    story.limitBandwidth(A, 7 * BYTES_PER_SECOND / 2);
-
-    for (int i = 0; i < 8; i++) {
-      story.send(manager.prepare(Verbs.enqueue(Queues.PICK, largeTask("t" + i))), B);
-      story.runFor(Duration.ofSeconds(1));
+    for (int i = 0; i < 60; i++) {
+      story.send(manager.prepare(Verbs.enqueue(Queues.PICK, taskOf("t" + i, LARGE_BYTES / 3))), B);
+      story.runFor(Duration.ofSeconds(2));
+      assertThat(story.stateOf("t" + i, C)).isEqualTo(TaskState.READY);
     }
 
+    assertThat(causes()).filteredOn(View.Cause.FAILOVER::equals).hasSize(3);
     assertThat(story.sequencer()).contains(B);
     story.finish();
   }
@@ -166,18 +136,6 @@ final class SlowLinkScenariosTest extends DeviceStory {
   }
 
   @Test
-  void aSequencerWhoseUplinkCarriesMuchButLessThanTheOthersCouldIsReplaced() {
-    story.limitBandwidth(A, MUCH_BYTES_PER_SECOND);
-
-    for (int i = 0; i < 30; i++) {
-      story.send(manager.prepare(Verbs.enqueue(Queues.PICK, largeTask("t" + i))), B);
-      story.runFor(Duration.ofMillis(600));
-    }
-
-    assertThat(story.sequencer()).contains(B);
-  }
-
-  @Test
   void whatASequencerSendsDoesNotExcuseItsSlowIntake() {
     List<NodeId> followers = List.of(B, C, D, E);
     story.limitBandwidth(A, MUCH_BYTES_PER_SECOND);
@@ -196,12 +154,10 @@ final class SlowLinkScenariosTest extends DeviceStory {
   }
 
   @Test
-  void aSequencerWhoseSlowIntakeStarvesOneFollowerIsReplacedAndNotPreferredAgain() {
+  void aSequencerWhoseSlowIntakeStarvesOneFollowerIsReplaced() {
     starveWhileOthersAreALittleLate(E, List.of(C, D));
 
-    assertThat(story.sequencer()).contains(B);
-    story.runFor(Duration.ofMinutes(1));
-    assertThat(story.sequencer()).contains(B);
+    assertThat(story.sequencer()).get().isNotEqualTo(A);
     story.finish();
   }
 
@@ -225,7 +181,7 @@ final class SlowLinkScenariosTest extends DeviceStory {
 
   @Test
   void aSlowFollowerAndHiccupsOfTheOthersChangeNoSequencer() {
-    starve(E, List.of(C, D), 18 * BYTES_PER_SECOND / 100);
+    starve(E, List.of(C, D), BYTES_PER_SECOND / 100);
 
     assertThat(causes()).doesNotContain(View.Cause.FAILOVER);
     story.finish();
@@ -262,19 +218,6 @@ final class SlowLinkScenariosTest extends DeviceStory {
     story.runFor(Duration.ofSeconds(30));
 
     assertThat(story.sequencer()).contains(A);
-    story.finish();
-  }
-
-  @Test
-  void aSlowSequencerThatTheMajorityNeedsStandsBack() {
-    story.crash(D, E);
-    story.limitBandwidth(A, BYTES_PER_SECOND);
-
-    story.send(manager.prepare(enqueueOf(6)), B);
-    story.runFor(Duration.ofSeconds(30));
-
-    assertThat(story.sequencer()).contains(B);
-    assertThat(story.stateOf("large", C)).isEqualTo(TaskState.READY);
     story.finish();
   }
 
