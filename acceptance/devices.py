@@ -66,16 +66,16 @@ def recipe() -> Any:
     page = Path(__file__).parent.parent / "docs/api.md"
     exec(examples(page, "python")[0].partition("\nprint(")[0], names)
     if CA:
-        context, post = ssl.create_default_context(cafile=CA), names["post"]
+        context, fetch = ssl.create_default_context(cafile=CA), names["fetch"]
 
         def connection(node: str, timeout: float) -> http.client.HTTPSConnection:
             return http.client.HTTPSConnection(node, timeout=timeout, context=context)
 
-        def post_with_token(to: object, path: str, headers: dict[str, str], *rest: object) -> Any:
-            return post(to, path, headers | {"Authorization": f"Bearer {TOKEN}"}, *rest)
+        def fetch_with_token(to: object, path: str, headers: dict[str, str], *rest: object) -> Any:
+            return fetch(to, path, headers | {"Authorization": f"Bearer {TOKEN}"}, *rest)
 
         client = SimpleNamespace(**vars(http.client) | {"HTTPConnection": connection})
-        names |= {"http": SimpleNamespace(client=client), "post": post_with_token}
+        names |= {"http": SimpleNamespace(client=client), "fetch": fetch_with_token}
     return names["write"]
 
 

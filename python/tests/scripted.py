@@ -208,7 +208,11 @@ def at_each_line_of_shared_state(interrupt: Callable[[], object]) -> Iterator[No
 
 
 class ScriptedTest(unittest.TestCase):
+    keeps_standbys = False  # One would be dialled at a random moment of the script.
+
     def setUp(self) -> None:
+        if not self.keeps_standbys:
+            self.enterContext(unittest.mock.patch("viewq.standby.Standby.tend"))
         # Long enough that a busy machine causes no hedge which the script does not expect.
         self.enterContext(unittest.mock.patch("viewq.nodes.MIN_HEDGE_S", 0.5))
         self.enterContext(unittest.mock.patch("viewq.exchange._FRESH_S", 30, create=True))

@@ -12,10 +12,12 @@ from scripted import (
     CLAIM,
     LOST,
     OPENED,
+    SILENT,
     Handler,
     JumpingClock,
     ScriptedTest,
     Step,
+    eventually,
     mismatch,
     refusal,
 )
@@ -27,12 +29,45 @@ REVOKED = {"replayed": True, "revoked": ["a"]}
 class RecipeTest(ScriptedTest):
     clocks: object = time
 
-    def write(self, verb: str, **body: object) -> tuple[int, Any]:
+    def load(self) -> dict[str, Any]:
         names: dict[str, Any] = {}
         exec(re.findall(r"```python\n(.*?)\nnodes = ", PAGE.read_text(), re.DOTALL)[0], names)
         names["time"] = self.clocks
+        self.addCleanup(lambda: [each.close() for each in list(names["idle"].values())])
+        return names
+
+    def write(self, verb: str, **body: object) -> tuple[int, Any]:
+        names = self.load()
         status, answer = names["write"](self.nodes, f"/v1/zones/z/{verb}", "s:1", body)
         return status, answer.get("error", {}).get("code", answer)
+
+    def test_the_first_copy_stays_open_and_its_answer_counts(self) -> None:
+        self.play(Step(body={"first": True}, until_copies=5), SILENT)
+        self.assertEqual(self.write("cancel"), (200, {"first": True}))
+
+    def test_a_refusal_leaves_doubt_while_another_copy_is_unanswered(self) -> None:
+        self.play(SILENT, refusal(400, "invalid_request"))
+        self.assertEqual(self.write("cancel"), (504, "outcome_unknown"))
+
+    def test_the_second_copy_takes_a_standby_that_is_replaced_when_lost(self) -> None:
+        recipe = self.load()
+
+        def standbys() -> dict[int, Any]:
+            recipe["write"](self.nodes, "/v1/zones/z/cancel", "s:1", {"wait_ms": 30_000})
+            idle = dict(recipe["idle"])
+            del idle[self.nodes[0]]
+            return {each.sock.getsockname()[1]: each for each in idle.values()}
+
+        self.play(Step())
+        eventually(standbys)
+        [lost] = standbys().values()
+        lost.sock.shutdown(socket.SHUT_RD)
+        eventually(lambda: standbys() and lost not in standbys().values())
+        [port] = standbys()
+
+        seen = self.play(LOST, Step())
+        standbys()
+        self.assertEqual(seen[1].client_port, port)
 
     def test_any_copy_that_a_balancer_may_have_passed_on_leaves_doubt(self) -> None:
         pages = [Step(status, "A balancer's page") for status in (500, 502, 503, 504)]

@@ -36,6 +36,9 @@ class Message:
         return min(len(self.body) / _SLOW_LINK_BYTES_PER_S, _NODE_READS_WITHIN_S)
 
 
+PING = Message("GET", "/live", {})
+
+
 class Attempt:
     """Has a thread of its own, so that the caller can try another node while it waits."""
 
@@ -94,10 +97,14 @@ class Attempt:
         return isinstance(self.failure, ssl.SSLError) and not is_cut_off and not self.is_sent
 
     @property
+    def is_refused(self) -> bool:
+        """Whether the node's machine has said that the node is not running."""
+        return isinstance(self.failure, ConnectionRefusedError)
+
+    @property
     def is_out_of_reach(self) -> bool:
         """Whether it failed without a word from the node's machine, not even a refusal."""
-        is_refused = isinstance(self.failure, ConnectionRefusedError)
-        return bool(self.place.ip) and not (self.is_connected or is_refused)
+        return bool(self.place.ip) and not (self.is_connected or self.is_refused)
 
     @property
     def trouble(self) -> object:

@@ -11,7 +11,7 @@ from typing import Any
 from viewq import cancelling, grants
 from viewq.addresses import Place
 from viewq.answer import NO_MAP, Answer, MapVersion
-from viewq.attempt import Attempt, Message
+from viewq.attempt import PING, Attempt
 from viewq.credentials import Credentials
 from viewq.doubts import Doubts, verdict_of
 from viewq.errors import AccessError, NoAnswerError, SessionEndedError, ViewqError
@@ -31,13 +31,12 @@ _RENEWAL_INTERVAL_S = 5.0
 _UPLOAD_BYTES_PER_S = 250_000  # Assumed, since a tunnel or a proxy may take a whole body at once.
 _OTHER_COPIES_S = 2.0  # How long a refusal waits for the answers to hedged copies.
 _FRESH_S = 1.0  # An answer that took longer may name tasks that have been taken away.
+_RETURN_S = 5.0  # For a node to answer after all were down, when it has a fleet to greet.
 _STEADY_S = 5.0  # An upload with no longer silence had all that its link can give.
 
 _TRY_ELSEWHERE = (408, 421, 500, 502, 503, 504)  # 500 and 502 are a load balancer's.
 _SLOW_DOWN = (429, 507)
 _SLOW_DOWNS_BY_ONE_NODE = 3  # Then the cause may be the memory or disk of one behind a balancer.
-
-_PING = Message("GET", "/live", {})
 
 
 class Exchange:
@@ -175,7 +174,7 @@ class Exchange:
                 self._drop(self._copies[-1])
             self._send(copy.place, now)
             return
-        self._ping = Attempt(self._nodes, copy.place, _PING)
+        self._ping = Attempt(self._nodes, copy.place, PING)
         self._ping.start(self._ended.put)
         self._is_ping_due = False
         self._due = now + (self._hedge_s if is_claim else MAX_HEDGE_S)  # It shares a busy link.
@@ -319,8 +318,13 @@ class Exchange:
         place = attempt.place
         self._trouble = f"{place}: {attempt.trouble}"
         pause_s = self._rota.note_failure(
-            place, is_distrusted=attempt.is_distrusted, is_out_of_reach=attempt.is_out_of_reach
+            place,
+            is_distrusted=attempt.is_distrusted,
+            is_out_of_reach=attempt.is_out_of_reach,
+            is_refused=attempt.is_refused,
         )
+        if self._rota.were_all_down:
+            self._hedge_s = _RETURN_S
         if self._rota.is_hopeless and not self._copies:
             distrust = "Most nodes fail TLS, or are another cluster's. Check the settings. "
             raise AccessError("unauthenticated", distrust + self._trouble)

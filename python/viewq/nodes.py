@@ -8,6 +8,7 @@ import ssl
 import time
 from collections.abc import Iterable, Sequence
 
+from viewq import sockets
 from viewq.addresses import Connection, Host, Place, turned_to
 from viewq.process import PerProcess
 
@@ -96,6 +97,23 @@ class Nodes:
         if place.address in order:
             self._order = turned_to(place.address, order)
             self._host(place.address).prefer(place.ip)
+
+    def put_last(self, place: Place) -> None:
+        """Unless it is the first, which a call's answer has chosen."""
+        first, *others = self._in_order()
+        self._order = [first, *sorted(others, key=lambda address: address == place.address)]
+
+    def missing_standby(self) -> Place | None:
+        """Returns the second place, if there is one and no idle connection to it is open."""
+        places = self.places()
+        if len(places) < 2 or not self._max_idle:
+            return None
+        while connection := self._take_idle(places[1], math.inf):
+            if sockets.is_quiet(connection.sock):
+                self.give_back(connection)
+                return None
+            connection.close()
+        return places[1]
 
     def observe(self, answer_s: float) -> None:
         """Smooths answer times as TCP does round trips (RFC 6298)."""

@@ -8,6 +8,7 @@ from viewq.nodes import PROBE_INTERVAL_S, Nodes
 MAX_BACKOFF_S = 1.0
 
 _FIRST_BACKOFF_S = 0.02
+_LONGEST_DIAL_GAP_S = 0.2  # While all nodes are down. Callers add as much again at random.
 # One address may be a balancer's that passes TLS through, with just one faulty node behind it.
 _FAILURES_THAT_CONFIRM = 8
 
@@ -24,6 +25,8 @@ class Rota:
         self._backoff_s = _FIRST_BACKOFF_S
         self._distrusted: set[Place] = set()
         self._confirmations = 0
+        self._refused: set[Place] = set()
+        self.were_all_down = False
 
     def next(self) -> Place:
         places = self._nodes.places()
@@ -39,8 +42,23 @@ class Rota:
         if place != self._first:
             self._nodes.prefer(place)
 
-    def note_failure(self, place: Place, *, is_distrusted: bool, is_out_of_reach: bool) -> float:
-        """Returns the pause, which comes after as many failures as there are places."""
+    def note_failure(
+        self, place: Place, *, is_distrusted: bool, is_out_of_reach: bool, is_refused: bool = False
+    ) -> float:
+        """Returns the pause. Nodes that return together meet a whole fleet, so it dials singly."""
+        if is_refused:
+            self._refused.add(place)
+        else:
+            self._refused.discard(place)
+        self.were_all_down |= self._refused.issuperset(self._nodes.places())
+        pause_s = self._pause_by_rounds(place, is_distrusted, is_out_of_reach)
+        if not self.were_all_down:
+            return pause_s
+        gap_s = min(self._backoff_s, _LONGEST_DIAL_GAP_S)
+        return gap_s if is_refused else max(gap_s, pause_s)
+
+    def _pause_by_rounds(self, place: Place, is_distrusted: bool, is_out_of_reach: bool) -> float:
+        """That comes after as many failures as there are places."""
         places = self._nodes.places()
         self._tried.add(place)
         if is_distrusted:

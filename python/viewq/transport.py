@@ -16,6 +16,7 @@ from viewq.exchange import Exchange
 from viewq.nodes import Nodes
 from viewq.process import PerProcess
 from viewq.request import Request
+from viewq.standby import Standby
 from viewq.waits import Inbox
 
 _CLOSING_S = 2.0
@@ -32,6 +33,7 @@ class Transport:
         # A child of `fork` must not hang up on its parent's calls.
         self._running: PerProcess[set[Exchange]] = PerProcess(set)
         self._doubts = PerProcess(lambda: Doubts(nodes, credentials))
+        self._standby = PerProcess(lambda: Standby(nodes))
         self._resolutions: PerProcess[dict[str, Request]] = PerProcess(dict)
         self._is_closed = False
 
@@ -103,7 +105,9 @@ class Transport:
             if self._is_closed:
                 raise ViewqError("closed", "The client has been closed. Make a new one.")
             with cancelling.current().sending(exchange.cut_short):
-                return exchange.run(deadline)
+                answer = exchange.run(deadline)
+            self._standby.get().tend()
+            return answer
         finally:
             running.discard(exchange)
             self._nodes.calls = len(running)

@@ -15,6 +15,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.viewq.api.backend.Backend;
 import io.viewq.api.binary.Descriptions;
+import io.viewq.api.binary.FirstToken;
 import io.viewq.api.binary.NativeConnection;
 import io.viewq.api.binary.Throttles;
 import io.viewq.api.binary.Watchers;
@@ -131,6 +132,8 @@ public final class ClientPorts implements AutoCloseable {
           httpAddress,
           (channel, loop) ->
               new HttpConnection(channel, loop, new Gate(tokens), ports.handshakes, backend, api),
+          // Its first request may come much later, so it hands that token back to be checked.
+          _ -> true,
           HttpConnection.plainTextRefusal());
       ports.listen(
           new InetSocketAddress(address, port + Framing.PORT_OFFSET),
@@ -143,6 +146,7 @@ public final class ClientPorts implements AutoCloseable {
                   watchers.computeIfAbsent(loop, _ -> Watchers.start(backend, loop::execute)),
                   descriptions,
                   backend),
+          firstBytes -> FirstToken.check(firstBytes, new Gate(tokens)),
           NativeConnection.plainTextRefusal());
       ports.beginAccepting(tokens);
       return ports;
@@ -197,12 +201,15 @@ public final class ClientPorts implements AutoCloseable {
   }
 
   private void listen(
-      InetSocketAddress address, ClientConnections.Factory protocol, byte[] plainRefusal)
+      InetSocketAddress address,
+      ClientConnections.Factory protocol,
+      Handshakes.Preview preview,
+      byte[] plainRefusal)
       throws IOException {
     ServerBootstrap port =
         handshakes == null
             ? connections.plain(acceptor, protocol)
-            : handshakes.secure(acceptor, protocol, plainRefusal);
+            : handshakes.secure(acceptor, protocol, preview, plainRefusal);
     ChannelFuture bound =
         port.channel(EpollServerSocketChannel.class)
             .option(ChannelOption.AUTO_READ, false)

@@ -7,16 +7,20 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.viewq.api.HttpSocket.Answer;
+import io.viewq.api.binary.FirstToken;
 import io.viewq.api.connection.PortLimits;
 import io.viewq.cluster.config.Address;
 import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.cluster.config.NodeFile;
 import io.viewq.cluster.config.Protection;
 import io.viewq.cluster.security.Certificates;
+import io.viewq.cluster.security.Gate;
 import io.viewq.cluster.security.NodeSecurity;
 import io.viewq.cluster.security.Role;
 import io.viewq.cluster.security.SecureDirectory;
@@ -34,7 +38,9 @@ import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.service.Caller;
 import io.viewq.service.holders.HolderCommands;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -394,6 +400,81 @@ class SecurePortsTest {
     assertThat(unnamed.in.read()).isNegative();
     assertThat(device.get("/live").status()).isEqualTo(200);
     assertThat(robot.send(ping(2)).receive().hasCluster()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TLSv1.3", "TLSv1.2"})
+  void aSessionIsResumedAfterARestartUnlessTheTicketsKeyIsGone(String protocol) throws Exception {
+    open(MANY, LONG);
+    security.renewal().check();
+    long begun = beginningOfSession(protocol);
+
+    restart();
+    assertThat(beginningOfSession(protocol)).isEqualTo(begun);
+
+    Files.delete(home.resolve("tickets.key"));
+    restart();
+    assertThat(beginningOfSession(protocol)).isGreaterThan(begun);
+  }
+
+  private void restart() throws IOException {
+    stop();
+    load();
+    open(MANY, LONG);
+  }
+
+  /** The JDK dates a resumed session as before, and looks it up by a port that must not change. */
+  private long beginningOfSession(String protocol) throws IOException {
+    Socket wire =
+        new Socket(InetAddress.getLoopbackAddress(), node.port) {
+          @Override
+          public int getPort() {
+            return protocol.hashCode() & 0xff;
+          }
+        };
+    try (SSLSocket socket =
+        (SSLSocket) trust.getSocketFactory().createSocket(wire, "127.0.0.1", node.port, true)) {
+      socket.setEnabledProtocols(new String[] {protocol});
+      assertThat(new HttpSocket(socket).get("/live").status()).isEqualTo(200);
+      return socket.getSession().getCreationTime();
+    }
+  }
+
+  @Test
+  void aFirstTokenIsCheckedAheadOnceItsFrameIsWholeAndThatAdmitsNobody() {
+    open(MANY, LONG);
+    Gate gate = new Gate(security.tokens());
+    long second = gate.latestIssueSecond() + 1_000;
+    String token = issuer.issue(TokenGrant.of(Role.DEVICE, "w").issuedAt(second));
+    byte[] frame = authenticate(token).build().toByteArray();
+    ByteBuf input =
+        Unpooled.buffer().writeInt(Framing.PREAMBLE).writeInt(frame.length).writeBytes(frame);
+
+    for (int length = 0; length < input.readableBytes(); length++) {
+      assertThat(FirstToken.check(input.slice(0, length), gate)).isFalse();
+    }
+    assertThat(FirstToken.check(input, gate)).isTrue();
+
+    assertThat(gate.latestIssueSecond()).as("the verifier has seen it").isEqualTo(second);
+    assertThat(gate.isStranger()).isTrue();
+    assertThat(input.readerIndex()).isZero();
+  }
+
+  @Test
+  void aFullNodeClosesAnIdleConnectionForANewcomerButNotAWaitingOne() throws Exception {
+    open(new PortLimits(2, 1 << 20, 1 << 20, LONG, MANY, LONG, MANY, MANY));
+    HttpSocket waiting = https().send(waitingClaim(TokenGrant.of(Role.DEVICE, "w")));
+    var claim = node.backend.nextCall();
+    NativeSocket standby =
+        greeted().send(authenticate(issuer.issue(TokenGrant.of(Role.DEVICE, "w"))));
+    assertThat(standby.receive().hasFailure()).isFalse();
+
+    Thread.sleep(Duration.ofMillis(5_200));
+
+    assertThat(https().get("/v1/whoami", bearer(Role.DEVICE)).status()).isEqualTo(200);
+    assertThat(standby.in.read()).isNegative();
+    claim.reply(Reply.newBuilder().setClaims(Claims.getDefaultInstance()));
+    assertThat(waiting.receive().status()).isEqualTo(200);
   }
 
   @Test

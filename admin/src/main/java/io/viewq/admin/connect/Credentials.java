@@ -11,6 +11,7 @@ import io.viewq.cluster.security.TokenGrant;
 import io.viewq.cluster.security.TokenIssuer;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.UnknownHostException;
@@ -115,6 +116,18 @@ public final class Credentials {
   public ViewqClient.Builder javaClient(List<String> nodes) {
     ViewqClient.Builder builder = ViewqClient.builder(nodes).clusterId(clusterId);
     return authority == null ? builder : builder.tls(authority.trust()).token(token);
+  }
+
+  /** Returns these credentials with TLS sessions of their own, as on a device of its own. */
+  public Credentials withOwnSessions() {
+    if (authority == null) {
+      return this;
+    }
+    try {
+      return new Credentials(of(authority.file(), token).authority, token, issuer, clusterId);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public HttpClient httpClient() {

@@ -209,6 +209,11 @@ public final class NativeConnection extends ClientConnection {
   }
 
   @Override
+  protected boolean hasLongWait() {
+    return waiting.size() > 0;
+  }
+
+  @Override
   protected boolean isOpening() {
     return openingStepsLeft > 0;
   }

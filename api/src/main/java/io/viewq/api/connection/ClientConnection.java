@@ -137,6 +137,9 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
   /** Whether a reply is due soon. That of a waiting claim is not. */
   protected abstract boolean owesReplies();
 
+  /** Whether a request waits for something to happen, as a claim may. */
+  protected abstract boolean hasLongWait();
+
   /** Tells the client that its unfinished request is dropped, as too slow or for lack of memory. */
   protected abstract void explain(Drop reason);
 
@@ -343,6 +346,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
     noteStranger();
     outbox.send();
     countMemory();
+    seat.noteActivity(/* isBusy= */ owesReplies() || hasLongWait() || hasDeadline());
     closeIfDone();
     if (!closed && hasDeadline()) {
       loop.watch(this);
@@ -519,7 +523,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
   private void giveWay() {
     if (channel.isOpen()) {
       var _ = channel.pipeline().firstContext().close();
-      drop(Drop.NO_TOKEN_WHEN_FULL);
+      drop(isStranger ? Drop.NO_TOKEN_WHEN_FULL : Drop.IDLE_WHEN_FULL);
     }
   }
 

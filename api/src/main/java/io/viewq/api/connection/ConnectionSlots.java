@@ -27,10 +27,14 @@ import org.slf4j.LoggerFactory;
 /**
  * Counts each client connection from its accept to its close. When all seats are taken, a newcomer
  * gets that of the oldest <em>stranger</em>, a connection that has shown no good token. If there is
- * none it is turned away. This runs on the one thread that accepts for all ports.
+ * none it gets that of an idle connection, such as a client's standby, or is turned away. This runs
+ * on the one thread that accepts for all ports.
  *
  * <p>In a herd, each newcomer would so lose its seat to the next before it could show its token. So
  * up to half of the strangers are <em>sheltered</em> for their first seconds.
+ *
+ * <p>A stranger in its first seconds may be a device, so an idle connection goes before it. But not
+ * once strangers have a quarter of the seats, or a flood would close every standby.
  *
  * <p>An address with many strangers has a <em>crowd</em>, whose members go first. So a flood from a
  * few hosts does not keep out a slow client on another.
@@ -59,6 +63,12 @@ final class ConnectionSlots extends ChannelInboundHandlerAdapter {
   /** The search for a crowd's oldest member passes over this many others, or a quarter of all. */
   private static final int MOST_SPARED = 256;
 
+  /** A connection is idle when it has had no request in progress for this long. */
+  private static final long IDLE_NANOS = SECONDS.toNanos(5);
+
+  /** One search for an idle connection looks at this many, and the next goes on from there. */
+  private static final int MOST_SEARCHED = 256;
+
   /** A newcomer is let in before the stranger's own thread has closed that, and both are files. */
   private static final int MAX_LEAVING = 128;
 
@@ -75,6 +85,7 @@ final class ConnectionSlots extends ChannelInboundHandlerAdapter {
   private long nextReviewNanos = System.nanoTime();
 
   // These, and all that is in a seat, are guarded by this object.
+  private final SequencedSet<Seat> taken = new LinkedHashSet<>();
   private final SequencedSet<Seat> strangers = new LinkedHashSet<>();
   private final SequencedSet<Seat> sheltered = new LinkedHashSet<>();
   private int leaving;
@@ -169,11 +180,34 @@ final class ConnectionSlots extends ChannelInboundHandlerAdapter {
       next.evict();
     }
     seats.take(1);
-    return new Seat(ticker, address, isFull);
+    Seat seat = new Seat(ticker, address, isFull);
+    taken.add(seat);
+    return seat;
+  }
+
+  private @Nullable Seat nextToGo(long nowNanos) {
+    Seat stranger = nextStrangerToGo(nowNanos);
+    boolean isSpared =
+        stranger == null
+            || (nowNanos - stranger.takenNanos < SHELTER_NANOS
+                && strangers.size() + sheltered.size() < taken.size() / 4);
+    Seat idle = isSpared ? nextIdle(nowNanos) : null;
+    return idle != null ? idle : stranger;
+  }
+
+  private @Nullable Seat nextIdle(long nowNanos) {
+    for (int left = Math.min(MOST_SEARCHED, taken.size()); left > 0; left--) {
+      Seat seat = taken.getFirst();
+      taken.addLast(seat);
+      if (!seat.isBusy && nowNanos - seat.activeNanos >= IDLE_NANOS) {
+        return seat;
+      }
+    }
+    return null;
   }
 
   /** Once its shelter is over, a seat takes its turn by age like any other. */
-  private @Nullable Seat nextToGo(long nowNanos) {
+  private @Nullable Seat nextStrangerToGo(long nowNanos) {
     Seat exposed = nextToGoOf(strangers);
     Seat other = nextToGoOf(sheltered);
     return other != null
@@ -228,6 +262,10 @@ final class ConnectionSlots extends ChannelInboundHandlerAdapter {
     private boolean isEvicted;
     private boolean isVacated;
 
+    // These two change with each request, and so take no lock.
+    private volatile boolean isBusy = true;
+    private volatile long activeNanos;
+
     private Seat(Ticker ticker, Object address, boolean seeksShelter) {
       this.address = address;
       this.ticker = ticker;
@@ -250,6 +288,14 @@ final class ConnectionSlots extends ChannelInboundHandlerAdapter {
       synchronized (ConnectionSlots.this) {
         this.isSilent = isSilent;
       }
+    }
+
+    /** Notes input or a reply, and whether anything is still in progress. */
+    void noteActivity(boolean isBusy) {
+      if (!isBusy) {
+        activeNanos = ticker.nanoTime();
+      }
+      this.isBusy = isBusy;
     }
 
     void noteHandshake() {
@@ -326,6 +372,7 @@ final class ConnectionSlots extends ChannelInboundHandlerAdapter {
 
     private void evict() {
       unlist();
+      taken.remove(this);
       isEvicted = true;
       leaving++;
       seats.giveBack(1);
@@ -335,6 +382,7 @@ final class ConnectionSlots extends ChannelInboundHandlerAdapter {
     private void vacate() {
       synchronized (ConnectionSlots.this) {
         isVacated = true;
+        taken.remove(this);
         unlist();
         if (isEvicted) {
           leaving--;

@@ -4,6 +4,7 @@ package io.viewq.api.connection;
 public enum Drop {
   TOO_MANY_CONNECTIONS,
   NO_TOKEN_WHEN_FULL,
+  IDLE_WHEN_FULL,
   PLAIN_TEXT,
   FAILED_HANDSHAKE,
   SLOW_HANDSHAKE,

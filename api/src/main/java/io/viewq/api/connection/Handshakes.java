@@ -27,6 +27,7 @@ import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs clients' TLS handshakes on threads of their own, and only then moves each connection to a
@@ -39,6 +40,15 @@ public final class Handshakes implements Executor, AutoCloseable {
 
   /** A connection that holds more than this, which is room for any hello, is not read. */
   private static final int EARLY_BYTES = 4 << 10;
+
+  /** How long a finished handshake waits for the first bytes, which mostly are right behind it. */
+  private static final long PREVIEW_MILLIS = 50;
+
+  /** Does costly work on a connection's first bytes, to spare the loop that will serve it. */
+  public interface Preview {
+    /** Consumes nothing, and returns false if it needs more bytes. */
+    boolean see(ByteBuf firstBytes);
+  }
 
   private final Tls tls;
   private final ClientConnections connections;
@@ -67,11 +77,15 @@ public final class Handshakes implements Executor, AutoCloseable {
    * @param plainRefusal tells a client that sends plain text what is wrong, in its own protocol
    */
   public ServerBootstrap secure(
-      EventLoopGroup acceptor, ClientConnections.Factory protocol, byte[] plainRefusal) {
+      EventLoopGroup acceptor,
+      ClientConnections.Factory protocol,
+      Preview preview,
+      byte[] plainRefusal) {
     return connections.port(
         acceptor,
         threads,
-        channel -> channel.pipeline().addLast(new Handshake(channel, protocol, plainRefusal)));
+        channel ->
+            channel.pipeline().addLast(new Handshake(channel, protocol, preview, plainRefusal)));
   }
 
   /** Runs other costly work for a new connection. Once the threads have ended, the caller does. */
@@ -118,6 +132,7 @@ public final class Handshakes implements Executor, AutoCloseable {
   private final class Handshake extends ChannelInboundHandlerAdapter {
     private final SocketChannel channel;
     private final ClientConnections.Factory protocol;
+    private final Preview preview;
     private final byte[] plainRefusal;
     private final EventLoop thread;
     private final Desk desk;
@@ -125,12 +140,19 @@ public final class Handshakes implements Executor, AutoCloseable {
     private final Future<?> deadline;
 
     private final List<ByteBuf> early = new ArrayList<>(1);
+    // Set between the handshake's end and the connection's departure.
+    private @Nullable Future<?> previewEnd;
     private int earlyBytes;
     private boolean hasSpoken;
     private boolean hasSucceeded;
     private boolean isOver;
 
-    Handshake(SocketChannel channel, ClientConnections.Factory protocol, byte[] plainRefusal) {
+    Handshake(
+        SocketChannel channel,
+        ClientConnections.Factory protocol,
+        Preview preview,
+        byte[] plainRefusal) {
+      this.preview = preview;
       this.channel = channel;
       this.protocol = protocol;
       this.plainRefusal = plainRefusal;
@@ -181,8 +203,25 @@ public final class Handshakes implements Executor, AutoCloseable {
         } else if (end()) {
           hasSucceeded = true;
           ConnectionSlots.of(channel).noteHandshake();
-          var _ = channel.deregister().addListener(_ -> move());
+          previewEnd = thread.schedule(this::depart, PREVIEW_MILLIS, MILLISECONDS);
         }
+      }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+      if (previewEnd != null
+          && !early.isEmpty()
+          && preview.see(Unpooled.wrappedUnmodifiableBuffer(early.toArray(ByteBuf[]::new)))) {
+        depart();
+      }
+    }
+
+    private void depart() {
+      requireNonNull(previewEnd).cancel(/* mayInterruptIfRunning= */ false);
+      previewEnd = null;
+      if (channel.isOpen()) {
+        var _ = channel.deregister().addListener(_ -> move());
       }
     }
 

@@ -222,6 +222,11 @@ public final class HttpConnection extends ClientConnection {
   }
 
   @Override
+  protected boolean hasLongWait() {
+    return waiting != null || longPoll != null;
+  }
+
+  @Override
   protected void explain(Drop reason) {
     if (reason == Drop.BUFFERS_FULL) {
       noteRefusal(reader == null ? current : reader.head());

@@ -11,6 +11,7 @@ import io.viewq.protocol.testing.KnownIssue;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -192,6 +193,43 @@ class ConnectionSlotsTest {
 
     arrive();
     assertThat(slow.isOpen()).isFalse();
+  }
+
+  @Test
+  void anIdleConnectionGoesBeforeADeviceIsTurnedAway() {
+    List<EmbeddedChannel> devices = fillWithDevices();
+    port.advanceTimeBy(5, SECONDS);
+    ConnectionSlots.of(devices.get(0)).noteActivity(/* isBusy= */ true);
+    ConnectionSlots.of(devices.get(1)).noteActivity(/* isBusy= */ false);
+
+    assertThat(arrive(3)).allMatch(EmbeddedChannel::isOpen);
+
+    assertThat(devices).filteredOn(device -> !device.isOpen()).isEqualTo(devices.subList(2, 5));
+  }
+
+  @Test
+  void aFloodClosesAtMostAQuarterOfTheIdleOnes() {
+    List<EmbeddedChannel> devices = fillWithDevices();
+    port.advanceTimeBy(5, SECONDS);
+
+    flood(10_000);
+
+    assertThat(devices).filteredOn(EmbeddedChannel::isOpen).hasSize(150);
+  }
+
+  private List<EmbeddedChannel> fillWithDevices() {
+    flood(0);
+    List<EmbeddedChannel> devices = new ArrayList<>(arrive(200 - FREE));
+    port.advanceTimeBy(2, SECONDS);
+    devices.forEach(ConnectionSlotsTest::admit);
+    // These replace the first strangers.
+    arrive(FREE).stream().peek(devices::add).forEach(ConnectionSlotsTest::admit);
+    return devices;
+  }
+
+  private static void admit(EmbeddedChannel device) {
+    ConnectionSlots.of(device).setStranger(false);
+    ConnectionSlots.of(device).noteActivity(/* isBusy= */ false);
   }
 
   private EmbeddedChannel arriveFrom(String host) {

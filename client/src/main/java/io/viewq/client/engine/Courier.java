@@ -172,6 +172,7 @@ final class Courier implements Link.Listener {
 
   @Override
   public void onLinkLost() {
+    router.doubtStandbys();
     reviewNow();
   }
 

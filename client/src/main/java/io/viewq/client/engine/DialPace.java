@@ -2,6 +2,8 @@ package io.viewq.client.engine;
 
 import io.viewq.client.io.EventLoop;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says when a route may open another connection. Nodes that return together meet their whole fleet
@@ -17,9 +19,16 @@ final class DialPace {
   /** Meanwhile each open connection gets this long, since a node listens before it serves. */
   private static final long PAUSE_MILLIS = 5_000;
 
+  /** Between dials while all nodes refuse, so that a client finds their return in half a second. */
+  private static final long LEAST_GAP_MILLIS = 250;
+
+  private static final long LONGEST_GAP_MILLIS = 400;
+
   private final List<Link> seeds;
   private long returningUntil = Long.MIN_VALUE;
   private boolean awaitsFirstAnswer;
+  private long nextDialAt;
+  private boolean isSequencersTurn;
 
   DialPace(List<Link> seeds) {
     this.seeds = seeds;
@@ -53,7 +62,27 @@ final class DialPace {
       return false;
     }
     long openedBy = EventLoop.now() - PAUSE_MILLIS;
-    return !areReturning(replicas) || open.stream().allMatch(link -> link.openedAt() <= openedBy);
+    return !areReturning(replicas)
+        || (millisUntilDial() == 0 && open.stream().allMatch(link -> link.openedAt() <= openedBy));
+  }
+
+  long millisUntilDial() {
+    return awaitsFirstAnswer ? Math.max(0, nextDialAt - EventLoop.now()) : 0;
+  }
+
+  /**
+   * Returns the node to dial now. Until one has answered after all were down, that is the sequencer
+   * every second time, since a client that begins there needs no second handshake to reach it.
+   */
+  @Nullable Link choose(@Nullable Link sequencer, @Nullable Link nextInTurn) {
+    if (!awaitsFirstAnswer) {
+      return nextInTurn;
+    }
+    nextDialAt =
+        EventLoop.now()
+            + ThreadLocalRandom.current().nextLong(LEAST_GAP_MILLIS, LONGEST_GAP_MILLIS);
+    isSequencersTurn = !isSequencersTurn;
+    return isSequencersTurn && sequencer != null && sequencer.isDown() ? sequencer : nextInTurn;
   }
 
   /** A node spends nothing on a waiting handshake whose client has hung up. */

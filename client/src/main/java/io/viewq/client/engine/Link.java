@@ -180,6 +180,11 @@ final class Link implements Connection.Listener {
     return refusedAt;
   }
 
+  /** Whether the last attempt to connect found the node not running. */
+  boolean isDown() {
+    return connection == null && refusedAt >= openedAt;
+  }
+
   long probedAt() {
     return probedAt;
   }
@@ -339,8 +344,8 @@ final class Link implements Connection.Listener {
 
   /**
    * Like {@link #want}, for a link that the client can do without. A failover sends thousands of
-   * devices after a new sequencer and a new standby at the same moment, and their TLS handshakes
-   * would slow the survivors just when they have most to do. So each picks a later moment.
+   * devices after a new sequencer at the same moment, and their TLS handshakes would slow it just
+   * when it has most to do. So each picks a later moment.
    */
   void wantEventually() {
     // A moment that was drawn for an earlier need has long passed, for all devices alike.

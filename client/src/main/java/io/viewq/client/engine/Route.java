@@ -128,7 +128,7 @@ final class Route {
   @Nullable Link chooseAny() {
     warmUp(Link::want);
     Link opening = first(link -> link.isOpen() && isPromising(link));
-    Link promising = opening != null ? opening : nextToDial();
+    Link promising = opening != null ? opening : pace.choose(sequencer, nextToDial());
     return promising != null ? promising : leastBad(Link::isAvailable);
   }
 
@@ -191,6 +191,11 @@ final class Route {
   /** Whether another connection may be opened now. */
   boolean mayDial() {
     return pace.allowsAnother(replicas, reachableOpenLinks().collect(Collectors.toList()));
+  }
+
+  /** Returns how long it is at least until {@link #mayDial}. */
+  long millisUntilDial() {
+    return pace.millisUntilDial();
   }
 
   /** Whether a link for which no request waits may be opened, or kept open. */
@@ -335,6 +340,33 @@ final class Route {
     }
   }
 
+  /** Whether it should have two connections, and has one. */
+  boolean lacksStandby() {
+    return keepsStandby && first(replicas, Link::isEstablished) != null && openLinks() == 1;
+  }
+
+  /** Dials a second replica if only one is left that talks, and returns whether it did. */
+  boolean replaceStandby() {
+    Predicate<Link> isLeft =
+        link ->
+            link.isOpen()
+                && !link.isLeaving()
+                && !(link.isSilent() && link.owedMillis() >= StandbyTimer.EARLIEST_MILLIS);
+    if (!keepsStandby
+        || replicas.stream().filter(isLeft).count() != 1
+        || first(replicas, isLeft.and(Link::isEstablished)) == null) {
+      return false;
+    }
+    boolean needsSequencer =
+        sequencer != null && !sequencer.isOpen() && !sequencer.hasFailedLately();
+    Link next = needsSequencer ? sequencer : unopenedStandby();
+    if (next == null || !mayBeSpare(next)) {
+      return false;
+    }
+    next.want();
+    return true;
+  }
+
   /**
    * Keeps two connections until the sequencer's is made. That may be put off for longer than an
    * unwanted one lasts, and a failure in between would find the client with no standby.
@@ -369,7 +401,7 @@ final class Route {
   }
 
   private @Nullable Link unopenedStandby() {
-    Predicate<Link> fits = link -> !link.equals(sequencer) && isPromising(link);
+    Predicate<Link> fits = link -> !link.equals(sequencer) && !link.isOpen() && isPromising(link);
     Link unblemished = first(replicas, fits.and(link -> !link.isFailing()));
     return unblemished != null ? unblemished : first(replicas, fits);
   }

@@ -37,6 +37,7 @@ final class Router {
   private final Map<Integer, Route> routes = new HashMap<>();
   private final int givenSeeds;
   private final Route bootstrap;
+  private final StandbyTimer standbyTimer;
   // Spreads the clients' standbys, and so their failovers, evenly over the replicas.
   private final int lot = ThreadLocalRandom.current().nextInt(1 << 16);
   private final KnownMap map = new KnownMap();
@@ -53,6 +54,7 @@ final class Router {
     }
     Collections.shuffle(seeds, ThreadLocalRandom.current());
     this.givenSeeds = seeds.size();
+    this.standbyTimer = new StandbyTimer(loop, this::replaceStandbys);
     this.bootstrap = new Route(seeds, /* keepsStandby= */ false);
   }
 
@@ -145,6 +147,19 @@ final class Router {
       route.keepOnlyWayIn();
     }
     links.values().forEach(Link::tidy);
+  }
+
+  /** Notes that a connection has ended, or seems silent. */
+  void doubtStandbys() {
+    standbyTimer.onDoubt();
+  }
+
+  private boolean replaceStandbys() {
+    boolean hasDialled = false;
+    for (Route route : routes.values()) {
+      hasDialled |= route.replaceStandby();
+    }
+    return hasDialled;
   }
 
   /** Connects the groups that rely on a node to others, and returns whether that is done. */

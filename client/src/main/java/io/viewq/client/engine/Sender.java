@@ -146,7 +146,7 @@ final class Sender {
       prober.watch(route);
     }
     if (link == null) {
-      rest(exchange, Backoff.millis(1, BLOCKED_PAUSE_MILLIS));
+      rest(exchange, Math.max(route.millisUntilDial(), Backoff.millis(1, BLOCKED_PAUSE_MILLIS)));
       return false;
     }
     exchange.abandonLatestCopy();
@@ -230,6 +230,7 @@ final class Sender {
   private void hedge(Exchange exchange, Copy late) {
     Route route = router.routeTo(exchange.request().getZone());
     route.avoid(late.link);
+    router.doubtStandbys();
     Link other = choose(route, exchange);
     boolean isWorthIt = other != null && !other.equals(late.link) && !other.isSilent();
     // Leaving a silent node adds no load to the cluster, so it needs no budget.
@@ -265,7 +266,9 @@ final class Sender {
     long dueAt = exchange.startedAt() + Requests.waitMillis(exchange.request());
     // While one handshake waits for this process, another would only join the same line.
     long waitedMillis = loop.polledAt() - Math.max(dueAt, route.heldUpUntil());
-    return route.isUnheardFor(delay * SILENT_PATIENCE) || waitedMillis >= delay * TALKING_PATIENCE;
+    // A client that has lost its standby is about to dial anyway.
+    int silentPatience = route.lacksStandby() ? 1 : SILENT_PATIENCE;
+    return route.isUnheardFor(delay * silentPatience) || waitedMillis >= delay * TALKING_PATIENCE;
   }
 
   private void rest(Exchange exchange, long millis) {

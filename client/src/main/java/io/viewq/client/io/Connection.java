@@ -55,13 +55,14 @@ public final class Connection {
 
   private final EventLoop loop;
   private final Destination destination;
+  private final @Nullable SSLContext trust;
   private final Listener listener;
   private final FrameReader reader = new FrameReader();
   private final FrameWriter writer = new FrameWriter();
   private @Nullable SocketChannel channel;
   // Younger sockets that race the channel to connect.
   private final List<SocketChannel> probes = new ArrayList<>(0);
-  private @Nullable SSLEngine engine;
+  // Set once connected, and the keys of the handshake are made.
   private @Nullable TlsChannel tls;
   private long patienceMillis = FIRST_PATIENCE_MILLIS;
   // Set once connected.
@@ -77,8 +78,10 @@ public final class Connection {
   private long sent;
   private long firstRefused = Long.MAX_VALUE;
 
-  private Connection(EventLoop loop, Destination destination, Listener listener) {
+  private Connection(
+      EventLoop loop, Destination destination, @Nullable SSLContext trust, Listener listener) {
     this.destination = destination;
+    this.trust = trust;
     this.loop = loop;
     this.listener = listener;
   }
@@ -91,11 +94,8 @@ public final class Connection {
 
   static Connection open(
       EventLoop loop, Destination destination, @Nullable SSLContext trust, Listener listener) {
-    Connection connection = new Connection(loop, destination, listener);
-    destination.find(
-        trust == null
-            ? connection::connect
-            : () -> connection.joinLine(() -> connection.prepareTls(trust)));
+    Connection connection = new Connection(loop, destination, trust, listener);
+    destination.find(connection::connect);
     return connection;
   }
 
@@ -177,7 +177,7 @@ public final class Connection {
 
   /** Whether the node may have taken, or may yet take, that message. */
   public boolean mayDeliver(long message) {
-    boolean hasWritten = key != null && (tls == null || tls.isEstablished());
+    boolean hasWritten = key != null && (trust == null || (tls != null && tls.isEstablished()));
     return !closed || (hasWritten && message < firstRefused);
   }
 
@@ -241,18 +241,18 @@ public final class Connection {
     heldUpUntil = EventLoop.now();
   }
 
-  private void prepareTls(SSLContext trust) {
+  private void prepareTls(SSLContext context, SocketChannel socket) {
     // One that was hurried is in the line twice.
     if (!mayBegin.getAndSet(false)) {
       return;
     }
     try {
-      SSLEngine prepared = TlsChannel.newEngine(trust, destination.host, destination.port);
+      SSLEngine engine = TlsChannel.newEngine(context, destination.host, destination.port);
       loop.execute(
           () -> {
             leaveLine();
-            engine = prepared;
-            connect();
+            tls = new TlsChannel(loop, socket, engine, () -> resume(socket));
+            loop.flushAtEndOfTurn(this);
           });
     } catch (SSLException | RuntimeException e) {
       loop.execute(() -> fail(new SSLException(e)));
@@ -341,7 +341,7 @@ public final class Connection {
   }
 
   void flush() {
-    if (closed || key == null) {
+    if (closed || key == null || isInLine()) {
       return;
     }
     try {
@@ -386,10 +386,15 @@ public final class Connection {
     }
     closeSocket(); // Those that have lost the race.
     channel = socket;
-    tls = engine == null ? null : new TlsChannel(loop, socket, engine, () -> resume(socket));
     key = connected;
     heldUpUntil = EventLoop.now();
-    loop.flushAtEndOfTurn(this);
+    if (trust == null) {
+      loop.flushAtEndOfTurn(this);
+    } else {
+      // Keys cost ten times as much as a dial, and in an outage most dials are refused.
+      connected.interestOps(0);
+      joinLine(() -> prepareTls(trust, socket));
+    }
     loop.schedule(loop.polledAt(), this::announceConnection);
   }
 

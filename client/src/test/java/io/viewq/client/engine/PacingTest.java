@@ -2,6 +2,7 @@ package io.viewq.client.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PacingTest {
@@ -36,6 +37,12 @@ class PacingTest {
     assertThat(spendAll(budget, 0, 1)).isEqualTo(10);
     assertThat(spendAll(budget, 500, 1)).isEqualTo(5);
     assertThat(spendAll(budget, 60_000, 3_000)).isEqualTo(3_000);
+  }
+
+  @Test
+  void standbysThatKeepBeingLostAreReplacedMoreSlowly() {
+    assertThat(IntStream.of(0, 1, 2, 3, 1_000).mapToLong(StandbyTimer::latestMillis))
+        .containsExactly(2_000L, 2_000L, 4_000L, 8_000L, 32_000L);
   }
 
   private static int spendAll(RetryBudget budget, long now, int pending) {

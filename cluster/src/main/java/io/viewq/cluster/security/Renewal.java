@@ -15,7 +15,10 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Watches a node's certificate, key and authority, and takes up new ones without a restart. */
+/**
+ * Watches a node's certificate, key and authority, and takes up new ones without a restart. It also
+ * changes the keys of TLS tickets.
+ */
 public final class Renewal {
   public static final int PERIOD_MILLIS = 1_000;
 
@@ -27,6 +30,7 @@ public final class Renewal {
   private final Path chain;
   private final Path key;
   private final Tls tls;
+  private final TicketSecrets tickets;
   private List<String> judged;
   private List<String> lastSeen;
   private boolean mayYetFit;
@@ -46,6 +50,8 @@ public final class Renewal {
     key = home.resolve(NodeSecurity.KEY_FILE);
     judged = digests();
     tls = loadFirst(pause);
+    tickets = new TicketSecrets(home, InstantSource.system());
+    tls.useTicketSecrets(tickets.current());
     lastSeen = judged;
     expiry = readExpiry();
   }
@@ -87,6 +93,7 @@ public final class Renewal {
       try {
         Instant renewedExpiry = readExpiry();
         tls.replaceWith(Tls.load(node, authority, chain, key, InstantSource.system()));
+        tls.useTicketSecrets(tickets.current());
         expiry = renewedExpiry;
         mayYetFit = false;
         LOG.info("new connections use the renewed certificate, which lasts until {}", expiry);
@@ -98,6 +105,10 @@ public final class Renewal {
       }
     }
     lastSeen = seen;
+    if (tickets.rotate()) {
+      tls.useTicketSecrets(tickets.current());
+    }
+    tickets.save();
   }
 
   private Instant readExpiry() throws IOException {

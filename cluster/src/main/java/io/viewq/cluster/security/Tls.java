@@ -8,6 +8,8 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
 import io.netty.handler.ssl.OpenSslContextOption;
+import io.netty.handler.ssl.OpenSslSessionContext;
+import io.netty.handler.ssl.OpenSslSessionTicketKey;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -19,6 +21,7 @@ import io.viewq.cluster.config.ConfigException;
 import io.viewq.cluster.config.NodeConfig;
 import io.viewq.group.NodeId;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.AccessMode;
 import java.nio.file.Path;
 import java.security.PrivateKey;
@@ -30,6 +33,7 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
 import java.util.Date;
 import java.util.List;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -60,11 +64,14 @@ public final class Tls implements AutoCloseable {
       OpenSslCertificateCompressionConfig.newBuilder().build();
 
   /** What is made of one set of files. */
-  private record Contexts(SslContext fromClients, SslContext fromPeers, SslContext toPeers) {
+  private record Contexts(
+      BigInteger signature, SslContext fromClients, SslContext fromPeers, SslContext toPeers) {
     void release() {
       List.of(fromClients, fromPeers, toPeers).forEach(ReferenceCountUtil::release);
     }
   }
+
+  private static final int TICKET_KEY_BYTES = 16;
 
   private final ClusterConfig cluster;
   // A context must not be freed while a handler is being made from it. A handler keeps it alive.
@@ -95,7 +102,9 @@ public final class Tls implements AutoCloseable {
                 .trustManager(authority)
                 .endpointIdentificationAlgorithm(null)
                 .protocols(TLS_1_3));
-    contexts = new Contexts(fromClients, fromPeers, toPeers);
+    contexts =
+        new Contexts(
+            new BigInteger(chain.getFirst().getSignature()), fromClients, fromPeers, toPeers);
   }
 
   /**
@@ -195,6 +204,26 @@ public final class Tls implements AutoCloseable {
   @Override
   public void close() {
     contexts.release();
+  }
+
+  /**
+   * Seals clients' tickets under the first secret, and opens those of any. A resumed session shows
+   * no certificate, so its ticket ends with the one that it began with.
+   */
+  void useTicketSecrets(List<String> secrets) {
+    OpenSslSessionTicketKey[] keys =
+        secrets.stream()
+            .map(secret -> secret + " " + contexts.signature())
+            .map(
+                seed ->
+                    new OpenSslSessionTicketKey(
+                        derive("name", seed), derive("hmac", seed), derive("aes", seed)))
+            .toArray(OpenSslSessionTicketKey[]::new);
+    ((OpenSslSessionContext) contexts.fromClients().sessionContext()).setTicketKeys(keys);
+  }
+
+  private static byte[] derive(String use, String seed) {
+    return Arrays.copyOf(Sha256.of(use + " " + seed), TICKET_KEY_BYTES);
   }
 
   /** Gives new connections what the other has loaded, and leaves open ones as they are. */

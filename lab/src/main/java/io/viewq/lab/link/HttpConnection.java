@@ -35,16 +35,21 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A keep-alive connection as a plain HTTP device has one: a request at a time, sent again to the
- * next node whenever the answer is missing, late or asks for a retry.
+ * A plain HTTP device's connections, as in the manual's recipe: a request at a time, sent to the
+ * next node too whenever the answer is missing, late or asks for a retry. A late copy stays open,
+ * and the next node may have an idle standby. It is more patient than the recipe, so that a bench
+ * at saturation measures no hedging.
  */
 final class HttpConnection {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
   private static final long PAUSE_AFTER_ALL_NODES_MILLIS = 100;
+  private static final long EARLIEST_STANDBY_MILLIS = 250;
+  private static final long LATEST_STANDBY_MILLIS = 2_000;
 
   /**
    * A request.
@@ -81,25 +86,39 @@ final class HttpConnection {
 
   private final EventLoop loop;
   private final Deadlines deadlines;
-  private final Runnable expiry = this::failOver;
+  private final Runnable expiry = this::hedge;
   private final List<InetSocketAddress> nodes;
   private final @Nullable SslContext tls;
   // Only the head is in flight. Bounded by the devices that share the connection.
   private final Queue<Call> calls = new ArrayDeque<>();
+  private final boolean keepsStandby;
   private int node;
   private int failures;
-  private @Nullable Channel channel;
+  private @Nullable Line current;
+  // The call's first copy, once it is late.
+  private @Nullable Line late;
+  private @Nullable Future<?> nextAttempt;
   private boolean isInFlight;
+  // Set once it has answered a ping.
+  private volatile @Nullable Line standby;
+  private boolean isSeekingStandby;
+  private int lostStandbys;
 
   HttpConnection(
       EventLoop loop,
       Deadlines deadlines,
       List<InetSocketAddress> nodes,
-      @Nullable SslContext tls) {
+      @Nullable SslContext tls,
+      boolean keepsStandby) {
     this.tls = tls;
     this.loop = loop;
     this.deadlines = deadlines;
     this.nodes = nodes;
+    this.keepsStandby = keepsStandby && nodes.size() > 1;
+  }
+
+  boolean hasStandby() {
+    return standby != null;
   }
 
   /** Returns the body of a 200, or fails with that of a final refusal. */
@@ -128,25 +147,13 @@ final class HttpConnection {
   private void attempt() {
     isInFlight = true;
     deadlines.set(expiry, PATIENCE.plus(calls.element().request().longestWait()));
-    if (channel != null) {
-      write(channel);
-      return;
+    if (current == null) {
+      current = new Line(node);
     }
-    ChannelFuture connecting = connect();
-    Channel opened = connecting.channel();
-    channel = opened;
-    connecting.addListener(
-        outcome -> {
-          if (outcome.isSuccess()) {
-            write(opened);
-          } else {
-            lost(opened);
-          }
-        });
+    current.send(calls.element().request(), calls.element().authorization());
   }
 
-  private ChannelFuture connect() {
-    InetSocketAddress remote = nodes.get(node);
+  private ChannelFuture connect(InetSocketAddress remote, Line line) {
     return new Bootstrap()
         .group(loop)
         .channel(EpollSocketChannel.class)
@@ -166,7 +173,7 @@ final class HttpConnection {
                     .addLast(
                         new HttpClientCodec(),
                         new HttpObjectAggregator(Limits.REQUEST_BYTES),
-                        new Responses());
+                        line);
               }
             })
         .connect(remote, sourceFor(remote));
@@ -184,8 +191,8 @@ final class HttpConnection {
     return new InetSocketAddress(InetAddress.ofLiteral("127.0.0." + last), 0);
   }
 
-  private void write(Channel to) {
-    Request request = calls.element().request();
+  private static void write(
+      Channel to, InetSocketAddress remote, Request request, String authorization) {
     FullHttpRequest message =
         new DefaultFullHttpRequest(
             HttpVersion.HTTP_1_1,
@@ -194,10 +201,9 @@ final class HttpConnection {
             Unpooled.wrappedBuffer(request.body()));
     message
         .headers()
-        .set(HttpHeaderNames.HOST, NetUtil.toSocketAddressString(nodes.get(node)))
+        .set(HttpHeaderNames.HOST, NetUtil.toSocketAddressString(remote))
         .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
         .setInt(HttpHeaderNames.CONTENT_LENGTH, request.body().length);
-    String authorization = calls.element().authorization();
     if (!authorization.isEmpty()) {
       message.headers().set(HttpHeaderNames.AUTHORIZATION, authorization);
     }
@@ -207,12 +213,30 @@ final class HttpConnection {
     var _ = to.writeAndFlush(message, to.voidPromise());
   }
 
-  private void received(FullHttpResponse response) {
+  private void received(Line line, FullHttpResponse response) {
     int status = response.status().code();
     if (response.decoderResult().isFailure() || asksForRetry(status)) {
-      failOver();
+      lost(line);
       return;
     }
+    if (line.isPinging) {
+      line.isPinging = false;
+      isSeekingStandby = false;
+      standby = line;
+      return;
+    }
+    Line other = line.equals(late) ? current : late;
+    if (other != null) {
+      other.close();
+    }
+    if (nextAttempt != null) {
+      nextAttempt.cancel(/* mayInterruptIfRunning= */ false);
+      nextAttempt = null;
+    }
+    late = null;
+    current = line;
+    node = line.node;
+    seekStandby();
     endAttempt();
     failures = 0;
     Call call = calls.remove();
@@ -232,22 +256,52 @@ final class HttpConnection {
     return status == 429 || status == 503 || status == 504 || status == 507;
   }
 
-  private void lost(Channel which) {
-    if (which.equals(channel)) {
-      failOver();
+  private void seekStandby() {
+    if (keepsStandby && standby == null && !isSeekingStandby) {
+      isSeekingStandby = true;
+      long delayMillis =
+          ThreadLocalRandom.current().nextLong(EARLIEST_STANDBY_MILLIS, LATEST_STANDBY_MILLIS);
+      var _ = loop.schedule(this::dialStandby, delayMillis, MILLISECONDS);
     }
   }
 
-  private void failOver() {
-    Channel abandoned = channel;
-    channel = null;
-    if (abandoned != null && abandoned.isOpen()) {
-      var _ = abandoned.close();
+  private void dialStandby() {
+    Line line = new Line((node + 1 + lostStandbys % (nodes.size() - 1)) % nodes.size());
+    line.isPinging = true;
+    line.send(Request.get("/live"), "");
+  }
+
+  private void lost(Line line) {
+    line.close();
+    if (line.equals(current)) {
+      failOver();
+    } else if (line.equals(late)) {
+      late = null;
+    } else {
+      standby = null;
+      isSeekingStandby = false;
+      lostStandbys++;
     }
-    node = (node + 1) % nodes.size();
+  }
+
+  private void hedge() {
+    if (late == null) {
+      late = current;
+      current = null;
+    }
+    failOver();
+  }
+
+  private void failOver() {
+    if (current != null) {
+      current.close();
+    }
+    current = standby;
+    standby = null;
+    node = current == null ? (node + 1) % nodes.size() : current.node;
     if (endAttempt() && !loop.isShuttingDown()) {
       long pauseMillis = ++failures % nodes.size() == 0 ? PAUSE_AFTER_ALL_NODES_MILLIS : 0;
-      var _ = loop.schedule(this::attempt, pauseMillis, MILLISECONDS);
+      nextAttempt = loop.schedule(this::attempt, pauseMillis, MILLISECONDS);
     }
   }
 
@@ -259,22 +313,59 @@ final class HttpConnection {
     return wasInFlight;
   }
 
-  private final class Responses extends SimpleChannelInboundHandler<FullHttpResponse> {
+  /** One connection to one node. */
+  private final class Line extends SimpleChannelInboundHandler<FullHttpResponse> {
+    final int node;
+    boolean isPinging;
+    private @Nullable ChannelFuture connecting;
+    private boolean isClosed;
+
+    Line(int node) {
+      this.node = node;
+    }
+
+    void send(Request request, String authorization) {
+      InetSocketAddress remote = nodes.get(node);
+      ChannelFuture opened = connecting == null ? connect(remote, this) : connecting;
+      connecting = opened;
+      opened.addListener(
+          outcome -> {
+            if (outcome.isSuccess()) {
+              write(opened.channel(), remote, request, authorization);
+            } else {
+              end();
+            }
+          });
+    }
+
+    void close() {
+      isClosed = true;
+      if (connecting != null && connecting.channel().isOpen()) {
+        var _ = connecting.channel().close();
+      }
+    }
+
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
-      if (context.channel().equals(channel)) {
-        received(response);
+      if (!isClosed) {
+        received(this, response);
       }
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-      lost(context.channel());
+      end();
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      lost(context.channel());
+      end();
+    }
+
+    private void end() {
+      if (!isClosed) {
+        lost(this);
+      }
     }
   }
 }

@@ -32,12 +32,14 @@ public final class HttpConnector implements Connector {
   private final @Nullable SslContext tls;
   private int opened;
 
+  /** Each connection has a standby, if this process has the sockets for that. */
   public HttpConnector(
       List<Address> addresses, Credentials credentials, int connections, int threads) {
     this(
         IntStream.range(0, connections).mapToObj(i -> startingAt(i, addresses)).toList(),
         credentials,
-        threads);
+        threads,
+        /* keepsStandbys= */ 2L * connections <= Access.socketsPerProcess());
   }
 
   /**
@@ -45,7 +47,8 @@ public final class HttpConnector implements Connector {
    *
    * @param routes each lists the nodes that a connection tries, in turn
    */
-  public HttpConnector(List<List<Address>> routes, Credentials credentials, int threads) {
+  public HttpConnector(
+      List<List<Address>> routes, Credentials credentials, int threads, boolean keepsStandbys) {
     this.credentials = credentials;
     this.tls = DeviceTls.trusting(credentials);
     loops =
@@ -55,7 +58,7 @@ public final class HttpConnector implements Connector {
     for (List<Address> route : routes) {
       EventLoop loop = loops.next();
       Deadlines deadlines = deadlinesByLoop.computeIfAbsent(loop, Deadlines::new);
-      connections.add(new HttpConnection(loop, deadlines, resolve(route), tls));
+      connections.add(new HttpConnection(loop, deadlines, resolve(route), tls, keepsStandbys));
     }
   }
 
@@ -70,6 +73,10 @@ public final class HttpConnector implements Connector {
   /** Lets these devices use only the cores that nothing else on this machine wants. */
   public void runAtLowPriority() {
     loops.forEach(loop -> loop.execute(() -> Libc.NICE.call(NICENESS)));
+  }
+
+  public boolean hasAllStandbys() {
+    return connections.stream().allMatch(HttpConnection::hasStandby);
   }
 
   /** Has each connection give up the first node of its route, and retry what it has under way. */

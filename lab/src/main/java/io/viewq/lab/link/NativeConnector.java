@@ -58,7 +58,11 @@ public final class NativeConnector implements Connector {
 
   private ViewqClient newClient(Credentials own) {
     // The fleet bounds its own calls, at about one for each device.
-    return own.javaClient(someNodes()).threads(threads).maxPending(Integer.MAX_VALUE).build();
+    return own.withOwnSessions()
+        .javaClient(someNodes())
+        .threads(threads)
+        .maxPending(Integer.MAX_VALUE)
+        .build();
   }
 
   private List<String> someNodes() {

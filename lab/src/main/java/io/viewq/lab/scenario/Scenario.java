@@ -36,6 +36,7 @@ public enum Scenario {
   SLOW_LINK(SlowSequencer.LINK, 10, "20s"),
   STAMPEDE_SPREAD(Stampede.SPREAD, 3, "2s"),
   STAMPEDE_ONE_NODE(Stampede.ONE_NODE, 10, "2s"),
+  STAMPEDE_STANDBY(Stampede.STANDBY, 10, "2s"),
   STAMPEDE_ONE_GROUP(Stampede.ONE_GROUP, 3, "2s"),
   STAMPEDE_WAITING(Stampede.WAITING, 3, "2s"),
   FLUSH_BACKLOG(new FlushBacklog(), 10, "2s"),

@@ -31,6 +31,8 @@ import java.util.stream.IntStream;
 enum Stampede implements Script {
   SPREAD,
   ONE_NODE,
+  /** Like {@link #ONE_NODE}, but each device has a standby there, and needs no handshake. */
+  STANDBY,
   ONE_GROUP,
   WAITING;
 
@@ -50,10 +52,14 @@ enum Stampede implements Script {
         new Access(/* http= */ true, others, setup.access().threads()));
     stage.trials(
         trial -> {
-          try (ViewqClient client = stage.cluster().client();
-              SingleClaimers herd = new SingleClaimers(stage, connector(stage, victim))) {
+          HttpConnector connector = connector(stage, victim);
+          try (SingleClaimers herd = new SingleClaimers(stage, connector);
+              ViewqClient client = stage.cluster().client()) {
             herd.gather(client, zones(stage));
             prepare(herd);
+            if (this == STANDBY) {
+              Stage.await("the herd's standbys", Duration.ofMinutes(1), connector::hasAllStandbys);
+            }
             stage.gauge("connections, with the herd's").count(stage.inspector().countConnections());
             Thread.sleep(TIME_TO_SETTLE);
             Waits waits = stage.waitsDuring(() -> stampede(stage, herd, trial.harm(victim)));
@@ -85,14 +91,15 @@ enum Stampede implements Script {
     herd.awaitAnswers();
     stage
         .gauge("all answered after, ms")
-        .atMost(stage.cluster().config().isSecure() ? 2_000 : 1_000)
+        .atMost(this == STANDBY ? 450 : stage.cluster().config().isSecure() ? 1_300 : 1_000)
         .count(Duration.between(death, Instant.now()).toMillis());
     Thread.sleep(Duration.between(Instant.now(), death.plus(stage.setup().duration())));
   }
 
   /** Each device starts on the victim, and has one other node to turn to. */
   private HttpConnector connector(Stage stage, LocalNode victim) throws InterruptedException {
-    List<Address> refuges = this == ONE_NODE ? List.of(emptiestSurvivor(stage)) : survivors(stage);
+    List<Address> refuges =
+        this == ONE_NODE || this == STANDBY ? List.of(emptiestSurvivor(stage)) : survivors(stage);
     List<List<Address>> routes =
         IntStream.range(0, stage.setup().scaled(HERD))
             .mapToObj(device -> List.of(victim.address(), refuges.get(device % refuges.size())))
@@ -100,7 +107,9 @@ enum Stampede implements Script {
     // A real herd makes its handshakes on thousands of processors of its own. So this one must
     // neither be the limit, nor take the cores of the nodes and the other devices.
     int threads = 2 * stage.setup().access().threads();
-    HttpConnector connector = new HttpConnector(routes, stage.credentials(), threads);
+    HttpConnector connector =
+        new HttpConnector(
+            routes, stage.credentials(), threads, /* keepsStandbys= */ this == STANDBY);
     connector.runAtLowPriority();
     return connector;
   }

@@ -14,6 +14,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -53,6 +54,23 @@ class HttpConnectorTest {
   }
 
   @Test
+  void aLateCopyStaysOpenWhileTheStandbyGetsAnother() throws Exception {
+    CompletableFuture<HttpExchange> first = new CompletableFuture<>();
+    List<Address> nodes =
+        List.of(node(first::complete), node(_ -> reply(first.join(), 200, REPLAYED_CLAIM)));
+
+    try (HttpConnector connector = new HttpConnector(nodes, Credentials.NONE, 1, 1)) {
+      Link link = connector.open("z", "w").get();
+      while (!connector.hasAllStandbys()) {
+        Thread.sleep(10);
+      }
+
+      assertThat(link.send(new Operation.Claim("q")).get().tookEffect()).isTrue();
+      assertThat(claimKeys).containsExactly("s:1", "s:1");
+    }
+  }
+
+  @Test
   void reportsAFinalRefusal() throws Exception {
     List<Address> nodes = List.of(node(exchange -> reply(exchange, 410, "session_expired")));
 
@@ -67,6 +85,7 @@ class HttpConnectorTest {
   private Address node(HttpHandler claims) throws IOException {
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/live", e -> reply(e, 200, "{}"));
     server.createContext("/v1/zones/z/sessions", e -> reply(e, 200, "{\"session\": \"s\"}"));
     server.createContext(
         "/v1/zones/z/claim",
