@@ -37,8 +37,8 @@ public final class Key implements Comparable<Key> {
   /** Saves whoever only weighs the key a cache miss on its array. */
   private final int length;
 
-  /** Only {@link Rows} sets it. */
-  @Nullable Slot<?> slot;
+  /** Null unless that is cached: see {@link Slot#beRememberedBy}. */
+  @Nullable Slot slot;
 
   private Key(byte[] bytes) {
     this.bytes = bytes;
@@ -54,29 +54,52 @@ public final class Key implements Comparable<Key> {
   /** Returns the key with a tag and two texts. */
   public static Key of(int tag, String first, String second) {
     byte[] utf8 = second.getBytes(UTF_8);
-    Key key = withRoomFor(tag, first, utf8.length);
-    System.arraycopy(utf8, 0, key.bytes, key.length - 1 - utf8.length, utf8.length);
-    return key;
+    return of(tag, first.getBytes(UTF_8), utf8, 0, utf8.length);
+  }
+
+  public static Key of(int tag, Name first, Name second) {
+    return of(tag, first, second.utf8(), 0, second.length());
+  }
+
+  /** The same, with the second text in a part of an array. */
+  public static Key of(int tag, Name first, byte[] second, int from, int length) {
+    return of(tag, first.utf8(), second, from, length);
   }
 
   /** The same, with the second text read from a row, and not decoded. */
-  public static Key of(int tag, String first, RowReader second) {
+  public static Key of(int tag, Name first, RowReader second) {
     int length = second.upTo(second.remaining()) - 1;
     if (length < 0) {
       throw RowReader.malformed("a field is missing");
     }
-    Key key = withRoomFor(tag, first, length);
-    second.raw(key.bytes, key.length - 1 - length, length);
-    return key;
+    byte[] bytes = new byte[lengthOf(first.utf8(), length)];
+    second.raw(bytes, frame(bytes, tag, first.utf8(), length), length);
+    return new Key(bytes);
   }
 
-  private static Key withRoomFor(int tag, String first, int secondLength) {
-    byte[] utf8 = first.getBytes(UTF_8);
-    byte[] bytes = new byte[utf8.length + secondLength + 3];
-    bytes[0] = (byte) tag;
-    putText(utf8, bytes, 1);
-    bytes[bytes.length - 1] = END;
+  private static Key of(int tag, byte[] first, byte[] second, int from, int length) {
+    byte[] bytes = new byte[lengthOf(first, length)];
+    System.arraycopy(second, from, bytes, frame(bytes, tag, first, length), length);
     return new Key(bytes);
+  }
+
+  static int lengthOf(byte[] first, int secondLength) {
+    return first.length + secondLength + 3;
+  }
+
+  /** Writes all of a key of two texts but the second, and returns where that belongs. */
+  static int frame(byte[] target, int tag, byte[] first, int secondLength) {
+    target[0] = (byte) tag;
+    int at = putText(first, target, 1);
+    target[at + secondLength] = END;
+    return at;
+  }
+
+  /** Returns the key with the same fields and another tag. */
+  public Key withTag(int tag) {
+    byte[] other = bytes.clone();
+    other[0] = (byte) tag;
+    return new Key(other);
   }
 
   /** Returns the second text of a key that was made {@link #of} two. */
@@ -193,7 +216,14 @@ public final class Key implements Comparable<Key> {
     }
 
     public Builder text(String value) {
-      byte[] utf8 = value.getBytes(UTF_8);
+      return text(value.getBytes(UTF_8));
+    }
+
+    public Builder text(Name value) {
+      return text(value.utf8());
+    }
+
+    private Builder text(byte[] utf8) {
       reserve(utf8.length + 1);
       size = putText(utf8, bytes, size);
       return this;
@@ -244,6 +274,11 @@ public final class Key implements Comparable<Key> {
     public String text() {
       int start = offset;
       return new String(bytes, start, skipText().offset - 1 - start, UTF_8);
+    }
+
+    public Name name() {
+      int start = offset;
+      return Name.of(bytes, start, skipText().offset - 1 - start);
     }
 
     public Reader skipText() {

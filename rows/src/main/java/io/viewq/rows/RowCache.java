@@ -43,6 +43,9 @@ public final class RowCache {
   /** Empty between calls. */
   final RowWriter out = new RowWriter();
 
+  /** Where a key is spelled that may not need an object. */
+  byte[] soughtKey = new byte[64];
+
   long packedBytes;
 
   private final List<Rows<?>> kinds = new ArrayList<>();
@@ -123,8 +126,8 @@ public final class RowCache {
 
   private long draft(SlotRing ring, long budgetBytes) {
     long endBytes = ring.bytes - budgetBytes;
-    for (Slot<?> slot; ring.bytes > endBytes && (slot = ring.oldest()) != null; ) {
-      slot.moveTo(slot.draft(isCarrying) ? carried : drafted);
+    for (Slot slot; ring.bytes > endBytes && (slot = ring.oldest()) != null; ) {
+      slot.moveTo(kindOf(slot).draft(slot, isCarrying) ? carried : drafted);
     }
     return ring.bytes - endBytes;
   }
@@ -156,7 +159,7 @@ public final class RowCache {
       fileOldestWritten();
     }
     while (clean.bytes + written.bytes + unwrittenBytes() > capacityBytes) {
-      Slot<?> oldest = clean.oldest();
+      Slot oldest = clean.oldest();
       if (oldest == null && written.bytes > 0) {
         fileOldestWritten();
       } else if (oldest == null) {
@@ -165,7 +168,7 @@ public final class RowCache {
         oldest.wasRead = false;
         oldest.moveTo(clean);
       } else {
-        oldest.evict();
+        kindOf(oldest).evict(oldest);
       }
     }
   }
@@ -207,8 +210,8 @@ public final class RowCache {
   }
 
   private void writeAll(SlotRing ring, Changes changes) {
-    for (Slot<?> slot = ring.oldest(); slot != null; slot = ring.oldest()) {
-      slot.write(changes);
+    for (Slot slot = ring.oldest(); slot != null; slot = ring.oldest()) {
+      kindOf(slot).write(slot, changes);
       fileAsWritten(slot);
     }
     trim();
@@ -218,13 +221,17 @@ public final class RowCache {
     fileAsWritten(Objects.requireNonNull(written.oldest()));
   }
 
-  private void fileAsWritten(Slot<?> slot) {
-    slot.stored = slot.row != null;
+  private void fileAsWritten(Slot slot) {
+    slot.stored = slot.row() != null;
     if (slot.isCold) {
-      slot.evict();
+      kindOf(slot).evict(slot);
     } else {
       slot.moveTo(clean);
     }
+  }
+
+  private static Rows<?> kindOf(Slot cached) {
+    return Objects.requireNonNull(cached.rows);
   }
 
   private <V> Rows<V> add(Table table, RowCodec<V> codec, @Nullable Key rowCounter) {

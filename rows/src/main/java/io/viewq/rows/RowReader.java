@@ -104,6 +104,15 @@ public final class RowReader {
     return new String(bytes, advance(length), length, UTF_8);
   }
 
+  public Name name() {
+    return present(optionalName());
+  }
+
+  public @Nullable Name optionalName() {
+    int length = unsignedInt() - 1;
+    return length < 0 ? null : Name.of(bytes, advance(length), length);
+  }
+
   public ByteString bytes() {
     return present(optionalBytes());
   }

@@ -86,7 +86,15 @@ public final class RowWriter {
     return text(utf8, 0, utf8.length);
   }
 
-  RowWriter text(byte[] utf8, int offset, int length) {
+  public RowWriter name(Name value) {
+    return text(value.utf8(), 0, value.length());
+  }
+
+  public RowWriter optionalName(@Nullable Name value) {
+    return value == null ? unsigned(0) : name(value);
+  }
+
+  public RowWriter text(byte[] utf8, int offset, int length) {
     return unsigned(length + 1L).raw(utf8, offset, length);
   }
 

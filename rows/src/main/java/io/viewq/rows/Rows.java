@@ -1,6 +1,8 @@
 package io.viewq.rows;
 
+import io.viewq.group.Invariant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,13 +24,13 @@ public final class Rows<V> {
   }
 
   /** A slot, its cells in the table and its key, without the key's bytes. */
-  private static final int SLOT_BYTES = 160;
+  private static final int SLOT_BYTES = 168;
 
   private final RowCache cache;
   private final Table table;
   private final RowCodec<V> codec;
   private final RowCounter rowCounter;
-  private final SlotTable<V> slots = new SlotTable<>();
+  private final SlotTable slots = new SlotTable();
   private PackedRows packed = new PackedRows();
 
   /** See {@link RowCache#draft}. No look-up needs them, since their slots stay until written. */
@@ -61,53 +63,69 @@ public final class Rows<V> {
   }
 
   private void resume(Key key, CarriedRows.Kind kind, RowReader row) {
-    Slot<V> slot = slot(key, false);
     if (kind == CarriedRows.Kind.WITHDRAWN) {
-      drop(slot);
+      dropIfCached(key);
     } else {
-      set(slot, codec.read(slot.key, row), cache.dirty);
-      slot.stored = kind == CarriedRows.Kind.CHANGED;
+      set(key, codec.read(key, row), false, cache.dirty).stored = kind == CarriedRows.Kind.CHANGED;
     }
   }
 
   /** Must hear of an unchanged row that its {@link CarryRule} has ceased to choose. */
   public void stopCarrying(Key key) {
-    Slot<V> slot = find(key);
-    if (slot != null && withdraw(slot)) {
+    Slot slot = find(key);
+    if (slot != null && withdraw(slot) && slot.ring != cache.dirty) {
       slot.moveTo(cache.dirty);
     }
   }
 
+  /**
+   * Returns the key {@linkplain Key#of of} two texts. If the cache knows it, that is the row's own
+   * key, which remembers the row, and no object is made.
+   */
+  public Key keyOf(int tag, Name first, byte[] second, int from, int length) {
+    int keyLength = Key.lengthOf(first.utf8(), length);
+    byte[] sought = cache.soughtKey;
+    if (sought.length < keyLength) {
+      sought = cache.soughtKey = new byte[keyLength];
+    }
+    System.arraycopy(second, from, sought, Key.frame(sought, tag, first.utf8(), length), length);
+    Slot slot = slots.get(sought, keyLength, slots.hashOf(sought, keyLength));
+    return slot != null ? slot.key : Key.wrap(Arrays.copyOf(sought, keyLength));
+  }
+
   /** Returns the row, and caches it, or its absence if that took a look-up. */
   public @Nullable V get(Key key) {
-    Slot<V> slot = find(key);
-    if (slot != null) {
-      slot.wasRead = true;
-      return slot.row;
+    Slot slot = find(key);
+    if (slot == null) {
+      return rowCounter.isAllCached() ? null : fetch(key);
     }
-    if (rowCounter.isAllCached()) {
-      return null;
-    }
+    slot.wasRead = true;
+    return rowIn(slot);
+  }
+
+  private @Nullable V fetch(Key key) {
     V row = load(key);
     if (row != null) {
       rowCounter.uncached--;
     }
-    set(slot(key, row != null), row, cache.clean);
+    set(key, row, row != null, cache.clean);
     return row;
   }
 
   /** Returns the row for reading only, and leaves the cache as it is. */
   public @Nullable V peek(Key key) {
-    Slot<V> slot = find(key);
-    return slot == null ? load(key) : slot.row;
+    Slot slot = find(key);
+    return slot == null ? load(key) : rowIn(slot);
   }
 
   /** Whether none of the keys has a row. Leaves the cache as it is. */
   public boolean lacksAll(List<Key> keys) {
     List<Key> unknown = new ArrayList<>(keys.size());
     for (Key key : keys) {
-      Slot<V> slot = find(key);
-      if (slot != null ? slot.row != null : !rowCounter.isAllCached() && packed.get(key) != null) {
+      Slot slot = find(key);
+      if (slot != null
+          ? slot.row() != null
+          : !rowCounter.isAllCached() && packed.get(key) != null) {
         return false;
       } else if (slot == null) {
         unknown.add(key);
@@ -123,25 +141,43 @@ public final class Rows<V> {
 
   /** Sets the row, or records that it was changed in place. */
   public void put(Key key, V row) {
-    set(slot(key, true), row, cache.dirty);
+    set(key, row, true, cache.dirty);
+  }
+
+  /**
+   * Like {@link #put}, for a row that is its own slot and whose weight is as it was. After its
+   * first change, that only tests a flag.
+   */
+  @SuppressWarnings("unchecked") // A slot of these rows has their type.
+  public void changed(Slot row) {
+    if (!row.hasChanged) {
+      put(row.key, (V) row);
+    }
+  }
+
+  /** The same, for one whose {@link RowCodec#heapBytes} have grown by that much. */
+  @SuppressWarnings("unchecked")
+  public void changed(Slot row, int moreBytes) {
+    if (row.hasChanged) {
+      row.weigh(row.weight + moreBytes, cache.dirty);
+    } else {
+      put(row.key, (V) row);
+    }
   }
 
   /** Like {@link #put}, for a row that the caller knows not to exist. */
   public void create(Key key, V row) {
-    set(slot(key, false), row, cache.dirty);
+    set(key, row, false, cache.dirty);
   }
 
   /** Like {@link #put}, for a large row that is unlikely to be read: it leaves once written. */
   public void putAway(Key key, V row) {
-    Slot<V> slot = slot(key, true);
-    set(slot, row, cache.dirty);
-    slot.isCold = true;
+    set(key, row, true, cache.dirty).isCold = true;
   }
 
   /** Like {@link #putAway}, for a row that the caller knows not to exist. */
   public void createAway(Key key, V row) {
-    create(key, row);
-    putAway(key, row);
+    set(key, row, false, cache.dirty).isCold = true;
   }
 
   /**
@@ -149,10 +185,7 @@ public final class Rows<V> {
    * write-back, so it burdens neither the cache nor the collector. Do not use the object again.
    */
   public void pack(Key key, V row) {
-    Slot<V> slot = find(key);
-    if (slot != null) {
-      drop(slot);
-    }
+    dropIfCached(key);
     Changes.Row outdated = drafted.isEmpty() ? null : drafted.remove(key);
     draftedBytes -= outdated == null ? 0 : outdated.sizeBytes();
     rowCounter.uncached++;
@@ -162,11 +195,13 @@ public final class Rows<V> {
 
   /** Deletes the row, and remembers its absence if finding that out would take a look-up. */
   public void delete(Key key) {
-    Slot<V> slot = slot(key, true);
-    if (slot.stored || !rowCounter.isAllCached()) {
-      set(slot, null, slot.stored ? cache.dirty : cache.clean);
-    } else {
+    Slot slot = find(key);
+    if (slot == null || slot.stored) {
+      set(key, null, true, cache.dirty);
+    } else if (rowCounter.isAllCached()) {
       drop(slot);
+    } else {
+      set(key, null, false, cache.clean);
     }
   }
 
@@ -184,10 +219,9 @@ public final class Rows<V> {
   }
 
   private void discard(Key key, SlotRing ring) {
-    Slot<V> slot = slot(key, true);
-    if (slot.stored) {
-      set(slot, null, ring);
-      slot.isCold = true;
+    Slot slot = find(key);
+    if (slot == null || slot.stored) {
+      set(key, null, true, ring).isCold = true;
     } else {
       drop(slot);
     }
@@ -196,14 +230,14 @@ public final class Rows<V> {
   /** Remembers that a row does not exist, which the caller knows. */
   public void noteAbsent(Key key) {
     if (!rowCounter.isAllCached() && !isCached(key)) {
-      set(slot(key, false), null, cache.clean);
+      set(key, null, false, cache.clean);
     }
   }
 
   /** Stops remembering that a row does not exist, as that is unlikely to be asked again. */
   public void forgetAbsence(Key key) {
-    Slot<V> slot = find(key);
-    if (slot != null && slot.row == null && !slot.stored) {
+    Slot slot = find(key);
+    if (slot != null && slot.row() == null && !slot.stored) {
       drop(slot);
     }
   }
@@ -269,12 +303,12 @@ public final class Rows<V> {
     }
   }
 
-  void write(Slot<V> slot, Changes changes) {
+  void write(Slot slot, Changes changes) {
     changes.add(table, encode(slot));
   }
 
-  boolean draft(Slot<V> slot, boolean mayCarry) {
-    V kept = mayCarry ? slot.row : null;
+  boolean draft(Slot slot, boolean mayCarry) {
+    V kept = mayCarry ? rowIn(slot) : null;
     if (carried == null || kept == null || !carryRule.carries(kept, slot.hasChanged)) {
       withdraw(slot);
       draftUnderOwnKey(slot);
@@ -284,12 +318,11 @@ public final class Rows<V> {
     carried.add(
         slot.keyBytes, slot.stored ? CarriedRows.Kind.CHANGED : CarriedRows.Kind.NEW, cache.out);
     slot.carriedRound = carried.round;
-    slot.hasChanged = false;
     return true;
   }
 
   /** Returns whether the next write-back would have carried it. */
-  private boolean withdraw(Slot<V> slot) {
+  private boolean withdraw(Slot slot) {
     if (slot.carriedRound == 0 || carried == null || slot.carriedRound != carried.round) {
       return false;
     }
@@ -298,83 +331,110 @@ public final class Rows<V> {
     return true;
   }
 
-  private void draftUnderOwnKey(Slot<V> slot) {
+  private void draftUnderOwnKey(Slot slot) {
     Changes.Row row = encode(slot);
     Changes.Row former = drafted.put(slot.key, row);
     draftedBytes += row.sizeBytes() - (former == null ? 0 : former.sizeBytes());
     slot.stored = true; // So that a deletion before the write-back is written too.
   }
 
-  private Changes.Row encode(Slot<V> slot) {
-    return new Changes.Row(slot.key, slot.row == null ? null : codec.encode(slot.row, cache.out));
+  private Changes.Row encode(Slot slot) {
+    V row = rowIn(slot);
+    return new Changes.Row(slot.key, row == null ? null : codec.encode(row, cache.out));
   }
 
-  void evict(Slot<V> slot) {
-    if (slot.row != null) {
+  void evict(Slot slot) {
+    if (slot.row() != null) {
       rowCounter.uncached++;
     }
     drop(slot);
   }
 
-  private void set(Slot<V> slot, @Nullable V row, SlotRing ring) {
-    setRow(slot, row);
-    slot.isCold = false;
-    slot.hasChanged = true;
-    slot.weigh(weightOf(slot.keyLength, row), ring);
-  }
-
-  // Storing a reference costs a barrier, even if it is the same.
+  /** Returns the row's slot. */
   @SuppressWarnings("ReferenceEquality")
-  private void setRow(Slot<V> slot, @Nullable V row) {
-    if (row == slot.row) {
-      return;
+  private Slot set(Key key, @Nullable V row, boolean storedIfUncached, SlotRing ring) {
+    Slot former = rememberedBy(key);
+    int hash = former != null ? former.hash : slots.hashOf(key.bytes(), key.length());
+    former = former != null ? former : slots.get(key.bytes(), key.length(), hash);
+    rowCounter.cached += (row == null ? 0 : 1) - (former == null || former.row() == null ? 0 : 1);
+    Slot slot = row instanceof Slot own ? own : boxFor(key, row, former);
+    if (slot != former) {
+      enter(slot, hash, former, storedIfUncached);
     }
-    rowCounter.cached += (row == null ? 0 : 1) - (slot.row == null ? 0 : 1);
-    slot.row = row;
+    slot.beRememberedBy(key);
     if (row == null) {
       withdraw(slot);
     }
+    slot.weigh(weightOf(key.length(), row), ring);
+    slot.isCold = false;
+    slot.hasChanged = ring == cache.dirty;
+    return slot;
   }
 
-  /** Other keys may still remember the slot, so it must not keep its row on the heap. */
-  private void drop(Slot<V> slot) {
-    setRow(slot, null);
-    slot.leaveRing();
-    slot.key.slot = null;
+  private static Slot boxFor(Key key, @Nullable Object row, @Nullable Slot former) {
+    Slot.Box box = former instanceof Slot.Box same ? same : new Slot.Box(key);
+    box.row = row;
+    return box;
+  }
+
+  /** It takes over from the former slot of its key, if there is one. */
+  private void enter(Slot slot, int hash, @Nullable Slot former, boolean storedIfUncached) {
+    Invariant.check(!slot.isCached(), "a row is put under another row's key");
+    slot.hash = hash;
+    slot.stored = former == null ? storedIfUncached : former.stored;
+    slot.carriedRound = former == null ? 0 : former.carriedRound;
+    if (former == null) {
+      slots.add(slot);
+    } else {
+      slots.replace(former, slot);
+      former.leaveCache();
+    }
+    slot.rows = this;
+    slot.key.slot = slot;
+    slot.enteredCache();
+  }
+
+  private void dropIfCached(Key key) {
+    Slot slot = find(key);
+    if (slot != null) {
+      drop(slot);
+    }
+  }
+
+  private void drop(Slot slot) {
+    if (slot.row() != null) {
+      rowCounter.cached--;
+      withdraw(slot);
+    }
     slots.remove(slot);
+    slot.leaveCache();
   }
 
   private int weightOf(int keyLength, @Nullable V row) {
     return SLOT_BYTES + keyLength + (row == null ? 0 : codec.heapBytes(row));
   }
 
-  private @Nullable Slot<V> find(Key key) {
-    Slot<V> slot = rememberedBy(key);
-    if (slot == null) {
-      slot = slots.get(key, slots.hashOf(key));
-      key.slot = slot;
+  private @Nullable Slot find(Key key) {
+    Slot slot = rememberedBy(key);
+    return slot != null ? slot : search(key);
+  }
+
+  private @Nullable Slot search(Key key) {
+    Slot slot = slots.get(key.bytes(), key.length(), slots.hashOf(key.bytes(), key.length()));
+    if (slot != null) {
+      slot.beRememberedBy(key);
     }
     return slot;
   }
 
-  private Slot<V> slot(Key key, boolean storedIfUncached) {
-    Slot<V> slot = rememberedBy(key);
-    if (slot == null) {
-      int hash = slots.hashOf(key);
-      slot = slots.get(key, hash);
-      if (slot == null) {
-        slot = new Slot<>(this, key, hash, storedIfUncached);
-        slots.add(slot);
-      }
-      key.slot = slot;
-    }
-    return slot;
+  private @Nullable Slot rememberedBy(Key key) {
+    Slot slot = key.slot;
+    return slot != null && slot.rows == this ? slot : null;
   }
 
   @SuppressWarnings("unchecked") // A slot of these rows has their type.
-  private @Nullable Slot<V> rememberedBy(Key key) {
-    Slot<?> slot = key.slot;
-    return slot != null && slot.rows == this && slot.isCached() ? (Slot<V>) slot : null;
+  private @Nullable V rowIn(Slot slot) {
+    return (V) slot.row();
   }
 
   private @Nullable V load(Key key) {

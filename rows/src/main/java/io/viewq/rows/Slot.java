@@ -2,17 +2,33 @@ package io.viewq.rows;
 
 import org.jspecify.annotations.Nullable;
 
-/** A cached row, or its absence. */
-final class Slot<V> extends SlotRing.Link {
-  final Rows<V> rows;
-  final Key key;
+/**
+ * A row's place in a {@link RowCache}. The rows that every operation touches extend this class, so
+ * each is its own slot. Any other row, and the absence of one, gets a {@link Box}.
+ */
+public abstract class Slot {
+  public final Key key;
 
-  // These spare a visit to the key.
+  /** Spares a search the visit to the key. */
   final byte[] keyBytes;
-  final int keyLength;
-  final int hash;
 
-  @Nullable V row;
+  // These four are null unless it is cached.
+  @Nullable Rows<?> rows;
+  @Nullable SlotRing ring;
+  @Nullable Slot previous;
+  @Nullable Slot next;
+
+  /**
+   * The one key besides its own that remembers it. It must know them all, or they would keep it on
+   * the heap once it has left the cache.
+   */
+  private @Nullable Key otherKey;
+
+  int hash;
+  int weight;
+
+  /** The {@link CarriedRows#round} in which it last got a record there, or 0. */
+  int carriedRound;
 
   /** Whether the store may have a row with this key, now or after the next write-back begins. */
   boolean stored;
@@ -22,62 +38,84 @@ final class Slot<V> extends SlotRing.Link {
   /** Whether to drop it as soon as it has been written. */
   boolean isCold;
 
-  /** Whether its row has changed since the last write-back. */
+  /** Whether it is among the dirty, and has changed since it was last written or carried. */
   boolean hasChanged;
 
-  /** The {@link CarriedRows#round} in which it last got a record there, or 0. */
-  int carriedRound;
-
-  private @Nullable SlotRing ring;
-  private int bytes;
-
-  Slot(Rows<V> rows, Key key, int hash, boolean stored) {
-    this.rows = rows;
+  protected Slot(Key key) {
     this.key = key;
     this.keyBytes = key.bytes();
-    this.keyLength = key.length();
-    this.hash = hash;
-    this.stored = stored;
   }
 
-  boolean isCached() {
+  /** Whether this very object is in the cache. Otherwise another may stand for its row. */
+  public final boolean isCached() {
     return ring != null;
   }
 
+  /** Is called as it enters the cache, and must not call that. */
+  protected void enteredCache() {}
+
+  /** The same as it leaves, whether it was evicted, deleted or replaced. */
+  protected void leftCache() {}
+
+  /** Takes a key that equals its own. */
+  @SuppressWarnings("ReferenceEquality")
+  final void beRememberedBy(Key equal) {
+    if (equal != key) {
+      forget(otherKey);
+      otherKey = equal;
+    }
+    equal.slot = this;
+  }
+
+  final void leaveCache() {
+    leaveRing();
+    forget(key);
+    if (otherKey != null) {
+      forget(otherKey);
+      otherKey = null;
+    }
+    rows = null;
+    leftCache();
+  }
+
   /** Gives it a new weight, in that ring. If it is there already, it keeps its place. */
-  void weigh(int newBytes, SlotRing target) {
+  final void weigh(int bytes, SlotRing target) {
     if (ring != target) {
       moveTo(target);
     }
-    target.bytes += newBytes - bytes;
-    bytes = newBytes;
+    target.bytes += bytes - weight;
+    weight = bytes;
   }
 
-  void moveTo(SlotRing target) {
+  final void moveTo(SlotRing target) {
     leaveRing();
     target.add(this);
-    target.bytes += bytes;
-    ring = target;
   }
 
-  void leaveRing() {
+  private void leaveRing() {
+    hasChanged = false;
     if (ring != null) {
-      SlotRing.remove(this);
-      ring.bytes -= bytes;
-      ring = null;
+      ring.remove(this);
     }
   }
 
-  void write(Changes changes) {
-    rows.write(this, changes);
+  @SuppressWarnings("ReferenceEquality")
+  private void forget(@Nullable Key holder) {
+    if (holder != null && holder.slot == this) {
+      holder.slot = null;
+    }
   }
 
-  /** Returns whether it is carried. */
-  boolean draft(boolean mayCarry) {
-    return rows.draft(this, mayCarry);
+  /** The slot of a row that is not its own, or of the absence of a row. */
+  static final class Box extends Slot {
+    @Nullable Object row;
+
+    Box(Key key) {
+      super(key);
+    }
   }
 
-  void evict() {
-    rows.evict(this);
+  final @Nullable Object row() {
+    return this instanceof Box box ? box.row : this;
   }
 }

@@ -4,30 +4,44 @@ import org.jspecify.annotations.Nullable;
 
 /** Slots in the order of their arrival, and their total weight. */
 final class SlotRing {
-  /** A member of a ring. On its own, it is linked to itself. */
-  static class Link {
-    private Link previous = this;
-    private Link next = this;
-  }
-
-  private final Link anchor = new Link();
+  private @Nullable Slot oldest;
+  private @Nullable Slot newest;
   long bytes;
 
-  @Nullable Slot<?> oldest() {
-    return anchor.next instanceof Slot<?> slot ? slot : null;
+  @Nullable Slot oldest() {
+    return oldest;
   }
 
-  void add(Link link) {
-    link.previous = anchor.previous;
-    link.next = anchor;
-    anchor.previous.next = link;
-    anchor.previous = link;
+  /** Takes a slot that is in no ring. */
+  void add(Slot slot) {
+    Slot last = newest;
+    if (last == null) {
+      oldest = slot;
+    } else {
+      last.next = slot;
+    }
+    slot.previous = last;
+    slot.ring = this;
+    newest = slot;
+    bytes += slot.weight;
   }
 
-  static void remove(Link link) {
-    link.previous.next = link.next;
-    link.next.previous = link.previous;
-    link.previous = link;
-    link.next = link;
+  void remove(Slot slot) {
+    Slot previous = slot.previous;
+    Slot next = slot.next;
+    if (previous == null) {
+      oldest = next;
+    } else {
+      previous.next = next;
+    }
+    if (next == null) {
+      newest = previous;
+    } else {
+      next.previous = previous;
+    }
+    slot.previous = null;
+    slot.next = null;
+    slot.ring = null;
+    bytes -= slot.weight;
   }
 }

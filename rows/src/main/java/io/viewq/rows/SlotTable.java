@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Finds slots by their keys. A {@link java.util.HashMap} would put its node and the key's object on
  * the way, each a miss in the processor's cache. Here an absent key costs one miss in all.
  */
-final class SlotTable<V> {
+final class SlotTable {
   private static final int LEAST_CELLS = 8;
   private static final int FREE = 0;
 
@@ -18,28 +18,33 @@ final class SlotTable<V> {
 
   // By cell. At most half are in use, and a slot is in the first free one from its hash on.
   private int[] hashes = new int[LEAST_CELLS];
-  private @Nullable Slot<?>[] slots = new Slot<?>[LEAST_CELLS];
+  private @Nullable Slot[] slots = new Slot[LEAST_CELLS];
 
   private int size;
 
-  int hashOf(Key key) {
-    return Key.hash(seed, key.bytes(), 0, key.length()) | Integer.MIN_VALUE;
+  /** Like the next, takes a key in the first bytes of an array. */
+  int hashOf(byte[] key, int length) {
+    return Key.hash(seed, key, 0, length) | Integer.MIN_VALUE;
   }
 
-  @SuppressWarnings("unchecked") // It has only what was added.
-  @Nullable Slot<V> get(Key key, int hash) {
+  @Nullable Slot get(byte[] key, int length, int hash) {
     int mask = hashes.length - 1;
     for (int cell = hash & mask; hashes[cell] != FREE; cell = (cell + 1) & mask) {
-      Slot<?> slot = hashes[cell] == hash ? slots[cell] : null;
-      if (slot != null && Arrays.equals(slot.keyBytes, key.bytes())) {
-        return (Slot<V>) slot;
+      Slot slot = hashes[cell] == hash ? slots[cell] : null;
+      if (slot != null && Arrays.equals(slot.keyBytes, 0, slot.keyBytes.length, key, 0, length)) {
+        return slot;
       }
     }
     return null;
   }
 
+  /** Puts a slot in the place of one that it has, with the same key. */
+  void replace(Slot former, Slot slot) {
+    slots[cellOf(former)] = slot;
+  }
+
   /** Takes a slot whose key it lacks. */
-  void add(Slot<V> slot) {
+  void add(Slot slot) {
     if (2 * ++size > hashes.length) {
       resize(2 * hashes.length);
     }
@@ -47,12 +52,9 @@ final class SlotTable<V> {
   }
 
   /** Takes a slot that it has, and moves up those that had to pass its cell. */
-  void remove(Slot<V> slot) {
+  void remove(Slot slot) {
     int mask = hashes.length - 1;
-    int gap = slot.hash & mask;
-    while (!Objects.requireNonNull(slots[gap]).equals(slot)) {
-      gap = (gap + 1) & mask;
-    }
+    int gap = cellOf(slot);
     for (int cell = (gap + 1) & mask; hashes[cell] != FREE; cell = (cell + 1) & mask) {
       if (((cell - hashes[cell]) & mask) >= ((cell - gap) & mask)) {
         hashes[gap] = hashes[cell];
@@ -72,7 +74,17 @@ final class SlotTable<V> {
     return Arrays.stream(slots).filter(Objects::nonNull).map(slot -> slot.key).toList();
   }
 
-  private void place(int hash, @Nullable Slot<?> slot) {
+  @SuppressWarnings("ReferenceEquality")
+  private int cellOf(Slot slot) {
+    int mask = hashes.length - 1;
+    int cell = slot.hash & mask;
+    while (Objects.requireNonNull(slots[cell]) != slot) {
+      cell = (cell + 1) & mask;
+    }
+    return cell;
+  }
+
+  private void place(int hash, @Nullable Slot slot) {
     int mask = hashes.length - 1;
     int cell = hash & mask;
     while (hashes[cell] != FREE) {
@@ -84,9 +96,9 @@ final class SlotTable<V> {
 
   private void resize(int cells) {
     int[] oldHashes = hashes;
-    @Nullable Slot<?>[] oldSlots = slots;
+    @Nullable Slot[] oldSlots = slots;
     hashes = new int[cells];
-    slots = new Slot<?>[cells];
+    slots = new Slot[cells];
     for (int cell = 0; cell < oldHashes.length; cell++) {
       if (oldHashes[cell] != FREE) {
         place(oldHashes[cell], oldSlots[cell]);

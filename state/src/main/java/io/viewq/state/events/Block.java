@@ -3,6 +3,7 @@ package io.viewq.state.events;
 import com.google.protobuf.ByteString;
 import io.viewq.protocol.wire.Event;
 import io.viewq.rows.Key;
+import io.viewq.rows.Name;
 import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
 import java.util.ArrayList;
@@ -208,7 +209,7 @@ final class Block {
     /** Returns the present event. It can be called once for each. */
     StoredEvent change() {
       hasUnreadTexts = false;
-      Key task = Key.of(/* tag= */ 0, zone, texts);
+      Key task = Key.of(/* tag= */ 0, Name.EMPTY, texts);
       String lock = has(HAS_LOCK) ? texts.text() : null;
       String reason = has(HAS_REASON) ? texts.text() : null;
       ByteString result = has(HAS_RESULT) ? texts.bytes() : null;

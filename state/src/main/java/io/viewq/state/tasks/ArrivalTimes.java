@@ -13,6 +13,14 @@ final class ArrivalTimes {
   long arrivals;
   long deaths;
 
+  void noteArrival(long mark) {
+    arrivals = mark;
+  }
+
+  void noteDeath(long mark) {
+    deaths = mark;
+  }
+
   boolean isAsExpectedBy(Where where) {
     return (!where.hasArrivals() || arrivals == 0 || where.getArrivals() == arrivals)
         && (!where.hasDeaths() || deaths == 0 || where.getDeaths() == deaths);

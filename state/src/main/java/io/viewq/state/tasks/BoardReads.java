@@ -15,6 +15,7 @@ import io.viewq.protocol.wire.TaskPage;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.WorkerInfo;
 import io.viewq.rows.Key;
+import io.viewq.rows.Name;
 import io.viewq.state.events.EventReads;
 import io.viewq.state.events.Scope;
 import java.util.Comparator;
@@ -73,10 +74,10 @@ final class BoardReads {
 
   /** Too long a list is cut, not refused, or the worker could not open a session to work it off. */
   WorkerInfo worker(String zone, String worker, long nowMillis) {
-    tables.room().settleClaimsOf(worker);
+    tables.room().settleClaimsOf(Name.of(worker));
     WorkerInfo.Builder info = WorkerInfo.newBuilder().setWorker(worker);
     int bytes = 0;
-    Key index = Keys.heldBy(zone, worker);
+    Key index = Keys.heldBy(Name.of(zone), Name.of(worker));
     ToIntFunction<Task> resumed = Resumption.countsOf(tables, zone, worker);
     for (IndexEntry entry = tables.indexes().first(index);
         entry != null;
@@ -131,7 +132,7 @@ final class BoardReads {
   private LockInfo.Builder lock(Request request, long nowMillis) throws Refusal {
     String name = request.getGetLock().getLock();
     LockInfo.Builder info = LockInfo.newBuilder().setLock(name);
-    String held = tables.locks().named(request.getZone(), name).heldTask();
+    String held = tables.locks().named(Name.of(request.getZone()), Name.of(name)).heldTask();
     return held == null ? info : info.setTask(task(request, held, nowMillis));
   }
 
@@ -185,7 +186,7 @@ final class BoardReads {
         tables
             .queues()
             .allOf(zone, MAX_QUEUES)
-            .sorted(Comparator.comparing(it -> it.name))
+            .sorted(Comparator.comparing(it -> it.name.text()))
             .toList()) {
       QueueInfo.Builder info =
           waits < MAX_LISTED_WAITS && !oldest.isUsedUp()

@@ -175,7 +175,7 @@ record BulkChanges(Tables tables, Lifecycle lifecycle, long nowMillis) {
       // take this for a sign that the lease had ended when the release began.
       operations.removeIf(it -> it.command.hasRelease() && !it.foundOverdue(task));
     }
-    String heldIn = task.isHeld() ? task.queue : null;
+    String heldIn = task.isHeld() ? task.queue.text() : null;
     for (BulkOperation next : operations) {
       if (heldIn != null
           && !task.isHeld()
@@ -204,7 +204,7 @@ record BulkChanges(Tables tables, Lifecycle lifecycle, long nowMillis) {
   private void update(BulkOperation operation, Task task) {
     Update update = operation.command.getUpdate();
     long priority = update.hasPriority() ? update.getPriority() : task.priority;
-    lifecycle.update(task, operation.queueAfter(task.queue), priority, nowMillis);
+    lifecycle.update(task, operation.queueAfter(task.queue.text()), priority, nowMillis);
   }
 
   private void release(BulkOperation operation, Task task) {

@@ -78,7 +78,7 @@ final class BulkOperation {
   }
 
   boolean matches(Task task) {
-    return takesTag(task.tag) && takesQueue(task.queue) && zone.equals(task.zone);
+    return takesTag(task.tag) && takesQueue(task.queue.text()) && zone.equals(task.zone.text());
   }
 
   boolean mayUpdateSomeOf(Where other) {
@@ -95,7 +95,7 @@ final class BulkOperation {
 
   /** Whether the task is of its zone, and has not changed since the operation began. */
   boolean isNewerThan(Task task) {
-    return task.lastEvent < start.event() && zone.equals(task.zone);
+    return task.lastEvent < start.event() && zone.equals(task.zone.text());
   }
 
   /** Whether it can change a task whose row has that state. */

@@ -129,6 +129,6 @@ final class BulkOperations {
   }
 
   private static boolean maySpare(BulkOperation operation, Task task) {
-    return operation.matches(task) && operation.diverts(task.queue, task.state);
+    return operation.matches(task) && operation.diverts(task.queue.text(), task.state);
   }
 }

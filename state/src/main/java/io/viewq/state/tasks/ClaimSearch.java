@@ -2,6 +2,7 @@ package io.viewq.state.tasks;
 
 import io.viewq.group.Invariant;
 import io.viewq.rows.Key;
+import io.viewq.rows.Name;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -23,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * across it.
  */
 final class ClaimSearch {
-  /** An offer, and the task that a claim must look at first: its own, or that of a notice. */
-  private record Head(TaskQueue queue, Task task, Locks.@Nullable Lock lock, boolean isStale) {}
 
   /** A task that is still in its run. It is valid until the next change. */
   record InRun(TaskQueue queue, Runs.Slots slot) {}
@@ -34,16 +33,16 @@ final class ClaimSearch {
     final Key queueKey;
 
     /** Those in which the search may yet meet the same locks. */
-    final List<String> otherQueues;
+    final List<Key> otherQueues;
 
     Rank from = Rank.LOWEST;
 
     /** The offer that it has reached and not yet passed, and that task's lock. */
     @Nullable IndexEntry offer;
 
-    @Nullable String lock;
+    Locks.@Nullable Lock lock;
 
-    Walk(TaskQueue queue, List<String> otherQueues) {
+    Walk(TaskQueue queue, List<Key> otherQueues) {
       this.queueKey = queue.key;
       this.otherQueues = otherQueues;
     }
@@ -55,26 +54,23 @@ final class ClaimSearch {
 
   private final Tables tables;
 
-  private final String zone;
-  private final Map<String, Rank> ends;
+  private final Map<Key, Rank> ends;
   private final List<IndexEntry> found = new ArrayList<>(1);
 
   /** Like the next, it is made only for a claim that goes on after a task with a lock. */
-  private Set<String> locksFound = Set.of();
+  private Set<Name> locksFound = Set.of();
 
   /** The tickets of the other offers of those locks, which can then be passed without a read. */
   private Set<Long> ticketsBehindLocks = Set.of();
 
   // See afterCompletion.
   private boolean mustEnd;
-  private Set<String> freedLocks = Set.of();
+  private Set<Name> freedLocks = Set.of();
 
   /** Takes the ranks behind which it need not look in some queues. */
-  ClaimSearch(Tables tables, String zone, Map<String, Rank> ends) {
+  ClaimSearch(Tables tables, Map<Key, Rank> ends) {
     this.ends = ends;
     this.tables = tables;
-
-    this.zone = zone;
   }
 
   /**
@@ -82,7 +78,7 @@ final class ClaimSearch {
    * only for the claim to remove them. If it finds anything, that is what {@link #find} would have,
    * for the same part of the budget.
    */
-  @Nullable InRun findInRun(Instruction.Take claim) {
+  @Nullable InRun findInRun(QueueClaim claim) {
     if (claim.max() != 1
         || claim.queues().isEmpty()
         || claim.isByPriority()
@@ -90,7 +86,7 @@ final class ClaimSearch {
         || tables.locks().hasLanesToReopen()) {
       return null;
     }
-    TaskQueue queue = tables.queues().find(zone, claim.queues().getFirst());
+    TaskQueue queue = tables.queues().find(claim.queues().getFirst());
     Runs.Slots lone = queue == null ? null : tables.offers().loneFirstInRun(queue, freedLocks);
     if (queue == null || lone == null) {
       return null;
@@ -102,13 +98,13 @@ final class ClaimSearch {
   /**
    * Returns the offers of the claim's tasks in order, or null if the entry's budget has run out.
    */
-  @Nullable List<IndexEntry> find(Instruction.Take claim) {
+  @Nullable List<IndexEntry> find(QueueClaim claim) {
     boolean hasEnded = claim.isByPriority() ? findMostUrgent(claim) : findQueueByQueue(claim);
     return hasEnded ? found : null;
   }
 
   /** Whether the entry's budget is enough for the claim's search. */
-  boolean canEnd(Instruction.Take claim) {
+  boolean canEnd(QueueClaim claim) {
     return findInRun(claim) != null || find(claim) != null;
   }
 
@@ -119,18 +115,19 @@ final class ClaimSearch {
    *
    * @param locks those that the completion has freed
    */
-  ClaimSearch afterCompletion(Set<String> locks) {
+  ClaimSearch afterCompletion(Set<Name> locks) {
     mustEnd = true;
     freedLocks = locks;
     return this;
   }
 
   /** Like the next two, returns false if the budget has run out. */
-  private boolean findQueueByQueue(Instruction.Take claim) {
-    List<String> names = claim.queues();
-    for (int i = 0; i < names.size() && found.size() < claim.max(); i++) {
-      boolean isRepeated = names.indexOf(names.get(i)) < i;
-      Walk walk = isRepeated ? null : enter(names.get(i), names.subList(i + 1, names.size()));
+  private boolean findQueueByQueue(QueueClaim claim) {
+    List<Key> queues = claim.queues();
+    for (int i = 0; i < queues.size() && found.size() < claim.max(); i++) {
+      boolean isRepeated = i > 0 && queues.indexOf(queues.get(i)) < i;
+      List<Key> later = i + 1 < queues.size() ? queues.subList(i + 1, queues.size()) : List.of();
+      Walk walk = isRepeated ? null : enter(queues.get(i), later);
       while (walk != null && found.size() < claim.max()) {
         if (!reachOffer(walk)) {
           return false;
@@ -143,11 +140,11 @@ final class ClaimSearch {
     return true;
   }
 
-  private boolean findMostUrgent(Instruction.Take claim) {
-    List<String> names = claim.queues().stream().distinct().toList();
-    List<Walk> walks = new ArrayList<>(names.size());
-    for (String name : names) {
-      Walk walk = enter(name, names);
+  private boolean findMostUrgent(QueueClaim claim) {
+    List<Key> queues = claim.queues().stream().distinct().toList();
+    List<Walk> walks = new ArrayList<>(queues.size());
+    for (Key queue : queues) {
+      Walk walk = enter(queue, queues);
       if (walk != null) {
         walks.add(walk);
       }
@@ -177,7 +174,7 @@ final class ClaimSearch {
         return true;
       }
       IndexEntry notice = tables.offers().noticeBefore(queue, offer);
-      if (notice == null && ends.getOrDefault(queue.name, offer.rank()).isBefore(offer.rank())) {
+      if (notice == null && isBehindEnd(queue, offer)) {
         return true;
       }
       if (notice == null
@@ -187,10 +184,11 @@ final class ClaimSearch {
         continue;
       }
       queue.readAhead.reach(offer, queue, tables);
-      Head head = head(queue, offer, notice);
-      if (!head.isStale()) {
+      Task task = tables.live().get(notice == null ? offer : notice);
+      Locks.Lock lock = task.lock == null ? null : tables.locks().of(task);
+      if (lock == null || (notice == null && lock.holder() == null)) {
         walk.offer = offer;
-        walk.lock = head.task().lock;
+        walk.lock = lock;
         return true;
       } else if (!tables.budget().hasLaneIn(queue)) {
         if (!mustEnd) {
@@ -198,13 +196,13 @@ final class ClaimSearch {
         }
         tables.budget().earnLane();
       }
-      tidy(head);
-      parkIn(walk.otherQueues, Invariant.present(head.lock()));
+      lock.tidy(queue);
+      parkIn(walk.otherQueues, lock);
     }
   }
 
-  private @Nullable Walk enter(String name, List<String> otherQueues) {
-    TaskQueue queue = tables.queues().find(zone, name);
+  private @Nullable Walk enter(Key key, List<Key> otherQueues) {
+    TaskQueue queue = tables.queues().find(key);
     if (queue == null) {
       return null;
     }
@@ -212,26 +210,26 @@ final class ClaimSearch {
     return new Walk(queue, otherQueues);
   }
 
-  private Head head(TaskQueue queue, IndexEntry offer, @Nullable IndexEntry notice) {
-    Task task = tables.live().get(notice == null ? offer : notice);
-    Locks.Lock lock = task.lock == null ? null : tables.locks().named(zone, task.lock);
-    return new Head(queue, task, lock, lock != null && (notice != null || lock.holder() != null));
+  private boolean isBehindEnd(TaskQueue queue, IndexEntry offer) {
+    return !ends.isEmpty() && ends.getOrDefault(queue.key, offer.rank()).isBefore(offer.rank());
   }
 
   /** Chooses the walk's offer unless its lock is needed elsewhere, and moves past it. */
   private void consider(Walk walk, int max) {
     IndexEntry offer = Invariant.present(walk.offer);
-    String lock = walk.lock;
+    Locks.Lock lock = walk.lock;
     tables.budget().spendOnTask();
-    if (lock == null || (!mustYield(lock, walk) && !locksFound.contains(lock))) {
+    if (lock == null || (!mustYield(lock, walk) && !locksFound.contains(lock.name))) {
       found.add(offer);
-      if (lock != null && found.size() < max) {
+      if (found.size() == max) {
+        return;
+      } else if (lock != null) {
         if (locksFound.isEmpty()) {
           locksFound = new HashSet<>();
           ticketsBehindLocks = new HashSet<>();
         }
-        locksFound.add(lock);
-        noteOffersOf(tables.locks().named(zone, lock), walk.otherQueues);
+        locksFound.add(lock.name);
+        noteOffersOf(lock, walk.otherQueues);
       }
     }
     walk.from = offer.rank().next();
@@ -239,14 +237,13 @@ final class ClaimSearch {
   }
 
   /** No other claim comes between a completion and its {@code next}, so one could starve them. */
-  private boolean mustYield(String lock, Walk walk) {
-    return freedLocks.contains(lock)
-        && tables.locks().named(zone, lock).isNeededMoreUrgently(walk.priority());
+  private boolean mustYield(Locks.Lock lock, Walk walk) {
+    return freedLocks.contains(lock.name) && lock.isNeededMoreUrgently(walk.priority());
   }
 
-  private void noteOffersOf(Locks.Lock lock, List<String> queues) {
-    for (String name : queues) {
-      TaskQueue queue = tables.queues().find(zone, name);
+  private void noteOffersOf(Locks.Lock lock, List<Key> queues) {
+    for (Key key : queues) {
+      TaskQueue queue = tables.queues().find(key);
       IndexEntry other = queue == null ? null : lock.offerIn(queue);
       if (other != null) {
         tables.budget().spendOnTask();
@@ -255,16 +252,12 @@ final class ClaimSearch {
     }
   }
 
-  private void tidy(Head head) {
-    Invariant.present(head.lock()).tidy(head.queue());
-  }
-
   /**
    * Meeting a held lock again in each of the claim's later queues would read its rows each time.
    */
-  private void parkIn(List<String> names, Locks.Lock lock) {
-    for (int i = 0; i < names.size() && lock.holder() != null && tables.budget().hasLane(); i++) {
-      TaskQueue queue = tables.queues().find(zone, names.get(i));
+  private void parkIn(List<Key> queues, Locks.Lock lock) {
+    for (int i = 0; i < queues.size() && lock.holder() != null && tables.budget().hasLane(); i++) {
+      TaskQueue queue = tables.queues().find(queues.get(i));
       if (queue != null && lock.offerIn(queue) != null) {
         lock.tidy(queue);
       }

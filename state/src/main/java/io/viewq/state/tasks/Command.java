@@ -21,8 +21,10 @@ import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Write;
 import io.viewq.rows.Key;
+import io.viewq.rows.Name;
 import io.viewq.state.tasks.Lifecycle.Attempt;
 import io.viewq.state.tasks.RecalledOffers.Cleared;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,8 +36,8 @@ import org.jspecify.annotations.Nullable;
 record Command(
     Tables tables,
     Lifecycle lifecycle,
-    String zone,
-    String worker,
+    Name zone,
+    Name worker,
     long nowMillis,
     ResultWriter result) {
 
@@ -44,12 +46,13 @@ record Command(
     return switch (instruction) {
       case Instruction.Add add ->
           new Enqueuing(tables, lifecycle, zone, add, nowMillis, result).apply();
-      case Instruction.Take take -> claim(take);
+      case Instruction.Take take -> claim(claimOf(take));
       case Instruction.Finish finish -> complete(finish);
       case Instruction.FinishMany many -> complete(many);
       case Instruction.Other(Write write) ->
           Requests.whereOf(write).isPresent()
-              ? new BulkChanges(tables, lifecycle, nowMillis).begin(zone, worker, write, result)
+              ? new BulkChanges(tables, lifecycle, nowMillis)
+                  .begin(zone.text(), worker.text(), write, result)
               : apply(write);
     };
   }
@@ -72,7 +75,15 @@ record Command(
     return true;
   }
 
-  private boolean claim(Instruction.Take claim) {
+  private QueueClaim claimOf(Instruction.Take take) {
+    List<Key> queues = new ArrayList<>(take.queues().size());
+    for (String name : take.queues()) {
+      queues.add(tables.queues().keyOf(zone, name));
+    }
+    return new QueueClaim(queues, take.max(), take.leaseMillis(), take.isByPriority());
+  }
+
+  private boolean claim(QueueClaim claim) {
     Cleared cleared = clearWayFor(claim, List.of());
     result.beginClaimed();
     if (cleared == null || !claim(cleared.claim(), search(cleared), result)) {
@@ -83,8 +94,8 @@ record Command(
   }
 
   /** Returns false if the search ran out of lanes. */
-  private boolean claim(Instruction.Take claim, ClaimSearch search, Grants grants) {
-    if (tables.ledger().quarantine.covers(zone)) {
+  private boolean claim(QueueClaim claim, ClaimSearch search, Grants grants) {
+    if (tables.ledger().quarantine.covers(zone.text())) {
       return true;
     }
     ClaimSearch.InRun lone = search.findInRun(claim);
@@ -105,17 +116,17 @@ record Command(
   }
 
   /** Makes the claim that follows a completion, which has been rehearsed. */
-  private void claimNext(Cleared next, Set<String> freed, Grants grants) {
+  private void claimNext(Cleared next, Set<Name> freed, Grants grants) {
     Invariant.check(
         claim(next.claim(), search(next).afterCompletion(freed), grants),
         "a rehearsed claim was deferred");
   }
 
   private ClaimSearch search(Cleared cleared) {
-    return new ClaimSearch(tables, zone, cleared.ends());
+    return new ClaimSearch(tables, cleared.ends());
   }
 
-  private ByteString take(Task task, Instruction.Take claim, Grants grants) {
+  private ByteString take(Task task, QueueClaim claim, Grants grants) {
     boolean hasLease = claim.leaseMillis() != Instruction.QUEUES_LEASE;
     return take(
         task,
@@ -125,14 +136,14 @@ record Command(
 
   private boolean claimTask(ClaimTask claim) throws Refusal {
     Task task = unfinished(claim.getTask());
-    if (task.state == TaskState.BLOCKED && lifecycle.dependants().haveOutcomesToCome(zone)) {
+    if (task.state == TaskState.BLOCKED && lifecycle.dependants().haveOutcomesToCome(zone.text())) {
       return false;
     }
     QueueSettings settings = tables.queues().of(task).settings;
     boolean isReady = tables.states().of(task) == TaskState.READY;
     if (!isReady || holderOfLock(task.lock) != null || settings.getPaused()) {
       throw unavailable(task);
-    } else if (tables.ledger().quarantine.covers(zone)) {
+    } else if (tables.ledger().quarantine.covers(zone.text())) {
       throw Refusal.quarantined();
     }
     result.beginClaimed();
@@ -156,12 +167,12 @@ record Command(
   }
 
   private boolean complete(Instruction.Finish complete) throws Refusal {
-    Cleared next = complete.next() == null ? null : new Cleared(complete.next(), Map.of());
+    Cleared next = complete.next() == null ? null : new Cleared(claimOf(complete.next()), Map.of());
     if (next != null) {
-      String lock = heldWith(complete.task(), complete.token()).lock;
+      Task held = heldWith(complete.task(), complete.token());
+      Name lock = held.lock;
       // Once the task is completed, it is too late to defer.
-      next =
-          rehearse(next.claim(), List.of(complete.task()), lock == null ? Set.of() : Set.of(lock));
+      next = rehearse(next.claim(), List.of(held.key), lock == null ? Set.of() : Set.of(lock));
       if (next == null) {
         return false;
       }
@@ -181,14 +192,18 @@ record Command(
   }
 
   private boolean complete(Instruction.FinishMany many) throws Refusal {
-    Set<String> locks = new LinkedHashSet<>();
+    Set<Name> locks = new LinkedHashSet<>();
     for (Completion each : many.tasks()) {
       Optional.ofNullable(heldWith(each).lock).ifPresent(locks::add);
       tables.budget().spendOnTask();
     }
     Cleared next = null;
     if (many.next() != null) {
-      next = rehearse(many.next(), many.tasks().stream().map(Completion::getTask).toList(), locks);
+      next =
+          rehearse(
+              claimOf(many.next()),
+              many.tasks().stream().map(it -> tables.live().keyOf(zone, it.getTask())).toList(),
+              locks);
       if (next == null) {
         return false;
       }
@@ -213,13 +228,12 @@ record Command(
   }
 
   /** Returns a completion's {@code next} as it can surely be made after that, or else null. */
-  private @Nullable Cleared rehearse(
-      Instruction.Take next, List<String> completing, Set<String> freeing) {
+  private @Nullable Cleared rehearse(QueueClaim next, List<Key> completing, Set<Name> freeing) {
     Cleared cleared = clearWayFor(next, completing);
     if (cleared == null || !search(cleared).canEnd(cleared.claim())) {
       return null;
     }
-    for (String lock : freeing) {
+    for (Name lock : freeing) {
       tables.room().make();
       if (!tables.locks().named(zone, lock).prepareToCompare()) {
         return null;
@@ -230,7 +244,7 @@ record Command(
   }
 
   /** Returns null if this entry has no room for that. */
-  private @Nullable Cleared clearWayFor(Instruction.Take claim, List<String> completing) {
+  private @Nullable Cleared clearWayFor(QueueClaim claim, List<Key> completing) {
     return tables.locks().reopenAllButFew(zone)
         ? new RecalledOffers(tables, lifecycle, zone, nowMillis).clearWayFor(claim, completing)
         : null;
@@ -291,7 +305,7 @@ record Command(
 
   private boolean meets(Task task, Expected expected) {
     return (!expected.hasState() || expected.getState() == tables.states().of(task))
-        && (!expected.hasHolder() || expected.getHolder().equals(task.holder))
+        && (!expected.hasHolder() || expected.getHolder().equals(Name.textOf(task.holder)))
         && (!expected.hasAttempt() || expected.getAttempt() == task.attempt)
         && (!expected.hasCancelRequested() || expected.getCancelRequested() == task.cancelRequested)
         && (!expected.hasEpisode() || expected.getEpisode() == task.episode());
@@ -305,7 +319,7 @@ record Command(
     }
     lifecycle.update(
         task,
-        update.hasQueue() ? update.getQueue() : task.queue,
+        update.hasQueue() ? update.getQueue() : task.queue.text(),
         update.hasPriority() ? update.getPriority() : task.priority,
         nowMillis);
     result.changed(tables.states().of(task));
@@ -319,7 +333,7 @@ record Command(
     tables.forgetting().noteIfIdle(queue, nowMillis);
     tables.locks().noteConfigured(queue);
     tables.offers().announce(queue);
-    return Configured.newBuilder().setQueue(queue.name).setSettings(queue.settings);
+    return Configured.newBuilder().setQueue(queue.name.text()).setSettings(queue.settings);
   }
 
   private Task heldWith(String id, long token) throws Refusal {
@@ -350,21 +364,22 @@ record Command(
     if (task == null || !lifecycle.catchUp(task, nowMillis)) {
       TaskInfo info = finished(id);
       throw Refusal.unavailable(
-          info.getState(), holderOfLock(info.hasLock() ? info.getLock() : null));
+          info.getState(),
+          Name.textOf(holderOfLock(info.hasLock() ? Name.of(info.getLock()) : null)));
     }
     return task;
   }
 
   private TaskInfo finished(String id) throws Refusal {
-    return tables.finished().require(zone, id, nowMillis, /* needsResult= */ false);
+    return tables.finished().require(zone.text(), id, nowMillis, /* needsResult= */ false);
   }
 
   private Refusal unavailable(Task task) {
-    String holder = task.isHeld() ? task.holder : holderOfLock(task.lock);
-    return Refusal.unavailable(tables.states().of(task), holder);
+    Name holder = task.isHeld() ? task.holder : holderOfLock(task.lock);
+    return Refusal.unavailable(tables.states().of(task), Name.textOf(holder));
   }
 
-  private @Nullable String holderOfLock(@Nullable String lock) {
+  private @Nullable Name holderOfLock(@Nullable Name lock) {
     return lock == null ? null : tables.locks().named(zone, lock).holder();
   }
 }

@@ -83,7 +83,8 @@ final class Dependants {
           cancelledId == null && tables.budget().version().isAtLeast(LogVersion.V8)
               ? tables.earlierSteps().handOver(task, nowMillis)
               : null;
-      noted.add(new Cascade(task.zone, task.dependants, cancelledId, tables.events().by(), alarm));
+      noted.add(
+          new Cascade(task.zone.text(), task.dependants, cancelledId, tables.events().by(), alarm));
     }
     tables.earlierSteps().noteEnd(task);
   }

@@ -108,7 +108,7 @@ record EarlierSteps(Tables tables) {
   /** Returns how many steps it has looked up. */
   private int answer(Key key, long nowMillis) {
     Task unfinished = Linked.row(tables.peek(key), key);
-    String zone = unfinished.zone;
+    String zone = unfinished.zone.text();
     FinishedTasks finished = tables.finished();
     long nextMillis = finished.deadlineFrom(nowMillis);
     // A step that many tasks share is renewed by the first of them only.

@@ -6,6 +6,7 @@ import io.viewq.protocol.wire.Label;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Key;
+import io.viewq.rows.Name;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -15,7 +16,7 @@ import java.util.stream.Collectors;
 record Enqueuing(
     Tables tables,
     Lifecycle lifecycle,
-    String zone,
+    Name zone,
     Instruction.Add enqueue,
     long nowMillis,
     ResultWriter result) {
@@ -40,13 +41,13 @@ record Enqueuing(
     if (label == null) {
       return false;
     }
-    TaskQueue queue = tables.queues().peek(zone, enqueue.queue());
+    TaskQueue queue = tables.queues().peek(zone.text(), enqueue.queue());
     return queue != null && tables.queues().labels.hasChanged(queue, label);
   }
 
   /** It would be told that a task exists which is about to be cancelled, and so lose that work. */
   private boolean mayReopenBlocked() {
-    if (!enqueue.reopensCancelled() || !lifecycle.dependants().haveOutcomesToCome(zone)) {
+    if (!enqueue.reopensCancelled() || !lifecycle.dependants().haveOutcomesToCome(zone.text())) {
       return false;
     }
     for (Instruction.Add.Entry given : enqueue.tasks()) {
@@ -63,7 +64,7 @@ record Enqueuing(
   }
 
   private void addTasks() throws Refusal {
-    List<AwaitedIds.Verdict> plan = AwaitedIds.of(enqueue, tables, zone, nowMillis);
+    List<AwaitedIds.Verdict> plan = AwaitedIds.of(enqueue, tables, zone.text(), nowMillis);
     Set<String> reserved = reservedIds();
     Label label = enqueue.label();
     Set<Integer> ownIds = label == null ? Set.of() : Set.copyOf(label.getOwnIdsList());
@@ -74,7 +75,9 @@ record Enqueuing(
       Instruction.Add.Entry given = enqueue.tasks().get(i);
       tables.room().make(); // The queue is kept only for its names.
       String id =
-          given.id() != null ? given.id() : TaskIds.madeUp(tables, zone, reserved, nowMillis);
+          given.id() != null
+              ? given.id()
+              : TaskIds.madeUp(tables, zone.text(), reserved, nowMillis);
       Key key = Keys.task(zone, id);
       tables.budget().spendOnTask();
       IdUse use = given.id() == null ? null : IdUse.ofGiven(key, enqueue, tables, nowMillis);
@@ -95,7 +98,7 @@ record Enqueuing(
   }
 
   private void count(Label label, int tasks) {
-    TaskQueue queue = tables.queues().peek(zone, enqueue.queue());
+    TaskQueue queue = tables.queues().peek(zone.text(), enqueue.queue());
     if (queue != null) {
       tables.queues().labels.add(queue, label, tasks);
     }
@@ -133,7 +136,7 @@ record Enqueuing(
     } else if (live != null) {
       tables.budget().spendOnBytes(PayloadComparison.usualBytes(given.payload()));
       boolean isAlike =
-          Objects.equals(live.lock, given.lock())
+          Objects.equals(Name.textOf(live.lock), given.lock())
               && new PayloadComparison(tables).isLike(live, given.payload());
       return answerAsTaken(key, use, !isAlike);
     }
@@ -150,7 +153,7 @@ record Enqueuing(
       TaskIds.noteSupplied(tables.ledger(), given.id());
     }
     task.priority = given.priority();
-    task.lock = given.lock();
+    task.lock = Name.ofOptional(given.lock());
     task.replyTo = given.replyTo();
     task.tag = given.tag();
     if (version().isAtLeast(LogVersion.V8)) {

@@ -2,6 +2,7 @@ package io.viewq.state.tasks;
 
 import io.viewq.group.Invariant;
 import io.viewq.rows.Key;
+import io.viewq.rows.Name;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -31,10 +32,10 @@ final class EntryBudget {
   private final EntryLimits limits;
 
   /** Most entries have one zone, and need no map. */
-  private @Nullable String firstZone;
+  private @Nullable Name firstZone;
 
   private final Work workOfFirstZone = new Work();
-  private @Nullable Map<String, Work> workOfOtherZones;
+  private @Nullable Map<Name, Work> workOfOtherZones;
   private long workOfEntry;
   private long lanesOfEntry;
   private long lanesOfLocks;
@@ -74,7 +75,7 @@ final class EntryBudget {
    * An operation gets half of the lanes that are left, and at least one. So each makes progress in
    * every entry, however many before it have a long way to go.
    */
-  void beginOperation(String zone, LogVersion version) {
+  void beginOperation(Name zone, LogVersion version) {
     workOfZone = workOf(zone);
     this.version = version;
     sharedLanes = Math.max(1, lanesOfEntry / 2);
@@ -175,7 +176,7 @@ final class EntryBudget {
     }
   }
 
-  private Work workOf(String zone) {
+  private Work workOf(Name zone) {
     if (firstZone == null || firstZone.equals(zone)) {
       firstZone = zone;
       return workOfFirstZone;

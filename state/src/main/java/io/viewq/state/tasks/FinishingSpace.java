@@ -4,6 +4,7 @@ import com.google.protobuf.CodedOutputStream;
 import io.viewq.protocol.Limits;
 import io.viewq.rows.Changes;
 import io.viewq.rows.DiskRoom;
+import io.viewq.rows.Name;
 import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
 import io.viewq.rows.Store;
@@ -151,6 +152,10 @@ public final class FinishingSpace {
       }
     }
     return bytes;
+  }
+
+  private static int bytesOf(@Nullable Name name) {
+    return name == null ? 0 : RowWriter.sizeOf(name.length()) + name.length();
   }
 
   private static int bytesOf(@Nullable String name) {

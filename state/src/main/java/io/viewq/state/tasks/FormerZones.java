@@ -29,11 +29,11 @@ final class FormerZones {
 
   /** The queue replaces the zone's last forgotten one, so that listing zones stays cheap. */
   void add(TaskQueue forgotten) {
-    IndexEntry former = indexes.ceiling(Keys.formerZones(), rank(forgotten.zone, 0));
-    if (former != null && zoneOf(former).equals(forgotten.zone)) {
+    IndexEntry former = indexes.ceiling(Keys.formerZones(), rank(forgotten.zone.text(), 0));
+    if (former != null && zoneOf(former).equals(forgotten.zone.text())) {
       indexes.remove(Keys.formerZones(), former.rank());
     }
-    indexes.add(Keys.formerZones(), rank(forgotten.zone, forgotten.number), forgotten.key);
+    indexes.add(Keys.formerZones(), rank(forgotten.zone.text(), forgotten.number), forgotten.key);
     byEvent.add(Rank.of(log.end(), forgotten.number), forgotten.key);
   }
 

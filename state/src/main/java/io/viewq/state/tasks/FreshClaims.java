@@ -1,5 +1,6 @@
 package io.viewq.state.tasks;
 
+import io.viewq.rows.Name;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -26,15 +27,19 @@ final class FreshClaims {
 
   private final Consumer<Task> index;
 
-  // By place. Searches read these arrays alone, since each task would be a miss in the processor's
-  // cache.
-  private @Nullable Task[] tasks = {};
-  private long[] sinceMillis = {};
-  private long[] dueMillis = {};
-  private int[] holderHashes = {};
+  // Where a place's numbers are. A free place has only the next free one.
+  private static final int SINCE_MILLIS = 0;
+  private static final int DUE_MILLIS = 1;
+  private static final int HOLDER_HASH = 2;
+  private static final int NEXT_FREE = 2;
+  private static final int FIELDS = 3;
 
-  /** The places without a task are those from {@link #size} on. */
-  private int[] freePlaces = {};
+  private @Nullable Task[] tasks = {};
+
+  /** Searches read only these, since each task would be a miss in the processor's cache. */
+  private long[] numbers = {};
+
+  private int firstFree;
 
   private int size;
   private int sweptPlace;
@@ -57,7 +62,8 @@ final class FreshClaims {
   void sweep(long nowMillis) {
     if (size > 0) {
       sweptPlace = (sweptPlace + 1) & (tasks.length - 1);
-      if (size == MOST_CLAIMS || nowMillis - sinceMillis[sweptPlace] > FRESH_MILLIS) {
+      if (size == MOST_CLAIMS
+          || nowMillis - numbers[sweptPlace * FIELDS + SINCE_MILLIS] > FRESH_MILLIS) {
         settle(sweptPlace);
       }
     }
@@ -69,7 +75,9 @@ final class FreshClaims {
       return false;
     }
     tasks[task.freshPlace] = null;
-    freePlaces[--size] = task.freshPlace;
+    numbers[task.freshPlace * FIELDS + NEXT_FREE] = firstFree;
+    firstFree = task.freshPlace;
+    size--;
     task.freshPlace = NOWHERE;
     if (size == 0) {
       firstDueMillis = Long.MAX_VALUE;
@@ -97,31 +105,33 @@ final class FreshClaims {
   }
 
   /** It may settle others' claims too. */
-  void settleHeldBy(String worker, Runnable afterEach) {
+  void settleHeldBy(Name worker, Runnable afterEach) {
     int hash = worker.hashCode();
-    settleIf(place -> holderHashes[place] == hash, afterEach);
+    settleIf(place -> numbers[place * FIELDS + HOLDER_HASH] == hash, afterEach);
   }
 
   void settleDueBy(long millis, Runnable afterEach) {
     if (firstDueMillis > millis) {
       return;
     }
-    settleIf(place -> dueMillis[place] <= millis, afterEach);
+    settleIf(place -> numbers[place * FIELDS + DUE_MILLIS] <= millis, afterEach);
     firstDueMillis = Long.MAX_VALUE;
     for (int place = 0; place < tasks.length; place++) {
       if (tasks[place] != null) {
-        firstDueMillis = Math.min(firstDueMillis, dueMillis[place]);
+        firstDueMillis = Math.min(firstDueMillis, numbers[place * FIELDS + DUE_MILLIS]);
       }
     }
   }
 
   private void put(Task task, long nowMillis) {
-    int place = freePlaces[size++];
+    int place = firstFree;
+    firstFree = (int) numbers[place * FIELDS + NEXT_FREE];
+    size++;
     task.freshPlace = place;
     tasks[place] = task;
-    sinceMillis[place] = nowMillis;
-    dueMillis[place] = task.dueMillis;
-    holderHashes[place] = Objects.hashCode(task.holder);
+    numbers[place * FIELDS + SINCE_MILLIS] = nowMillis;
+    numbers[place * FIELDS + DUE_MILLIS] = task.dueMillis;
+    numbers[place * FIELDS + HOLDER_HASH] = Objects.hashCode(task.holder);
     firstDueMillis = Math.min(firstDueMillis, task.dueMillis);
   }
 
@@ -149,10 +159,10 @@ final class FreshClaims {
   /** All places must be in use, or none. */
   private void resize(int places) {
     tasks = Arrays.copyOf(tasks, places);
-    sinceMillis = Arrays.copyOf(sinceMillis, places);
-    dueMillis = Arrays.copyOf(dueMillis, places);
-    holderHashes = Arrays.copyOf(holderHashes, places);
-    freePlaces = new int[places];
-    Arrays.setAll(freePlaces, place -> place);
+    numbers = Arrays.copyOf(numbers, places * FIELDS);
+    firstFree = size;
+    for (int place = size; place < places; place++) {
+      numbers[place * FIELDS + NEXT_FREE] = place + 1L;
+    }
   }
 }

@@ -12,7 +12,7 @@ interface Grants {
     ClaimedTask.Builder claim =
         ClaimedTask.newBuilder()
             .setId(task.id())
-            .setQueue(task.queue)
+            .setQueue(task.queue.text())
             .setPayload(payload)
             .setPriority(task.priority)
             .setAttempt(task.attempt)
@@ -24,6 +24,6 @@ interface Grants {
     if (task.tag != null) {
       claim.setTag(task.tag);
     }
-    return task.lock == null ? claim : claim.setLock(task.lock);
+    return task.lock == null ? claim : claim.setLock(task.lock.text());
   }
 }

@@ -1,5 +1,6 @@
 package io.viewq.state.tasks;
 
+import io.viewq.rows.Name;
 import io.viewq.rows.RowCache;
 import io.viewq.rows.UndoLog;
 
@@ -42,7 +43,7 @@ record HeapRoom(
   }
 
   /** The same, for at least those of that worker. */
-  void settleClaimsOf(String worker) {
+  void settleClaimsOf(Name worker) {
     freshClaims.settleHeldBy(worker, this::make);
   }
 

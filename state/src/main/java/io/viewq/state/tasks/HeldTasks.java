@@ -81,7 +81,7 @@ final class HeldTasks {
   private void addCrashLoop(TaskQueue queue, Task task) {
     indexes.add(Keys.crashLooping(queue.number), Rank.ofTicket(task.ticket), task.key);
     if (queue.crashLooping++ == 0) {
-      indexes.add(Keys.queuesWithCrashLoops(), ZoneOrder.rank(queue.zone, queue.number), queue.key);
+      indexes.add(Keys.queuesWithCrashLoops(), queue.rankAmongAll(), queue.key);
     }
     queues.changed(queue);
   }
@@ -89,7 +89,7 @@ final class HeldTasks {
   private void removeCrashLoop(TaskQueue queue, Task task) {
     indexes.remove(Keys.crashLooping(queue.number), Rank.ofTicket(task.ticket));
     if (--queue.crashLooping == 0) {
-      indexes.remove(Keys.queuesWithCrashLoops(), ZoneOrder.rank(queue.zone, queue.number));
+      indexes.remove(Keys.queuesWithCrashLoops(), queue.rankAmongAll());
     }
     queues.changed(queue);
   }

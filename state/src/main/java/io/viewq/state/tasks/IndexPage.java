@@ -4,6 +4,7 @@ import io.viewq.rows.Key;
 import io.viewq.rows.RowCodec;
 import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
+import io.viewq.rows.Slot;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * with the lowest rank that belongs there; its first child also takes everything lower. It also
  * knows how many entries are below each child, and when the earliest of them is ready.
  */
-final class IndexPage {
+final class IndexPage extends Slot {
   static final RowCodec<IndexPage> CODEC = new Codec();
 
   // Where a slot's numbers are. A leaf has only those of the rank.
@@ -24,8 +25,11 @@ final class IndexPage {
   private static final int COUNT_BELOW = 4;
   private static final int EARLIEST_BELOW = 5;
 
-  private final boolean leaf;
-  private final int fields;
+  /** The key of an entry, without its bytes. */
+  private static final int KEY_HEAP_BYTES = 56;
+
+  private boolean leaf;
+  private int fields;
 
   /** Flat, since a search that followed a pointer to each rank would mostly wait for memory. */
   private long[] numbers;
@@ -38,18 +42,50 @@ final class IndexPage {
   private int start;
 
   private int size;
-  private int keyBytes;
 
-  IndexPage(boolean leaf, IndexEntry first) {
-    this(leaf, 1);
-    insert(0, first);
+  /** The heap that the keys of its entries take. */
+  private int targetBytes;
+
+  /** Makes an empty leaf. */
+  IndexPage(Key key) {
+    this(key, true, 1);
   }
 
-  private IndexPage(boolean leaf, int capacity) {
+  private IndexPage(Key key, boolean leaf, int capacity) {
+    super(key);
     this.leaf = leaf;
     this.fields = (leaf ? TICKET : EARLIEST_BELOW) + 1;
     this.numbers = new long[capacity * fields];
     this.targets = new Key[capacity];
+  }
+
+  /** Moves all its entries to a new page, and becomes an empty branch. */
+  IndexPage pushDown(Key childKey) {
+    IndexPage child = new IndexPage(childKey, false, 2);
+    swapWith(child);
+    return child;
+  }
+
+  /** A root keeps its key as the tree grows and shrinks, so its entries must move. */
+  void swapWith(IndexPage other) {
+    IndexPage former = new IndexPage(key, leaf, 0);
+    former.copy(this);
+    copy(other);
+    other.copy(former);
+  }
+
+  private void copy(IndexPage other) {
+    leaf = other.leaf;
+    fields = other.fields;
+    numbers = other.numbers;
+    targets = other.targets;
+    start = other.start;
+    size = other.size;
+    targetBytes = other.targetBytes;
+  }
+
+  int heapBytes() {
+    return 64 + Long.BYTES * (fields + 1) * targets.length + targetBytes;
   }
 
   boolean isLeaf() {
@@ -120,26 +156,37 @@ final class IndexPage {
   }
 
   /** A branch's new slot must then be {@linkplain #summarize summarized}. */
-  void insert(int slot, IndexEntry entry) {
+  void insert(int slot, Rank rank, Key target) {
     if (start + size == targets.length) {
-      // A page is split once it has one entry too many, so it never needs more room than that.
-      reallocate(Math.min(4 * size + 1, Indexes.PAGE_ENTRIES + 1));
+      makeRoom();
     }
     int at = start + slot;
     move(at, at + 1, size++ - slot);
-    numbers[at * fields + QUEUE] = entry.rank().queue();
-    numbers[at * fields + VALUE] = entry.rank().value();
-    numbers[at * fields + READY] = entry.rank().readyMillis();
-    numbers[at * fields + TICKET] = entry.rank().ticket();
-    targets[at] = entry.target();
-    keyBytes += entry.target().length();
+    numbers[at * fields + QUEUE] = rank.queue();
+    numbers[at * fields + VALUE] = rank.value();
+    numbers[at * fields + READY] = rank.readyMillis();
+    numbers[at * fields + TICKET] = rank.ticket();
+    targets[at] = target;
+    targetBytes += KEY_HEAP_BYTES + target.length();
+  }
+
+  private void makeRoom() {
+    // A page is split once it has one entry too many, so it never needs more room than that.
+    int capacity = Math.min(4 * size + 1, Indexes.PAGE_ENTRIES + 1);
+    if (capacity > targets.length) {
+      reallocate(capacity);
+    } else {
+      move(start, 0, size);
+      Arrays.fill(targets, size, targets.length, null);
+      start = 0;
+    }
   }
 
   void remove(int slot) {
-    keyBytes -= target(slot).length();
+    targetBytes -= KEY_HEAP_BYTES + target(slot).length();
     move(start, start + 1, slot);
-    targets[start++] = null;
-    size--;
+    targets[start] = null;
+    start = --size == 0 ? 0 : start + 1;
   }
 
   /** Returns a leaf's first slot at or above the rank, or the slot of a branch's child for it. */
@@ -147,14 +194,14 @@ final class IndexPage {
     int low = leaf ? 0 : 1;
     int high = size();
     // Queues are filled at one end and drained at the other, so try those first.
-    if (low == high || rank(high - 1).compareTo(rank) < 0) {
+    if (low == high || compare(high - 1, rank) < 0) {
       low = high;
-    } else if (rank(low).compareTo(rank) >= 0) {
+    } else if (compare(low, rank) >= 0) {
       high = low + 1;
     }
     while (low < high) {
       int middle = (low + high) >>> 1;
-      int order = rank(middle).compareTo(rank);
+      int order = compare(middle, rank);
       if (order == 0) {
         return middle;
       } else if (order < 0) {
@@ -167,20 +214,31 @@ final class IndexPage {
   }
 
   boolean has(int slot, Rank rank) {
-    return slot < size() && rank(slot).compareTo(rank) == 0;
+    return slot < size() && compare(slot, rank) == 0;
+  }
+
+  private int compare(int slot, Rank rank) {
+    int at = offset(slot);
+    return Rank.compare(
+        numbers[at + QUEUE], numbers[at + VALUE], numbers[at + READY], numbers[at + TICKET], rank);
   }
 
   /** Moves the upper entries to a new page: few, if the last one is new and more may follow it. */
-  IndexPage split(boolean isGrowingAtEnd) {
+  IndexPage split(Key upperKey, boolean isGrowingAtEnd) {
     int kept = isGrowingAtEnd ? size - size / 8 : size / 2;
-    IndexPage upper = new IndexPage(leaf, targets.length);
-    for (int slot = kept; slot < size; slot++) {
-      upper.insert(upper.size, get(slot));
-    }
+    IndexPage upper = new IndexPage(upperKey, leaf, targets.length);
+    upper.size = size - kept;
     System.arraycopy(numbers, offset(kept), upper.numbers, 0, upper.size * fields);
+    for (int slot = kept; slot < size; slot++) {
+      upper.targets[slot - kept] = target(slot);
+      upper.targetBytes += KEY_HEAP_BYTES + target(slot).length();
+      targets[start + slot] = null;
+    }
     size = kept;
-    reallocate(kept);
-    keyBytes -= upper.keyBytes;
+    targetBytes -= upper.targetBytes;
+    if (!isGrowingAtEnd) {
+      reallocate(kept);
+    }
     return upper;
   }
 
@@ -238,7 +296,7 @@ final class IndexPage {
     public IndexPage read(Key pageKey, RowReader in) {
       boolean leaf = in.flag();
       int size = in.upTo(Indexes.PAGE_ENTRIES);
-      IndexPage page = new IndexPage(leaf, size + 1);
+      IndexPage page = new IndexPage(pageKey, leaf, size + 1);
       byte[] before = {};
       for (int slot = 0; slot < size; slot++) {
         int differing = in.unsignedInt();
@@ -250,7 +308,7 @@ final class IndexPage {
         int shared = in.upTo(key.length);
         in.raw(key, shared, key.length - shared);
         page.targets[page.size++] = Key.wrap(key);
-        page.keyBytes += key.length;
+        page.targetBytes += KEY_HEAP_BYTES + key.length;
         before = key;
       }
       return page;
@@ -266,7 +324,7 @@ final class IndexPage {
 
     @Override
     public int heapBytes(IndexPage page) {
-      return 80 + 8 * (page.numbers.length + page.targets.length) + 56 * page.size + page.keyBytes;
+      return page.heapBytes();
     }
   }
 }

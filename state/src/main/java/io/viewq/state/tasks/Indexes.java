@@ -41,30 +41,30 @@ final class Indexes {
 
   /** Adds an entry with a rank that the index does not have. */
   void add(Key index, Rank rank, Key target) {
-    IndexEntry entry = new IndexEntry(rank, target);
     IndexPage root = pages.get(index);
     if (root == null) {
-      pages.create(index, new IndexPage(true, entry));
+      root = new IndexPage(index);
+      root.insert(0, rank, target);
+      pages.create(index, root);
       return;
     }
-    IndexPage upper = addBelow(index, root, entry);
+    IndexPage upper = addBelow(root, rank, target);
     if (upper != null) {
-      IndexPage newRoot = new IndexPage(/* leaf= */ false, allocate(root));
-      newRoot.summarize(0, root);
-      adopt(newRoot, 1, upper);
-      pages.put(index, newRoot);
+      adopt(root, 0, root.pushDown(nextPageKey()));
+      adopt(root, 1, upper);
+      pages.put(root.key, root);
     }
   }
 
   /** Removes the entry with a rank that the index has. */
   void remove(Key index, Rank rank) {
     IndexPage root = page(index);
-    removeBelow(index, root, rank);
+    removeBelow(root, rank);
     while (!root.isLeaf() && root.size() == 1) {
-      Key onlyChild = root.target(0);
-      root = page(onlyChild);
-      pages.discard(onlyChild);
-      pages.put(index, root);
+      IndexPage onlyChild = page(root.target(0));
+      root.swapWith(onlyChild);
+      pages.discard(onlyChild.key);
+      pages.put(root.key, root);
     }
     if (root.size() == 0) {
       pages.delete(index);
@@ -97,8 +97,21 @@ final class Indexes {
 
   /** Returns the first entry at or above the rank that is ready by that time. */
   @Nullable IndexEntry ceiling(Key index, Rank rank, long millis) {
-    List<IndexEntry> found = list(index, rank, millis, 1);
-    return found.isEmpty() ? null : found.getFirst();
+    IndexPage root = pages.get(index);
+    return root == null ? null : ceiling(root, rank, millis);
+  }
+
+  private @Nullable IndexEntry ceiling(IndexPage page, Rank rank, long millis) {
+    for (int slot = page.firstReadyBy(millis, page.slotFor(rank));
+        slot < page.size();
+        slot = page.firstReadyBy(millis, slot + 1)) {
+      IndexEntry found =
+          page.isLeaf() ? page.get(slot) : ceiling(page(page.target(slot)), rank, millis);
+      if (found != null) {
+        return found;
+      }
+    }
+    return null;
   }
 
   /** Returns the last entry at or below the rank. */
@@ -144,8 +157,11 @@ final class Indexes {
   }
 
   boolean contains(Key index, Rank rank) {
-    IndexEntry entry = ceiling(index, rank);
-    return entry != null && entry.rank().equals(rank);
+    IndexPage page = pages.get(index);
+    while (page != null && !page.isLeaf()) {
+      page = page(page.target(page.slotFor(rank)));
+    }
+    return page != null && page.has(page.slotFor(rank), rank);
   }
 
   /** Returns up to {@code limit} entries at or above the rank, in order. */
@@ -194,19 +210,21 @@ final class Indexes {
   }
 
   /** Returns a new page for the right of this one, if it had to be split. */
-  private @Nullable IndexPage addBelow(Key key, IndexPage page, IndexEntry entry) {
-    int slot = page.slotFor(entry.rank());
+  private @Nullable IndexPage addBelow(IndexPage page, Rank rank, Key target) {
+    int bytesBefore = page.heapBytes();
+    int slot = page.slotFor(rank);
     if (page.isLeaf()) {
-      Invariant.check(!page.has(slot, entry.rank()), "an index has a rank twice");
-      page.insert(slot, entry);
+      Invariant.check(!page.has(slot, rank), "an index has a rank twice");
+      page.insert(slot, rank, target);
     } else {
-      IndexPage newChild = addToChild(page, slot, entry);
+      IndexPage newChild = addToChild(page, slot, rank, target);
       if (newChild != null) {
         adopt(page, ++slot, newChild);
       }
     }
-    IndexPage upper = page.size() > PAGE_ENTRIES ? page.split(slot == PAGE_ENTRIES) : null;
-    pages.put(key, page);
+    IndexPage upper =
+        page.size() > PAGE_ENTRIES ? page.split(nextPageKey(), slot == PAGE_ENTRIES) : null;
+    pages.changed(page, page.heapBytes() - bytesBefore);
     return upper;
   }
 
@@ -214,13 +232,13 @@ final class Indexes {
    * In a deep backlog, a leaf in the middle will not be wanted again for long: one that a run of
    * additions has just left behind, or one that had to be fetched for a task's random priority.
    */
-  private @Nullable IndexPage addToChild(IndexPage branch, int slot, IndexEntry entry) {
+  private @Nullable IndexPage addToChild(IndexPage branch, int slot, Rank rank, Key target) {
     Key key = branch.target(slot);
     boolean isFetched = !pages.isCached(key);
     IndexPage child = page(key);
-    IndexPage upper = addBelow(key, child, entry);
+    IndexPage upper = addBelow(child, rank, target);
     if (upper == null) {
-      branch.noteAddedBelow(slot, entry.rank());
+      branch.noteAddedBelow(slot, rank);
     } else {
       branch.summarize(slot, child);
     }
@@ -231,23 +249,23 @@ final class Indexes {
     return upper;
   }
 
-  private void removeBelow(Key key, IndexPage page, Rank rank) {
+  private void removeBelow(IndexPage page, Rank rank) {
     int slot = page.slotFor(rank);
     if (page.isLeaf()) {
       Invariant.check(page.has(slot, rank), "an index lacks the rank to remove");
     } else {
-      Key childKey = page.target(slot);
-      IndexPage child = page(childKey);
-      removeBelow(childKey, child, rank);
+      IndexPage child = page(page.target(slot));
+      removeBelow(child, rank);
       if (child.size() > 0) {
         page.noteRemovedBelow(slot, rank, child);
-        pages.put(key, page);
+        pages.changed(page);
         return;
       }
-      pages.discard(childKey);
+      pages.discard(child.key);
     }
+    int bytesBefore = page.heapBytes();
     page.remove(slot);
-    pages.put(key, page);
+    pages.changed(page, page.heapBytes() - bytesBefore);
   }
 
   private void collect(IndexPage page, Rank from, long millis, int limit, List<IndexEntry> found) {
@@ -262,16 +280,15 @@ final class Indexes {
     }
   }
 
+  /** Takes a child that is not a row yet. */
   private void adopt(IndexPage branch, int slot, IndexPage child) {
-    branch.insert(slot, allocate(child));
+    pages.create(child.key, child);
+    branch.insert(slot, child.rank(0), child.key);
     branch.summarize(slot, child);
   }
 
-  /** Gives the page a new key, and returns the entry for its parent. */
-  private IndexEntry allocate(IndexPage page) {
-    Key key = Keys.page(ledger.nextPageNumber());
-    pages.create(key, page);
-    return new IndexEntry(page.rank(0), key);
+  private Key nextPageKey() {
+    return Keys.page(ledger.nextPageNumber());
   }
 
   private IndexPage page(Key key) {

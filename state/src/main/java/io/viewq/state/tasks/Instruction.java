@@ -78,11 +78,7 @@ public sealed interface Instruction {
 
   /** A {@code claim} on queues. */
   record Take(List<String> queues, int max, long leaseMillis, boolean isByPriority)
-      implements Instruction {
-    Take from(List<String> others) {
-      return new Take(others, max, leaseMillis, isByPriority);
-    }
-  }
+      implements Instruction {}
 
   /** A {@code complete} of one task. */
   record Finish(String task, long token, @Nullable ByteString result, @Nullable Take next)

@@ -2,6 +2,7 @@ package io.viewq.state.tasks;
 
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Key;
+import io.viewq.rows.Name;
 
 /** The key of every kind of row on the board. The tags are part of the disk format. */
 final class Keys {
@@ -93,6 +94,10 @@ final class Keys {
     return Key.of(TASK, zone, id);
   }
 
+  static Key task(Name zone, String id) {
+    return Key.of(TASK, zone, Name.of(id));
+  }
+
   static boolean isOfTask(Key key) {
     return key.bytes()[0] == TASK;
   }
@@ -148,8 +153,12 @@ final class Keys {
     return Key.of(QUEUE, zone, name);
   }
 
+  static Key queue(Name zone, Name name) {
+    return Key.of(QUEUE, zone, name);
+  }
+
   /** The index of a zone's queues, by number. */
-  static Key queuesOf(String zone) {
+  static Key queuesOf(Name zone) {
     return Key.tagged(QUEUES_OF_ZONE).text(zone).build();
   }
 
@@ -192,12 +201,12 @@ final class Keys {
   }
 
   /** The index of a worker's tasks, by token. */
-  static Key heldBy(String zone, String worker) {
+  static Key heldBy(Name zone, Name worker) {
     return Key.of(0x30, zone, worker);
   }
 
   /** The index of a zone's held tasks, by token. */
-  static Key heldIn(String zone) {
+  static Key heldIn(Name zone) {
     return Key.tagged(0x31).text(zone).build();
   }
 
@@ -221,27 +230,27 @@ final class Keys {
     return Key.tagged(0x73).number(number).build();
   }
 
-  static Key lockHolder(String zone, String lock) {
+  static Key lockHolder(Name zone, Name lock) {
     return Key.of(0x40, zone, lock);
   }
 
   /** The index of a lock's ready and delayed tasks, by queue number and then in claim order. */
-  static Key lanes(String zone, String lock) {
+  static Key lanes(Name zone, Name lock) {
     return Key.of(0x41, zone, lock);
   }
 
   /** The index of the queues that offer none of a held or reopening lock's tasks, by number. */
-  static Key parkedLanes(String zone, String lock) {
+  static Key parkedLanes(Name zone, Name lock) {
     return Key.of(0x42, zone, lock);
   }
 
   /** When a lane gave its {@linkplain LockQueue.Front notice}, if it has one. */
-  static Key noticeTime(long queue, String lock) {
+  static Key noticeTime(long queue, Name lock) {
     return Key.tagged(0x43).number(queue).text(lock).build();
   }
 
   /** The row of one of the {@link ReopeningLocks}. */
-  static Key reopening(String zone, String lock) {
+  static Key reopening(Name zone, Name lock) {
     return Key.of(0x44, zone, lock);
   }
 
@@ -251,7 +260,7 @@ final class Keys {
   }
 
   /** The same, for one zone. */
-  static Key reopeningIn(String zone) {
+  static Key reopeningIn(Name zone) {
     return Key.tagged(0x46).text(zone).build();
   }
 
@@ -271,7 +280,7 @@ final class Keys {
   }
 
   /** The index of those of a zone whose queues have been unpaused, by the queue's number. */
-  static Key toPutBack(String zone) {
+  static Key toPutBack(Name zone) {
     return Key.tagged(0x4B).text(zone).build();
   }
 
@@ -281,7 +290,7 @@ final class Keys {
   }
 
   /** The index of the blocked tasks that will need a lock, by ticket. It begins with level 2. */
-  static Key blockedWith(String zone, String lock) {
+  static Key blockedWith(Name zone, Name lock) {
     return Key.of(0x4C, zone, lock);
   }
 
@@ -300,8 +309,8 @@ final class Keys {
     return Key.tagged(0x63).build();
   }
 
-  static Key tag(String zone, String name) {
-    return Key.of(TAG, zone, name);
+  static Key tag(Name zone, String name) {
+    return Key.of(TAG, zone, Name.of(name));
   }
 
   static boolean isOfTag(Key key) {

@@ -4,7 +4,8 @@ import com.google.protobuf.ByteString;
 import io.viewq.protocol.wire.Event.Kind;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Key;
-import java.util.function.Consumer;
+import io.viewq.rows.Name;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,7 +97,7 @@ final class Lifecycle {
     finishAsCancelled(task, reason, nowMillis);
   }
 
-  void claim(Task task, String worker, long leaseMillis, long nowMillis) {
+  void claim(Task task, Name worker, long leaseMillis, long nowMillis) {
     unfile(task);
     indexing.hold(task, worker);
     task.attempt++;
@@ -117,7 +118,7 @@ final class Lifecycle {
     long eventBefore = task.lastEvent;
     long priorityBefore = task.priority;
     refile(task, former, queue, priority, nowMillis);
-    if (task.isWaiting() && queue.equals(former.name)) {
+    if (task.isWaiting() && task.queue.equals(former.name)) {
       formerPlaces.add(
           former,
           new FormerPlaces.Place(
@@ -128,7 +129,7 @@ final class Lifecycle {
   }
 
   private void refile(Task task, TaskQueue former, String queue, long priority, long nowMillis) {
-    if (task.state == TaskState.READY && queue.equals(task.queue)) {
+    if (task.state == TaskState.READY && queue.equals(task.queue.text())) {
       events.record(task, Kind.UPDATED, nowMillis);
       indexing.reprioritizeReady(former, task, priority);
       return;
@@ -142,7 +143,7 @@ final class Lifecycle {
     task.join(tables.queues().findOrCreate(task.zone, queue));
     task.priority = priority;
     events.record(task, Kind.UPDATED, nowMillis);
-    if (!queue.equals(former.name)) {
+    if (!task.queue.equals(former.name)) {
       noteArrival(task);
     }
     indexing.file(task, nowMillis);
@@ -154,7 +155,7 @@ final class Lifecycle {
     if (task.firstQueue == null) {
       return null;
     }
-    TaskQueue first = tables.queues().get(Keys.queue(task.zone, task.firstQueue));
+    TaskQueue first = tables.queues().get(tables.queues().keyOf(task.zone, task.firstQueue));
     first.movedAway += change;
     tables.queues().changed(first);
     return first;
@@ -268,7 +269,7 @@ final class Lifecycle {
 
   private void bury(Task task, long nowMillis) {
     events.record(task, Kind.DEAD, task.reason, null, nowMillis);
-    noteInflow(task, inflow -> inflow.deaths = inflowMark());
+    noteInflow(task, ArrivalTimes::noteDeath);
     report(task, TaskState.DEAD, null, nowMillis);
     leave(task);
     task.ticket = tables.ledger().nextTicket();
@@ -277,7 +278,7 @@ final class Lifecycle {
 
   /** Must follow the task's event. */
   private void noteArrival(Task task) {
-    noteInflow(task, inflow -> inflow.arrivals = inflowMark());
+    noteInflow(task, ArrivalTimes::noteArrival);
   }
 
   /** Events rise with every change. A restore takes some back, but makes tickets leap further. */
@@ -285,13 +286,13 @@ final class Lifecycle {
     return events.log().end() + tables.ledger().lastTicket();
   }
 
-  private void noteInflow(Task task, Consumer<ArrivalTimes> note) {
+  private void noteInflow(Task task, ObjLongConsumer<ArrivalTimes> note) {
     TaskQueue queue = tables.queues().of(task);
-    note.accept(queue.inflow);
+    note.accept(queue.inflow, inflowMark());
     tables.queues().changed(queue);
     Tag tag = tables.tags().of(task);
     if (tag != null) {
-      note.accept(tag.inflow);
+      note.accept(tag.inflow, inflowMark());
       tables.tags().changed(tag);
     }
   }

@@ -1,8 +1,10 @@
 package io.viewq.state.tasks;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import io.viewq.rows.Key;
-import io.viewq.rows.KeyMaker;
+import io.viewq.rows.Name;
 import io.viewq.rows.RowCache;
 import io.viewq.rows.RowCodec;
 import io.viewq.rows.RowReader;
@@ -22,7 +24,6 @@ final class LiveTasks {
   private final Rows<ByteString> formerPayloads;
   private final Ledger ledger;
   private final FinishingSpace finishingSpace;
-  private final KeyMaker keys = new KeyMaker(Keys.TASK);
 
   LiveTasks(RowCache cache, Ledger ledger) {
     this.ledger = ledger;
@@ -39,9 +40,14 @@ final class LiveTasks {
     return finishingSpace;
   }
 
-  /** Like {@link Keys#task}, for an id that one operation looks up several times. */
-  Key keyOf(String zone, String id) {
-    return keys.of(zone, id);
+  /** Returns the key for the id in that part of the array. A cached task's is its own. */
+  Key keyOf(Name zone, byte[] id, int from, int length) {
+    return tasks.keyOf(Keys.TASK, zone, id, from, length);
+  }
+
+  Key keyOf(Name zone, String id) {
+    byte[] utf8 = id.getBytes(UTF_8);
+    return keyOf(zone, utf8, 0, utf8.length);
   }
 
   @Nullable Task find(Key task) {
@@ -124,7 +130,11 @@ final class LiveTasks {
   }
 
   void changed(Task task) {
-    tasks.put(task.key, task);
+    if (task.hasVaryingParts()) {
+      tasks.put(task.key, task);
+    } else {
+      tasks.changed(task);
+    }
   }
 
   /** At the start, returns the tasks that were carried, which are the {@link FreshClaims}. */
@@ -139,7 +149,9 @@ final class LiveTasks {
 
   /** Makes the object the task's row again, after the cache may have dropped it. */
   void reinstate(Task task) {
-    Linked.row(tasks.get(task.key), task.key); // The census must hear that it is cached again.
+    if (!task.isCached()) {
+      Linked.row(tasks.get(task.key), task.key); // The census must hear that it is cached again.
+    }
     changed(task);
   }
 
@@ -165,7 +177,7 @@ final class LiveTasks {
 
   private static Key keyOfPayload(Task task) {
     return task.payloadNumber == 0
-        ? Keys.formerPayload(task.zone, task.id())
+        ? Keys.formerPayload(task.zone.text(), task.id())
         : Keys.payload(task.payloadNumber);
   }
 

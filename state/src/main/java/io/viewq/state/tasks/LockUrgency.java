@@ -1,6 +1,7 @@
 package io.viewq.state.tasks;
 
 import io.viewq.rows.Key;
+import io.viewq.rows.Name;
 import io.viewq.rows.RowCodec;
 import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
@@ -172,7 +173,7 @@ final class LockUrgency {
     return Linked.row(unrankedFrom.get(progress), progress);
   }
 
-  private boolean putBackUnpaused(String zone) {
+  private boolean putBackUnpaused(Name zone) {
     for (IndexEntry queue; (queue = indexes.first(Keys.toPutBack(zone))) != null; ) {
       if (!takeStep()) {
         return false;
@@ -219,7 +220,7 @@ final class LockUrgency {
     }
   }
 
-  private void removeSetAside(String zone, long queue, Rank task) {
+  private void removeSetAside(Name zone, long queue, Rank task) {
     indexes.remove(Keys.setAside(queue), task);
     if (indexes.isEmpty(Keys.setAside(queue))
         && indexes.contains(Keys.toPutBack(zone), Rank.ofTicket(queue))) {
@@ -242,8 +243,8 @@ final class LockUrgency {
     return entry.target().fields().number();
   }
 
-  private static String zoneOf(Key lanes) {
-    return lanes.fields().text();
+  private static Name zoneOf(Key lanes) {
+    return lanes.fields().name();
   }
 
   private static final class RankCodec implements RowCodec<Rank> {

@@ -2,6 +2,7 @@ package io.viewq.state.tasks;
 
 import io.viewq.group.Invariant;
 import io.viewq.rows.Key;
+import io.viewq.rows.Name;
 import io.viewq.rows.RowCache;
 import io.viewq.rows.RowCodec;
 import io.viewq.rows.RowReader;
@@ -31,7 +32,7 @@ final class Locks {
    * Knowing that no lane is parked spares the store a look-up when the lock is freed. Replicas may
    * differ in whether they know it, as the rows of release 0.1.0 do not say.
    */
-  private record Holder(String worker, String task, boolean mayHaveParked) {}
+  private record Holder(Name worker, Key task, boolean mayHaveParked) {}
 
   private final Rows<Holder> holders;
 
@@ -46,9 +47,6 @@ final class Locks {
   private final Indexes indexes;
   private final Queues queues;
   private final Offers offers;
-
-  private String lastName = "";
-  private @Nullable Lock lastNamed;
 
   Locks(
       HeapRoom room,
@@ -73,14 +71,20 @@ final class Locks {
     this.offers = offers;
   }
 
-  /** Returns a handle on the lock, which is valid for one operation. */
-  @SuppressWarnings("ReferenceEquality") // As in KeyMaker.
-  Lock named(String zone, String name) {
-    if (lastNamed == null || lastName != name || !lastNamed.zone.equals(zone)) {
-      lastName = name;
-      lastNamed = new Lock(zone, name);
+  /**
+   * Returns a handle on the lock. It has only keys, so there may be several, and each stays valid.
+   */
+  Lock named(Name zone, Name name) {
+    return new Lock(zone, name);
+  }
+
+  /** Returns the handle that a task with a lock keeps, whose keys remember the lock's rows. */
+  Lock of(Task task) {
+    Lock lock = task.lockHandle;
+    if (lock == null) {
+      lock = task.lockHandle = named(task.zone, Invariant.present(task.lock));
     }
-    return lastNamed;
+    return lock;
   }
 
   /** Whether none of the locks {@linkplain Lock#hasRows has rows}. Many are cheaper at once. */
@@ -100,14 +104,14 @@ final class Locks {
 
   /** Reopens the lanes of free locks, as far as the budget goes. */
   void reopenSome() {
-    ReopeningLocks.Name next = reopening.first();
+    ReopeningLocks.LockName next = reopening.first();
     while (next != null && named(next.zone(), next.lock()).goOnReopening()) {
       next = reopening.first();
     }
   }
 
   /** Returns whether so few of the zone's locks are left to reopen that a claim can check each. */
-  boolean reopenAllButFew(String zone) {
+  boolean reopenAllButFew(Name zone) {
     for (var some = firstReopening(zone);
         some.size() > budget.lanesPerLock();
         some = firstReopening(zone)) {
@@ -120,17 +124,19 @@ final class Locks {
 
   /** Reopens one queue's lanes, after {@link #reopenAllButFew} and the freeing of one more lock. */
   void reopenLanesOf(TaskQueue queue) {
-    for (ReopeningLocks.Name name : firstReopening(queue.zone)) {
-      named(name.zone(), name.lock()).reopenForClaim(queue);
+    if (hasLanesToReopen()) {
+      for (ReopeningLocks.LockName name : firstReopening(queue.zone)) {
+        named(name.zone(), name.lock()).reopenForClaim(queue);
+      }
     }
   }
 
   /** The same for the locks that one completion of many tasks has freed, which are not few. */
-  void reopenLanesOf(String zone, Set<String> freed, List<String> queueNames) {
-    for (String lock : freed) {
-      for (int i = 0; i < queueNames.size() && reopening.contains(zone, lock); i++) {
+  void reopenLanesOf(Name zone, Set<Name> freed, List<Key> queueKeys) {
+    for (Name lock : freed) {
+      for (int i = 0; i < queueKeys.size() && reopening.contains(zone, lock); i++) {
         room.make();
-        TaskQueue queue = queues.find(zone, queueNames.get(i));
+        TaskQueue queue = queues.find(queueKeys.get(i));
         if (queue != null) {
           named(zone, lock).reopenForClaim(queue);
         }
@@ -138,7 +144,7 @@ final class Locks {
     }
   }
 
-  private List<ReopeningLocks.Name> firstReopening(String zone) {
+  private List<ReopeningLocks.LockName> firstReopening(Name zone) {
     return reopening.firstIn(zone, budget.lanesPerLock() + 1);
   }
 
@@ -147,18 +153,18 @@ final class Locks {
     /** Also stands for the lock in the index of runs. */
     final Key lanes;
 
-    private final String zone;
-    private final String name;
+    private final Name zone;
+    final Name name;
     private final Key holder;
 
-    private Lock(String zone, String name) {
+    private Lock(Name zone, Name name) {
       this.zone = zone;
       this.name = name;
       this.holder = Keys.lockHolder(zone, name);
       this.lanes = Keys.lanes(zone, name);
     }
 
-    @Nullable String holder() {
+    @Nullable Name holder() {
       Holder held = holders.get(holder);
       return held == null ? null : held.worker();
     }
@@ -166,7 +172,7 @@ final class Locks {
     /** Returns the id of the task with which the lock is held. For reading only. */
     @Nullable String heldTask() {
       Holder held = holders.peek(holder);
-      return held == null ? null : held.task();
+      return held == null ? null : held.task().secondText();
     }
 
     /** Whether a task holds it or is in one of its lanes. If none, some may be in {@link Runs}. */
@@ -174,7 +180,7 @@ final class Locks {
       return !indexes.isEmpty(lanes) || holders.peek(holder) != null;
     }
 
-    void take(String worker, String task) {
+    void take(Name worker, Key task) {
       Invariant.check(holder() == null, "a lock is taken twice");
       holders.create(holder, new Holder(worker, task, reopening.remove(zone, name)));
       int most = budget.earnLanesOfLock();
@@ -257,7 +263,7 @@ final class Locks {
       if (isParked(queue)) {
         offers.block(queue, task);
       } else if (shown == null) {
-        offers.offer(queue, task);
+        offers.offer(queue, task.rank(), task.target());
       } else {
         offers.block(queue, task);
         replace(queue, shown);
@@ -275,7 +281,7 @@ final class Locks {
           indexes.remove(parkedLanes(), Rank.ofTicket(queue.number));
         }
       } else if (task.equals(shown.task())) {
-        offers.withdraw(queue, task);
+        offers.withdraw(queue, task.rank());
         withdrawNotice(queue, shown);
         show(queue);
       } else {
@@ -345,7 +351,7 @@ final class Locks {
         return;
       }
       offers.unblock(queue, front.task());
-      offers.offer(queue, front.task());
+      offers.offer(queue, front.task().rank(), front.task().target());
       if (front.notice() != null) {
         offers.giveNotice(queue, front.notice());
         noticeTimes.create(noticeTime(queue), ledger.delaysEndedMillis);
@@ -353,7 +359,7 @@ final class Locks {
     }
 
     private void hide(TaskQueue queue, LockQueue.Front shown) {
-      offers.withdraw(queue, shown.task());
+      offers.withdraw(queue, shown.task().rank());
       offers.block(queue, shown.task());
       withdrawNotice(queue, shown);
     }
@@ -404,18 +410,19 @@ final class Locks {
   private static final class HolderCodec implements RowCodec<Holder> {
     @Override
     public void write(Holder holder, RowWriter out) {
-      out.text(holder.worker()).text(holder.task()).flag(holder.mayHaveParked());
+      holder.task().copySecondText(out.name(holder.worker())).flag(holder.mayHaveParked());
     }
 
     @Override
     public Holder read(Key key, RowReader in) {
       // Release 0.1.0 wrote no flag.
-      return new Holder(in.text(), in.text(), !in.hasMore() || in.flag());
+      return new Holder(
+          in.name(), Key.of(Keys.TASK, key.fields().name(), in), !in.hasMore() || in.flag());
     }
 
     @Override
     public int heapBytes(Holder holder) {
-      return 112 + holder.worker().length() + holder.task().length();
+      return 128 + holder.worker().length() + holder.task().length();
     }
   }
 }

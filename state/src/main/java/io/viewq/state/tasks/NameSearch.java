@@ -4,6 +4,7 @@ import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Key;
+import io.viewq.rows.Name;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -56,7 +57,8 @@ final class NameSearch {
     this.limit = limit;
     tables.room().settleClaims();
     name.spellings().forEach(id -> lookUps.add(zone -> withId(zone, id)));
-    lookUps.add(zone -> withId(zone, tables.locks().named(zone, typed).heldTask()));
+    lookUps.add(
+        zone -> withId(zone, tables.locks().named(Name.of(zone), Name.of(typed)).heldTask()));
     lookUps.add(zone -> firstHeldBy(zone, typed));
     name.spellings().forEach(lock -> lookUps.add(zone -> waitingFor(zone, lock)));
   }
@@ -68,7 +70,7 @@ final class NameSearch {
     }
     Rank rest = null;
     if (from.queue() <= HELD && isFirstOfZone(queue)) {
-      rest = from.queue() == LOOK_UPS ? lookUp(queue.zone, from.ticket()) : null;
+      rest = from.queue() == LOOK_UPS ? lookUp(queue.zone.text(), from.ticket()) : null;
       rest = rest != null ? rest : compare(HELD, queue.zonesHeldIndex, from);
     }
     if (rest == null && queue.count(TaskState.DEAD) > 0) {
@@ -108,8 +110,10 @@ final class NameSearch {
       }
       stepsLeft--;
       Task task = tables.live().peek(entry);
-      if (name.matches(task.id()) || name.matches(task.lock) || name.matchesWorker(task.holder)) {
-        add(task.zone, describe(task));
+      if (name.matches(task.id())
+          || name.matches(Name.textOf(task.lock))
+          || name.matchesWorker(Name.textOf(task.holder))) {
+        add(task.zone.text(), describe(task));
       }
     }
     return null;
@@ -130,9 +134,9 @@ final class NameSearch {
       }
       stepsLeft--;
       Task task = tables.live().peek(entry);
-      if (task.lock != null && locks.contains(task.lock)) {
+      if (task.lock != null && locks.contains(task.lock.text())) {
         found++;
-        add(task.zone, describe(task));
+        add(task.zone.text(), describe(task));
       }
     }
     return null;
@@ -158,22 +162,22 @@ final class NameSearch {
   }
 
   private List<TaskInfo> firstHeldBy(String zone, String worker) {
-    return firstIn(Keys.heldBy(zone, worker), 1);
+    return firstIn(Keys.heldBy(Name.of(zone), Name.of(worker)), 1);
   }
 
   /** A lock's waiting tasks are either all in its lanes or all in one run. Blocked ones follow. */
   private List<TaskInfo> waitingFor(String zone, String lock) {
     int most = Math.min(MOST_WAITING, limit);
-    List<TaskInfo> inLanes = firstIn(Keys.lanes(zone, lock), most);
+    List<TaskInfo> inLanes = firstIn(Keys.lanes(Name.of(zone), Name.of(lock)), most);
     List<TaskInfo> found =
         new ArrayList<>(
             inLanes.isEmpty()
-                ? tables.runs().peekLock(zone, lock).stream()
+                ? tables.runs().peekLock(Name.of(zone), Name.of(lock)).stream()
                     .limit(most)
                     .map(this::describe)
                     .toList()
                 : inLanes);
-    found.addAll(firstIn(Keys.blockedWith(zone, lock), most - found.size()));
+    found.addAll(firstIn(Keys.blockedWith(Name.of(zone), Name.of(lock)), most - found.size()));
     return found;
   }
 

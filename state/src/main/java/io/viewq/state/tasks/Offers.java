@@ -1,6 +1,8 @@
 package io.viewq.state.tasks;
 
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.rows.Key;
+import io.viewq.rows.Name;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -40,15 +42,15 @@ final class Offers {
     this.listener = listener;
   }
 
-  void offer(TaskQueue queue, IndexEntry task) {
-    indexes.add(queue.offeredIndex, task.rank(), task.target());
-    count(queue, task.rank().readyMillis());
+  void offer(TaskQueue queue, Rank rank, Key task) {
+    indexes.add(queue.offeredIndex, rank, task);
+    count(queue, rank.readyMillis());
   }
 
-  /** Offers the first of the tasks that {@link Runs#add} takes. */
-  void offerInRun(TaskQueue queue, List<Task> tasks) {
-    runs.add(queue, tasks);
-    count(queue, tasks.getFirst().dueMillis);
+  /** Offers a task that {@link Runs#add} takes. */
+  void offerInRun(TaskQueue queue, Task task) {
+    runs.add(queue, task);
+    count(queue, task.dueMillis);
   }
 
   private void count(TaskQueue queue, long readyMillis) {
@@ -59,8 +61,8 @@ final class Offers {
     }
   }
 
-  void withdraw(TaskQueue queue, IndexEntry task) {
-    indexes.remove(queue.offeredIndex, task.rank());
+  void withdraw(TaskQueue queue, Rank task) {
+    indexes.remove(queue.offeredIndex, task);
     uncount(queue);
   }
 
@@ -107,7 +109,7 @@ final class Offers {
    * Returns the queue's first task if a claim can take it straight from its run. See {@link
    * Runs#loneFirstBefore}.
    */
-  Runs.@Nullable Slots loneFirstInRun(TaskQueue queue, Set<String> locks) {
+  Runs.@Nullable Slots loneFirstInRun(TaskQueue queue, Set<Name> locks) {
     // A delayed task may have a notice that a claim must tidy first.
     return runs.taskCount() > 0 && isOpen(queue) && queue.count(TaskState.DELAYED) == 0
         ? runs.loneFirstBefore(
@@ -149,7 +151,7 @@ final class Offers {
   /** Tells the listener if the queue may have anything for a claim. */
   void announce(TaskQueue queue) {
     if (isOpen(queue)) {
-      listener.mayHaveWork(queue.zone, queue.name);
+      listener.mayHaveWork(queue.zone.text(), queue.name.text());
     }
   }
 

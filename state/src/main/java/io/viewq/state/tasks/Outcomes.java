@@ -21,7 +21,7 @@ final class Outcomes {
       json.writeStringProperty("task", task.id());
       json.writeStringProperty("state", nameOf(outcome));
       if (task.holder != null) {
-        json.writeStringProperty("worker", task.holder);
+        json.writeStringProperty("worker", task.holder.text());
       }
       if (result != null) {
         json.writeName("result").writeRawValue(result.toStringUtf8());

@@ -43,8 +43,8 @@ final class QueueSum {
 
   /** Must hear of each change to a queue's count. */
   void noteChange(TaskQueue queue, long change) {
-    if (takesZone.test(queue.zone)
-        && (next == null || ZoneOrder.rank(queue.zone, queue.number).isBefore(next))) {
+    if (takesZone.test(queue.zone.text())
+        && (next == null || queue.rankAmongAll().isBefore(next))) {
       total += change;
     }
   }

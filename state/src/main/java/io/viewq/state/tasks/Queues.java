@@ -1,10 +1,13 @@
 package io.viewq.state.tasks;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Key;
-import io.viewq.rows.KeyMaker;
+import io.viewq.rows.Name;
 import io.viewq.rows.RowCache;
 import io.viewq.rows.Rows;
+import io.viewq.rows.SharedNames;
 import io.viewq.rows.Table;
 import java.util.List;
 import java.util.stream.Stream;
@@ -21,13 +24,16 @@ final class Queues {
 
   final ZoneTotals totals;
 
+  /** Those of zones. */
+  final SharedNames names = new SharedNames();
+
   private final Rows<TaskQueue> rows;
   private final Indexes indexes;
   private final Ledger ledger;
-  private final KeyMaker keys = new KeyMaker(Keys.QUEUE);
 
   Queues(RowCache cache, Indexes indexes, Ledger ledger) {
-    this.rows = cache.rows(Table.ROWS, TaskQueue.CODEC).carriedUnder(Keys.CARRIED_QUEUES);
+    this.rows =
+        cache.rows(Table.ROWS, new TaskQueue.Codec(names)).carriedUnder(Keys.CARRIED_QUEUES);
     this.idleAlarms = new WatchedIndex(Keys.idleAlarms(), indexes);
     this.unrecordedOverdue = new WatchedIndex(Keys.unrecordedOverdue(), indexes);
     this.labels = new ImportLabels(cache);
@@ -36,50 +42,76 @@ final class Queues {
     this.ledger = ledger;
   }
 
+  /** Returns the key of the queue whose name is in that part of the array. It need not exist. */
+  Key keyOf(Name zone, byte[] name, int from, int length) {
+    return rows.keyOf(Keys.QUEUE, zone, name, from, length);
+  }
+
+  Key keyOf(Name zone, String name) {
+    byte[] utf8 = name.getBytes(UTF_8);
+    return keyOf(zone, utf8, 0, utf8.length);
+  }
+
+  @Nullable TaskQueue find(Key key) {
+    return rows.get(key);
+  }
+
   @Nullable TaskQueue find(String zone, String name) {
-    return rows.get(keys.of(zone, name));
+    return find(Keys.queue(zone, name));
   }
 
   /** Like {@link #find}, for reading only. */
   @Nullable TaskQueue peek(String zone, String name) {
-    return rows.peek(keys.of(zone, name));
+    return rows.peek(Keys.queue(zone, name));
   }
 
   TaskQueue peek(Key key) {
     return Linked.row(rows.peek(key), key);
   }
 
-  TaskQueue findOrCreate(String zone, String name) {
-    TaskQueue queue = find(zone, name);
-    if (queue == null) {
-      queue = new TaskQueue(zone, name, ledger.nextQueueNumber());
-      rows.create(queue.key, queue);
-      indexes.add(Keys.queuesOf(zone), Rank.ofTicket(queue.number), queue.key);
-      indexes.add(Keys.allQueues(), ZoneOrder.rank(zone, queue.number), queue.key);
-    }
+  TaskQueue findOrCreate(Name zone, String name) {
+    return findOrCreate(keyOf(zone, name));
+  }
+
+  TaskQueue findOrCreate(Key key) {
+    TaskQueue queue = find(key);
+    return queue != null ? queue : create(key);
+  }
+
+  private TaskQueue create(Key key) {
+    TaskQueue queue = new TaskQueue(key, names, ledger.nextQueueNumber());
+    rows.create(key, queue);
+    indexes.add(Keys.queuesOf(queue.zone), Rank.ofTicket(queue.number), key);
+    indexes.add(Keys.allQueues(), queue.rankAmongAll(), key);
     return queue;
   }
 
   /** Takes an idle queue, whose own indexes are all empty. */
   void delete(TaskQueue queue) {
     indexes.remove(Keys.queuesOf(queue.zone), Rank.ofTicket(queue.number));
-    indexes.remove(Keys.allQueues(), ZoneOrder.rank(queue.zone, queue.number));
+    indexes.remove(Keys.allQueues(), queue.rankAmongAll());
     labels.forget(queue);
     rows.discard(queue.key);
   }
 
   /** Returns the queue of a task that is on the board. */
+  @SuppressWarnings("ReferenceEquality")
   TaskQueue of(Task task) {
-    return get(task.queueKey());
+    Key key = task.queueKey();
+    TaskQueue queue = get(key);
+    if (key != queue.key) {
+      task.join(queue);
+    }
+    return queue;
   }
 
-  TaskQueue numbered(String zone, long number) {
+  TaskQueue numbered(Name zone, long number) {
     Key index = Keys.queuesOf(zone);
     return get(Linked.row(indexes.ceiling(index, Rank.ofTicket(number)), index).target());
   }
 
   void changed(TaskQueue queue) {
-    rows.put(queue.key, queue);
+    rows.changed(queue);
   }
 
   void addToCount(TaskQueue queue, TaskState state, long change) {
@@ -98,7 +130,7 @@ final class Queues {
 
   /** Returns the zone's queues, for reading only. */
   Stream<TaskQueue> allOf(String zone, int limit) throws Refusal {
-    List<IndexEntry> entries = indexes.list(Keys.queuesOf(zone), Rank.LOWEST, limit + 1);
+    List<IndexEntry> entries = indexes.list(Keys.queuesOf(Name.of(zone)), Rank.LOWEST, limit + 1);
     if (entries.size() > limit) {
       throw Refusal.tooManyQueues(limit);
     }
@@ -110,7 +142,7 @@ final class Queues {
   }
 
   private void noteStranded(TaskQueue queue, TaskState state, long change) {
-    Rank rank = ZoneOrder.rank(queue.zone, queue.number);
+    Rank rank = queue.rankAmongAll();
     if (queue.count(state) == 0) {
       indexes.remove(Keys.queuesWith(state), rank);
     } else if (queue.count(state) == change) {

@@ -65,6 +65,11 @@ record Rank(long queue, long value, long readyMillis, long ticket) implements Co
 
   @Override
   public int compareTo(Rank other) {
+    return compare(queue, value, readyMillis, ticket, other);
+  }
+
+  /** Compares the rank with those components, which then needs no object. */
+  static int compare(long queue, long value, long readyMillis, long ticket, Rank other) {
     if (queue != other.queue) {
       return Long.compare(queue, other.queue);
     } else if (value != other.value) {

@@ -4,12 +4,14 @@ import io.viewq.group.Invariant;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Key;
+import io.viewq.rows.Name;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * the claim is rehearsed, and those that it would take are cancelled, until a rehearsal finds none.
  * A claim with many in its way is deferred, and leaves them to the recall's own job.
  */
-record RecalledOffers(Tables tables, Lifecycle lifecycle, String zone, long nowMillis) {
+record RecalledOffers(Tables tables, Lifecycle lifecycle, Name zone, long nowMillis) {
   /** Any number of claims may be deferred at once, so each try must cost little. */
   private static final int STEPS_PER_TASK = 8;
 
@@ -32,24 +34,24 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, String zone, long nowM
    *
    * @param ends for some queues, the rank behind which they have only recalled tasks
    */
-  record Cleared(Instruction.Take claim, Map<String, Rank> ends) {}
+  record Cleared(QueueClaim claim, Map<Key, Rank> ends) {}
 
   /**
    * Returns null if the claim must be deferred. What it returns holds also after those completions.
    *
-   * @param completing the ids of the held tasks that are completed just before the claim
+   * @param completing the keys of the held tasks that are completed just before the claim
    */
-  @Nullable Cleared clearWayFor(Instruction.Take claim, List<String> completing) {
-    if (!tables.bulk().hasRecallIn(zone)) {
+  @Nullable Cleared clearWayFor(QueueClaim claim, List<Key> completing) {
+    if (!tables.bulk().hasRecallIn(zone.text())) {
       return new Cleared(claim, Map.of());
     }
     tables.budget().allowSteps(STEPS_PER_TASK * (claim.max() + completing.size()));
     // The queues that may get tasks, each with the highest priority that one may have.
-    Map<String, Long> refilled = new HashMap<>();
+    Map<Key, Long> refilled = new HashMap<>();
     List<IndexEntry> dependants = new ArrayList<>();
-    for (String id : completing) {
+    for (Key key : completing) {
       tables.room().make();
-      Key key = Keys.task(zone, id);
+
       Task task = Linked.row(tables.live().find(key), key);
       if (task.dependants != 0) {
         int most = MOST_DEPENDANTS + 1 - dependants.size();
@@ -60,15 +62,15 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, String zone, long nowM
         }
       }
       if (task.replyTo != null) {
-        refilled.merge(task.replyTo, REPLY_PRIORITY, Math::max);
+        refilled.merge(queueNamed(task.replyTo), REPLY_PRIORITY, Math::max);
       }
-      String lock = task.lock;
+      Name lock = task.lock;
       if (lock != null && !clearLock(lock, claim)) {
         return null;
       }
     }
     if (dependants.size() <= MOST_DEPENDANTS) {
-      Set<String> ids = Set.copyOf(completing);
+      Set<String> ids = completing.stream().map(Key::secondText).collect(Collectors.toSet());
       dependants.forEach(link -> noteRefills(link, ids, claim, refilled));
     }
     return rehearse(claim, refilled);
@@ -76,41 +78,42 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, String zone, long nowM
 
   /** Adds the queues that may get a task as the completions reach that dependant. */
   private void noteRefills(
-      IndexEntry link, Set<String> completing, Instruction.Take claim, Map<String, Long> refilled) {
+      IndexEntry link, Set<String> completing, QueueClaim claim, Map<Key, Long> refilled) {
     tables.budget().spendOnTask();
     Task task = tables.live().peek(link);
     BulkRule fate = tables.states().comingFate(task);
     if (fate.isCancelRequested()) {
-      for (String queue : claim.queues()) {
+      for (Key queue : claim.queues()) {
         // Its own dependants are cancelled too, and may reply to any queue.
-        if (task.dependants != 0 || queue.equals(task.replyTo)) {
+        if (task.dependants != 0 || queue.secondText().equals(task.replyTo)) {
           refilled.merge(queue, REPLY_PRIORITY, Math::max);
         }
       }
     } else if (Invariant.present(task.prerequisites).tasks().stream()
         .allMatch(it -> completing.contains(it.id()))) {
-      refilled.merge(fate.queue(), task.priority, Math::max);
+      refilled.merge(queueNamed(fate.queue()), task.priority, Math::max);
       for (BulkOperation next : tables.bulk().newerThan(task)) {
         if (next.command.getUpdate().hasPriority() && next.takesTag(task.tag)) {
-          refilled.merge(fate.queue(), next.command.getUpdate().getPriority(), Math::max);
+          refilled.merge(
+              queueNamed(fate.queue()), next.command.getUpdate().getPriority(), Math::max);
         }
       }
     }
   }
 
   /** A cancellation may send a reply to one of the queues, so each round chooses them anew. */
-  private @Nullable Cleared rehearse(Instruction.Take whole, Map<String, Long> refilled) {
+  private @Nullable Cleared rehearse(QueueClaim whole, Map<Key, Long> refilled) {
     while (true) {
-      Instruction.Take claim =
+      QueueClaim claim =
           whole.from(
               whole.queues().stream()
-                  .filter(name -> refilled.containsKey(name) || hasReadyTask(name))
+                  .filter(queue -> refilled.containsKey(queue) || hasReadyTask(queue))
                   .toList());
-      Map<String, Rank> ends = Map.of();
-      List<IndexEntry> offers = new ClaimSearch(tables, zone, ends).find(claim);
+      Map<Key, Rank> ends = Map.of();
+      List<IndexEntry> offers = new ClaimSearch(tables, ends).find(claim);
       if (offers == null || offers.stream().anyMatch(this::isRecalled)) {
         ends = endsOf(claim, refilled);
-        offers = ends.isEmpty() ? offers : new ClaimSearch(tables, zone, ends).find(claim);
+        offers = ends.isEmpty() ? offers : new ClaimSearch(tables, ends).find(claim);
       }
       if (offers == null) {
         return null;
@@ -128,27 +131,31 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, String zone, long nowM
     }
   }
 
-  private boolean hasReadyTask(String name) {
-    TaskQueue queue = tables.queues().find(zone, name);
+  private Key queueNamed(String name) {
+    return tables.queues().keyOf(zone, name);
+  }
+
+  private boolean hasReadyTask(Key key) {
+    TaskQueue queue = tables.queues().find(key);
     return queue != null && tables.tallies().of(queue).of(TaskState.READY) > 0;
   }
 
-  private Map<String, Rank> endsOf(Instruction.Take claim, Map<String, Long> refilled) {
-    Map<String, Rank> ends = new HashMap<>();
-    for (String name : claim.queues()) {
-      Long priority = refilled.get(name);
+  private Map<Key, Rank> endsOf(QueueClaim claim, Map<Key, Long> refilled) {
+    Map<Key, Rank> ends = new HashMap<>();
+    for (Key queue : claim.queues()) {
+      Long priority = refilled.get(queue);
       Rank lastNew =
           priority == null
               ? Rank.LOWEST
               : Rank.of(priority, Long.MAX_VALUE).readyAt(Long.MAX_VALUE);
-      endOfSpared(name).ifPresent(end -> ends.put(name, end.isBefore(lastNew) ? lastNew : end));
+      endOfSpared(queue).ifPresent(end -> ends.put(queue, end.isBefore(lastNew) ? lastNew : end));
     }
     return ends;
   }
 
   /** Returns the rank of the queue's last ready task, if all rank before its recalled ones. */
-  private Optional<Rank> endOfSpared(String name) {
-    TaskQueue queue = tables.queues().find(zone, name);
+  private Optional<Rank> endOfSpared(Key key) {
+    TaskQueue queue = tables.queues().find(key);
     if (queue == null || tables.tallies().recalledIn(queue).of(TaskState.READY) == 0) {
       return Optional.empty();
     }
@@ -177,9 +184,9 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, String zone, long nowM
    * Freeing a lock offers the fronts of its lanes in the claim's queues, which must yield to its
    * most urgent task. Returns false if the steps run out before those are all spared ones.
    */
-  private boolean clearLock(String name, Instruction.Take claim) {
+  private boolean clearLock(Name name, QueueClaim claim) {
     Locks.Lock lock = tables.locks().named(zone, name);
-    for (String queue : claim.queues()) {
+    for (Key queue : claim.queues()) {
       for (IndexEntry front; (front = frontOf(lock, queue)) != null && cancelIfRecalled(front); ) {
         if (tables.budget().stepsLeft() == 0) {
           return false;
@@ -198,8 +205,8 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, String zone, long nowM
     return false;
   }
 
-  private @Nullable IndexEntry frontOf(Locks.Lock lock, String name) {
-    TaskQueue queue = tables.queues().find(zone, name);
+  private @Nullable IndexEntry frontOf(Locks.Lock lock, Key key) {
+    TaskQueue queue = tables.queues().find(key);
     LockQueue.Front front =
         queue == null
             ? null

@@ -1,6 +1,7 @@
 package io.viewq.state.tasks;
 
 import io.viewq.rows.Key;
+import io.viewq.rows.Name;
 import io.viewq.rows.RowCache;
 import io.viewq.rows.Rows;
 import io.viewq.rows.Table;
@@ -12,10 +13,10 @@ import org.jspecify.annotations.Nullable;
  * There is nearly always none, and then no call looks anything up.
  */
 final class ReopeningLocks {
-  record Name(String zone, String lock) {
-    private static Name in(IndexEntry entry) {
+  record LockName(Name zone, Name lock) {
+    private static LockName in(IndexEntry entry) {
       Key.Reader fields = entry.target().fields();
-      return new Name(fields.text(), fields.text());
+      return new LockName(fields.name(), fields.name());
     }
   }
 
@@ -33,11 +34,11 @@ final class ReopeningLocks {
     return tokens.count() == 0;
   }
 
-  boolean contains(String zone, String lock) {
+  boolean contains(Name zone, Name lock) {
     return !isEmpty() && tokens.get(Keys.reopening(zone, lock)) != null;
   }
 
-  void add(String zone, String lock, long token) {
+  void add(Name zone, Name lock, long token) {
     Key key = Keys.reopening(zone, lock);
     tokens.create(key, token);
     indexes.add(Keys.allReopening(), Rank.ofTicket(token), key);
@@ -45,7 +46,7 @@ final class ReopeningLocks {
   }
 
   /** Returns whether the lock was among them. */
-  boolean remove(String zone, String lock) {
+  boolean remove(Name zone, Name lock) {
     if (!contains(zone, lock)) {
       return false;
     }
@@ -57,14 +58,16 @@ final class ReopeningLocks {
     return true;
   }
 
-  @Nullable Name first() {
+  @Nullable LockName first() {
     IndexEntry entry = isEmpty() ? null : indexes.first(Keys.allReopening());
-    return entry == null ? null : Name.in(entry);
+    return entry == null ? null : LockName.in(entry);
   }
 
-  List<Name> firstIn(String zone, int limit) {
+  List<LockName> firstIn(Name zone, int limit) {
     return isEmpty()
         ? List.of()
-        : indexes.list(Keys.reopeningIn(zone), Rank.LOWEST, limit).stream().map(Name::in).toList();
+        : indexes.list(Keys.reopeningIn(zone), Rank.LOWEST, limit).stream()
+            .map(LockName::in)
+            .toList();
   }
 }

@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.rows.Name;
 import io.viewq.state.validation.JsonText;
 import java.util.HashSet;
 import java.util.List;
@@ -55,7 +56,7 @@ record RepeatCheck(Tables tables, long nowMillis) {
 
   /** Must come before a task's queue changes. */
   static void noteMove(Task task, String queue) {
-    String first = task.firstQueue != null ? task.firstQueue : task.queue;
+    String first = task.firstQueue != null ? task.firstQueue : task.queue.text();
     task.firstQueue = first.equals(queue) ? null : first;
   }
 
@@ -70,8 +71,8 @@ record RepeatCheck(Tables tables, long nowMillis) {
   /** Takes the task that has the id, finished or not. Any row may leave the cache. */
   boolean differs(Task stored, String queue, Instruction.Add.Entry given) {
     tables.budget().spendOnBytes(LOOK_UP_BYTES);
-    return !(queue.equals(stored.queue) || queue.equals(stored.firstQueue))
-        || !Objects.equals(stored.lock, given.lock())
+    return !(queue.equals(stored.queue.text()) || queue.equals(stored.firstQueue))
+        || !Objects.equals(Name.textOf(stored.lock), given.lock())
         || !Objects.equals(stored.tag, given.tag())
         || hasOtherContents(stored, given)
         || leavesOutAwaited(stored, given.after())

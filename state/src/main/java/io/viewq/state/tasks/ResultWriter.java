@@ -129,13 +129,13 @@ public final class ResultWriter implements Grants {
   public void add(Task task, ByteString payload, long token, long leaseMillis) {
     task.key
         .copySecondText(out)
-        .text(task.queue)
+        .name(task.queue)
         .bytes(payload)
         .signed(task.priority)
         .unsigned(task.attempt)
         .unsigned(token)
         .unsigned(leaseMillis)
-        .optionalText(task.lock);
+        .optionalName(task.lock);
     int bits =
         (task.enqueuedAtMillis != 0 ? StoredResult.HAS_ENQUEUED_AT : 0)
             | (task.tag != null ? StoredResult.HAS_TAG : 0);

@@ -1,6 +1,7 @@
 package io.viewq.state.tasks;
 
 import io.viewq.rows.Key;
+import io.viewq.rows.Name;
 import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
 import java.util.List;
@@ -85,8 +86,8 @@ record Resumption(String zone, String worker, long number, long fromTicket, long
 
   /** Returns the first claim for which no step was left. */
   private @Nullable IndexEntry countSome(Tables tables) {
-    tables.room().settleClaimsOf(worker);
-    Key index = Keys.heldBy(zone, worker);
+    tables.room().settleClaimsOf(Name.of(worker));
+    Key index = Keys.heldBy(Name.of(zone), Name.of(worker));
     IndexEntry claim = tables.indexes().ceiling(index, Rank.ofTicket(fromTicket));
     while (claim != null && claim.rank().ticket() < endTicket) {
       if (!tables.budget().takeStep()) {

@@ -1,12 +1,12 @@
 package io.viewq.state.tasks;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.viewq.group.Invariant;
 import io.viewq.rows.Key;
+import io.viewq.rows.Name;
 import io.viewq.rows.RowCodec;
 import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
+import io.viewq.rows.Slot;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -17,16 +17,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each task has a <em>slot</em>, and a set of slots is a long with a bit for each.
  */
-final class Run {
+final class Run extends Slot {
   static final RowCodec<Run> CODEC = new Codec();
 
   static final int MOST_TASKS = Long.SIZE;
 
   /** The last slots are kept for the further tasks of a lock, so that most locks' tasks fit. */
   private static final int KEPT_SLOTS = 4;
-
-  /** A run that {@linkplain #hasRoom has room} has slots for this many. */
-  static final int TASKS_THAT_FIT = 1 + KEPT_SLOTS;
 
   /** A look-up by id reads the whole run, so the task that reaches this size fills it. */
   private static final int FULL_BYTES = 16 << 10;
@@ -44,11 +41,10 @@ final class Run {
 
   private static final long[] NO_SLOTS = {};
 
-  final Key key;
   final Key gapsKey;
   final long number;
-  final String zone;
-  final String queue;
+  final Name zone;
+  final Name queue;
 
   /** Where it stands among its queue's runs. None of its tasks ranks lower. */
   final Rank start;
@@ -84,13 +80,13 @@ final class Run {
   private long locked;
 
   private Run(Key key, byte[] bytes) {
-    this.key = key;
+    super(key);
     this.gapsKey = Keys.gapsOf(key);
     this.number = key.fields().number();
     this.bytes = bytes;
     RowReader in = new RowReader(bytes);
-    zone = in.text();
-    queue = in.text();
+    zone = in.name();
+    queue = in.name();
     start = new Rank(0, in.signed(), in.unsigned(), in.unsigned());
     length = bytes.length;
     indexedLength = length - in.remaining();
@@ -102,7 +98,7 @@ final class Run {
 
   /** Makes an empty run for the queue of that task. */
   static Run empty(Key key, Task like, Rank start) {
-    RowWriter out = new RowWriter().text(like.zone).text(like.queue).signed(start.value());
+    RowWriter out = new RowWriter().name(like.zone).name(like.queue).signed(start.value());
     return new Run(key, out.unsigned(start.readyMillis()).unsigned(start.ticket()).finish());
   }
 
@@ -114,7 +110,7 @@ final class Run {
     out.unsigned(task.dueMillis - lastReadyMillis).unsigned(task.ticket - lastTicket);
     lastReadyMillis = task.dueMillis;
     lastTicket = task.ticket;
-    task.key.copySecondText(out).optionalText(task.lock).unsigned(details.size()).take(details);
+    task.key.copySecondText(out).optionalName(task.lock).unsigned(details.size()).take(details);
     int end = length + out.size();
     if (end > bytes.length) {
       bytes = Arrays.copyOf(bytes, 2 * end);
@@ -160,25 +156,25 @@ final class Run {
     return new Rank(0, start.value(), slots[slot * FIELDS + READY], slots[slot * FIELDS + TICKET]);
   }
 
-  String id(int slot) {
-    return reader(slot).text();
+  Key keyOf(int slot) {
+    return Key.of(Keys.TASK, zone, reader(slot));
   }
 
-  @Nullable String lock(int slot) {
+  @Nullable Name lock(int slot) {
     index();
     if ((locked >>> slot & 1) == 0) {
       return null;
     }
     RowReader in = reader(slot);
     in.skipText();
-    return in.text();
+    return in.name();
   }
 
   /** Returns a new object at each call. */
   Task task(int slot) {
     RowReader in = reader(slot);
     Task task = new Task(Key.of(Keys.TASK, zone, in), zone, queue);
-    task.lock = in.optionalText();
+    task.lock = in.optionalName();
     TaskCodec.readDetails(task, in.part());
     task.priority = start.value();
     task.dueMillis = slots[slot * FIELDS + READY];
@@ -199,18 +195,18 @@ final class Run {
   }
 
   /** Returns those of the slots whose tasks have the id. */
-  long withId(long among, String id) {
+  long withId(long among, Name id) {
     return matching(among, id, false);
   }
 
   /** Returns those of the slots whose tasks have the lock. */
-  long withLock(long among, String lock) {
+  long withLock(long among, Name lock) {
     index();
     return matching(among & locked, lock, true);
   }
 
-  private long matching(long among, String name, boolean isLock) {
-    byte[] utf8 = name.getBytes(UTF_8);
+  private long matching(long among, Name name, boolean isLock) {
+    byte[] utf8 = name.utf8();
     long found = 0;
     for (long left = among; left != 0; left &= left - 1) {
       RowReader in = reader(Long.numberOfTrailingZeros(left));

@@ -3,6 +3,7 @@ package io.viewq.state.tasks;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Changes;
 import io.viewq.rows.Key;
+import io.viewq.rows.Name;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -98,27 +99,20 @@ final class Runs {
   }
 
   /**
-   * Takes a task that ranks after all of its priority in the queue's open run, or up to {@link
-   * Run#TASKS_THAT_FIT} that are all the tasks of one lock.
+   * Takes a task that ranks after all of its priority in the queue's open run, and is the only one
+   * of its lock.
    */
-  void add(TaskQueue queue, List<Task> tasks) {
-    Task first = tasks.getFirst();
-    Run open = rows.open(queue, first.priority);
-    Run run = open != null && open.hasRoom() ? open : rows.begin(queue, first);
-    for (Task task : tasks) {
-      rows.append(run, task);
+  void add(TaskQueue queue, Task task) {
+    Run open = rows.open(queue, task.priority);
+    Run run = open != null && open.hasRoom() ? open : rows.begin(queue, task);
+    rows.append(run, task);
+    if (task.lock != null) {
+      rows.note(Keys.lanes(task.zone, task.lock), run);
     }
-    if (first.lock != null) {
-      rows.note(Keys.lanes(first.zone, first.lock), run);
-    }
-  }
-
-  boolean hasOpenRun(TaskQueue queue, long priority) {
-    return rows.open(queue, priority) != null;
   }
 
   /** Adds a new task behind the others of its lock, if those are in the run that it would join. */
-  boolean addBehindLock(TaskQueue queue, Task task, String lock) {
+  boolean addBehindLock(TaskQueue queue, Task task, Name lock) {
     Run run = rows.open(queue, task.priority);
     if (run == null || !run.hasRoomForSameLock() || task.state != TaskState.READY) {
       return false;
@@ -160,7 +154,7 @@ final class Runs {
   }
 
   /** Returns copies of the lock's tasks for reading only, if they are in a run. */
-  List<Task> peekLock(String zone, String lock) {
+  List<Task> peekLock(Name zone, Name lock) {
     Slots slots = taskCount() == 0 ? null : slotsOfLock(zone, lock, 0);
     return slots == null ? List.of() : slots.tasks();
   }
@@ -205,7 +199,7 @@ final class Runs {
    * Takes out the lock's tasks, if they are in a run, and returns whether they were. It may miss
    * those that were created by the time of that ticket.
    */
-  boolean takeOutLock(String zone, String lock, long sinceTicket) {
+  boolean takeOutLock(Name zone, Name lock, long sinceTicket) {
     Slots slots = slotsOfLock(zone, lock, sinceTicket);
     if (slots != null) {
       takeOutAndShrink(slots, _ -> false);
@@ -222,20 +216,6 @@ final class Runs {
     }
   }
 
-  /** Returns the newest run with tasks of the lock. Only {@link LockRepair} can meet several. */
-  @Nullable Run newestWithLock(String zone, String lock) {
-    lastFound = null;
-    Slots slots = slotsOfLock(zone, lock, 0);
-    return slots == null ? null : slots.run();
-  }
-
-  /** Takes the lock's tasks off that run, and leaves their rows, offers and lane to the caller. */
-  List<Task> removeLock(TaskQueue queue, Run run, String lock) {
-    Slots slots = new Slots(run, run.withLock(rows.present(run), lock));
-    rows.remove(queue, run, slots.bits());
-    return slots.tasks();
-  }
-
   /**
    * Takes out the first task in the queue's runs, if it ranks before that offer or there is none.
    */
@@ -248,13 +228,13 @@ final class Runs {
    * Finds the same task and leaves it there. Returns null if it shares its lock with another, or
    * has one of those locks.
    */
-  @Nullable Slots loneFirstBefore(TaskQueue queue, @Nullable IndexEntry offer, Set<String> locks) {
+  @Nullable Slots loneFirstBefore(TaskQueue queue, @Nullable IndexEntry offer, Set<Name> locks) {
     Slots first = firstBefore(queue, offer);
     if (first == null) {
       return null;
     }
     Run run = first.run();
-    String lock = run.lock(Long.numberOfTrailingZeros(first.bits()));
+    Name lock = run.lock(Long.numberOfTrailingZeros(first.bits()));
     return lock == null
             || (run.withLock(rows.present(run), lock) == first.bits() && !locks.contains(lock))
         ? first
@@ -285,7 +265,7 @@ final class Runs {
     Run run = rows.peek(key);
     lastFound = run;
     int slot = Long.numberOfTrailingZeros(rows.present(run));
-    return new IndexEntry(run.rank(slot), Keys.task(run.zone, run.id(slot)));
+    return new IndexEntry(run.rank(slot), run.keyOf(slot));
   }
 
   /** Returns up to {@code limit} of the queue's tasks at or above the rank, in claim order. */
@@ -297,7 +277,7 @@ final class Runs {
       for (long left = rows.present(run); left != 0 && found.size() < limit; left &= left - 1) {
         int slot = Long.numberOfTrailingZeros(left);
         if (!run.rank(slot).isBefore(from)) {
-          found.add(new IndexEntry(run.rank(slot), Keys.task(run.zone, run.id(slot))));
+          found.add(new IndexEntry(run.rank(slot), run.keyOf(slot)));
         }
       }
       entry = rows.after(queue, run);
@@ -347,7 +327,7 @@ final class Runs {
     int cell = hash & (REMEMBERED_PRIORITIES - 1);
     boolean isKnown = seenPriorities[cell] == hash;
     seenPriorities[cell] = hash;
-    return isKnown || hasOpenRun(queue, priority);
+    return isKnown || rows.open(queue, priority) != null;
   }
 
   private @Nullable Slots slotsOf(Key task, long sinceTicket) {
@@ -355,14 +335,14 @@ final class Runs {
       return null;
     }
     Key.Reader names = task.fields();
-    String zone = names.text();
-    String id = names.text();
+    Name zone = names.name();
+    Name id = names.name();
     ToLongFunction<Run> slotsIn = run -> run.withId(rows.present(run), id);
     Slots slots = searchLastFound(zone, slotsIn);
     return slots != null ? slots : searchRuns(rows.find(task, sinceTicket), zone, slotsIn);
   }
 
-  private @Nullable Slots slotsOfLock(String zone, String lock, long sinceTicket) {
+  private @Nullable Slots slotsOfLock(Name zone, Name lock, long sinceTicket) {
     ToLongFunction<Run> slotsIn = run -> run.withLock(rows.present(run), lock);
     Slots slots = searchLastFound(zone, slotsIn);
     return slots != null
@@ -370,7 +350,7 @@ final class Runs {
         : searchRuns(rows.find(Keys.lanes(zone, lock), sinceTicket), zone, slotsIn);
   }
 
-  private @Nullable Slots searchRuns(long[] numbers, String zone, ToLongFunction<Run> slotsIn) {
+  private @Nullable Slots searchRuns(long[] numbers, Name zone, ToLongFunction<Run> slotsIn) {
     Slots slots = null;
     for (int i = 0; i < numbers.length && slots == null; i++) {
       lastFound = rows.peek(Keys.run(numbers[i]));
@@ -379,7 +359,7 @@ final class Runs {
     return slots;
   }
 
-  private @Nullable Slots searchLastFound(String zone, ToLongFunction<Run> slotsIn) {
+  private @Nullable Slots searchLastFound(Name zone, ToLongFunction<Run> slotsIn) {
     Run run = lastFound;
     if (run == null || !run.zone.equals(zone) || !rows.isLive(run.number)) {
       return null;
@@ -428,7 +408,7 @@ final class Runs {
   }
 
   /** The lock has no rows, and saying so spares the store the look-ups. */
-  private LockQueue emptyLane(TaskQueue queue, String lock, int taskCount) {
+  private LockQueue emptyLane(TaskQueue queue, Name lock, int taskCount) {
     Key lanes = Keys.lanes(queue.zone, lock);
     indexes.noteEmpty(lanes);
     if (taskCount > 1) {

@@ -33,14 +33,14 @@ record States(Tables tables) {
 
   private boolean isCancelRequested(Task task) {
     return task.cancelRequested
-        || (tables.bulk().hasRecallIn(task.zone) && comingFate(task).isCancelRequested());
+        || (tables.bulk().hasRecallIn(task.zone.text()) && comingFate(task).isCancelRequested());
   }
 
   /** Returns the task as the next bulk operation finds it. */
   BulkRule presentFate(Task task) {
     return new BulkRule(
         task.tag,
-        task.queue,
+        task.queue.text(),
         task.state,
         task.cancelRequested,
         release -> of(task) == OVERDUE && release.foundOverdue(task));
@@ -69,7 +69,7 @@ record States(Tables tables) {
 
   /** The same for a search, whose finds a supervisor may release. */
   TaskInfo.Builder describeAsFound(Task task) {
-    return describeWithEpisode(task).setZone(task.zone);
+    return describeWithEpisode(task).setZone(task.zone.text());
   }
 
   TaskInfo.Builder describeWithEpisode(Task task) {
@@ -82,7 +82,7 @@ record States(Tables tables) {
     Counts counts = tables.tallies().of(queue);
     return queue
         .describeSettings()
-        .setQuarantined(tables.ledger().quarantine.covers(queue.zone))
+        .setQuarantined(tables.ledger().quarantine.covers(queue.zone.text()))
         .setCrashLooping(queue.crashLooping)
         .setBlocked(counts.of(TaskState.BLOCKED))
         .setReady(counts.of(READY))

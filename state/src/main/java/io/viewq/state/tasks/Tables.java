@@ -2,6 +2,7 @@ package io.viewq.state.tasks;
 
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Key;
+import io.viewq.rows.Name;
 import io.viewq.rows.RowCache;
 import io.viewq.rows.UndoLog;
 import io.viewq.state.events.EventLog;
@@ -89,7 +90,7 @@ record Tables(
   }
 
   /** Returns an unfinished task that may be changed. */
-  @Nullable Task find(String zone, String id) {
+  @Nullable Task find(Name zone, String id) {
     return find(Keys.task(zone, id));
   }
 

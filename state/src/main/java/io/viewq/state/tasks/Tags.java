@@ -2,6 +2,7 @@ package io.viewq.state.tasks;
 
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Key;
+import io.viewq.rows.Name;
 import io.viewq.rows.RowCache;
 import io.viewq.rows.Rows;
 import io.viewq.rows.Table;
@@ -24,7 +25,7 @@ final class Tags {
 
   /** For reading only. */
   @Nullable Tag peek(String zone, String name) {
-    return rows.peek(Keys.tag(zone, name));
+    return rows.peek(Keys.tag(Name.of(zone), name));
   }
 
   /** Returns the task's tag, if it has one, and makes its row if need be. */

@@ -1,6 +1,7 @@
 package io.viewq.state.tasks;
 
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.rows.Name;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +73,7 @@ record Tallies(Tables tables) {
     return new StateIndex.LeaseEnds(
         firstRunningMillis,
         nowMillis,
-        queue -> tables.queues().numbered(zone, queue).passedMillis(TaskState.CLAIMED));
+        queue -> tables.queues().numbered(Name.of(zone), queue).passedMillis(TaskState.CLAIMED));
   }
 
   private Map<Long, String> queuesNamedByOperations(String zone) {
@@ -84,21 +85,21 @@ record Tallies(Tables tables) {
         .filter(name -> !name.isEmpty())
         .distinct()
         .flatMap(name -> Stream.ofNullable(tables.queues().peek(zone, name)))
-        .collect(Collectors.toMap(queue -> queue.number, queue -> queue.name));
+        .collect(Collectors.toMap(queue -> queue.number, queue -> queue.name.text()));
   }
 
   /** Counts the queue's tasks that are cancelled in all but their rows. */
   Counts recalledIn(TaskQueue queue) {
-    if (!tables.bulk().hasRecallIn(queue.zone)) {
+    if (!tables.bulk().hasRecallIn(queue.zone.text())) {
       return new Counts();
     }
-    QueueName named = new QueueName(queue.zone, queue.number, queue.name);
+    QueueName named = new QueueName(queue.zone.text(), queue.number, queue.name.text());
     // First as if no task had a tag. Then each tag that an operation names is put right.
     Counts recalled = recalledAmong(unfinishedIn(queue), named, null, null);
     Set<String> seen = new HashSet<>();
-    for (BulkOperation operation : tables.bulk().in(queue.zone)) {
+    for (BulkOperation operation : tables.bulk().in(queue.zone.text())) {
       String name = operation.tag;
-      Tag tag = name != null && seen.add(name) ? tables.tags().peek(queue.zone, name) : null;
+      Tag tag = name != null && seen.add(name) ? tables.tags().peek(queue.zone.text(), name) : null;
       if (tag != null) {
         Counts tagged = countIn(tables.tags().tasksOf(tag), queue);
         recalled

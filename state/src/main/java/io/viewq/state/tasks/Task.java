@@ -4,17 +4,17 @@ import com.google.protobuf.ByteString;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Key;
+import io.viewq.rows.Name;
 import io.viewq.rows.RowCodec;
+import io.viewq.rows.Slot;
 import org.jspecify.annotations.Nullable;
 
 /** An unfinished task's row. Once the task is on the board, only {@link Lifecycle} changes it. */
-final class Task {
+final class Task extends Slot {
   static final RowCodec<Task> CODEC = new TaskCodec();
 
-  final Key key;
-
-  String zone;
-  String queue;
+  Name zone;
+  Name queue;
 
   /** The one that it last entered. {@link States} knows whether a timer has ended it. */
   TaskState state = TaskState.READY;
@@ -46,9 +46,9 @@ final class Task {
   /** When a waiting task became or will become ready, or a held one overdue; otherwise 0. */
   long dueMillis;
 
-  @Nullable String lock;
+  @Nullable Name lock;
   @Nullable String replyTo;
-  @Nullable String holder;
+  @Nullable Name holder;
   @Nullable String reason;
 
   /** Null if the payload has a row of its own. */
@@ -96,24 +96,27 @@ final class Task {
    */
   boolean isUnlisted;
 
+  /** Not stored: see {@link Locks#of}. */
+  Locks.@Nullable Lock lockHandle;
+
   /** The key of the queue that it is filed under, unless that has not been needed yet. */
   private @Nullable Key queueKey;
 
   /** Makes a new task in that queue. */
   Task(Key key, TaskQueue home) {
-    this.key = key;
+    super(key);
     this.zone = home.zone;
     this.queue = home.name;
     this.queueKey = home.key;
   }
 
   /** Begins a task that is read from the store. */
-  Task(Key key, String queue) {
-    this(key, key.fields().text(), queue);
+  Task(Key key, Name queue) {
+    this(key, key.fields().name(), queue);
   }
 
-  Task(Key key, String zone, String queue) {
-    this.key = key;
+  Task(Key key, Name zone, Name queue) {
+    super(key);
     this.zone = zone;
     this.queue = queue;
   }
@@ -134,6 +137,11 @@ final class Task {
     zone = home.zone;
     queue = home.name;
     queueKey = home.key;
+  }
+
+  /** Whether it has any of the fields whose size can change. */
+  boolean hasVaryingParts() {
+    return reason != null || firstQueue != null || waits != null || stepsAlarm != null;
   }
 
   /** Whether it is ready or delayed. */
@@ -185,7 +193,7 @@ final class Task {
     TaskInfo.Builder info =
         TaskInfo.newBuilder()
             .setId(id())
-            .setQueue(queue)
+            .setQueue(queue.text())
             .setState(state)
             .setPriority(priority)
             .setAttempt(attempt)
@@ -193,7 +201,7 @@ final class Task {
             .setCrashLooping(isCrashLooping)
             .setCancelRequested(cancelRequested);
     if (lock != null) {
-      info.setLock(lock);
+      info.setLock(lock.text());
     }
     if (tag != null) {
       info.setTag(tag);
@@ -202,7 +210,7 @@ final class Task {
       prerequisites.tasks().forEach(task -> info.addWaitingFor(task.id()));
     }
     if (holder != null) {
-      info.setHolder(holder);
+      info.setHolder(holder.text());
     }
     if (reason != null) {
       info.setReason(reason);

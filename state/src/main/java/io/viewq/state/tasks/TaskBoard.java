@@ -13,7 +13,9 @@ import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.WorkerInfo;
 import io.viewq.rows.Changes;
 import io.viewq.rows.Key;
+import io.viewq.rows.Name;
 import io.viewq.rows.RowCache;
+import io.viewq.rows.SharedNames;
 import io.viewq.rows.Store;
 import io.viewq.rows.UndoLog;
 import io.viewq.state.tasks.Instruction.Hold;
@@ -92,6 +94,11 @@ public final class TaskBoard {
     waitingHolders = new WaitingHolders(tables, lifecycle);
   }
 
+  /** Returns the shared names of zones. */
+  public SharedNames names() {
+    return tables.queues().names;
+  }
+
   /** Begins a log entry, whose commands and timers share the {@link EntryLimits}. */
   public void beginEntry() {
     tables.budget().beginEntry();
@@ -113,7 +120,8 @@ public final class TaskBoard {
       long nowMillis,
       ResultWriter result) {
     beginOperation(zone, version, worker);
-    Command command = new Command(tables, lifecycle, zone, worker, nowMillis, result);
+    Command command =
+        new Command(tables, lifecycle, names().of(zone), Name.of(worker), nowMillis, result);
     try {
       boolean isApplied = tables.budget().hasRoom() && command.apply(instruction);
       lifecycle.dependants().settleAfterCommand(nowMillis);
@@ -196,8 +204,8 @@ public final class TaskBoard {
   /** Returns the worker that holds the task, or null unless it is held with this token. */
   public @Nullable String holderWith(String zone, String task, long token) {
     cache.trim();
-    Task found = tables.live().findHeld(tables.live().keyOf(zone, task), token);
-    return found == null ? null : found.holder;
+    Task found = tables.live().findHeld(tables.live().keyOf(names().of(zone), task), token);
+    return found == null ? null : Name.textOf(found.holder);
   }
 
   /**
@@ -224,7 +232,7 @@ public final class TaskBoard {
 
   /** Gives the name of each of the zone's queues to a visitor, which may read the board. */
   public void forEachQueue(String zone, Consumer<String> visitor) {
-    Key index = Keys.queuesOf(zone);
+    Key index = Keys.queuesOf(Name.of(zone));
     for (IndexEntry entry = tables.indexes().first(index);
         entry != null;
         entry = tables.indexes().ceiling(index, entry.rank().next())) {
@@ -463,8 +471,8 @@ public final class TaskBoard {
   /** Whether the worker holds any task in that zone. */
   public boolean isHolder(String zone, String worker) {
     cache.trim();
-    tables.room().settleClaimsOf(worker);
-    return !tables.indexes().isEmpty(Keys.heldBy(zone, worker));
+    tables.room().settleClaimsOf(Name.of(worker));
+    return !tables.indexes().isEmpty(Keys.heldBy(Name.of(zone), Name.of(worker)));
   }
 
   /** Changes the bound on the heap for its cache. */
@@ -546,7 +554,7 @@ public final class TaskBoard {
   private void beginOperation(String zone, LogVersion version, @Nullable String worker) {
     tables.events().actAs(worker);
     tables.room().make();
-    tables.budget().beginOperation(zone, version);
+    tables.budget().beginOperation(names().of(zone), version);
     tables.ledger().noteOperation();
     IdleQueueSearch.beginIfDue(tables);
   }

@@ -2,6 +2,7 @@ package io.viewq.state.tasks;
 
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Key;
+import io.viewq.rows.Name;
 import io.viewq.rows.RowCodec;
 import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
@@ -45,6 +46,9 @@ final class TaskCodec implements RowCodec<Task> {
   private static final int HAS_STEPS_ALARM = 1 << 23;
   private static final int ALL_BITS = (1 << 24) - 1;
 
+  /** A lock's name, its handle and the two keys in that, without their texts. */
+  private static final int LOCK_BYTES = 192;
+
   @Override
   public void write(Task task, RowWriter out) {
     out.unsigned(FormerTask.NOT_FORMER).unsigned(task.ticket).unsigned(task.dueMillis);
@@ -70,15 +74,15 @@ final class TaskCodec implements RowCodec<Task> {
 
   /** Leaves out its ticket and its time, which a finished task does not need. */
   static void writeUnranked(Task task, RowWriter out) {
-    out.text(task.queue).unsigned(task.state.getNumber()).signed(task.priority);
-    writeDetails(task, out.optionalText(task.lock));
+    out.name(task.queue).unsigned(task.state.getNumber()).signed(task.priority);
+    writeDetails(task, out.optionalName(task.lock));
   }
 
   static Task readUnranked(Key key, RowReader in) {
-    Task task = new Task(key, in.text());
+    Task task = new Task(key, in.name());
     task.state = RowReader.present(TaskState.forNumber(in.unsignedInt()));
     task.priority = in.signed();
-    task.lock = in.optionalText();
+    task.lock = in.optionalName();
     readDetails(task, in);
     return task;
   }
@@ -114,7 +118,9 @@ final class TaskCodec implements RowCodec<Task> {
     writeUnlessZero(task.payloadNumber, out);
     writeUnlessZero(task.separatePayloadBytes, out);
     writeUnlessZero(task.attempt, out);
-    writeIfPresent(task.holder, out);
+    if (task.holder != null) {
+      out.name(task.holder);
+    }
     writeIfPresent(task.replyTo, out);
     writeIfPresent(task.reason, out);
     if (task.payloadHash != 0) {
@@ -153,7 +159,7 @@ final class TaskCodec implements RowCodec<Task> {
     task.payloadNumber = (bits & HAS_SEPARATE_PAYLOAD) == 0 ? 0 : in.unsigned();
     task.separatePayloadBytes = (bits & HAS_SEPARATE_PAYLOAD) == 0 ? 0 : in.unsignedInt();
     task.attempt = (bits & HAS_ATTEMPT) == 0 ? 0 : in.unsignedInt();
-    task.holder = (bits & HAS_HOLDER) == 0 ? null : in.text();
+    task.holder = (bits & HAS_HOLDER) == 0 ? null : in.name();
     task.replyTo = (bits & HAS_REPLY_TO) == 0 ? null : in.text();
     task.reason = (bits & HAS_REASON) == 0 ? null : in.text();
     task.cancelRequested = (bits & IS_CANCEL_REQUESTED) != 0;
@@ -181,16 +187,16 @@ final class TaskCodec implements RowCodec<Task> {
 
   /** Leaves out the payload or result. */
   static Task withFieldsOf(FormerTask former, Key key) {
-    Task task = new Task(key, former.queue());
+    Task task = new Task(key, Name.of(former.queue()));
     task.state = former.state();
     task.ticket = former.ticket();
     task.priority = former.priority();
     task.dueMillis = former.dueMillis();
     task.attempt = former.attempt();
     task.cancelRequested = former.cancelRequested();
-    task.lock = former.lock();
+    task.lock = Name.ofOptional(former.lock());
     task.replyTo = former.replyTo();
-    task.holder = former.holder();
+    task.holder = Name.ofOptional(former.holder());
     task.reason = former.reason();
     return task;
   }
@@ -198,7 +204,7 @@ final class TaskCodec implements RowCodec<Task> {
   @Override
   public int heapBytes(Task task) {
     int options =
-        heapBytes(task.lock)
+        (task.lock == null ? 0 : LOCK_BYTES + 2 * task.zone.length() + 3 * task.lock.length())
             + heapBytes(task.replyTo)
             + heapBytes(task.reason)
             + heapBytes(task.tag)

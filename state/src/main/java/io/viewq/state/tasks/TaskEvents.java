@@ -2,6 +2,7 @@ package io.viewq.state.tasks;
 
 import com.google.protobuf.ByteString;
 import io.viewq.protocol.wire.Event;
+import io.viewq.rows.Name;
 import io.viewq.state.events.EventLog;
 import io.viewq.state.events.StoredEvent;
 import org.jspecify.annotations.Nullable;
@@ -65,19 +66,19 @@ final class TaskEvents {
             atMillis,
             position,
             task.lastEvent,
-            task.zone,
-            task.queue,
+            task.zone.text(),
+            task.queue.text(),
             task.key,
             task.attempt,
-            task.holder,
+            Name.textOf(task.holder),
             kind == Event.Kind.OVERDUE ? null : by,
-            task.lock,
+            Name.textOf(task.lock),
             task.tag,
             reason,
             resultPlace == 0 ? result : null,
             resultPlace);
     task.lastEvent = log.add(change, ledger.keepingClockAt(nowMillis));
-    listener.hasNewEvent(task.zone);
+    listener.hasNewEvent(task.zone.text());
   }
 
   private void stamp(Task task, Event.Kind kind, long atMillis) {

@@ -2,7 +2,7 @@ package io.viewq.state.tasks;
 
 import io.viewq.group.Invariant;
 import io.viewq.rows.Key;
-import java.util.List;
+import io.viewq.rows.Name;
 
 /**
  * Keeps a task in the counts and indexes that its row calls for. A field that decides its place may
@@ -49,7 +49,7 @@ final class TaskIndexing {
     if (task.lock == null) {
       return offerInRun(task, isInBulk);
     }
-    Key lanes = Keys.lanes(task.zone, task.lock);
+    Key lanes = tables.locks().of(task).lanes;
     boolean isSurelyUnused = tables.recentKeys().isNoneSince(lockUnusedAtTicket, lanes);
     tables.recentKeys().note(lanes);
     TaskQueue queue = tables.queues().of(task);
@@ -59,7 +59,7 @@ final class TaskIndexing {
       return true;
     }
     long sinceTicket = tables.recentKeys().trusted(lockUnusedAtTicket);
-    if (!isSurelyUnused && giveRowsToLock(task.zone, task.lock, sinceTicket)) {
+    if (!isSurelyUnused && giveRowsToLock(task, sinceTicket)) {
       return false;
     }
     if (offerInRun(task, isInBulk)) {
@@ -78,10 +78,10 @@ final class TaskIndexing {
   void fileReturned(Task task, boolean wasHeld, boolean mayJoinRun, long nowMillis) {
     boolean sharesLock = false;
     if (task.lock != null && wasHeld) {
-      sharesLock = tables.locks().named(task.zone, task.lock).hasRows();
+      sharesLock = tables.locks().of(task).hasRows();
     } else if (task.lock != null) {
-      tables.recentKeys().note(Keys.lanes(task.zone, task.lock));
-      sharesLock = giveRowsToLock(task.zone, task.lock, /* sinceTicket= */ 0);
+      tables.recentKeys().note(tables.locks().of(task).lanes);
+      sharesLock = giveRowsToLock(task, /* sinceTicket= */ 0);
     }
     if (mayJoinRun && !sharesLock && offerInRun(task, /* isInBulk= */ false)) {
       tables.live().removeRow(task);
@@ -90,10 +90,10 @@ final class TaskIndexing {
     }
   }
 
-  /** Returns whether any task holds the lock or waits for it. All those have rows afterwards. */
-  private boolean giveRowsToLock(String zone, String lock, long sinceTicket) {
-    return tables.locks().named(zone, lock).hasRows()
-        || tables.runs().takeOutLock(zone, lock, sinceTicket);
+  /** Returns whether any task holds its lock or waits for it. All those have rows afterwards. */
+  private boolean giveRowsToLock(Task task, long sinceTicket) {
+    Locks.Lock lock = tables.locks().of(task);
+    return lock.hasRows() || tables.runs().takeOutLock(task.zone, lock.name, sinceTicket);
   }
 
   /** Undoes {@link #file}. */
@@ -122,11 +122,11 @@ final class TaskIndexing {
   }
 
   /** Gives an unfiled task, and its lock, to the worker, with a new token. */
-  void hold(Task task, String worker) {
+  void hold(Task task, Name worker) {
     task.holder = worker;
     task.ticket = tables.ledger().nextTicket();
     if (task.lock != null) {
-      tables.locks().named(task.zone, task.lock).take(worker, task.id());
+      tables.locks().of(task).take(worker, task.key);
     }
   }
 
@@ -140,7 +140,7 @@ final class TaskIndexing {
     task.resumed = 0;
     task.isCrashLooping = false;
     if (task.lock != null) {
-      tables.locks().named(task.zone, task.lock).free(task.ticket);
+      tables.locks().of(task).free(task.ticket);
       tables.live().reinstate(task);
     }
   }
@@ -181,7 +181,7 @@ final class TaskIndexing {
     boolean suits = tables.runs().suits(queue, task, isInBulk);
     if (suits) {
       enter(queue, task);
-      tables.offers().offerInRun(queue, List.of(task));
+      tables.offers().offerInRun(queue, task);
     }
     return suits;
   }
@@ -203,9 +203,9 @@ final class TaskIndexing {
 
   private void addWaiting(TaskQueue queue, Task task) {
     if (task.lock == null) {
-      tables.offers().offer(queue, task.offer());
+      tables.offers().offer(queue, task.claimRank(), task.key);
     } else {
-      tables.locks().named(task.zone, task.lock).addWaiting(queue, task.offer());
+      tables.locks().of(task).addWaiting(queue, task.offer());
     }
   }
 
@@ -214,9 +214,9 @@ final class TaskIndexing {
       task.isUnlisted = false;
       tables.offers().uncount(queue);
     } else if (task.lock == null) {
-      tables.offers().withdraw(queue, task.offer());
+      tables.offers().withdraw(queue, task.claimRank());
     } else {
-      tables.locks().named(task.zone, task.lock).removeWaiting(queue, task.offer());
+      tables.locks().of(task).removeWaiting(queue, task.offer());
     }
   }
 

@@ -6,14 +6,16 @@ import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.QueueSettings;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Key;
+import io.viewq.rows.Name;
 import io.viewq.rows.RowCodec;
 import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
+import io.viewq.rows.SharedNames;
+import io.viewq.rows.Slot;
 import org.jspecify.annotations.Nullable;
 
 /** A queue's row: its settings and counts. */
-final class TaskQueue {
-  static final RowCodec<TaskQueue> CODEC = new Codec();
+final class TaskQueue extends Slot {
 
   static final QueueSettings DEFAULT_SETTINGS =
       QueueSettings.newBuilder()
@@ -24,9 +26,8 @@ final class TaskQueue {
           .setMaxBackoffMs(3_600_000)
           .build();
 
-  final Key key;
-  final String zone;
-  final String name;
+  final Name zone;
+  final Name name;
 
   /** Unique in the group; it stands for the queue in indexes. */
   final long number;
@@ -76,10 +77,11 @@ final class TaskQueue {
   /** Rows, by the state's number less one. The overdue are counted among the claimed too. */
   private final long[] counts = new long[TaskState.BLOCKED_VALUE];
 
-  TaskQueue(String zone, String name, long number) {
-    this.key = Keys.queue(zone, name);
-    this.zone = zone;
-    this.name = name;
+  TaskQueue(Key key, SharedNames names, long number) {
+    super(key);
+    Key.Reader fields = key.fields();
+    this.zone = names.of(fields.text());
+    this.name = fields.name();
     this.number = number;
     this.offeredIndex = Keys.offered(number);
     this.runsIndex = Keys.runsOf(number);
@@ -90,6 +92,11 @@ final class TaskQueue {
   /** Returns the key of the index of its tasks whose rows are delayed, claimed, dead or blocked. */
   Key indexOf(TaskState state) {
     return state == TaskState.CLAIMED ? claimedIndex : Keys.inState(number, state);
+  }
+
+  /** Returns its place in an index of all zones' queues. */
+  Rank rankAmongAll() {
+    return ZoneOrder.rank(zone.text(), number);
   }
 
   /** Changes the settings that the command names. */
@@ -176,12 +183,12 @@ final class TaskQueue {
 
   QueueInfo.Builder describeSettings() {
     return QueueInfo.newBuilder()
-        .setQueue(name)
+        .setQueue(name.text())
         .setSettings(settings)
         .setPausedByRestore(pausedByRestore);
   }
 
-  private static final class Codec implements RowCodec<TaskQueue> {
+  record Codec(SharedNames names) implements RowCodec<TaskQueue> {
     @Override
     public void write(TaskQueue queue, RowWriter out) {
       out.unsigned(queue.number)
@@ -215,8 +222,7 @@ final class TaskQueue {
 
     @Override
     public TaskQueue read(Key key, RowReader in) {
-      Key.Reader names = key.fields();
-      TaskQueue queue = new TaskQueue(names.text(), names.text(), in.unsigned());
+      TaskQueue queue = new TaskQueue(key, names, in.unsigned());
       queue.settings =
           DEFAULT_SETTINGS.toBuilder()
               .setPaused(in.flag())
@@ -247,12 +253,16 @@ final class TaskQueue {
         queue.lastDroppedUpdate = in.unsigned();
       }
       queue.movedAway = in.hasMore() ? in.unsigned() : 0;
+      if (queue.settings.equals(DEFAULT_SETTINGS)) {
+        queue.settings =
+            DEFAULT_SETTINGS; // Every claim reads them, and all queues can share these.
+      }
       return queue;
     }
 
     @Override
     public int heapBytes(TaskQueue queue) {
-      return 688 + 2 * queue.zone.length() + queue.name.length();
+      return 768 + 3 * queue.zone.length() + 2 * queue.name.length();
     }
   }
 }

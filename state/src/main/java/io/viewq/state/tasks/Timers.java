@@ -89,7 +89,7 @@ final class Timers {
           leases::firstAlarm,
           leasesDueByMillis,
           queue -> {
-            if (tables.ledger().quarantine.covers(queue.zone)) {
+            if (tables.ledger().quarantine.covers(queue.zone.text())) {
               leases.suspend(queue);
             } else if (queue.settings.getOnOverdue() == OnOverdue.REQUEUE) {
               requeueOrPostpone(queue, requeuesDue.millisIn(zoneOf(queue.key)), nowMillis);

@@ -1,5 +1,6 @@
 package io.viewq.state.tasks;
 
+import io.viewq.rows.Name;
 import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +47,7 @@ record TokenRenewal(long era, long lastOldTicket, Rank from) implements Job {
 
   /** Returns whether the zone had a task left. That then moves to the end of the zone's index. */
   private boolean renewOldest(Tables tables, String zone, long nowMillis) {
-    IndexEntry oldest = tables.indexes().first(Keys.heldIn(zone));
+    IndexEntry oldest = tables.indexes().first(Keys.heldIn(Name.of(zone)));
     if (oldest == null || oldest.rank().value() > lastOldTicket) {
       return false;
     }

@@ -2,6 +2,7 @@ package io.viewq.state.tasks;
 
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.rows.Key;
+import io.viewq.rows.Name;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -36,7 +37,7 @@ public record UnusedIdsHint(long ticket, BitSet unusedLocks) {
     for (int i = 0; i < tasks.size(); i++) {
       if (tasks.get(i).hasLock()) {
         unused.set(i);
-        locks.add(tables.locks().named(zone, tasks.get(i).getLock()));
+        locks.add(tables.locks().named(Name.of(zone), Name.of(tasks.get(i).getLock())));
       }
     }
     boolean haveNoRows = locks.size() > 1 && tables.locks().haveNoRows(locks);

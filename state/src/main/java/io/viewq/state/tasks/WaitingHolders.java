@@ -2,6 +2,7 @@ package io.viewq.state.tasks;
 
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.rows.Key;
+import io.viewq.rows.Name;
 import io.viewq.state.tasks.Instruction.Hold;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,8 +30,8 @@ record WaitingHolders(Tables tables, Lifecycle lifecycle) {
     boolean isHolder = false;
     int left = MOST_TASKS + TASKS_PER_FURTHER_WORKER * (workers.size() - 1);
     for (String worker : workers) {
-      tables.room().settleClaimsOf(worker);
-      Key index = Keys.heldBy(zone, worker);
+      tables.room().settleClaimsOf(Name.of(worker));
+      Key index = Keys.heldBy(Name.of(zone), Name.of(worker));
       IndexEntry entry = tables.indexes().first(index);
       isHolder |= entry != null;
       for (; entry != null && left > 0; left--) {

@@ -58,7 +58,7 @@ final class ZoneTotals {
   /** Must hear of each change to one of a queue's counts. */
   void noteChange(TaskQueue queue, TaskState state, long change) {
     if (state == TaskState.OVERDUE || state == TaskState.DEAD) {
-      if (!ledger.splits.isElsewhere(queue.zone)) {
+      if (!ledger.splits.isElsewhere(queue.zone.text())) {
         ledger.stranded = ledger.stranded.plus(state, change);
       }
       if (stranded != null) {

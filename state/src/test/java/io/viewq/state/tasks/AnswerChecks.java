@@ -16,6 +16,7 @@ import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Where;
+import io.viewq.rows.Name;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -132,9 +133,9 @@ final class AnswerChecks {
       return;
     }
     for (Task task : tasks.values()) {
-      if (claim.getQueuesList().contains(task.queue)
+      if (claim.getQueuesList().contains(task.queue.text())
           && isReadyAndUnpaused(task)
-          && !mustYield(task.lock, task.priority)
+          && !mustYield(Name.textOf(task.lock), task.priority)
           && !replies.contains(task.id())) {
         expect(
             task.lock != null && tables().locks().named(task.zone, task.lock).heldTask() != null,
@@ -163,14 +164,17 @@ final class AnswerChecks {
     return freedLocks.contains(lock)
         && tasks.values().stream()
             .anyMatch(
-                it -> lock.equals(it.lock) && it.priority < priority && isReadyAndUnpaused(it));
+                it ->
+                    lock.equals(Name.textOf(it.lock))
+                        && it.priority < priority
+                        && isReadyAndUnpaused(it));
   }
 
   private long countOverdue(Where where) {
     return tasks.values().stream()
         .filter(task -> stateOf(task) == TaskState.OVERDUE)
         .filter(task -> !where.hasTag() || where.getTag().equals(task.tag))
-        .filter(task -> !where.hasQueue() || where.getQueue().equals(task.queue))
+        .filter(task -> !where.hasQueue() || where.getQueue().equals(task.queue.text()))
         .count();
   }
 

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Key;
+import io.viewq.rows.Name;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,7 +32,7 @@ final class BoardAudit {
           TaskState.DEAD);
 
   private final Tables tables;
-  private final String zone;
+  private final Name zone;
 
   /** The number of the run of each task that is in one. */
   private final Map<Key, Long> runs = new HashMap<>();
@@ -42,7 +43,7 @@ final class BoardAudit {
 
   private BoardAudit(Tables tables, String zone) {
     this.tables = tables;
-    this.zone = zone;
+    this.zone = Name.of(zone);
   }
 
   /** Returns the unfinished tasks by id, for reading only. The board must have no other zone. */
@@ -62,7 +63,7 @@ final class BoardAudit {
 
   private void checkAll() {
     all(Keys.queuesOf(zone)).forEach(queue -> checkQueue(tables.queues().peek(queue.target())));
-    groupedBy(task -> task.lock).forEach(this::checkLock);
+    groupedBy(task -> Name.textOf(task.lock)).forEach(this::checkLock);
     expect(notices.isEmpty(), "a notice is of no lane", notices);
     groupedBy(task -> task.tag).forEach(this::checkTag);
     checkStepsAlarms();
@@ -141,7 +142,8 @@ final class BoardAudit {
     return rows;
   }
 
-  private void checkLock(String name, List<Task> users) {
+  private void checkLock(String text, List<Task> users) {
+    Name name = Name.of(text);
     Locks.Lock lock = tables.locks().named(zone, name);
     List<String> held = users.stream().filter(Task::isHeld).map(Task::id).toList();
     expect(held.equals(Stream.ofNullable(lock.heldTask()).toList()), "wrong holders of", name);
@@ -181,7 +183,7 @@ final class BoardAudit {
   }
 
   private void checkTag(String name, List<Task> tagged) {
-    Tag tag = tables.tags().peek(zone, name);
+    Tag tag = tables.tags().peek(zone.text(), name);
     expect(targetsOf(tag.index).equals(keysOf(tagged)), "wrong tasks under the tag", name);
     expect(tag.held == tagged.stream().filter(Task::isHeld).count(), "holds are miscounted", name);
   }
@@ -194,7 +196,7 @@ final class BoardAudit {
           "a task has lost its alarm",
           task.key);
     }
-    alarms.removeIf(it -> !Keys.isOfTask(it.target()) && tables.jobs().hasCascadeIn(zone));
+    alarms.removeIf(it -> !Keys.isOfTask(it.target()) && tables.jobs().hasCascadeIn(zone.text()));
     expect(alarms.isEmpty(), "alarms are of no task", alarms);
   }
 
@@ -209,7 +211,7 @@ final class BoardAudit {
       Task awaited = tasks.get(link.id());
       expect(
           (awaited != null && awaited.dependants == link.dependants())
-              || tables.jobs().hasCascadeIn(zone),
+              || tables.jobs().hasCascadeIn(zone.text()),
           "a task waits for a finished one",
           link);
     }

@@ -22,6 +22,7 @@ import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.rows.Name;
 import io.viewq.rows.RowWriter;
 import io.viewq.rows.Table;
 import io.viewq.state.validation.InvalidRequestException;
@@ -216,7 +217,9 @@ class EntryLimitsTest {
       byte[] row = new RowWriter().text(board.worker).text("job").finish();
       board.store.write(
           Checkpoint.ORIGIN,
-          changes -> changes.put(Table.ROWS, Keys.lockHolder(board.zone, "bay").bytes(), row));
+          changes ->
+              changes.put(
+                  Table.ROWS, Keys.lockHolder(Name.of(board.zone), Name.of("bay")).bytes(), row));
     }
     board.open();
     board.nowMillis += 10;

@@ -13,6 +13,7 @@ import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Search;
 import io.viewq.protocol.wire.Sought;
 import io.viewq.protocol.wire.TaskInfo;
+import io.viewq.rows.Name;
 import io.viewq.rows.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -62,7 +63,7 @@ class NameSearchTest {
   private static void unindex(TestBoard steps, Stream<String> locks) {
     Tables tables = steps.board.tables();
     locks
-        .map(lock -> Keys.blockedWith(steps.zone, lock))
+        .map(lock -> Keys.blockedWith(Name.of(steps.zone), Name.of(lock)))
         .forEach(index -> tables.indexes().remove(index, tables.indexes().first(index).rank()));
     tables.ledger().lastTicketOfFirstLevel = tables.ledger().lastTicket();
   }

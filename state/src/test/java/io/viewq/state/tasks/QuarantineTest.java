@@ -18,6 +18,7 @@ import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Where;
+import io.viewq.rows.Name;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -132,7 +133,7 @@ class QuarantineTest {
     for (String name : List.of("pick", "put")) {
       board.enqueue(name, task());
       board.apply(Configure.newBuilder().setQueue(name).setPaused(true));
-      TaskQueue queue = board.board.tables().queues().findOrCreate(board.zone, name);
+      TaskQueue queue = board.board.tables().queues().findOrCreate(Name.of(board.zone), name);
       queue.pausedByRestore = true;
       board.board.tables().queues().changed(queue);
     }

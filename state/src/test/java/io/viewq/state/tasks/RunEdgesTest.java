@@ -21,6 +21,7 @@ import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.CountingStore;
 import io.viewq.rows.Key;
+import io.viewq.rows.Name;
 import io.viewq.rows.RowCache;
 import io.viewq.rows.Table;
 import java.util.ArrayList;
@@ -116,7 +117,9 @@ class RunEdgesTest {
   @Test
   void idsAndLocksWhoseHashesCollideStayApart() {
     assertCollide(Keys.task("zone", "n1373281"), Keys.task("zone", "n1749780"));
-    assertCollide(Keys.lanes("zone", "n260969"), Keys.lanes("zone", "n755870"));
+    assertCollide(
+        Keys.lanes(Name.of("zone"), Name.of("n260969")),
+        Keys.lanes(Name.of("zone"), Name.of("n755870")));
     board.enqueue("pick", task("n1373281").setLock("n260969"));
     board.writeBack();
     assertThat(board.enqueue("pick", task("n1749780")).getFirst().getCreated()).isTrue();

@@ -7,8 +7,10 @@ import io.viewq.group.Checkpoint;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Key;
+import io.viewq.rows.Name;
 import io.viewq.rows.RowCodec;
 import io.viewq.rows.RowReader;
+import io.viewq.rows.SharedNames;
 import io.viewq.rows.Table;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,7 +30,7 @@ class TaskRowsFuzzTest {
   @Test
   void tasksQueuesAndIndexPages() {
     fuzzStored(Table.ROWS, Keys.task(board.zone, "a"), Task.CODEC);
-    fuzzStored(Table.ROWS, Keys.queue(board.zone, "q"), TaskQueue.CODEC);
+    fuzzStored(Table.ROWS, Keys.queue(board.zone, "q"), new TaskQueue.Codec(new SharedNames()));
     fuzzStored(Table.INDEXES, Keys.offered(1), IndexPage.CODEC);
   }
 
@@ -65,9 +67,9 @@ class TaskRowsFuzzTest {
     result.existing(Keys.task("z", "b"), TaskState.DEAD, true);
     fuzz(result.bytes().finish(), StoredResult::decode);
 
-    Task task = new Task(Keys.task("z", "a"), "q");
+    Task task = new Task(Keys.task("z", "a"), Name.of("q"));
     task.priority = -1;
-    task.lock = "pallet";
+    task.lock = Name.of("pallet");
     task.enqueuedAtMillis = 1L << 40;
     task.tag = "wave";
     result.begin(9).beginCompletedWithNext();
