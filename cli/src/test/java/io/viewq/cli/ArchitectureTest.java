@@ -19,8 +19,8 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.library.Architectures.LayeredArchitecture;
 import io.netty.bootstrap.Bootstrap;
-import io.viewq.loop.Alarms;
 import io.viewq.loop.Scheduler;
+import io.viewq.loop.Watchdog;
 import io.viewq.loop.Workers;
 import io.viewq.node.directory.FoundedGroups;
 import io.viewq.node.directory.MapSource;
@@ -196,7 +196,7 @@ final class ArchitectureTest {
         List.of(
             Scheduler.class,
             Workers.class,
-            Alarms.class,
+            Watchdog.class,
             NodeDisk.class,
             DiskSpace.class,
             MapSource.class,

@@ -1,10 +1,8 @@
 package io.viewq.loop;
 
 import io.viewq.protocol.Replies;
-import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
-import io.viewq.protocol.wire.Request;
 
 /**
  * Bounds the large replies that wait for the thread that sends them, since small requests can have
@@ -42,8 +40,8 @@ public final class ReplyBacklog {
   }
 
   /** Returns the error that takes the place of a reply for which there is no memory. */
-  public static Reply substituteFor(Request request) {
-    return Requests.mayChangeState(request) ? RESULT_DROPPED : READ_DROPPED;
+  public static Reply substituteFor(boolean mayChangeState) {
+    return mayChangeState ? RESULT_DROPPED : READ_DROPPED;
   }
 
   public boolean hasRoomFor(int replyBytes) {
@@ -59,6 +57,17 @@ public final class ReplyBacklog {
   public void remove(Reply reply) {
     if (isLarge(reply)) {
       budget.giveBack(decodedBytes(reply));
+    }
+  }
+
+  /** Returns whether there is room for a result in its stored form, and takes it. */
+  public boolean tryAdd(byte[] result) {
+    return result.length <= UNCOUNTED_BYTES || budget.tryTake(result.length);
+  }
+
+  public void remove(byte[] result) {
+    if (result.length > UNCOUNTED_BYTES) {
+      budget.giveBack(result.length);
     }
   }
 

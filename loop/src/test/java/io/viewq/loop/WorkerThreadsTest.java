@@ -55,31 +55,29 @@ final class WorkerThreadsTest {
   }
 
   @Test
-  void eventsGoBeforeRequestsAndTheFixedStepComesLast() {
+  void theFixedStepComesAfterTheEvents() {
     List<String> steps = new ArrayList<>();
     CompletableFuture<List<String>> ended = new CompletableFuture<>();
     Strand strand = new Strand(workers, () -> ended.complete(List.copyOf(steps)));
-    strand.addRequest(() -> steps.add("request"));
     strand.addEvent(() -> steps.add("event"));
     strand.askForTurn(Haste.LEISURELY);
     workers.start();
 
-    assertThat(ended.join()).containsExactly("event", "request");
+    assertThat(ended.join()).containsExactly("event");
   }
 
   @Test
-  void aLongEventLetsRequestsAndTheFixedStepPassTheOtherEvents() {
+  void aLongEventLetsTheFixedStepPassTheOtherEvents() {
     List<String> steps = new ArrayList<>();
     CompletableFuture<List<String>> ended = new CompletableFuture<>();
     Strand strand = new Strand(workers, () -> steps.add("end of turn"));
-    strand.addRequest(() -> steps.add("request"));
     strand.addEvent(strand::putOffOtherEvents);
     strand.addEvent(() -> steps.add("event"));
     strand.addEvent(() -> ended.complete(List.copyOf(steps)));
     strand.askForTurn(Haste.URGENT);
     workers.start();
 
-    assertThat(ended.join()).containsExactly("request", "end of turn", "event");
+    assertThat(ended.join()).containsExactly("end of turn", "event");
   }
 
   @Test

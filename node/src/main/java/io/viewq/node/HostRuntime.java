@@ -1,8 +1,8 @@
 package io.viewq.node;
 
 import io.viewq.cluster.config.Sizing;
-import io.viewq.loop.AlarmThread;
 import io.viewq.loop.IoLoop;
+import io.viewq.loop.WatchdogThread;
 import io.viewq.loop.WorkerThreads;
 import io.viewq.node.host.HostThreads;
 import io.viewq.node.peer.MeshPeers;
@@ -14,14 +14,14 @@ final class HostRuntime implements AutoCloseable {
   private final IoLoop ordering;
   private final IoLoop detector;
   private final WorkerThreads appliers;
-  private final AlarmThread deadlines;
+  private final WatchdogThread deadlines;
   private final MeshPeers peers;
 
   HostRuntime(PeerIdentity identity, IoLoop ordering, Sizing sizing, Consumer<Throwable> failed) {
     this.ordering = ordering;
     this.detector = new IoLoop("detector", failed);
     this.appliers = new WorkerThreads("apply", sizing.applyThreads(), failed);
-    this.deadlines = new AlarmThread("deadlines", failed);
+    this.deadlines = new WatchdogThread("deadlines", failed);
     this.peers = new MeshPeers(identity, ordering, detector);
   }
 

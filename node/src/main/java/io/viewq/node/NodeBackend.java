@@ -116,7 +116,15 @@ final class NodeBackend implements Backend {
   }
 
   @Override
-  public void submit(ValidRequest valid, Caller caller) {
+  public void submit(ValidRequest request, Caller caller) {
+    switch (request.kind()) {
+      case RESUME, SEARCH, READ_EVENTS -> submitWide(request, caller);
+      default -> rerouter.submit(request, caller);
+    }
+  }
+
+  /** Takes a request that may concern many zones. */
+  private void submitWide(ValidRequest valid, Caller caller) {
     Request request = valid.request();
     if (isAboutQuarantine(request) && node.directory().map().level() < EraGrant.LEVEL) {
       caller.reply(NO_QUARANTINES);

@@ -1,62 +1,76 @@
 package io.viewq.service;
 
-import io.viewq.protocol.Requests;
-import io.viewq.protocol.wire.Request;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 
-/** The bounds on what one replica has under way: its own, and those that it shares with others. */
+/**
+ * Gives calls their permits, within the bounds on what one replica has under way: its own, and
+ * those that it shares with others. All that a call holds comes back through {@link #release}.
+ */
 final class Admission {
   /** Of one zone's waiting claims, and of all other requests together. */
   static final int MAX_REQUESTS = 1 << 16;
 
   private static final long MAX_BYTES = 64 << 20;
 
-  /** Beside its decoded form, a request is a message in a bundle, and an entry of the log. */
-  private static final int ENCODED_COPIES = 2;
-
-  private static final int CALL_HEAP_BYTES = 768;
-
   /** A zone with more reads under way leaves the last of their room to other zones. */
   private static final int FEW_READS = 64;
+
+  /** By this much, each running dispatcher may overshoot a shared budget. */
+  private static final long MOST_UNPUBLISHED_BYTES = 128 << 10;
 
   private final RequestBudgets own = new RequestBudgets(MAX_REQUESTS, MAX_BYTES);
   private final WaitingClaimLimit ownWaits =
       WaitingClaimLimit.givingOneZone(MAX_REQUESTS, MAX_BYTES);
   private final Map<String, Integer> readsByZone = new HashMap<>();
   private final RequestMemory shared;
+
+  // Its views of the node's budgets.
+  private final RequestBudgets sharedSmall;
+  private final RequestBudget sharedLarge;
+  private final RequestBudget sharedLargeEnqueues;
+
+  private final Consumer<Call> releaseTurns;
+
   private long heapBytes;
   private int largeRequests;
 
-  Admission(RequestMemory shared) {
+  /** The heap of all that has come or gone since {@link #publish}. */
+  private long unpublishedBytes;
+
+  /** Takes what gives back the turns that a call may have taken since it was admitted. */
+  Admission(RequestMemory shared, Consumer<Call> releaseTurns) {
     this.shared = shared;
+    this.sharedSmall = new RequestBudgets(shared.small);
+    this.sharedLarge = shared.large.view(null);
+    this.sharedLargeEnqueues = shared.largeEnqueues.view(sharedLarge);
+    this.releaseTurns = releaseTurns;
   }
 
-  boolean hasRoomFor(Request request) {
-    int heap = heapBytesOf(request);
-    boolean isAssured = heapBytes + heap <= shared.assuredBytes;
-    if (Call.waits(request)) {
-      return ownWaits.hasRoomFor(request.getZone())
-          && (shared.waits.hasRoomFor(request.getZone()) || isAssured);
+  boolean hasRoomFor(Call call) {
+    boolean isAssured = heapBytes + call.heapBytes() <= shared.assuredBytes;
+    if (call.waits()) {
+      return ownWaits.hasRoomFor(call.zone())
+          && (isAssured || shared.waits.hasRoomFor(call.zone()));
     }
-    if (Call.isRead(request) && readsByZone.getOrDefault(request.getZone(), 0) >= FEW_READS) {
-      return hasRoomToSpareFor(request);
+    if (call.isRead() && readsByZone.getOrDefault(call.zone(), 0) >= FEW_READS) {
+      return hasRoomToSpareFor(call);
     }
-    return own.of(request).hasRoom()
-        && (shared.budgetFor(request, heap).hasRoom()
-            || isAssured
-            || (isLarge(request) && largeRequests == 0 && shared.mayOverdraw()));
+    return own.of(call).hasRoom()
+        && (isAssured
+            || sharedBudgetOf(call).hasRoom()
+            || (isLarge(call) && largeRequests == 0 && shared.mayOverdraw()));
   }
 
   /** Whether there is room outside the reserves, which are also kept of the assured heap. */
-  boolean hasRoomToSpareFor(Request request) {
-    if (Call.waits(request)) {
-      return hasRoomFor(request) && hasRoomToWait();
+  boolean hasRoomToSpareFor(Call call) {
+    if (call.waits()) {
+      return hasRoomFor(call) && hasRoomToWait();
     }
-    int heap = heapBytesOf(request);
-    return own.of(request).hasRoomToSpare()
-        && (shared.budgetFor(request, heap).hasRoomToSpare()
-            || heapBytes + heap <= shared.assuredBytes / 2);
+    return own.of(call).hasRoomToSpare()
+        && (heapBytes + call.heapBytes() <= shared.assuredBytes / 2
+            || sharedBudgetOf(call).hasRoomToSpare());
   }
 
   /** Whether a waiting claim of any zone would find room. */
@@ -69,56 +83,65 @@ final class Admission {
     return heapBytes == 0;
   }
 
-  void take(Request request) {
-    int heap = heapBytesOf(request);
-    heapBytes += heap;
-    if (Call.waits(request)) {
-      ownWaits.take(request.getZone(), request.getSerializedSize());
-      shared.waits.take(request.getZone(), heap);
-      return;
-    }
-    own.of(request).take(request.getSerializedSize());
-    shared.budgetFor(request, heap).take(heap);
-    count(request, 1);
-    if (isLarge(request)) {
+  void admit(Call call) {
+    call.admit(this);
+    count(call, 1);
+    if (isLarge(call)) {
       shared.awaitedLarge.incrementAndGet();
     }
   }
 
   /** Notes, once, that nobody waits for the request any more. Its group may still hold it. */
-  void stopAwaiting(Request request) {
-    if (isLarge(request)) {
+  void stopAwaiting(Call call) {
+    if (isLarge(call)) {
       shared.awaitedLarge.decrementAndGet();
     }
   }
 
-  void giveBack(Request request) {
-    int heap = heapBytesOf(request);
-    heapBytes -= heap;
-    if (Call.waits(request)) {
-      ownWaits.giveBack(request.getZone(), request.getSerializedSize());
-      shared.waits.giveBack(request.getZone(), heap);
+  void release(Call call) {
+    count(call, -1);
+    releaseTurns.accept(call);
+  }
+
+  /** Shows the node's other replicas what this one holds. It is due at the end of each pass. */
+  void publish() {
+    if (unpublishedBytes > 0) {
+      sharedSmall.publish();
+      sharedLarge.publish();
+      sharedLargeEnqueues.publish();
+      unpublishedBytes = 0;
+    }
+  }
+
+  private void count(Call call, int sign) {
+    int heap = sign * call.heapBytes();
+    int size = sign * call.request().size();
+    heapBytes += heap;
+    if (call.waits()) {
+      ownWaits.add(call.zone(), sign, size);
+      shared.waits.add(call.zone(), sign, heap);
       return;
     }
-    own.of(request).giveBack(request.getSerializedSize());
-    shared.budgetFor(request, heap).giveBack(heap);
-    count(request, -1);
-  }
-
-  private void count(Request request, int change) {
-    largeRequests += isLarge(request) ? change : 0;
-    if (Call.isRead(request)) {
-      readsByZone.merge(request.getZone(), change, (a, b) -> a + b == 0 ? null : a + b);
+    own.of(call).add(sign, size);
+    sharedBudgetOf(call).add(sign, heap);
+    largeRequests += isLarge(call) ? sign : 0;
+    unpublishedBytes += call.heapBytes();
+    if (isLarge(call) || unpublishedBytes > MOST_UNPUBLISHED_BYTES) {
+      publish();
+    }
+    if (call.isRead()) {
+      readsByZone.merge(call.zone(), sign, (a, b) -> a + b == 0 ? null : a + b);
     }
   }
 
-  private static boolean isLarge(Request request) {
-    return heapBytesOf(request) > RequestMemory.SMALL_BYTES && !Call.waits(request);
+  private RequestBudget sharedBudgetOf(Call call) {
+    if (!isLarge(call)) {
+      return sharedSmall.of(call);
+    }
+    return call.isEnqueue() ? sharedLargeEnqueues : sharedLarge;
   }
 
-  private static int heapBytesOf(Request request) {
-    return CALL_HEAP_BYTES
-        + Requests.decodedBytes(request)
-        + ENCODED_COPIES * request.getSerializedSize();
+  private static boolean isLarge(Call call) {
+    return call.heapBytes() > RequestMemory.SMALL_BYTES && !call.waits();
   }
 }

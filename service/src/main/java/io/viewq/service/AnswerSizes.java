@@ -1,7 +1,6 @@
 package io.viewq.service;
 
 import io.viewq.protocol.Limits;
-import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.Reply;
@@ -13,6 +12,8 @@ import io.viewq.state.Ordered;
 import io.viewq.state.StateMachine;
 import io.viewq.state.StateReplies;
 import io.viewq.state.tasks.Instruction;
+import io.viewq.state.tasks.StoredResult;
+import io.viewq.state.validation.ValidRequest;
 import java.util.BitSet;
 import java.util.List;
 
@@ -39,6 +40,9 @@ final class AnswerSizes {
 
   private final int[] lastAnswerBytes = new int[CELLS];
 
+  /** Until it has, a small result could teach it nothing that matters. */
+  private boolean hasSeenLargeTasks;
+
   AnswerSizes(StateMachine state) {
     this.state = state;
   }
@@ -52,27 +56,38 @@ final class AnswerSizes {
       int bytes = messageBytes / Math.max(1, add.tasks().size());
       payloadBytes[cell] = Math.max(payloadBytes[cell], bytes);
       claimedBytes[cell] = Math.max(claimedBytes[cell], bytes);
+      hasSeenLargeTasks |= bytes > TASK_BYTES;
     }
   }
 
   /** Learns from an answer. Small tasks lower a guess only by degrees. */
-  void answered(Request request, Reply reply) {
+  void answered(ValidRequest request, Reply reply) {
     if (reply.getFailure().hasGeneration()) {
       return; // The opening comes again, and its answer is as large as ever.
     }
-    if (!request.hasWrite()) {
+    if (!request.isWrite()) {
       lastAnswerBytes[cellOf(request)] = reply.getSerializedSize();
       return;
     }
     List<ClaimedTask> tasks = StateReplies.claimedIn(reply);
-    if (tasks.isEmpty()) {
-      return;
+    if (!tasks.isEmpty()) {
+      claimed(request, tasks.getFirst().getQueue(), reply.getSerializedSize() / tasks.size());
     }
-    String zone = request.getZone();
-    String source = tasks.getFirst().getQueue();
-    int bytes = reply.getSerializedSize() / tasks.size();
+  }
+
+  /** The same from a write's stored result. */
+  void answered(ValidRequest request, byte[] result) {
+    boolean claims = request.claimMax() > 0 || request.command() == Write.CommandCase.CLAIM_TASK;
+    if (claims && (hasSeenLargeTasks || result.length > TASK_BYTES)) {
+      answered(request, StoredResult.decode(result));
+    }
+  }
+
+  private void claimed(ValidRequest request, String source, int bytes) {
+    String zone = request.zone();
+    hasSeenLargeTasks |= bytes > TASK_BYTES;
     boolean isPassedOver = true;
-    for (String queue : claimOf(request.getWrite()).getQueuesList()) {
+    for (String queue : request.claimQueues()) {
       int cell = cellOf(zone, queue);
       claimedBytes[cell] = Math.max(claimedBytes[cell] / 2, bytes);
       isPassedOver &= !queue.equals(source);
@@ -85,36 +100,39 @@ final class AnswerSizes {
     payloadBytes[cell] = Math.max(payloadBytes[cell] / 2, bytes);
   }
 
-  int expectedFor(Request request) {
-    return request.hasWrite() ? claimedBy(request) : lastAnswerBytes[cellOf(request)];
+  int expectedFor(ValidRequest request) {
+    if (!request.isWrite()) {
+      return lastAnswerBytes[cellOf(request)];
+    }
+    return request.claimMax() == 0 ? 0 : claimedBy(request);
   }
 
   /** Returns about how large the tasks are that a write claims, or gets replayed. */
-  private int claimedBy(Request request) {
-    String zone = request.getZone();
-    Claim claim = claimOf(request.getWrite());
+  private int claimedBy(ValidRequest request) {
+    String zone = request.zone();
     int largestReady = 0;
     int largestClaimed = 0;
-    for (String queue : claim.getQueuesList()) {
+    for (String queue : request.claimQueues()) {
       largestReady = Math.max(largestReady, payloadBytesIn(zone, queue));
       largestClaimed = Math.max(largestClaimed, claimedBytes[cellOf(zone, queue)]);
     }
-    long tasks = Math.max(1, claim.getMax());
+    long tasks = request.claimMax();
     long bytes = tasks * (TASK_BYTES + Math.max(largestReady, largestClaimed));
     if (bytes > RequestMemory.SMALL_BYTES) {
       bytes =
-          state.forecasts().isDone(zone, request.getWrite())
+          state.forecasts().isDone(request)
               ? tasks * (TASK_BYTES + largestClaimed)
-              : onOffer(zone, claim, tasks);
+              : onOffer(request);
     }
     return (int) Math.min(bytes, Limits.REQUEST_BYTES);
   }
 
   /** Takes from the queues in their order, as the claim will. */
-  private long onOffer(String zone, Claim claim, long tasks) {
-    long left = tasks;
+  private long onOffer(ValidRequest request) {
+    String zone = request.zone();
+    long left = request.claimMax();
     long bytes = 0;
-    for (String queue : claim.getQueuesList()) {
+    for (String queue : request.claimQueues()) {
       long taken = Math.min(left, state.claimable(zone, queue));
       bytes += taken * (TASK_BYTES + payloadBytes[cellOf(zone, queue)]);
       left -= taken;
@@ -136,16 +154,14 @@ final class AnswerSizes {
               .getTasks()
               .getTasksList()) {
         payloadBytes[cell] = Math.max(payloadBytes[cell], task.getPayload().size());
+        hasSeenLargeTasks |= payloadBytes[cell] > TASK_BYTES;
       }
     }
     return payloadBytes[cell];
   }
 
-  private static Claim claimOf(Write write) {
-    return write.hasComplete() ? write.getComplete().getNext() : write.getClaim();
-  }
-
-  private static int cellOf(Request request) {
+  private static int cellOf(ValidRequest valid) {
+    Request request = valid.request();
     String subject =
         switch (request.getKindCase()) {
           case OPEN_SESSION -> request.getOpenSession().getWorker();

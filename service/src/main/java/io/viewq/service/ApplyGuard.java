@@ -36,11 +36,19 @@ final class ApplyGuard {
     try {
       step.run();
     } catch (RuntimeException | Error thrown) {
-      if (handler == null || hasFailed || ApplyFailure.concernsTheNode(thrown)) {
-        throw thrown;
-      }
-      hasFailed = true;
-      handler.accept(new ApplyFailure(position, thrown));
+      fail(thrown);
     }
+  }
+
+  /** Takes what a step has thrown that is too frequent to be made a {@link Runnable}. */
+  void fail(Throwable thrown) {
+    if (handler == null || hasFailed || ApplyFailure.concernsTheNode(thrown)) {
+      if (thrown instanceof Error error) {
+        throw error;
+      }
+      throw (RuntimeException) thrown;
+    }
+    hasFailed = true;
+    handler.accept(new ApplyFailure(position, thrown));
   }
 }

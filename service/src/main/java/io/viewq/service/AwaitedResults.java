@@ -43,7 +43,7 @@ final class AwaitedResults {
       return;
     }
     for (Waiting each : calls) {
-      if (each.call().request().hasWrite()) {
+      if (each.call().request().isWrite()) {
         each.call().finish(result.toBuilder().setReplayed(each.isRetry()).build());
       } else {
         sendAgain.accept(each.call());

@@ -102,7 +102,7 @@ final class BarrierReads {
   }
 
   private Deque<Read> lineOf(Call call) {
-    Line line = new Line(call.zone(), call.request().getKindCase());
+    Line line = new Line(call.zone(), call.request().kind());
     return lines.computeIfAbsent(line, _ -> new ArrayDeque<>());
   }
 

@@ -1,10 +1,10 @@
 package io.viewq.service;
 
 import io.viewq.protocol.wire.Reply;
-import io.viewq.protocol.wire.Request;
 import io.viewq.state.Refusals;
 import io.viewq.state.StateMachine;
 import io.viewq.state.access.RevocationSource;
+import io.viewq.state.validation.ValidRequest;
 import io.viewq.state.zones.ZoneSource;
 import org.jspecify.annotations.Nullable;
 
@@ -54,8 +54,8 @@ final class DirectoryFollower {
   }
 
   /** Any zone may have left since the disks that a group was recovered from were written. */
-  @Nullable Reply doubtAbout(Request request) {
-    if (request.hasBearer() && !state.takesTokens()) {
+  @Nullable Reply doubtAbout(ValidRequest request) {
+    if (request.bearer() != null && !state.takesTokens()) {
       return Refusals.REVOCATIONS_UNKNOWN;
     }
     return knowsItsZones() ? null : Refusals.OWNER_UNKNOWN;

@@ -1,9 +1,6 @@
 package io.viewq.service;
 
 import io.viewq.protocol.Limits;
-import io.viewq.protocol.Requests;
-import io.viewq.protocol.wire.Claim;
-import io.viewq.protocol.wire.Completion;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
 import io.viewq.rows.DiskRoom;
@@ -11,6 +8,7 @@ import io.viewq.rows.Growth;
 import io.viewq.state.StateMachine;
 import io.viewq.state.tasks.EntryLimits;
 import io.viewq.state.tasks.FinishingSpace;
+import io.viewq.state.validation.ValidRequest;
 
 /**
  * Keeps a replica from multicasting what the disks could not hold. Once an operation is ordered,
@@ -46,30 +44,29 @@ final class DiskGate {
    * only until they are merged, so they refuse no request. But one with too many for the room goes
    * alone.
    */
-  long reservationFor(Request request) {
-    long mostBytes = mostBytesOf(request);
-    Write write = request.getWrite();
-    long tasks = mostTasksOf(write) + (waitsForItsPages(write) ? mostChangedBy(write) : 0);
+  long reservationFor(Call call) {
+    long mostBytes = call.mostDiskBytes();
+    ValidRequest request = call.request();
+    long tasks = mostTasksOf(request) + (waitsForItsPages(request) ? mostChangedBy(request) : 0);
     long furtherBytes =
-        PAGE_BYTES * tasks + (isBulkUpdate(write) ? room.bulkChangeBytes() : 0) - mostBytes;
+        PAGE_BYTES * tasks + (isBulkUpdate(request) ? room.bulkChangeBytes() : 0) - mostBytes;
     return furtherBytes <= 0
         ? mostBytes
         : mostBytes + Math.clamp(room.unreservedBytes(), 0, furtherBytes);
   }
 
   /** The rest of an operation with a {@code where} is paced like the timers' requeues. */
-  private static long mostChangedBy(Write write) {
-    return Requests.whereOf(write).isPresent() ? EntryLimits.FIRST_STEPS : 1;
+  private static long mostChangedBy(ValidRequest request) {
+    return request.hasWhere() ? EntryLimits.FIRST_STEPS : 1;
   }
 
-  private static long mostTasksOf(Write write) {
-    Claim claim = claimIn(write);
-    return claim.getQueuesCount() > 0 || write.hasClaimTask() ? Math.max(1, claim.getMax()) : 0;
+  private static long mostTasksOf(ValidRequest request) {
+    return request.command() == Write.CommandCase.CLAIM_TASK ? 1 : request.claimMax();
   }
 
   /** A holder's commands never wait for merges, since its lease would run out meanwhile. */
-  private static boolean waitsForItsPages(Write write) {
-    return switch (write.getCommandCase()) {
+  private static boolean waitsForItsPages(ValidRequest request) {
+    return switch (request.command()) {
       case CANCEL, RELEASE, UPDATE -> true;
       case COMPLETE, REQUEUE, EXTEND -> false;
       case ENQUEUE, CLAIM, CLAIM_TASK, CONFIGURE, COMMAND_NOT_SET -> false;
@@ -77,13 +74,12 @@ final class DiskGate {
   }
 
   /** Returns the most that a request can add to a disk for longer. */
-  private static long mostBytesOf(Request request) {
-    Write write = request.getWrite();
-    long tasks = mostTasksOf(write);
-    return Math.min(tasks * Limits.PAYLOAD_BYTES, MOST_CLAIMED_BYTES)
-        + OVERHEAD_BYTES
-            * (1 + tasks + write.getEnqueue().getTasksCount() + write.getComplete().getTasksCount())
-        + (long) COPIES * request.getSerializedSize();
+  static int mostBytesOf(ValidRequest request) {
+    long tasks = mostTasksOf(request);
+    return Math.toIntExact(
+        Math.min(tasks * Limits.PAYLOAD_BYTES, MOST_CLAIMED_BYTES)
+            + OVERHEAD_BYTES * (1 + tasks + request.taskCount())
+            + (long) COPIES * request.size());
   }
 
   void setRoom(DiskRoom next) {
@@ -132,7 +128,7 @@ final class DiskGate {
   }
 
   /** Whether the request adds too little to have to wait for those in flight. */
-  boolean isSlight(Request request) {
+  boolean isSlight(ValidRequest request) {
     return growthOf(request) == Growth.SLIGHT;
   }
 
@@ -141,11 +137,12 @@ final class DiskGate {
    * see each other; the caller then sets the reservation right. A request about a settled operation
    * must get its answer.
    */
-  boolean admit(Request request) {
-    setReserved(reservedBytes + mostBytesOf(request));
+  boolean admit(Call call) {
+    ValidRequest request = call.request();
+    setReserved(reservedBytes + call.mostDiskBytes());
     boolean hasRoom = room.admits(Growth.LASTING) || room.admits(growthOf(request));
     // Other nodes do not say how much of their room for finishing tasks is left.
-    boolean mayFillOthers = request.getWrite().hasUpdate() && needsLowDisk && room.isAmpleHere();
+    boolean mayFillOthers = needsLowDisk && isUpdate(request) && room.isAmpleHere();
     return (hasRoom && !mayFillOthers && fitsBehindJobs(request))
         || state.forecasts().storesNothing(request);
   }
@@ -154,51 +151,42 @@ final class DiskGate {
    * Nothing stops a running update, and each adds an event to its tasks. The room for finishing a
    * task covers one such event, so only updates of the same tasks need more.
    */
-  private boolean fitsBehindJobs(Request request) {
-    Write write = request.getWrite();
-    if (!isBulkUpdate(write)) {
+  private boolean fitsBehindJobs(ValidRequest request) {
+    if (!isBulkUpdate(request)) {
       return true;
     }
-    long others = state.board().updatesOverlapping(request.getZone(), write.getUpdate().getWhere());
+    long others =
+        state
+            .board()
+            .updatesOverlapping(
+                request.zone(), request.request().getWrite().getUpdate().getWhere());
     return room.admitsLastingAfter(others * room.bulkChangeBytes());
   }
 
-  private static boolean isBulkUpdate(Write write) {
-    return write.getUpdate().hasWhere();
+  private static boolean isBulkUpdate(ValidRequest request) {
+    return isUpdate(request) && request.hasWhere();
   }
 
-  private Growth growthOf(Request request) {
-    Write write = request.getWrite();
-    if (request.hasOpenSession()) {
+  private static boolean isUpdate(ValidRequest request) {
+    return request.command() == Write.CommandCase.UPDATE;
+  }
+
+  private Growth growthOf(ValidRequest request) {
+    if (request.kind() == Request.KindCase.OPEN_SESSION) {
       return Growth.SESSION;
     }
-    if (write.hasEnqueue()
-        || write.hasUpdate()
-        || longestTextIn(write) > FinishingSpace.SLIGHT_TEXT_BYTES) {
+    if (request.command() == Write.CommandCase.ENQUEUE
+        || isUpdate(request)
+        || request.longestText() > FinishingSpace.SLIGHT_TEXT_BYTES) {
       return Growth.LASTING;
     }
     boolean mayFindTasks =
-        write.hasClaimTask()
-            || claimIn(write).getQueuesList().stream()
-                .anyMatch(queue -> state.claimable(request.getZone(), queue) > 0);
+        request.command() == Write.CommandCase.CLAIM_TASK
+            || request.claimQueues().stream()
+                .anyMatch(queue -> state.claimable(request.zone(), queue) > 0);
     if (mayFindTasks) {
       return Growth.PAYLOADS;
     }
-    return waitsForItsPages(write) ? Growth.PAGES : Growth.SLIGHT;
-  }
-
-  /** Results and reasons stay in events. */
-  private static int longestTextIn(Write write) {
-    int longest = write.getComplete().getResult().size();
-    for (Completion each : write.getComplete().getTasksList()) {
-      longest = Math.max(longest, each.getResult().size());
-    }
-    return longest
-        + write.getRequeue().getReasonBytes().size()
-        + write.getRelease().getReasonBytes().size();
-  }
-
-  private static Claim claimIn(Write write) {
-    return write.hasComplete() ? write.getComplete().getNext() : write.getClaim();
+    return waitsForItsPages(request) ? Growth.PAGES : Growth.SLIGHT;
   }
 }

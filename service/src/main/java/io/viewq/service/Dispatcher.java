@@ -16,7 +16,6 @@ import io.viewq.protocol.wire.FailureCause;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.rows.DiskRoom;
 import io.viewq.rows.Store;
-import io.viewq.service.holders.Lag;
 import io.viewq.state.DispatchConfig;
 import io.viewq.state.LogMessage;
 import io.viewq.state.Ordered;
@@ -74,6 +73,10 @@ public final class Dispatcher implements Application {
   private final BackgroundTime backgroundTime;
   private final Clock clock;
 
+  // Made once: under the node's compiler flags, making a lambda is a call into the JVM.
+  private final Runnable applyFetched;
+  private final Runnable drainService;
+
   private @Nullable ZoneSource zoneSource;
   private long reportedPosition;
   private volatile boolean isQuarantined;
@@ -119,6 +122,8 @@ public final class Dispatcher implements Application {
     this.writeBack = new SlicedWriteBack(state);
     this.deliveries = new FetchingDeliveries(state, this::drainAgain, this::apply);
     this.digestPublisher = new DigestPublisher(state, group, clock);
+    this.applyFetched = deliveries::applyFetched;
+    this.drainService = service::drain;
     this.reportedPosition = state.checkpoint().position();
     guard.notePosition(reportedPosition);
   }
@@ -128,7 +133,18 @@ public final class Dispatcher implements Application {
    * within its {@code wait_ms} and 4 seconds.
    */
   public void submit(ValidRequest request, Caller caller) {
-    guard.runEvenIfFailed(() -> service.submit(request, caller));
+    Call call = Call.of(request, caller);
+    call.offer(clock.monotonicMillis());
+    submit(call, call.offeredMillis());
+  }
+
+  /** The same for a call that another thread has {@linkplain Call#offer offered}. */
+  public void submit(Call call, long nowMillis) {
+    try {
+      service.submit(call, nowMillis);
+    } catch (RuntimeException | Error thrown) {
+      guard.fail(thrown);
+    }
   }
 
   /** Runs the timers. */
@@ -152,14 +168,16 @@ public final class Dispatcher implements Application {
 
   /** Acts on the events since the last call, in batches. */
   public void drain() {
-    guard.run(deliveries::applyFetched);
+    guard.run(applyFetched);
     Checkpoint checkpoint = state.checkpoint();
     if (checkpoint.position() != reportedPosition && !guard.hasFailed()) {
       reportedPosition = checkpoint.position();
       group.applied(checkpoint);
     }
-    isQuarantined = state.board().quarantine().era() != 0;
-    guard.runEvenIfFailed(service::drain);
+    if (isQuarantined != (state.board().quarantine().era() != 0)) {
+      isQuarantined = !isQuarantined;
+    }
+    guard.runEvenIfFailed(drainService);
     if (writeBack.isUnderWay()) {
       if (standing.isRestoring() || standing.hasDeparted()) {
         writeBack.end();
@@ -359,7 +377,13 @@ public final class Dispatcher implements Application {
   @Override
   public void deliver(Delivery delivery) {
     guard.notePosition(delivery.after().position());
-    guard.run(() -> deliveries.add(delivery));
+    try {
+      if (!guard.hasFailed()) {
+        deliveries.add(delivery);
+      }
+    } catch (RuntimeException | Error thrown) {
+      guard.fail(thrown);
+    }
   }
 
   private void apply(Delivery delivery, @Nullable Ordered[] decoded) {

@@ -32,14 +32,17 @@ final class FairQueue {
   }
 
   /** Returns the lane that a request would join, or null if it would be the first there. */
-  @Nullable SessionQueue laneOf(Request request) {
-    Zone zone = Call.isRead(request) ? null : zones.get(request.getZone());
-    return zone == null ? null : zone.lanes().get(sessionOf(request));
+  @Nullable SessionQueue laneOf(Call call) {
+    Zone zone = isEmpty() || call.isRead() ? null : zones.get(call.zone());
+    return zone == null ? null : zone.lanes().get(sessionOf(call));
   }
 
   void add(Call call, long nowMillis) {
-    Zone zone = zones.computeIfAbsent(call.zone(), this::open);
-    SessionQueue lane = zone.lanes().computeIfAbsent(sessionOf(call.request()), SessionQueue::new);
+    Zone zone = zones.get(call.zone());
+    if (zone == null) {
+      zone = open(call.zone());
+    }
+    SessionQueue lane = zone.lanes().computeIfAbsent(sessionOf(call), SessionQueue::new);
     if (lane.isEmpty()) {
       sessions++;
       zone.round().add(lane);
@@ -85,6 +88,7 @@ final class FairQueue {
 
   private Zone open(String name) {
     Zone zone = new Zone(name, new HashMap<>(), new ArrayDeque<>());
+    zones.put(name, zone);
     round.add(zone);
     return zone;
   }
@@ -107,11 +111,9 @@ final class FairQueue {
   }
 
   /** An opening has no session yet, so its worker stands in. */
-  private static String sessionOf(Request request) {
-    return switch (request.getKindCase()) {
-      case RESOLVE -> request.getResolve().getSession();
-      case OPEN_SESSION -> request.getOpenSession().getWorker();
-      default -> request.getWrite().getSession();
-    };
+  private static String sessionOf(Call call) {
+    return call.request().kind() == Request.KindCase.OPEN_SESSION
+        ? call.request().request().getOpenSession().getWorker()
+        : call.session();
   }
 }

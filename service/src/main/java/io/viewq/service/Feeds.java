@@ -43,7 +43,7 @@ final class Feeds {
 
   void begin(Call call) {
     Reader reader = new Reader(call);
-    if (reader.scope.isPrefix() && Call.waits(call.request())) {
+    if (reader.scope.isPrefix() && call.waits()) {
       reader.wake(); // A node asks a group to wait only just after it has read it behind a barrier.
     } else {
       reader.readBehindBarrier();
@@ -61,8 +61,8 @@ final class Feeds {
 
     Reader(Call call) {
       this.call = call;
-      this.scope = Scope.of(call.request());
-      this.request = call.request();
+      this.scope = Scope.of(call.request().request());
+      this.request = call.request().request();
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.viewq.service;
 
 import io.viewq.protocol.wire.Request;
 import io.viewq.state.StateMachine;
+import io.viewq.state.validation.ValidRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -24,6 +25,14 @@ final class FetchingCalls {
     }
   }
 
+  // Not a lambda: under the node's compiler flags, making one is a call into the JVM.
+  private record NewIds(StateMachine state, Call call) implements Runnable {
+    @Override
+    public void run() {
+      call.setNovelty(state.checkNovelty(call.request().request()));
+    }
+  }
+
   private final StateMachine state;
   private final Runnable wake;
   private final List<Waiting> waiting = new ArrayList<>();
@@ -35,7 +44,7 @@ final class FetchingCalls {
 
   /** Passes the call on once its rows are in memory, which is mostly at once. */
   void add(Call call, Consumer<Call> next) {
-    String session = sessionOf(call.request());
+    String session = call.session();
     for (int i = 0; i < waiting.size() && !session.isEmpty(); i++) {
       if (waiting.get(i).session().equals(session)) {
         waiting.remove(i).goOn();
@@ -68,18 +77,14 @@ final class FetchingCalls {
   }
 
   private @Nullable Runnable lookUpsOf(Call call) {
-    Request request = call.request();
-    if (call.write().hasEnqueue() && call.write().getEnqueue().getTasksCount() <= MOST_NEW_TASKS) {
-      return () -> call.setNovelty(state.checkNovelty(request));
+    ValidRequest request = call.request();
+    if (call.isEnqueue()) {
+      return request.taskCount() <= MOST_NEW_TASKS ? new NewIds(state, call) : null;
     }
     String task =
-        request.hasGetTask() ? request.getGetTask().getTask() : Fetch.taskNamedBy(call.write());
+        request.kind() == Request.KindCase.GET_TASK
+            ? request.request().getGetTask().getTask()
+            : request.namedTask();
     return task.isEmpty() ? null : () -> state.lookFor(call.zone(), task);
-  }
-
-  private static String sessionOf(Request request) {
-    return request.hasResolve()
-        ? request.getResolve().getSession()
-        : request.getWrite().getSession();
   }
 }

@@ -1,6 +1,5 @@
 package io.viewq.service;
 
-import io.viewq.protocol.wire.Request;
 import io.viewq.state.OwnedZones;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -54,8 +53,8 @@ final class LargeCalls {
   }
 
   /** Returns the lane in which a request would wait for its session's batches, if any. */
-  @Nullable SessionQueue laneOf(Request request) {
-    return batches.laneOf(request);
+  @Nullable SessionQueue laneOf(Call call) {
+    return batches.laneOf(call);
   }
 
   /** Like {@link #end}, for a call that every replica now has to apply. */
@@ -94,7 +93,7 @@ final class LargeCalls {
 
   /** Returns 0 for a small call. */
   private int bytesOf(Call call) {
-    int size = call.request().getSerializedSize() + answerSizes.expectedFor(call.request());
+    int size = call.request().size() + answerSizes.expectedFor(call.request());
     return size > RequestMemory.SMALL_BYTES ? size : 0;
   }
 }

@@ -53,7 +53,7 @@ final class LocalAnswers {
   }
 
   void beginRead(Call call) {
-    Request request = call.request();
+    Request request = call.request().request();
     if (request.hasReadEvents()) {
       feeds.begin(call);
     } else if (request.hasListQueues()) {
@@ -73,7 +73,8 @@ final class LocalAnswers {
 
   private @Nullable Reply listQueues(Call call) {
     Reply counted =
-        answerIfRoom(call, () -> state.replies().read(call.request(), groupMillis.getAsLong()));
+        answerIfRoom(
+            call, () -> state.replies().read(call.request().request(), groupMillis.getAsLong()));
     return counted.hasQueues()
         ? new QueueWaits(call, counted, reads, clock, queue -> describe(call.zone(), queue)).get()
         : counted;
@@ -95,7 +96,7 @@ final class LocalAnswers {
 
   private Reply answerIfRoom(Call call, Supplier<Reply> answer) {
     if (lacksRoomForAnswer(call)) {
-      return Call.isRead(call.request()) ? Refusals.OVERLOADED : Refusals.OUTCOME_UNKNOWN;
+      return call.isRead() ? Refusals.OVERLOADED : Refusals.OUTCOME_UNKNOWN;
     }
     Reply reply = answer.get();
     answerSizes.answered(call.request(), reply);
@@ -106,6 +107,7 @@ final class LocalAnswers {
    * A write's result exists in any case, whereas other answers are built for their callers alone.
    */
   boolean lacksRoomForAnswer(Call call) {
-    return !call.request().hasWrite() && !call.hasRoomFor(answerSizes.expectedFor(call.request()));
+    int bytes = call.request().isWrite() ? 0 : answerSizes.expectedFor(call.request());
+    return bytes > RequestMemory.SMALL_BYTES && !call.hasRoomFor(bytes);
   }
 }

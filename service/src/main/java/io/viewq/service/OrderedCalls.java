@@ -5,7 +5,6 @@ import io.viewq.group.Clock;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
-import io.viewq.service.holders.HolderCommands;
 import io.viewq.state.LogMessage.Kind;
 import io.viewq.state.Ordered;
 import io.viewq.state.Outcome;
@@ -14,6 +13,8 @@ import io.viewq.state.RequestTiming;
 import io.viewq.state.StateMachine;
 import io.viewq.state.StateReplies;
 import io.viewq.state.sessions.OperationVerdict;
+import io.viewq.state.tasks.StoredResult;
+import io.viewq.state.validation.ValidRequest;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -74,13 +75,17 @@ final class OrderedCalls {
   private final Pipelines pipelines = new Pipelines();
   private final Consumer<Call> sendAgain = this::sendAgain;
   private final Consumer<Call> lose = this::lose;
-  private final Consumer<Call> waitOn = this::waitOn;
+  private final Consumer<Call> enqueue = this::enqueue;
 
   private boolean isOrderSlow;
   private boolean hasMessageChangedTasks;
   private long eventsEnd;
   private long lookupBytes;
   private long entryBeganMillis;
+
+  /** As of the start of the present pass or entry, or of the end of its last slow step. */
+  private long nowMillis;
+
   private long resumedMillis = Long.MIN_VALUE;
 
   OrderedCalls(
@@ -111,19 +116,19 @@ final class OrderedCalls {
     this.deferred = new DeferredCalls(call -> state.forecasts().mayAwaitJob(call.request()));
   }
 
-  void add(Call call, long nowMillis) {
+  void add(Call call) {
     if ((queue.isEmpty() ? maySend() : mayPass(call))
         && (disk.hasRoomInFlight() || disk.isSlight(call.request()))) {
-      send(call, nowMillis);
+      send(call);
     } else {
       queue.add(call, nowMillis);
     }
   }
 
   /** Returns the lane of the request's session, if that has calls queued. */
-  @Nullable SessionQueue laneOf(Request request) {
-    SessionQueue lane = largeCalls.laneOf(request);
-    return lane != null ? lane : queue.laneOf(request);
+  @Nullable SessionQueue laneOf(Call call) {
+    SessionQueue lane = largeCalls.laneOf(call);
+    return lane != null ? lane : queue.laneOf(call);
   }
 
   boolean hasStalled() {
@@ -131,9 +136,10 @@ final class OrderedCalls {
   }
 
   void beforeAdvancingTo(Checkpoint next) {
-    timerSender.beforeAdvancingTo(next);
     lookupBytes = 0;
     entryBeganMillis = clock.monotonicMillis();
+    nowMillis = entryBeganMillis;
+    timerSender.beforeAdvancingTo(next, nowMillis);
     long lagMillis = standing.groupMillisAt(entryBeganMillis) - next.timeMillis();
     isOrderSlow = lagMillis > SLOW_ORDER_MILLIS;
   }
@@ -161,55 +167,79 @@ final class OrderedCalls {
     if (outcome instanceof Outcome.RequeuesUsedUp) {
       timerSender.noteRequeuesUsedUp();
     }
-    long nowMillis = clock.monotonicMillis();
-    List<Call> calls = sentMessages.land(tag, nowMillis);
-    if (calls.isEmpty()) {
+    Call sender = sentMessages.land(tag, nowMillis);
+    if (sender == null) {
       return;
     }
-    for (Call call : calls) {
-      call.markDelivered();
-      largeCalls.delivered(call, nowMillis);
-      pipelines.land(call);
+    List<Call> duplicates = SentMessages.takeDuplicates(sender);
+    land(sender);
+    for (int i = 0; i < duplicates.size(); i++) {
+      land(duplicates.get(i));
     }
-    if (outcome instanceof Outcome.Deferred) {
-      calls.forEach(waiters::leave); // Other claims may have the task that woke one of these.
-      calls.forEach(pipelines::defer);
-      calls.forEach(call -> deferred.add(call, hasMessageChangedTasks, nowMillis));
-      return;
-    }
-    if (outcome instanceof Outcome.Running running) {
-      for (int i = 0; i < calls.size(); i++) {
-        waiters.results.add(calls.get(i), running, /* isRetry= */ i > 0 || !running.isFirst());
+    byte[] result = outcome.stored();
+    if (result != null) {
+      answerSizes.answered(sender.request(), result);
+      sender.finishStored(result);
+      if (!duplicates.isEmpty()) {
+        answerDuplicates(duplicates, StoredResult.decode(result));
       }
-      return;
+    } else if (putsOff(sender, outcome, /* isSender= */ true)) {
+      duplicates.forEach(call -> putsOff(call, outcome, /* isSender= */ false));
+    } else {
+      answer(sender, duplicates, outcome);
     }
-    if (outcome instanceof Outcome.Expired) {
-      calls.forEach(this::renew);
-      return;
+  }
+
+  private void land(Call call) {
+    call.markDelivered();
+    largeCalls.delivered(call, nowMillis);
+    pipelines.land(call);
+  }
+
+  /** Returns whether the outcome leaves the call to be answered later, and has seen to that. */
+  private boolean putsOff(Call call, Outcome outcome, boolean isSender) {
+    if (outcome instanceof Outcome.Deferred) {
+      waiters.leave(call); // Other claims may have the task that woke this one.
+      pipelines.defer(call);
+      deferred.add(call, hasMessageChangedTasks, nowMillis);
+    } else if (outcome instanceof Outcome.Running running) {
+      waiters.results.add(call, running, /* isRetry= */ !isSender || !running.isFirst());
+    } else if (outcome instanceof Outcome.Expired) {
+      renew(call);
+    } else if (outcome instanceof Outcome.Lookup lookup && lookupBytes >= LOOKUP_BYTES_PER_ENTRY) {
+      waiters.leave(call);
+      answers.answerLater(call, lookup.answer());
+    } else {
+      return false;
     }
-    if (outcome instanceof Outcome.Lookup lookup && lookupBytes >= LOOKUP_BYTES_PER_ENTRY) {
-      calls.forEach(waiters::leave);
-      calls.forEach(call -> answers.answerLater(call, lookup.answer()));
-      return;
+    return true;
+  }
+
+  /**
+   * Such a reply can take megabytes to build, and one delivery can call for thousands. So none is
+   * built for a caller that has left, whose time is up, or to whom it could not be sent.
+   */
+  private void answer(Call sender, List<Call> duplicates, Outcome outcome) {
+    if (sender.isOverdue(nowMillis) || answers.lacksRoomForAnswer(sender)) {
+      sender.answerUndecided();
     }
-    // A reply can take megabytes to build, and one delivery can call for thousands. So none is
-    // built for a caller that has left, whose time is up, or to whom it could not be sent.
-    Call first = calls.getFirst();
-    if (first.isOverdue(nowMillis) || answers.lacksRoomForAnswer(first)) {
-      first.answerUndecided();
-    }
-    Reply reply = calls.size() == 1 && first.isAbandoned() ? null : outcome.reply();
+    Reply reply = duplicates.isEmpty() && sender.isAbandoned() ? null : outcome.reply();
     if (reply == null) {
-      calls.forEach(waitOn);
+      waitOn(sender);
+      duplicates.forEach(this::waitOn);
       return;
     }
     lookupBytes += outcome instanceof Outcome.Lookup ? reply.getSerializedSize() : 0;
-    answerSizes.answered(first.request(), reply);
-    calls.forEach(waiters::leave);
-    first.finish(reply);
-    for (int i = 1; i < calls.size(); i++) {
-      answerDuplicate(calls.get(i), reply);
-    }
+    answerSizes.answered(sender.request(), reply);
+    sender.finish(reply);
+    answerDuplicates(duplicates, reply);
+    nowMillis = clock.monotonicMillis();
+  }
+
+  /** Gives back the turns that a call has taken, when it ends. */
+  void release(Call call) {
+    largeCalls.end(call);
+    waiters.leave(call);
   }
 
   /** A view change delays requests, and must not get them refused or held back afterwards. */
@@ -241,11 +271,11 @@ final class OrderedCalls {
         call ->
             call.isOverdue(nowMillis) || !call.hasLiveCopy(nowMillis) || standing.hasDeparted());
     Predicate<Call> isTooLate = call -> out || call.isOverdue(nowMillis + FLIGHT_ALLOWANCE_MILLIS);
-    Consumer<Call> refuse = standing.isServing() ? this::shed : lose;
+    Consumer<Call> refuse = standing.isServing() ? OrderedCalls::shed : lose;
     queue.removeIf(isTooLate, refuse);
     fetching.removeIf(isTooLate, refuse);
     largeCalls.removeIf(isTooLate, refuse);
-    pipelines.sweep(isTooLate, refuse, this::enqueue);
+    pipelines.sweep(isTooLate, refuse, enqueue);
   }
 
   void releaseDeferred(long nowMillis) {
@@ -265,25 +295,26 @@ final class OrderedCalls {
   }
 
   void beginPass(long nowMillis) {
+    this.nowMillis = nowMillis;
     // What is stuck in a group without a quorum must not shut out the groups that can serve.
     disk.setReserved(standing.isServing() ? sentMessages.diskBytes() : 0);
     largeCalls.endPauses(nowMillis);
   }
 
   /** Sends those that have waited, ahead of any that are added in this pass. */
-  void sendWaiting(long nowMillis) {
+  void sendWaiting() {
     releaseDeferred(nowMillis);
     // Parked claims go first, as they have waited longer than any that is pending.
     if (waiters.hasPromisingQueues()) {
-      waiters.wake(state::claimableAfterRecalls, call -> queue.add(call, nowMillis));
+      waiters.wake(state::claimableAfterRecalls, enqueue);
     }
-    sendQueued(nowMillis);
+    sendQueued();
   }
 
-  void sendAdded(long nowMillis) {
-    sendQueued(nowMillis);
-    sendLarge(nowMillis);
-    sendQueued(nowMillis); // Those that were held behind the large ones.
+  void sendAdded() {
+    sendQueued();
+    sendLarge();
+    sendQueued(); // Those that were held behind the large ones.
   }
 
   void endPass() {
@@ -291,9 +322,9 @@ final class OrderedCalls {
     inFlightShare.setClaimed(!sentMessages.isEmpty());
   }
 
-  private void sendQueued(long nowMillis) {
+  private void sendQueued() {
     while (!queue.isEmpty() && maySend() && disk.hasRoomInFlight()) {
-      send(queue.remove(nowMillis, resumedMillis), nowMillis);
+      send(queue.remove(nowMillis, resumedMillis));
     }
   }
 
@@ -301,9 +332,10 @@ final class OrderedCalls {
    * Stops after a batch. Checking its ids takes milliseconds, and nothing that was multicast leaves
    * the node until the host gets its thread back.
    */
-  private void sendLarge(long nowMillis) {
+  private void sendLarge() {
     for (Call call; (call = largeCalls.poll(nowMillis, resumedMillis)) != null; ) {
       sendNow(call);
+      nowMillis = clock.monotonicMillis();
       if (call.isBatch()) {
         wake.run();
         return;
@@ -321,10 +353,10 @@ final class OrderedCalls {
 
   /** Spares a claim of one task the wait for a claim of hundreds to land. */
   private boolean mayPass(Call call) {
-    return sentMessages.letsPass(call) && queue.laneOf(call.request()) == null;
+    return sentMessages.letsPass(call) && queue.laneOf(call) == null;
   }
 
-  private void send(Call call, long nowMillis) {
+  private void send(Call call) {
     if (largeCalls.offer(call, nowMillis)) {
       sendNow(call);
     }
@@ -339,51 +371,55 @@ final class OrderedCalls {
       largeCalls.end(call);
       return;
     }
+    if (!multicastOrDivert(call)) {
+      largeCalls.end(call);
+    }
+    disk.setReserved(sentMessages.diskBytes());
+    pipelines.releaseAfter(call, enqueue);
+  }
+
+  /** Returns whether the call is now in flight. */
+  private boolean multicastOrDivert(Call call) {
+    ValidRequest request = call.request();
     Reply foreign = state.zones().refusalFor(call.zone());
     if (foreign != null) {
       // What is left of the zone here must steer no call, least of all into a wait.
-      largeCalls.end(call);
-      waiters.leave(call);
       call.finish(foreign);
-    } else if (call.request().hasOpenSession() && call.isAbandoned()) {
-      endIfAbandoned(call); // Nobody would learn of the session, and it might end one in use.
-    } else if (isSlowToOrder(call) && state.forecasts().isDecided(call.valid(), groupMillis())) {
+    } else if (request.kind() == Request.KindCase.OPEN_SESSION && call.isAbandoned()) {
+      call.end(); // Nobody would learn of the session, and it might end one in use.
+    } else if (isSlowToOrder(call) && state.forecasts().isDecided(request, groupMillis())) {
       // A copy that was ordered would time out just as the first did, without end.
-      largeCalls.end(call);
       waiters.leave(call);
-      answers.answerLater(call, () -> state.forecasts().decisionOn(call.valid(), groupMillis()));
-    } else if (call.isLargeWrite()
-        && state.forecasts().lacksSession(call.request(), groupMillis())) {
-      largeCalls.end(call);
+      answers.answerLater(call, () -> state.forecasts().decisionOn(request, freshGroupMillis()));
+    } else if (call.isLargeWrite() && state.forecasts().lacksSession(request, groupMillis())) {
       pipelines.defer(call);
       reads.add(call, () -> refuseOrSendAgain(call));
-
     } else if (answers.lacksRoomForAnswer(call)
-        || (call.isLargeWrite() && sentMessages.hasLeftWithout(call))) {
+        || (call.isLargeWrite() && sentMessages.hasLeftWithout(call, nowMillis))) {
       shed(call);
-    } else if (!disk.admit(call.request())) {
+    } else if (!disk.admit(call)) {
       refuseForDisk(call);
-    } else if (Call.isWaitingClaim(call.request())) {
-      routeWaitingClaim(call);
+    } else if (request.isWaitingClaim()) {
+      return routeWaitingClaim(call);
     } else {
       multicast(Kind.REQUEST, call);
+      return true;
     }
-    disk.setReserved(sentMessages.diskBytes());
-    pipelines.releaseAfter(call, this::enqueue);
+    return false;
   }
 
   private void refuseForDisk(Call call) {
-    if (HolderCommands.isHolders(call.request()) && !call.wasMulticast()) {
-      largeCalls.end(call);
-      refusedHolders.refuse(call.withdraw());
+    if (call.request().isHolders() && !call.wasMulticast()) {
+      call.withdraw();
+      refusedHolders.refuse(call);
     } else {
-      refuse(call, call.write().hasEnqueue() ? Refusals.DISK_FULL : Refusals.DISK_RESERVE_USED);
+      call.refuse(call.isEnqueue() ? Refusals.DISK_FULL : Refusals.DISK_RESERVE_USED);
     }
   }
 
   /** Behind a barrier, a session that is still unknown is not merely new. */
   private @Nullable Reply refuseOrSendAgain(Call call) {
-    if (state.forecasts().lacksSession(call.request(), groupMillis())) {
+    if (state.forecasts().lacksSession(call.request(), freshGroupMillis())) {
       return Refusals.of(OperationVerdict.Barred.SESSION_EXPIRED);
     }
     enqueue(call);
@@ -396,7 +432,6 @@ final class OrderedCalls {
   }
 
   private void multicast(Kind kind, Call call) {
-    long nowMillis = clock.monotonicMillis();
     long offsetMillis = state.elapsedAt(timerSender.groupMillisAt(nowMillis)) - nowMillis;
     long askedMillis = Math.max(0, call.askedMillis() + offsetMillis);
     long expiresMillis = Math.max(0, call.expiryMillis(nowMillis) + offsetMillis);
@@ -412,28 +447,29 @@ final class OrderedCalls {
    * A replica that lags may park a claim that it should not, but then the deliveries that it lacks
    * end the wait. A claim that looks finished or invalid gets its answer from the order.
    */
-  private void routeWaitingClaim(Call call) {
-    if (endIfAbandoned(call)) {
-      return;
-    }
-    if (clock.monotonicMillis() >= call.waitEndMillis()) {
-      multicast(Kind.REQUEST, call);
-    } else if (state.forecasts().wouldFindNothing(call.request(), groupMillis())) {
+  private boolean routeWaitingClaim(Call call) {
+    boolean mayWait = nowMillis < call.waitEndMillis();
+    if (call.isAbandoned()
+        || (mayWait && state.forecasts().wouldFindNothing(call.request(), groupMillis()))) {
       waitOn(call);
-    } else {
-      multicast(Kind.PROBE, call);
+      return false;
     }
+    multicast(mayWait ? Kind.PROBE : Kind.REQUEST, call);
+    return true;
   }
 
   private void waitOn(Call call) {
-    largeCalls.end(call);
-    if (!endIfAbandoned(call)) {
+    if (call.isAbandoned()) {
+      call.end();
+    } else {
       waiters.park(call);
     }
   }
 
   private void sendAgain(Call call) {
-    if (!endIfAbandoned(call)) {
+    if (call.isAbandoned()) {
+      call.end();
+    } else {
       enqueue(call);
     }
   }
@@ -444,7 +480,6 @@ final class OrderedCalls {
 
   /** A call can outlast its copy if it is a claim that waits, or if group time has leapt. */
   private void renew(Call call) {
-    long nowMillis = clock.monotonicMillis();
     if (call.expiryMillis(nowMillis) > nowMillis) {
       waiters.leave(call);
       pipelines.defer(call);
@@ -454,59 +489,45 @@ final class OrderedCalls {
     }
   }
 
-  private boolean endIfAbandoned(Call call) {
-    boolean isAbandoned = call.isAbandoned();
-    if (isAbandoned) {
-      largeCalls.end(call);
-      waiters.leave(call);
-      call.end();
-    }
-    return isAbandoned;
-  }
-
   /**
    * A duplicate may have arrived long after the message that it shared was ordered. Without a
    * barrier, a lagging replica would leave out of {@code revoked} tasks that had gone by then.
    */
-  private void answerDuplicate(Call call, Reply reply) {
+  private void answerDuplicates(List<Call> duplicates, Reply reply) {
     boolean isResult = reply.getPosition() != 0;
-    Write write = call.write();
-    if (StateReplies.holdsShownBy(write, reply).isEmpty()) {
-      call.finish(
-          isResult ? state.replies().replay(call.zone(), write.getSession(), write, reply) : reply);
-    } else {
-      reads.add(call, () -> state.replies().replay(call.zone(), write.getSession(), write, reply));
+    for (Call call : duplicates) {
+      Write write = call.request().request().getWrite();
+      if (StateReplies.holdsShownBy(write, reply).isEmpty()) {
+        call.finish(
+            isResult ? state.replies().replay(call.zone(), call.session(), write, reply) : reply);
+      } else {
+        waiters.leave(call);
+        reads.add(call, () -> state.replies().replay(call.zone(), call.session(), write, reply));
+      }
     }
   }
 
   void lose(Call call) {
-    letGo(call);
+    pipelines.land(call);
     call.giveUp();
   }
 
   private void awaitExpiry(Call call) {
-    letGo(call);
+    pipelines.land(call);
+    release(call);
     expiring.add(call);
   }
 
-  private void letGo(Call call) {
-    pipelines.land(call);
-    largeCalls.end(call);
-    waiters.leave(call);
-  }
-
   /** Ends a call for which a serving replica found no room in time. */
-  private void shed(Call call) {
-    refuse(call, Refusals.OVERLOADED);
-  }
-
-  void refuse(Call call, Reply refusal) {
-    largeCalls.end(call);
-    waiters.leave(call);
-    call.refuse(refusal);
+  private static void shed(Call call) {
+    call.refuse(Refusals.OVERLOADED);
   }
 
   private long groupMillis() {
+    return timerSender.groupMillisAt(nowMillis);
+  }
+
+  private long freshGroupMillis() {
     return timerSender.groupMillisAt(clock.monotonicMillis());
   }
 }

@@ -1,6 +1,5 @@
 package io.viewq.service;
 
-import io.viewq.protocol.wire.Write;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -41,7 +40,7 @@ final class Pipelines {
     }
 
     boolean hasAnyBefore(Call call) {
-      while (!behind.isEmpty() && behind.firstEntry().getValue().isOver()) {
+      while (!behind.isEmpty() && behind.firstEntry().getValue().isNeverToBeSent()) {
         behind.pollFirstEntry();
       }
       return behind.lowerKey(seqOf(call)) != null;
@@ -51,7 +50,7 @@ final class Pipelines {
   private final Map<String, Pipeline> bySession = new HashMap<>();
 
   /** The only call of each session that needs no pipeline, as a device's hardly ever does. */
-  private final Map<String, Call> aloneInFlight = new HashMap<>();
+  private final CallTable aloneInFlight = new CallTable((a, b) -> a.session().equals(b.session()));
 
   private final Set<Pipeline> stalled = new LinkedHashSet<>();
 
@@ -71,11 +70,10 @@ final class Pipelines {
     if (!takesPart(call)) {
       return 0;
     }
-    String session = call.write().getSession();
-    if (!bySession.containsKey(session) && aloneInFlight.putIfAbsent(session, call) == null) {
+    if (pipelineOf(call) == null && aloneInFlight.addIfAbsent(call, call.sessionHash()) == null) {
       return 0;
     }
-    Pipeline pipeline = open(session);
+    Pipeline pipeline = open(call);
     long seq = seqOf(call);
     pipeline.behind.remove(seq);
     pipeline.inFlight.put(seq, call);
@@ -91,14 +89,14 @@ final class Pipelines {
       pipeline.inFlight.remove(seqOf(call), call);
       forgetIfEmpty(pipeline);
     } else {
-      aloneInFlight.remove(call.write().getSession(), call);
+      aloneInFlight.remove(call, call.sessionHash());
     }
   }
 
   /** Notes that a call that has landed will be sent again. */
   void defer(Call call) {
     if (takesPart(call)) {
-      Pipeline pipeline = open(call.write().getSession());
+      Pipeline pipeline = open(call);
       pipeline.behind.put(seqOf(call), call);
       stalled.add(pipeline);
     }
@@ -122,7 +120,7 @@ final class Pipelines {
       List<Call> hopeless = pipeline.held.stream().filter(isHopeless).toList();
       pipeline.held.removeIf(isHopeless);
       hopeless.forEach(removed);
-      pipeline.behind.values().removeIf(Call::isOver);
+      pipeline.behind.values().removeIf(Call::isNeverToBeSent);
       release(pipeline, send);
     }
   }
@@ -139,10 +137,11 @@ final class Pipelines {
     }
   }
 
-  private Pipeline open(String session) {
-    Pipeline pipeline = bySession.computeIfAbsent(session, Pipeline::new);
-    Call first = aloneInFlight.remove(session);
+  private Pipeline open(Call call) {
+    Pipeline pipeline = bySession.computeIfAbsent(call.session(), Pipeline::new);
+    Call first = aloneInFlight.find(call, call.sessionHash());
     if (first != null) {
+      aloneInFlight.remove(first, call.sessionHash());
       pipeline.inFlight.put(seqOf(first), first);
     }
     return pipeline;
@@ -155,25 +154,21 @@ final class Pipelines {
   }
 
   private @Nullable Pipeline pipelineOf(Call call) {
-    return takesPart(call) ? bySession.get(call.write().getSession()) : null;
+    return !bySession.isEmpty() && takesPart(call) ? bySession.get(call.session()) : null;
   }
 
   private static boolean takesPart(Call call) {
-    return call.request().hasWrite() && !Call.isWaitingClaim(call.request());
+    return call.request().isWrite() && !call.request().isWaitingClaim();
   }
 
   /** A holder's write keeps its lease only once it has been ordered, if only to be deferred. */
   private static boolean mustKeepLease(Call call) {
-    return !call.wasMulticast() && isHolders(call.write());
+    return !call.wasMulticast() && call.request().isHolders();
   }
 
   /** A device halts unless its renewals are answered, and this one has asked for no order. */
   private static boolean mayPass(Call call) {
-    return call.write().getAfter() == 0 && isHolders(call.write());
-  }
-
-  private static boolean isHolders(Write write) {
-    return write.hasComplete() || write.hasRequeue() || write.hasExtend();
+    return call.request().after() == 0 && call.request().isHolders();
   }
 
   private static long seqBefore(long seq, NavigableMap<Long, Call> calls) {
@@ -182,6 +177,6 @@ final class Pipelines {
   }
 
   private static long seqOf(Call call) {
-    return call.write().getSeq();
+    return call.request().seq();
   }
 }

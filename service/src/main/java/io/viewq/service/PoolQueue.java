@@ -1,7 +1,6 @@
 package io.viewq.service;
 
 import io.viewq.group.MemoryPool;
-import io.viewq.protocol.wire.Request;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -39,7 +38,7 @@ final class PoolQueue {
 
   /** Returns whether the call may go now. If not, {@link #poll} returns it when it may. */
   boolean offer(Call call, long nowMillis) {
-    if (laneOf(call.request()) == null) {
+    if (laneOf(call) == null) {
       int room = roomFor.applyAsInt(call);
       if (room == 0 || (waiting.isEmpty() && tryToBegin(call, room))) {
         return true;
@@ -64,8 +63,8 @@ final class PoolQueue {
   }
 
   /** See {@link FairQueue#laneOf}. */
-  @Nullable SessionQueue laneOf(Request request) {
-    return waiting.isEmpty() ? null : waiting.laneOf(request);
+  @Nullable SessionQueue laneOf(Call call) {
+    return waiting.laneOf(call);
   }
 
   /**

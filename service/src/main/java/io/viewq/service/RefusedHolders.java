@@ -1,7 +1,9 @@
 package io.viewq.service;
 
+import io.viewq.protocol.Replies;
+import io.viewq.protocol.wire.ErrorCode;
+import io.viewq.protocol.wire.FailureCause;
 import io.viewq.protocol.wire.Reply;
-import io.viewq.service.holders.HolderCommands;
 import io.viewq.state.Refusals;
 import io.viewq.state.StateMachine;
 import io.viewq.state.tasks.EndingLeases;
@@ -23,6 +25,28 @@ import org.jspecify.annotations.Nullable;
  * refused one. {@link Admission} bounds it.
  */
 final class RefusedHolders {
+  /**
+   * A replica's word that the sender's leases outlast its next try, so that requeues need not stop.
+   */
+  static final Reply REFUSED_WITH_LEASES_KEPT =
+      Replies.because(
+          FailureCause.LEASES_KEPT,
+          Replies.retryAfter(
+              500,
+              ErrorCode.OVERLOADED,
+              "The disks are nearly full, so work is slowed until space comes back. Retry the same ID"
+                  + " within 5 seconds."));
+
+  /** The same, if the command acts on no task that its sender may hold. */
+  static final Reply REFUSED_WITHOUT_A_CLAIM =
+      Replies.because(
+          FailureCause.NO_CLAIM_CONCERNED,
+          Replies.retryAfter(
+              500,
+              ErrorCode.OVERLOADED,
+              "The disks are nearly full, so work is slowed until space comes back. Retry the same ID"
+                  + " later."));
+
   private record AwaitingNotices(Call call, long lastTag) {}
 
   private final StateMachine state;
@@ -84,13 +108,15 @@ final class RefusedHolders {
   }
 
   private EndingLeases endingLeasesOf(Call call) {
-    return state.forecasts().endingLeasesOfSender(call.request(), groupMillis.getAsLong());
+    return state
+        .forecasts()
+        .endingLeasesOfSender(call.request().request(), groupMillis.getAsLong());
   }
 
   private static Reply refusalGiven(EndingLeases ending) {
     if (!ending.isHolder()) {
-      return HolderCommands.REFUSED_WITHOUT_A_CLAIM;
+      return REFUSED_WITHOUT_A_CLAIM;
     }
-    return ending.isEmpty() ? HolderCommands.REFUSED_WITH_LEASES_KEPT : Refusals.DISK_RESERVE_USED;
+    return ending.isEmpty() ? REFUSED_WITH_LEASES_KEPT : Refusals.DISK_RESERVE_USED;
   }
 }

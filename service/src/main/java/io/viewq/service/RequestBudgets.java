@@ -1,7 +1,5 @@
 package io.viewq.service;
 
-import io.viewq.protocol.wire.Request;
-
 /**
  * A budget for each kind of request. Enqueues and reads each get only a part, so that together they
  * cannot starve claims and completions. Waiting claims, which stay for long, have a {@link
@@ -21,10 +19,23 @@ final class RequestBudgets {
     reads = requests.share(READ_SHARE);
   }
 
-  RequestBudget of(Request request) {
-    if (Call.isRead(request)) {
+  /** Makes a {@linkplain RequestBudget#view view} of each. */
+  RequestBudgets(RequestBudgets shared) {
+    requests = shared.requests.view(null);
+    enqueues = shared.enqueues.view(requests);
+    reads = shared.reads.view(requests);
+  }
+
+  RequestBudget of(Call call) {
+    if (call.isRead()) {
       return reads;
     }
-    return request.getWrite().hasEnqueue() ? enqueues : requests;
+    return call.isEnqueue() ? enqueues : requests;
+  }
+
+  void publish() {
+    requests.publish();
+    enqueues.publish();
+    reads.publish();
   }
 }

@@ -2,7 +2,6 @@ package io.viewq.service;
 
 import io.viewq.group.MemoryPool;
 import io.viewq.protocol.Limits;
-import io.viewq.protocol.wire.Request;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -25,9 +24,9 @@ public final class RequestMemory {
   private static final long MOST_ASSURED_BYTES = 1 << 20;
 
   final WaitingClaimLimit waits;
-  private final RequestBudgets small;
-  private final RequestBudget large;
-  private final RequestBudget largeEnqueues;
+  final RequestBudgets small;
+  final RequestBudget large;
+  final RequestBudget largeEnqueues;
 
   /**
    * A group may always take this much heap. Without a quorum, what a group has multicast stays
@@ -80,12 +79,5 @@ public final class RequestMemory {
    */
   boolean mayOverdraw() {
     return awaitedLarge.get() == 0 && large.isBelowTwice();
-  }
-
-  RequestBudget budgetFor(Request request, int heapBytes) {
-    if (heapBytes <= SMALL_BYTES) {
-      return small.of(request);
-    }
-    return request.getWrite().hasEnqueue() ? largeEnqueues : large;
   }
 }

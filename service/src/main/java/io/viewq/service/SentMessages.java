@@ -2,9 +2,6 @@ package io.viewq.service;
 
 import io.viewq.group.Clock;
 import io.viewq.group.Group;
-import io.viewq.protocol.wire.Bearer;
-import io.viewq.protocol.wire.QueueSet;
-import io.viewq.protocol.wire.Write;
 import io.viewq.rows.RowWriter;
 import io.viewq.state.LogMessage;
 import io.viewq.state.Ordered;
@@ -16,9 +13,7 @@ import io.viewq.state.tasks.UnusedIdsHint;
 import io.viewq.state.zones.ZoneSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -37,35 +32,18 @@ final class SentMessages {
    */
   private static final long PERSIST_MILLIS = 1_000;
 
-  /** Writes that agree in all of this would be answered alike, so they can share one message. */
-  private record Copy(
-      LogMessage.Kind kind,
-      String zone,
-      String actingAs,
-      QueueSet onlyFrom,
-      Bearer bearer,
-      String session,
-      long seq,
-      long after,
-      boolean afterApplied,
-      long fingerprint) {
-    /** The operation ID tells nearly all apart, and hashing a bearer takes longer than the rest. */
-    @Override
-    public int hashCode() {
-      return 31 * session.hashCode() + Long.hashCode(seq);
-    }
-  }
-
-  private record Flight(
-      long tag, long sentMillis, int work, long diskBytes, @Nullable Copy copy, List<Call> calls) {}
-
   private final StateMachine state;
   private final Group group;
   private final DiskGate disk;
   private final Clock clock;
   private final Consumer<Call> onLost;
-  private final ArrayDeque<Flight> inOrder = new ArrayDeque<>();
-  private final Map<Copy, Flight> byCopy = new HashMap<>();
+
+  /** The calls for which a message was sent. Each has a list of those that share it. */
+  private final ArrayDeque<Call> inOrder = new ArrayDeque<>();
+
+  /** The newest of the writes that would be answered alike, and so can share one message. */
+  private final CallTable copies =
+      new CallTable((a, b) -> a.isProbe == b.isProbe && a.request().isCopyOf(b.request()));
 
   private final Window window = new Window();
   private final RowWriter encoder = new RowWriter();
@@ -89,46 +67,59 @@ final class SentMessages {
 
   void send(LogMessage.Kind kind, Call call, RequestTiming terms, long nowMillis) {
     call.markMulticast(nowMillis);
-    Copy copy = call.request().hasWrite() ? copyOf(kind, call) : null;
-    Flight flight =
-        new Flight(
-            sentTag + 1,
-            nowMillis,
-            call.isBatch() ? 0 : call.work(), // The node's BulkPace bounds batches.
-            disk.reservationFor(call.request()),
-            copy,
-            new ArrayList<>(1));
-    Flight earlier = copy == null ? null : byCopy.putIfAbsent(copy, flight);
-    if (earlier != null) {
-      if (takesDuplicates(earlier)) {
-        earlier.calls().add(call);
-        return;
-      }
-      byCopy.put(copy, flight);
+    call.isProbe = kind == LogMessage.Kind.PROBE;
+    if (call.request().isWrite() && joinsCopy(call, nowMillis)) {
+      return;
     }
-    flight.calls().add(call);
-    inOrder.add(flight);
-    window.take(flight.work());
-    diskBytes += flight.diskBytes();
+    call.tag = ++sentTag;
+    call.sentMillis = nowMillis;
+    call.reservedDiskBytes = disk.reservationFor(call);
+    inOrder.add(call);
+    window.take(windowWorkOf(call));
+    diskBytes += call.reservedDiskBytes;
     LogMessage message =
         new LogMessage(
-            kind, ++sentTag, terms, state.forecasts().fingerprintOf(call.valid()), call.request());
+            kind,
+            call.tag,
+            terms,
+            state.forecasts().fingerprintOf(call.request()),
+            call.request().request());
     UnusedIdsHint unusedIds = call.takeNovelty();
-    group.multicast(
-        message.encode(
-            state.level().logVersion(),
-            unusedIds != null ? unusedIds : state.checkNovelty(call.request()),
-            encoder));
+    if (unusedIds == null) {
+      unusedIds =
+          call.isEnqueue() ? state.checkNovelty(call.request().request()) : UnusedIdsHint.UNKNOWN;
+    }
+    group.multicast(message.encode(state.level().logVersion(), unusedIds, encoder));
+  }
+
+  /** If it does not, later copies may join this one. */
+  private boolean joinsCopy(Call write, long nowMillis) {
+    int hash = hashOf(write);
+    Call earlier = copies.addIfAbsent(write, hash);
+    if (earlier == null) {
+      return false;
+    }
+    if (!takesDuplicates(earlier, nowMillis)) {
+      copies.remove(earlier, hash);
+      var _ = copies.addIfAbsent(write, hash);
+      return false;
+    }
+    if (earlier.duplicates == null) {
+      earlier.duplicates = new ArrayList<>();
+    }
+    earlier.duplicates.add(write);
+    return true;
   }
 
   /** Whether a copy of that write is in flight, and it is too late to share its message. */
-  boolean hasLeftWithout(Call call) {
-    Flight earlier = byCopy.get(copyOf(LogMessage.Kind.REQUEST, call));
-    return earlier != null && !takesDuplicates(earlier);
+  boolean hasLeftWithout(Call call, long nowMillis) {
+    call.isProbe = false;
+    Call earlier = copies.find(call, hashOf(call));
+    return earlier != null && !takesDuplicates(earlier, nowMillis);
   }
 
-  private boolean takesDuplicates(Flight flight) {
-    return clock.monotonicMillis() - flight.sentMillis() <= BOARDING_MILLIS;
+  private static boolean takesDuplicates(Call sent, long nowMillis) {
+    return nowMillis - sent.sentMillis <= BOARDING_MILLIS;
   }
 
   /** Multicasts the timer message that is made for a tag, unless one is in flight. */
@@ -185,20 +176,30 @@ final class SentMessages {
   }
 
   /**
-   * Ends the flight of a delivered message, and returns its calls, the sender first. There are none
-   * for a timer, or for a message that crossed a snapshot's installation and was taken for lost.
+   * Ends the flight of a delivered message, and returns the call that sent it. There is none for a
+   * timer, or for a message that crossed a snapshot's installation and was taken for lost.
    */
-  List<Call> land(long tag, long nowMillis) {
+  @Nullable Call land(long tag, long nowMillis) {
     loseUpTo(tag - 1, onLost);
     endedTag = Math.max(endedTag, tag);
     if (!hasFlightUpTo(tag)) {
-      return List.of();
+      return null;
     }
-    Flight flight = inOrder.getFirst();
-    if (tag > resumedTag && flight.work() > 0) {
-      window.observe(flight.work(), nowMillis - flight.sentMillis(), nowMillis);
+    Call sender = inOrder.getFirst();
+    if (tag > resumedTag && !sender.isBatch()) {
+      window.observe(sender.work(), nowMillis - sender.sentMillis, nowMillis);
     }
     return removeFirst();
+  }
+
+  /** Returns the calls that shared the message of one that has landed, and forgets them. */
+  static List<Call> takeDuplicates(Call sender) {
+    List<Call> duplicates = sender.duplicates;
+    if (duplicates == null) {
+      return List.of();
+    }
+    sender.duplicates = null;
+    return duplicates;
   }
 
   boolean isEmpty() {
@@ -213,7 +214,7 @@ final class SentMessages {
   /** See {@link Window#hasRoom}. */
   boolean hasRoom(int assuredWork) {
     return window.hasRoom(assuredWork)
-        || clock.monotonicMillis() - inOrder.getLast().sentMillis() >= PERSIST_MILLIS;
+        || clock.monotonicMillis() - inOrder.getLast().sentMillis >= PERSIST_MILLIS;
   }
 
   boolean letsPass(Call call) {
@@ -233,41 +234,42 @@ final class SentMessages {
   }
 
   void forEachCall(Consumer<Call> action) {
-    inOrder.forEach(flight -> flight.calls().forEach(action));
+    for (Call sender : inOrder) {
+      action.accept(sender);
+      if (sender.duplicates != null) {
+        sender.duplicates.forEach(action);
+      }
+    }
   }
 
   private void loseUpTo(long tag, Consumer<Call> taker) {
     while (hasFlightUpTo(tag)) {
-      removeFirst().forEach(taker);
+      Call sender = removeFirst();
+      List<Call> duplicates = takeDuplicates(sender);
+      taker.accept(sender);
+      duplicates.forEach(taker);
     }
   }
 
   private boolean hasFlightUpTo(long tag) {
-    return !inOrder.isEmpty() && inOrder.getFirst().tag() <= tag;
+    return !inOrder.isEmpty() && inOrder.getFirst().tag <= tag;
   }
 
-  private List<Call> removeFirst() {
-    Flight flight = inOrder.removeFirst();
-    window.giveBack(flight.work());
-    diskBytes -= flight.diskBytes();
-    if (flight.copy() != null) {
-      byCopy.remove(flight.copy(), flight);
-    }
-    return flight.calls();
+  private Call removeFirst() {
+    Call sender = inOrder.removeFirst();
+    window.giveBack(windowWorkOf(sender));
+    diskBytes -= sender.reservedDiskBytes;
+    copies.remove(sender, hashOf(sender));
+    return sender;
   }
 
-  private static Copy copyOf(LogMessage.Kind kind, Call call) {
-    Write write = call.write();
-    return new Copy(
-        kind,
-        call.zone(),
-        call.request().getActingAs(),
-        write.getOnlyFrom(),
-        call.request().getBearer(),
-        write.getSession(),
-        write.getSeq(),
-        write.getAfter(),
-        write.getAfterApplied(),
-        call.fingerprint());
+  /** The node's {@link BulkPace} bounds batches. */
+  private static int windowWorkOf(Call call) {
+    return call.isBatch() ? 0 : call.work();
+  }
+
+  /** The operation ID tells nearly all apart. */
+  private static int hashOf(Call call) {
+    return 0x01000193 * call.sessionHash() + Long.hashCode(call.request().seq());
   }
 }

@@ -6,7 +6,6 @@ import io.viewq.group.View;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.rows.DiskRoom;
-import io.viewq.service.holders.Lag;
 import io.viewq.state.Ordered;
 import io.viewq.state.Outcome;
 import io.viewq.state.Refusals;
@@ -19,6 +18,7 @@ import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Admits this replica's own requests, keeps them while it cannot serve, and then passes each to the
@@ -66,7 +66,7 @@ final class Service {
       Group group,
       Clock clock,
       Runnable wake) {
-    this.admission = new Admission(memory);
+
     this.clock = clock;
     this.standing = standing;
     this.waiters = waiters;
@@ -87,6 +87,7 @@ final class Service {
         new OrderedCalls.Shared(
             sentMessages, disk, timerSender, fetching, reads, answers, sizes, refusedHolders);
     this.ordered = new OrderedCalls(state, waiters, standing, memory, shared, clock, wake);
+    this.admission = new Admission(memory, ordered::release);
   }
 
   DirectoryFollower directory() {
@@ -119,28 +120,38 @@ final class Service {
     this.logCrowded = logCrowded;
   }
 
-  void submit(ValidRequest request, Caller caller) {
-    Reply foreign = state.zones().refusalFor(request.request().getZone());
-    if (standing.isOut()) {
-      caller.reply(Refusals.NO_QUORUM);
-    } else if (foreign != null) {
-      // Its session would be unknown here, and be called expired.
-      caller.reply(foreign);
-    } else if (caller.waitedMillis() >= STALE_MILLIS && !Call.isRead(request.request())) {
-      caller.reply(Refusals.STALE);
-
-    } else if (request.request().hasResume()
-        && !state.level().logVersion().isAtLeast(LogVersion.V8)) {
-      caller.reply(Refusals.NO_QUORUM); // This replica has yet to apply the era's first view.
-    } else if (!hasRoomFor(request.request())) {
-      caller.reply(Refusals.OVERLOADED);
-    } else if (diskLow && addsTasks(request.request())) {
-      caller.reply(Refusals.DISK_FULL);
-    } else if (logCrowded && addsTasks(request.request())) {
-      caller.reply(Refusals.LOG_CROWDED);
-    } else {
-      pending.add(new Call(request, caller, admission, clock.monotonicMillis()));
+  void submit(Call call, long nowMillis) {
+    if (!call.take()) {
+      return;
     }
+    Reply refusal = refusalOf(call, nowMillis);
+    if (refusal == null) {
+      admission.admit(call);
+      pending.add(call);
+    } else {
+      call.finish(refusal);
+    }
+  }
+
+  private @Nullable Reply refusalOf(Call call, long nowMillis) {
+    Reply foreign = state.zones().refusalFor(call.zone());
+    if (nowMillis - call.offeredMillis() >= STALE_MILLIS) {
+      return CallDeadlines.UNSEEN;
+    } else if (standing.isOut()) {
+      return Refusals.NO_QUORUM;
+    } else if (foreign != null) {
+      return foreign; // Its session would be unknown here, and be called expired.
+    } else if (nowMillis - call.askedMillis() >= STALE_MILLIS && !call.isRead()) {
+      return Refusals.STALE;
+    } else if (call.request().kind() == Request.KindCase.RESUME
+        && !state.level().logVersion().isAtLeast(LogVersion.V8)) {
+      return Refusals.NO_QUORUM; // This replica has yet to apply the era's first view.
+    } else if (!hasRoomFor(call)) {
+      return Refusals.OVERLOADED;
+    } else if ((diskLow || logCrowded) && addsTasks(call)) {
+      return diskLow ? Refusals.DISK_FULL : Refusals.LOG_CROWDED;
+    }
+    return null;
   }
 
   /** Takes note of any sender's message, which has just been applied. */
@@ -152,7 +163,7 @@ final class Service {
     if (message instanceof Ordered.Zones) {
       zonesChanged();
     } else if (message instanceof Ordered.Resume) {
-      waiters.endWaitsIf(call -> call.request().hasWrite()); // Each looks at its queues again.
+      waiters.endWaitsIf(call -> call.request().isWrite()); // Each looks at its queues again.
     }
   }
 
@@ -184,8 +195,7 @@ final class Service {
     waiters.moveUnparkedTo(pending);
     Predicate<Call> waits =
         call ->
-            Call.isWaitingClaim(call.request())
-                && nowMillis < call.waitEndMillis() + PASSING_MILLIS;
+            call.request().isWaitingClaim() && nowMillis < call.waitEndMillis() + PASSING_MILLIS;
     List<Call> calls = pending.stream().filter(waits).toList();
     pending.removeIf(waits);
     calls.forEach(call -> call.passTo(other, nowMillis));
@@ -195,6 +205,7 @@ final class Service {
     standing.depart();
     ordered.depart();
     tick();
+    admission.publish();
   }
 
   private void expireCalls() {
@@ -235,16 +246,17 @@ final class Service {
     if (standing.isServing()) {
       directory.publishUnconfirmed();
       fetching.passOnFetched();
-      ordered.sendWaiting(nowMillis);
+      ordered.sendWaiting();
       waiters.moveUnparkedTo(pending);
       routePending(nowMillis);
-      ordered.sendAdded(nowMillis);
+      ordered.sendAdded();
       reads.requestBarrier();
       // One timer message does bounded work, so a backlog takes many, which must not wait for
       // ticks.
       timerSender.sendIfDueBy(state.checkpoint().timeMillis());
     }
     ordered.endPass();
+    admission.publish();
   }
 
   boolean hasCalls() {
@@ -257,11 +269,11 @@ final class Service {
   }
 
   /** A session that has calls queued leaves the last of the memory to those that have none. */
-  private boolean hasRoomFor(Request request) {
-    SessionQueue lane = ordered.laneOf(request);
+  private boolean hasRoomFor(Call call) {
+    SessionQueue lane = ordered.laneOf(call);
     return lane == null
-        ? admission.hasRoomFor(request)
-        : !lane.isFull() && admission.hasRoomToSpareFor(request);
+        ? admission.hasRoomFor(call)
+        : !lane.isFull() && admission.hasRoomToSpareFor(call);
   }
 
   /** A group needs only a moment to hear from the directory, unless that is down. */
@@ -276,20 +288,20 @@ final class Service {
       Call call = pending.remove();
       Reply doubt = directory.doubtAbout(call.request());
       if (doubt == null) {
-        route(call, nowMillis);
+        route(call);
       } else if (nowMillis - call.askedMillis() < DIRECTORY_WAIT_MILLIS) {
         pending.add(call);
       } else {
-        ordered.refuse(call, doubt);
+        call.refuse(doubt);
       }
     }
   }
 
-  private void route(Call call, long nowMillis) {
-    if (Call.isRead(call.request())) {
+  private void route(Call call) {
+    if (call.isRead()) {
       answers.beginRead(call);
     } else {
-      ordered.add(call, nowMillis);
+      ordered.add(call);
     }
   }
 
@@ -305,9 +317,9 @@ final class Service {
   }
 
   /** A full disk must not keep the result of a finished enqueue from its retry. */
-  private boolean addsTasks(Request request) {
-    return request.getWrite().hasEnqueue()
-        && (standing.isRestoring() || !state.forecasts().storesNothing(request));
+  private boolean addsTasks(Call call) {
+    return call.isEnqueue()
+        && (standing.isRestoring() || !state.forecasts().storesNothing(call.request()));
   }
 
   private long groupMillis() {

@@ -3,7 +3,6 @@ package io.viewq.service;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
 import io.viewq.group.View;
-import io.viewq.service.holders.Lag;
 import io.viewq.state.Ordered;
 import io.viewq.state.StateMachine;
 import io.viewq.state.TimerInterval;
@@ -97,14 +96,14 @@ final class TimerSender {
   }
 
   /** Must hear of every entry, since this replica may be the next sequencer. */
-  void beforeAdvancingTo(Checkpoint next) {
+  void beforeAdvancingTo(Checkpoint next, long nowMillis) {
     purgeDueMillis = state.nextPurgeMillis();
     // This goes by elapsed time, since a flush can lose group time without knowing it.
     long gapMillis = next.elapsedMillis() - state.checkpoint().elapsedMillis();
     // If the last entry was late, the stall may have begun in the quiet beat before it.
     long stallMillis = Math.max(gapMillis, lastQuietMillis + Math.min(lastDelayMillis, gapMillis));
     lastQuietMillis = Math.min(gapMillis, TimerInterval.unloggedMillisFor(0));
-    lastDelayMillis = standing.groupMillis() - next.timeMillis();
+    lastDelayMillis = standing.groupMillisAt(nowMillis) - next.timeMillis();
     boolean refusesHolders =
         directory.isAwaited() && state.firstRunningTimerMillis() < Long.MAX_VALUE;
     if (refusesHolders

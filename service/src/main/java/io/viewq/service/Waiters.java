@@ -59,7 +59,7 @@ final class Waiters implements StateMachine.Listener {
     for (String queue : queuesOf(call)) {
       byQueue.add(new QueueName(call.zone(), queue), call, lostRace);
     }
-    bySession.add(call.write().getSession(), call, false);
+    bySession.add(call.session(), call, false);
     byOperation.add(operationOf(call), call, false);
     byWaitEnd.add(call.waitEndMillis(), call, false);
   }
@@ -189,21 +189,21 @@ final class Waiters implements StateMachine.Listener {
     for (String queue : queuesOf(call)) {
       byQueue.remove(new QueueName(call.zone(), queue), call);
     }
-    bySession.remove(call.write().getSession(), call);
+    bySession.remove(call.session(), call);
     byOperation.remove(operationOf(call), call);
     byWaitEnd.remove(call.waitEndMillis(), call);
   }
 
   private static List<String> queuesOf(Call call) {
-    return call.write().getClaim().getQueuesList();
+    return call.request().claimQueues();
   }
 
   private static long appetiteOf(Call call) {
-    return Math.max(1, call.write().getClaim().getMax());
+    return call.request().claimMax();
   }
 
   private static OperationId operationOf(Call call) {
-    return new OperationId(call.write().getSession(), call.write().getSeq());
+    return new OperationId(call.session(), call.request().seq());
   }
 
   /** Calls by key, in order. It keeps no key without calls. */

@@ -18,6 +18,8 @@ public final class WaitingClaimLimit {
     long bytes;
   }
 
+  private static final Usage UNUSED = new Usage();
+
   private final long maxCount;
   private final long maxBytes;
   private final Usage all = new Usage();
@@ -35,7 +37,7 @@ public final class WaitingClaimLimit {
   }
 
   public synchronized boolean hasRoomFor(String zone) {
-    return mayGrow(byZone.getOrDefault(zone, new Usage()));
+    return mayGrow(byZone.getOrDefault(zone, UNUSED));
   }
 
   /** Whether it is so full that some zone may be refused. */
@@ -43,11 +45,11 @@ public final class WaitingClaimLimit {
     return !mayGrow(all);
   }
 
-  public synchronized void take(String zone, int bytes) {
+  public void take(String zone, int bytes) {
     add(zone, 1, bytes);
   }
 
-  public synchronized void giveBack(String zone, int bytes) {
+  public void giveBack(String zone, int bytes) {
     add(zone, -1, -bytes);
   }
 
@@ -56,7 +58,7 @@ public final class WaitingClaimLimit {
         && usage.bytes < TIMES_WHAT_IS_FREE * (maxBytes - all.bytes);
   }
 
-  private void add(String zone, int count, int bytes) {
+  synchronized void add(String zone, int count, int bytes) {
     Usage usage = byZone.computeIfAbsent(zone, _ -> new Usage());
     usage.count += count;
     usage.bytes += bytes;

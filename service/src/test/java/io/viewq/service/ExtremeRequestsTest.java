@@ -72,7 +72,7 @@ class ExtremeRequestsTest {
               new LogMessage(LogMessage.Kind.REQUEST, 0, RequestTiming.NONE, 0, request).encode())
           .hasSizeLessThan(Group.MAX_MESSAGE_BYTES);
       Client client = node.send(request);
-      if (Call.isWaitingClaim(request)) {
+      if (request.getWrite().getWaitMs() > 0) {
         waiting.add(client);
       } else {
         check(client.answer());

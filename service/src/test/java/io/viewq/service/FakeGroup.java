@@ -17,7 +17,6 @@ import io.viewq.rows.Changes;
 import io.viewq.rows.WatchedStore;
 import io.viewq.service.holders.HolderCommands;
 import io.viewq.service.holders.HolderWaits;
-import io.viewq.service.holders.Lag;
 import io.viewq.state.Device;
 import io.viewq.state.DispatchConfig;
 import io.viewq.state.StateMachine;
@@ -316,8 +315,8 @@ final class FakeGroup implements Clock {
 
     Client submit(Request request, Client client) {
       try {
-        dispatcher.submit(
-            ValidRequest.of(request), intake == null ? client : intake.watch(request, client));
+        ValidRequest valid = ValidRequest.of(request);
+        dispatcher.submit(valid, intake == null ? client : intake.watch(Call.of(valid, client)));
       } catch (InvalidRequestException e) {
         throw new AssertionError(e);
       }

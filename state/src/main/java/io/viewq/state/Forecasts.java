@@ -2,7 +2,6 @@ package io.viewq.state;
 
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
-import io.viewq.protocol.wire.Resolve;
 import io.viewq.protocol.wire.Resolved;
 import io.viewq.protocol.wire.Write;
 import io.viewq.state.sessions.Opened;
@@ -32,35 +31,30 @@ public final class Forecasts {
   }
 
   /** Whether a claim would be applied, and find no task, if it were ordered at that group time. */
-  public boolean wouldFindNothing(Request request, long nowMillis) {
-    String zone = request.getZone();
-    Write claim = request.getWrite();
-    return claim.getClaim().getQueuesList().stream()
-            .allMatch(queue -> state.claimable(zone, queue) == 0)
-        && !state.isForeign(request.getActingAs(), zone, claim.getSession())
-        && state
-                .sessions()
-                .check(zone, claim.getSession(), claim.getSeq(), state.elapsedAt(nowMillis))
+  public boolean wouldFindNothing(ValidRequest claim, long nowMillis) {
+    String zone = claim.zone();
+    for (String queue : claim.claimQueues()) {
+      if (state.claimable(zone, queue) > 0) {
+        return false;
+      }
+    }
+    return !state.isForeign(claim.actingAs(), zone, claim.session())
+        && state.sessions().check(zone, claim.session(), claim.seq(), state.elapsedAt(nowMillis))
             instanceof OperationVerdict.Undecided(Session session)
-        && rules.isInOrder(session, claim.getAfter(), claim.getAfterApplied());
+        && rules.isInOrder(session, claim.after(), claim.afterApplied());
   }
 
   /** Whether a write's ID has a result to replay, or is sure to get one. */
-  public boolean isDone(String zone, Write write) {
-    return hasBegun(state.check(zone, write.getSession(), write.getSeq()));
+  public boolean isDone(ValidRequest write) {
+    return hasBegun(state.check(write.zone(), write.session(), write.seq()));
   }
 
   /**
    * Whether the request is a write or a {@code resolve} whose ID is settled for good, so that
    * ordering it stores nothing. A session that is unknown here may only be too new.
    */
-  public boolean storesNothing(Request request) {
-    Write write = request.getWrite();
-    Resolve resolve = request.getResolve();
-    OperationVerdict verdict =
-        request.hasResolve()
-            ? state.check(request.getZone(), resolve.getSession(), resolve.getSeq())
-            : state.check(request.getZone(), write.getSession(), write.getSeq());
+  public boolean storesNothing(ValidRequest request) {
+    OperationVerdict verdict = state.check(request.zone(), request.session(), request.seq());
     return !(verdict instanceof OperationVerdict.Undecided)
         && verdict != OperationVerdict.Barred.SESSION_EXPIRED;
   }
@@ -96,18 +90,17 @@ public final class Forecasts {
    * it would do nothing. It leaves out a write that {@link #lacksSession}.
    */
   public boolean isDecided(ValidRequest valid, long nowMillis) {
-    Request request = valid.request();
-    if (request.hasOpenSession()) {
-      return replayOfOpening(request, nowMillis) != null;
+    if (valid.kind() == Request.KindCase.OPEN_SESSION) {
+      return replayOfOpening(valid.request(), nowMillis) != null;
     }
-    OperationVerdict verdict = verdictOn(request, nowMillis);
+    OperationVerdict verdict = verdictOn(valid, nowMillis);
     return !(verdict instanceof OperationVerdict.Undecided || verdict instanceof RunningOperation)
         && verdict != OperationVerdict.Barred.SESSION_EXPIRED
-        && !state.isForeign(request.getActingAs(), request.getZone(), sessionOf(request));
+        && !state.isForeign(valid.actingAs(), valid.zone(), valid.session());
   }
 
   /** Whether a write's session has expired, or else is too new for this replica. */
-  public boolean lacksSession(Request request, long nowMillis) {
+  public boolean lacksSession(ValidRequest request, long nowMillis) {
     return verdictOn(request, nowMillis) == OperationVerdict.Barred.SESSION_EXPIRED;
   }
 
@@ -124,7 +117,7 @@ public final class Forecasts {
           ? Refusals.OUTCOME_UNKNOWN
           : replies.describe(request.getZone(), opened, state.checkpoint().position());
     }
-    return switch (verdictOn(request, nowMillis)) {
+    return switch (verdictOn(valid, nowMillis)) {
       case OperationVerdict.Done done when request.hasResolve() ->
           replies.resolvedAsDone(
               request.getZone(),
@@ -148,17 +141,10 @@ public final class Forecasts {
     };
   }
 
-  private OperationVerdict verdictOn(Request request, long nowMillis) {
-    long seq = request.hasResolve() ? request.getResolve().getSeq() : request.getWrite().getSeq();
+  private OperationVerdict verdictOn(ValidRequest request, long nowMillis) {
     return state
         .sessions()
-        .check(request.getZone(), sessionOf(request), seq, state.elapsedAt(nowMillis));
-  }
-
-  private static String sessionOf(Request request) {
-    return request.hasResolve()
-        ? request.getResolve().getSession()
-        : request.getWrite().getSession();
+        .check(request.zone(), request.session(), request.seq(), state.elapsedAt(nowMillis));
   }
 
   private @Nullable Opened replayOfOpening(Request request, long nowMillis) {
@@ -183,9 +169,8 @@ public final class Forecasts {
   }
 
   /** Whether a job is running for whose sake that write may be deferred. */
-  public boolean mayAwaitJob(Request request) {
-    Write write = request.getWrite();
-    return state.sessions().isRunning(write.getSession(), write.getAfter())
-        || state.board().hasOutcomesToCome(request.getZone());
+  public boolean mayAwaitJob(ValidRequest write) {
+    return state.sessions().isRunning(write.session(), write.after())
+        || state.board().hasOutcomesToCome(write.zone());
   }
 }

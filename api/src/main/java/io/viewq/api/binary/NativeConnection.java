@@ -182,16 +182,16 @@ public final class NativeConnection extends ClientConnection {
 
   @Override
   protected void answer(Exchange exchange, Reply reply) {
-    Request request = exchange.request();
+    ValidRequest request = exchange.request();
     if (!exchange.waits()) {
       requestsInFlight--;
-      bytesInFlight -= request.getSerializedSize();
+      bytesInFlight -= request.size();
       report(exchange, reply);
-    } else if (exchange.equals(waiting.get(request.getId()))) {
-      waiting.remove(request.getId());
+    } else if (exchange.equals(waiting.get(request.id()))) {
+      waiting.remove(request.id());
     }
-    int sequencer = request.getZone().isEmpty() ? 0 : backend.sequencerOf(request.getZone());
-    write(request.getId(), sequencer, reply);
+    int sequencer = request.zone().isEmpty() ? 0 : backend.sequencerOf(request.zone());
+    write(request.id(), sequencer, reply);
     if (reply.getFailure().getCode() == ErrorCode.UNAUTHENTICATED) {
       gate().noteRefusalOf(exchange.bearer());
       finish(Drop.UNAUTHENTICATED);
@@ -285,13 +285,7 @@ public final class NativeConnection extends ClientConnection {
   }
 
   private void serve(Request request) {
-    Exchange exchange = new Exchange(this, request, arrivedMillis());
     openingStepsLeft = request.getZone().isEmpty() ? Math.max(0, openingStepsLeft - 1) : 0;
-    if (isThrottled(exchange)) {
-      loop().intake().answered(request, THROTTLED);
-      refuse(request.getId(), THROTTLED);
-      return;
-    }
     try {
       var _ = request.hasAuthenticate() ? authenticate(request.getAuthenticate()) : gate().grant();
       ValidRequest valid = ValidRequest.of(request);
@@ -299,20 +293,33 @@ public final class NativeConnection extends ClientConnection {
         write(request.getId(), 0, Reply.getDefaultInstance());
       } else if (request.hasAbandon()) {
         abandon(request.getAbandon().getId());
-      } else if (exchange.waits()) {
-        startWaiting(gate().permit(valid), exchange);
       } else if (request.hasDescribeCluster()) {
         if (request.getDescribeCluster().getWatchedNode() > 0) {
           watchers.add(this, request.getDescribeCluster().getWatchedNode());
         }
-        answerAtOnce(track(exchange), descriptions.answer(request.getDescribeCluster()));
+        answerAtOnce(
+            track(new Exchange(this, valid, arrivedMillis())),
+            descriptions.answer(request.getDescribeCluster()));
       } else {
-        backend.submit(gate().permit(valid), loop().intake().watch(request, track(exchange)));
+        submit(new Exchange(this, gate().permit(valid), arrivedMillis()));
       }
     } catch (InvalidRequestException e) {
       loop().intake().answered(request, e.reply());
-      report(exchange, e.reply());
       refuse(request.getId(), e.reply());
+    }
+  }
+
+  private void submit(Exchange exchange) throws InvalidRequestException {
+    ValidRequest request = exchange.request();
+    if (exchange.waits()) {
+      startWaiting(exchange);
+    } else if (isThrottled(exchange)) {
+      if (request.isHolders()) {
+        loop().intake().refused(request.zone());
+      }
+      refuse(request.id(), THROTTLED);
+    } else {
+      backend.submit(request, loop().begin(track(exchange)));
     }
   }
 
@@ -326,17 +333,19 @@ public final class NativeConnection extends ClientConnection {
   }
 
   private boolean isThrottled(Exchange exchange) {
-    return isThrottleable(exchange) && !throttles.admit(senderOf(exchange), exchange.startNanos());
+    return !throttles.isEmpty()
+        && isThrottleable(exchange)
+        && !throttles.admit(senderOf(exchange), exchange.startNanos());
   }
 
   private void report(Exchange exchange, Reply reply) {
-    if (isThrottleable(exchange)) {
+    if ((reply.hasFailure() || !throttles.isEmpty()) && isThrottleable(exchange)) {
       throttles.answered(senderOf(exchange), reply, exchange.startNanos(), System.nanoTime());
     }
   }
 
   private Throttles.Sender senderOf(Exchange exchange) {
-    return new Throttles.Sender(number, exchange.request().getWrite());
+    return new Throttles.Sender(number, exchange.request().session(), exchange.request().command());
   }
 
   /**
@@ -344,18 +353,18 @@ public final class NativeConnection extends ClientConnection {
    * hold them back after any refusal, and so cannot flood.
    */
   private static boolean isThrottleable(Exchange exchange) {
-    Request request = exchange.request();
-    return request.hasWrite() && request.getWrite().getAfter() == 0 && !exchange.waits();
+    ValidRequest request = exchange.request();
+    return request.isWrite() && request.after() == 0 && !exchange.waits();
   }
 
   private Exchange track(Exchange exchange) {
     requestsInFlight++;
-    bytesInFlight += exchange.request().getSerializedSize();
+    bytesInFlight += exchange.request().size();
     return exchange;
   }
 
-  private void startWaiting(ValidRequest claim, Exchange exchange) throws InvalidRequestException {
-    long id = claim.request().getId();
+  private void startWaiting(Exchange exchange) throws InvalidRequestException {
+    long id = exchange.request().id();
     if (waiting.get(id) != null) {
       throw invalid("Another claim is waiting under this `id`. Give each request its own.");
     }
@@ -364,7 +373,7 @@ public final class NativeConnection extends ClientConnection {
       return;
     }
     waiting.put(id, exchange);
-    backend.submit(claim, exchange);
+    backend.submit(exchange.request(), loop().begin(exchange));
   }
 
   private void abandon(long id) {

@@ -12,7 +12,7 @@ import java.util.SequencedMap;
 /**
  * The sessions on one thread's connections that were refused as overload, and send on regardless. A
  * long queue gains such a session nothing. It may have in flight what gets answered promptly, and
- * the rest is refused here, before it is validated or troubles another thread.
+ * the rest is refused here, before it troubles another thread.
  *
  * <p>The connections share the table, so that its size does not grow with their number.
  */
@@ -31,11 +31,7 @@ public final class Throttles {
    * Anybody can name any session, so a throttle holds on one connection only. It holds for one
    * verb, or completions that a full disk refuses would keep a device from renewing its leases.
    */
-  record Sender(long connection, String session, Write.CommandCase verb) {
-    Sender(long connection, Write write) {
-      this(connection, write.getSession(), write.getCommandCase());
-    }
-  }
+  record Sender(long connection, String session, Write.CommandCase verb) {}
 
   private static final class Throttle {
     final long sinceNanos;
@@ -61,11 +57,13 @@ public final class Throttles {
     return ++lastConnection;
   }
 
+  boolean isEmpty() {
+    return bySession.isEmpty();
+  }
+
   /** Whether a write may go on. If so, its end must be reported to {@link #answered}. */
   boolean admit(Sender session, long nowNanos) {
-    if (bySession.isEmpty()) {
-      return true;
-    }
+
     liftLapsed(nowNanos);
     Throttle throttle = bySession.get(session);
     if (throttle == null) {

@@ -11,15 +11,14 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.viewq.cluster.security.Gate;
 import io.viewq.cluster.security.Tls;
 import io.viewq.group.Invariant;
-import io.viewq.loop.ReplyBacklog;
 import io.viewq.loop.SharedBudget;
 import io.viewq.protocol.Payloads;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.FailureCause;
 import io.viewq.protocol.wire.Reply;
-import io.viewq.protocol.wire.Request;
 import io.viewq.state.access.RevokedTokens;
+import io.viewq.state.tasks.StoredResult;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -208,7 +207,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
 
   /** Writes the reply to the request that is being taken, to leave at the end of this read. */
   protected final void answerAtOnce(Exchange exchange, Reply reply) {
-    write(exchange, affordable(exchange.request(), reply));
+    write(exchange, affordable(exchange, reply));
   }
 
   /** Gives a waiting request up, and drops its reply. */
@@ -296,12 +295,13 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
 
   /** Writes a reply. Returns true for the first since {@link #proceed}, which is then due. */
   final boolean deliver(Exchange exchange) {
-    Reply reply = exchange.takeReply();
+    byte[] result = exchange.takeResult();
+    Reply reply = result == null ? exchange.takeReply() : StoredResult.decode(result);
     if (!exchange.isCutShort) {
-      Request request = exchange.request();
       write(
           exchange,
-          affordable(request, request.getWithoutPayloads() ? Payloads.leftOutOf(reply) : reply));
+          affordable(
+              exchange, exchange.request().withoutPayloads() ? Payloads.leftOutOf(reply) : reply));
     }
     boolean first = !hasNewReplies;
     hasNewReplies = true;
@@ -316,7 +316,7 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
         waitingClaims().stream().filter(claim -> gate.isRevoked(claim.bearer())).toList();
     for (Exchange claim : revoked) {
       cutShort(claim);
-      write(claim, claim.request().hasWrite() ? REVOKED_MEANWHILE : REVOKED);
+      write(claim, claim.request().isWrite() ? REVOKED_MEANWHILE : REVOKED);
     }
     if (!revoked.isEmpty()) {
       proceed();
@@ -544,11 +544,11 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   /** Returns the reply, or an error if the node could not hold it until the client reads it. */
-  private Reply affordable(Request request, Reply reply) {
+  private Reply affordable(Exchange exchange, Reply reply) {
     long bytes = outbox.blockedBytes() + reply.getSerializedSize();
     return reply.getSerializedSize() < BATCH_BYTES || loop.buffers().hasRoomFor(bytes, countedBytes)
         ? reply
-        : ReplyBacklog.substituteFor(request);
+        : exchange.substitute();
   }
 
   private void countMemory() {

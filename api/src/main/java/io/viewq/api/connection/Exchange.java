@@ -4,61 +4,67 @@ import static java.util.Objects.requireNonNull;
 
 import io.viewq.group.Invariant;
 import io.viewq.loop.ReplyBacklog;
-import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.Reply;
-import io.viewq.protocol.wire.Request;
-import io.viewq.service.Caller;
+import io.viewq.service.Call;
+import io.viewq.state.validation.ValidRequest;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** One request in flight, which carries its reply back to its connection's thread. */
-public final class Exchange implements Caller {
-  private static final int OVERHEAD_BYTES = 512;
-
+/** The call of a client's connection, which carries its reply back to that connection's thread. */
+public final class Exchange extends Call {
   private final ClientConnection connection;
-  private final Request request;
-  private final Verb verb;
   private final Bearer bearer;
   private final long startNanos = System.nanoTime();
   private final long waitedMillis;
   private final OptionalLong arrivedMillis;
   private volatile boolean abandoned;
 
-  // Both reach the loop's thread through Loop.post.
+  // One of them reaches the loop's thread, through Loop.post.
   private @Nullable Reply reply;
-  @Nullable Exchange link;
+  private byte @Nullable [] result;
+  private boolean isPosted;
 
   /** Whether the connection has answered by itself, so that the real reply is dropped. */
   boolean isCutShort;
 
   /** Takes when the request arrived, by the monotonic clock. */
-  public Exchange(ClientConnection connection, Request request, long arrivedMillis) {
+  public Exchange(ClientConnection connection, ValidRequest request, long arrivedMillis) {
+    super(request);
     this.connection = connection;
-    this.request = request;
-    this.verb = Verb.of(request);
     this.bearer = connection.gate().bearer().orElse(Bearer.getDefaultInstance());
     InputDate input = connection.inputDate();
     // A pause too short to be noticed is long enough for a client to give up and open another.
-    boolean isBare = Requests.isBareOpening(request);
+    boolean isBare = request.isBareOpening();
     this.waitedMillis =
         Math.max(input.waitedMillis(arrivedMillis), isBare ? input.silentMillis() : 0);
     this.arrivedMillis =
         isBare
             ? OptionalLong.of(Math.min(arrivedMillis, input.lastByteMillis()))
             : OptionalLong.empty();
-    this.abandoned = isBare && input.hasHungUp();
+    if (isBare && input.hasHungUp()) {
+      abandoned = true;
+    }
   }
 
   @Override
-  public void reply(Reply reply) {
-    Invariant.check(this.reply == null, "A request got a second reply");
-    this.reply = connection.loop().backlog().add(reply, ReplyBacklog.substituteFor(request));
-    connection.loop().post(this);
+  protected void send(Reply given) {
+    reply = connection.loop().backlog().add(given, substitute());
+    post();
   }
 
   @Override
-  public boolean isGone() {
+  protected void sendStored(byte[] given) {
+    if (connection.loop().backlog().tryAdd(given)) {
+      result = given;
+    } else {
+      reply = substitute();
+    }
+    post();
+  }
+
+  @Override
+  protected boolean hasLeft() {
     return abandoned || connection.isUnreachable();
   }
 
@@ -82,15 +88,6 @@ public final class Exchange implements Caller {
     abandoned = true;
   }
 
-  public Request request() {
-    return request;
-  }
-
-  /** Whether it is a claim that may wait, and so stay in flight for a long time. */
-  public boolean waits() {
-    return verb == Verb.WAITING_CLAIM || verb == Verb.WAITING_READ_EVENTS;
-  }
-
   ClientConnection connection() {
     return connection;
   }
@@ -100,26 +97,43 @@ public final class Exchange implements Caller {
     return bearer;
   }
 
-  /** Returns about how much it holds from its reply until that is taken. */
-  long heapBytes() {
-    return OVERHEAD_BYTES
-        + Requests.decodedBytes(request)
-        + (long) requireNonNull(reply).getSerializedSize();
-  }
-
   Verb verb() {
-    return verb;
+    return Verb.of(request());
   }
 
   public long startNanos() {
     return startNanos;
   }
 
-  /** Hands the reply over, once, and lets go of it: an exchange may be kept for long. */
+  /** Returns the error that takes the place of a reply for which there is no memory. */
+  Reply substitute() {
+    return ReplyBacklog.substituteFor(request().mayChangeState());
+  }
+
+  /**
+   * Hands the answer over if it is a stored result, and lets go of it: an exchange may be kept for
+   * long. Otherwise {@link #takeReply} has it.
+   */
+  byte @Nullable [] takeResult() {
+    unlist();
+    byte[] taken = result;
+    if (taken != null) {
+      result = null;
+      connection.loop().backlog().remove(taken);
+    }
+    return taken;
+  }
+
   Reply takeReply() {
     Reply taken = requireNonNull(reply);
-    reply = Reply.getDefaultInstance();
+    reply = null;
     connection.loop().backlog().remove(taken);
     return taken;
+  }
+
+  private void post() {
+    Invariant.check(!isPosted, "A request got a second reply");
+    isPosted = true;
+    connection.loop().post(this);
   }
 }

@@ -11,6 +11,8 @@ import io.viewq.group.Clock;
 import io.viewq.loop.ReplyBacklog;
 import io.viewq.loop.SharedBudget;
 import io.viewq.loop.Wakeups;
+import io.viewq.service.Call;
+import io.viewq.service.CallStack;
 import io.viewq.service.holders.HolderCommands;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -21,8 +23,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +36,8 @@ public final class Loop {
 
   private static final long DISMISSAL_GAP_NANOS = 250_000;
 
-  /** With more than this in answered exchanges, their replies are sent before the next request. */
-  private static final long MAX_POSTED_BYTES = 1 << 20;
+  /** Once requests of this much heap have been taken, the replies that wait are sent. */
+  private static final long CATCH_UP_BYTES = 1 << 20;
 
   private final EventExecutor thread;
   private final PortLimits limits;
@@ -59,10 +59,10 @@ public final class Loop {
   private final CompletableFuture<@Nullable Void> emptied = new CompletableFuture<>();
   private boolean closing;
 
-  /** A stack linked through the exchanges themselves. See {@link #catchUp} for its bound. */
-  private final AtomicReference<@Nullable Exchange> newestReply = new AtomicReference<>();
+  /** See {@link #catchUp} for its bound. */
+  private final CallStack posted = CallStack.ofAnswered();
 
-  private final AtomicLong postedBytes = new AtomicLong();
+  private long takenBytes;
   private final Runnable delivery = this::deliverReplies;
   private final Runnable wakeup = this::wakeForReplies;
 
@@ -162,15 +162,15 @@ public final class Loop {
     completeIfEmptied();
   }
 
+  /** Takes an exchange whose request has just been read, and is about to be submitted. */
+  public Call begin(Exchange exchange) {
+    takenBytes += Call.heapBytesOf(exchange.request());
+    return intake().watch(exchange);
+  }
+
   /** Any thread may call this. Only the first reply of a batch wakes the loop. */
   void post(Exchange exchange) {
-    postedBytes.addAndGet(exchange.heapBytes());
-    Exchange older;
-    do {
-      older = newestReply.get();
-      exchange.link = older;
-    } while (!newestReply.compareAndSet(older, exchange));
-    if (older == null) {
+    if (posted.add(exchange)) {
       enqueue(delivery);
     }
     Wakeups.request(wakeup);
@@ -185,7 +185,7 @@ public final class Loop {
   }
 
   private void wakeForReplies() {
-    if (newestReply.get() != null) {
+    if (posted.hasNew()) {
       execute(() -> {});
     }
   }
@@ -197,7 +197,7 @@ public final class Loop {
    * it.
    */
   void catchUp() {
-    if (postedBytes.get() > MAX_POSTED_BYTES) {
+    if (takenBytes > CATCH_UP_BYTES) {
       Set<ClientConnection> written = new HashSet<>();
       writeReplies(written::add);
       written.forEach(ClientConnection::send);
@@ -272,31 +272,16 @@ public final class Loop {
   }
 
   private void writeReplies(Consumer<ClientConnection> written) {
-    Exchange exchange = reversed(newestReply.getAndSet(null));
-    long bytes = 0;
-    while (exchange != null) {
-      bytes += exchange.heapBytes();
+    takenBytes = 0;
+    posted.gather();
+    for (Call call; (call = posted.poll()) != null; ) {
+      Exchange exchange = (Exchange) call;
       ClientConnection connection = exchange.connection();
       if (connection.deliver(exchange)) {
         answered.add(connection);
       }
       written.accept(connection);
-      Exchange next = exchange.link;
-      exchange.link = null;
-      exchange = next;
     }
-    postedBytes.addAndGet(-bytes);
-  }
-
-  private static @Nullable Exchange reversed(@Nullable Exchange newest) {
-    Exchange oldest = null;
-    while (newest != null) {
-      Exchange older = newest.link;
-      newest.link = oldest;
-      oldest = newest;
-      newest = older;
-    }
-    return oldest;
   }
 
   private void sweep() {

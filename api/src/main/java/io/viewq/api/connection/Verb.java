@@ -1,7 +1,6 @@
 package io.viewq.api.connection;
 
-import io.viewq.protocol.wire.Request;
-import io.viewq.protocol.wire.Write;
+import io.viewq.state.validation.ValidRequest;
 
 /** The kinds of request that metrics tell apart. */
 enum Verb {
@@ -37,9 +36,9 @@ enum Verb {
   /** A request that was refused before it was understood. */
   UNKNOWN;
 
-  static Verb of(Request request) {
-    return switch (request.getKindCase()) {
-      case WRITE -> of(request.getWrite());
+  static Verb of(ValidRequest request) {
+    return switch (request.kind()) {
+      case WRITE -> ofWrite(request);
       case OPEN_SESSION -> OPEN_SESSION;
       case RESOLVE -> RESOLVE;
       case RESUME -> RESUME;
@@ -53,17 +52,16 @@ enum Verb {
       case GET_OPERATION -> GET_OPERATION;
       case SEARCH -> SEARCH;
       case GET_HISTORY -> GET_HISTORY;
-      case READ_EVENTS ->
-          request.getReadEvents().getWaitMs() == 0 ? READ_EVENTS : WAITING_READ_EVENTS;
+      case READ_EVENTS -> request.waitMillis() == 0 ? READ_EVENTS : WAITING_READ_EVENTS;
       case DESCRIBE_CLUSTER -> DESCRIBE_CLUSTER;
       case ABANDON, AUTHENTICATE, KIND_NOT_SET -> UNKNOWN;
     };
   }
 
-  private static Verb of(Write write) {
-    return switch (write.getCommandCase()) {
+  private static Verb ofWrite(ValidRequest write) {
+    return switch (write.command()) {
       case ENQUEUE -> ENQUEUE;
-      case CLAIM -> write.getWaitMs() == 0 ? CLAIM : WAITING_CLAIM;
+      case CLAIM -> write.waitMillis() == 0 ? CLAIM : WAITING_CLAIM;
       case CLAIM_TASK -> CLAIM_TASK;
       case COMPLETE -> COMPLETE;
       case REQUEUE -> REQUEUE;

@@ -18,7 +18,6 @@ import io.viewq.api.connection.Loop;
 import io.viewq.api.connection.Port;
 import io.viewq.cluster.security.Gate;
 import io.viewq.protocol.Replies;
-import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -67,8 +66,6 @@ public final class HttpConnection extends ClientConnection {
 
   /** That request, if it is a claim that may wait. */
   private @Nullable Exchange waiting;
-
-  private @Nullable ValidRequest waitingRequest;
 
   /** Whether it is a claim whose wait was ended. A refusal says nothing of the copy that waited. */
   private boolean mayBeApplied;
@@ -120,7 +117,7 @@ public final class HttpConnection extends ClientConnection {
     return longPoll != null
         || (waiting != null
             && loop().clock().monotonicMillis() - currentArrivedMillis
-                < Requests.waitMillis(waiting.request()));
+                < waiting.request().waitMillis());
   }
 
   /** A claim is sent again without its wait, so it still gets a task that it has just taken. */
@@ -130,10 +127,10 @@ public final class HttpConnection extends ClientConnection {
       longPoll.response().complete(longPoll.atItsEnd());
     } else if (waiting != null) {
       cutShort(waiting);
-      mayBeApplied = waiting.request().hasWrite();
-      excuseWait(currentArrivedMillis, Requests.waitMillis(waiting.request()));
+      mayBeApplied = waiting.request().isWrite();
+      excuseWait(currentArrivedMillis, waiting.request().waitMillis());
       currentArrivedMillis = loop().clock().monotonicMillis();
-      submit(requireNonNull(waitingRequest).waitingAtMost(0));
+      submit(waiting.request().waitingAtMost(0));
     }
   }
 
@@ -205,7 +202,7 @@ public final class HttpConnection extends ClientConnection {
   @Override
   protected void answer(Exchange exchange, Reply reply) {
     if (exchange.waits()) {
-      excuseWait(currentArrivedMillis, Requests.waitMillis(exchange.request()));
+      excuseWait(currentArrivedMillis, exchange.request().waitMillis());
     }
     boolean isRefusal = reply.hasFailure() && reply.getPosition() == 0;
     respond(isRefusal && mayBeApplied ? IN_DOUBT : ReplyJson.responseTo(reply));
@@ -328,11 +325,10 @@ public final class HttpConnection extends ClientConnection {
   }
 
   private void submit(ValidRequest valid) {
-    Request request = valid.request();
-    Exchange exchange = new Exchange(this, request, currentArrivedMillis);
+    Exchange exchange = new Exchange(this, valid, currentArrivedMillis);
     waiting = exchange.waits() ? exchange : null;
-    waitingRequest = exchange.waits() ? valid : null;
-    backend.submit(valid, loop().intake().watch(request, exchange));
+
+    backend.submit(valid, loop().begin(exchange));
   }
 
   private void refuse(InvalidRequestException refusal) {
@@ -356,7 +352,7 @@ public final class HttpConnection extends ClientConnection {
     HttpRequest request = current;
     current = null;
     waiting = null;
-    waitingRequest = null;
+
     mayBeApplied = false;
     longPoll = null;
     endWatchesIfAnswered();

@@ -1,9 +1,9 @@
 package io.viewq.node.host;
 
 import io.viewq.cluster.config.MemoryPlan;
-import io.viewq.loop.Alarms;
 import io.viewq.loop.SharedBudget;
 import io.viewq.loop.Workers;
+import io.viewq.service.CallDeadlines;
 import io.viewq.service.RequestMemory;
 import io.viewq.service.holders.HolderWaits;
 import java.util.concurrent.atomic.LongAdder;
@@ -13,14 +13,14 @@ import java.util.concurrent.atomic.LongAdder;
  *
  * @param waiting bounds the requests that no dispatcher has seen yet
  * @param admitted bounds those that the dispatchers have under way
- * @param deadlines has a thread that no disk can block; see {@link WatchedRequest}
+ * @param deadlines answers the requests that a blocked dispatcher does not
  * @param requests counts those that have been offered
  */
 record ApplyResources(
     Workers workers,
     SharedBudget waiting,
     RequestMemory admitted,
-    Alarms deadlines,
+    CallDeadlines deadlines,
     HolderWaits holders,
     LongAdder requests) {
   ApplyResources(HostThreads threads, MemoryPlan memory, int groups, HolderWaits holders) {
@@ -31,7 +31,7 @@ record ApplyResources(
             memory.requestBytes(),
             memory.assuredRequestBytes() / groups,
             memory.largeInFlightBytes()),
-        threads.deadlines(),
+        new CallDeadlines(),
         holders,
         new LongAdder());
   }

@@ -14,7 +14,9 @@ import io.viewq.group.flush.Consent;
 import io.viewq.group.replica.Replica;
 import io.viewq.loop.QuickTimers;
 import io.viewq.loop.Scheduler;
+import io.viewq.loop.Watchdog;
 import io.viewq.loop.Workers;
+import io.viewq.service.CallDeadlines;
 import io.viewq.service.Caller;
 import io.viewq.service.Dispatcher;
 import io.viewq.service.Unconfirmed;
@@ -78,6 +80,10 @@ public final class Host {
             node.cluster().mostGroupsOnANode(),
             new HolderWaits(
                 node.clock(), new KnownZones(node.cluster().groups(), node.directory()::map)));
+    Watchdog watchdog = node.threads().deadlines();
+    watchdog.every(
+        CallDeadlines.PERIOD_MILLIS,
+        () -> applying.deadlines().sweep(node.clock().monotonicMillis(), watchdog::noteHeldUp));
     running = new RunningReplicas(node, ordering, applying);
     groups = running.groups();
     detector =

@@ -1,7 +1,7 @@
 package io.viewq.node.host;
 
-import io.viewq.loop.Alarms;
 import io.viewq.loop.Scheduler;
+import io.viewq.loop.Watchdog;
 import io.viewq.loop.Workers;
 
 /**
@@ -13,4 +13,4 @@ import io.viewq.loop.Workers;
  * @param deadlines answers the requests that a blocked dispatcher does not
  */
 public record HostThreads(
-    Scheduler ordering, Scheduler detector, Workers appliers, Alarms deadlines) {}
+    Scheduler ordering, Scheduler detector, Workers appliers, Watchdog deadlines) {}

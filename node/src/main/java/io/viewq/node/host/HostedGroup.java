@@ -8,12 +8,13 @@ import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
 import io.viewq.group.GroupConfig;
 import io.viewq.group.Status;
-import io.viewq.loop.Alarms;
 import io.viewq.loop.SharedBudget;
 import io.viewq.loop.Strand;
 import io.viewq.loop.Workers.Haste;
-import io.viewq.protocol.Requests;
 import io.viewq.service.ApplyFailure;
+import io.viewq.service.Call;
+import io.viewq.service.CallDeadlines;
+import io.viewq.service.CallStack;
 import io.viewq.service.Caller;
 import io.viewq.service.Dispatcher;
 import io.viewq.service.Unconfirmed;
@@ -43,12 +44,13 @@ public final class HostedGroup {
 
   private static final Logger LOG = LoggerFactory.getLogger(HostedGroup.class);
 
-  /** What a queued request takes of the heap beyond its contents, roughly. */
-  private static final int REQUEST_OVERHEAD_BYTES = 1 << 10;
+  /** Deliveries come first in each turn, so no flood of calls can hold them up for longer. */
+  private static final int CALLS_PER_TURN = 1_024;
 
   private final SharedBudget waiting;
   private final LongAdder requests;
-  private final Alarms deadlines;
+  private final CallDeadlines deadlines;
+  private final CallStack arrivals = CallStack.ofArrivals();
   private final Clock clock;
   private final Supplier<Topology> maps;
   private final Strand strand;
@@ -238,34 +240,20 @@ public final class HostedGroup {
   /** Queues a request, or returns false if the apply threads are too far behind. For any thread. */
   public boolean offer(ValidRequest request, Caller caller) {
     requests.increment();
-    int bytes = Requests.decodedBytes(request.request()) + REQUEST_OVERHEAD_BYTES;
-    if (!waiting.tryTake(bytes)) {
+    if (!waiting.tryTake(Call.heapBytesOf(request))) {
       return false;
     }
-    WatchedRequest watched =
-        WatchedRequest.begin(request.request(), caller, deadlines, clock.monotonicMillis());
-    strand.addRequest(
-        () -> {
-          waiting.giveBack(bytes);
-          if (watched.submit(clock.monotonicMillis())) {
-            dispatcher.submit(request, watched);
-          }
-        });
+    Call call = Call.of(request, caller);
+    call.offer(clock.monotonicMillis());
+    deadlines.watch(call);
+    arrivals.add(call);
     strand.askForTurn(Haste.URGENT);
     return true;
   }
 
   /** Has the dispatcher give its waiting claims to the router, with their own callers. */
   void passWaitsTo(BiConsumer<ValidRequest, Caller> router) {
-    execute(
-        dispatcher ->
-            dispatcher.passWaitsTo(
-                (request, watched) -> {
-                  Caller caller = ((WatchedRequest) watched).release();
-                  if (caller != null) {
-                    router.accept(request, caller);
-                  }
-                }));
+    execute(dispatcher -> dispatcher.passWaitsTo(router));
   }
 
   /** Saves the unfinished tasks as of now. A failure to write them stops nothing. */
@@ -308,7 +296,25 @@ public final class HostedGroup {
     toDispatcher.tick();
   }
 
+  private void submitArrivals() {
+    if (!arrivals.gather()) {
+      return;
+    }
+    long nowMillis = clock.monotonicMillis();
+    long bytes = 0;
+    int left = CALLS_PER_TURN;
+    for (Call call; left > 0 && (call = arrivals.poll()) != null; left--) {
+      bytes += call.heapBytes();
+      dispatcher.submit(call, nowMillis);
+    }
+    waiting.giveBack(bytes);
+    if (arrivals.hasNew() || left == 0) {
+      strand.askForTurn(Haste.URGENT);
+    }
+  }
+
   private void endTurn() {
+    submitArrivals();
     dispatcher.drain();
     toReplica.handOverTo(replica);
     toDispatcher.turnEnded();

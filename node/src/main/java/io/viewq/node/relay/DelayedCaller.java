@@ -16,6 +16,11 @@ record DelayedCaller(Caller caller, long waitedMillis) implements Caller {
   }
 
   @Override
+  public void replyStored(byte[] result) {
+    caller.replyStored(result);
+  }
+
+  @Override
   public boolean isGone() {
     return caller.isGone();
   }

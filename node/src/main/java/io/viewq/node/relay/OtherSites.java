@@ -5,9 +5,8 @@ import io.viewq.cluster.topology.SiteNodes;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.ZoneTable;
-import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
-import io.viewq.service.holders.HolderCommands;
+import io.viewq.state.validation.ValidRequest;
 import java.util.Collections;
 import java.util.Queue;
 import java.util.Set;
@@ -50,10 +49,11 @@ final class OtherSites {
   }
 
   /** Must hear of each request, even one that is served here. For any thread. */
-  void note(int group, Request request) {
-    Write write = request.getWrite();
-    String zone = request.getZone();
-    if (!(write.hasClaim() || write.hasClaimTask() || HolderCommands.isHolders(request))
+  void note(int group, ValidRequest request) {
+    String zone = request.zone();
+    if (!(request.claimMax() > 0
+            || request.command() == Write.CommandCase.CLAIM_TASK
+            || request.isHolders())
         || usedZones.contains(zone)) {
       return;
     }

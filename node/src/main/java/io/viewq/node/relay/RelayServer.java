@@ -8,10 +8,10 @@ import io.viewq.loop.Scheduler;
 import io.viewq.node.peer.BadFrameException;
 import io.viewq.node.peer.RelayLinks;
 import io.viewq.node.peer.RelayLinks.End;
-import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Reply;
-import io.viewq.protocol.wire.Request;
-import io.viewq.service.Caller;
+import io.viewq.service.Call;
+import io.viewq.state.tasks.StoredResult;
+import io.viewq.state.validation.ValidRequest;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -31,7 +31,7 @@ final class RelayServer implements RelayLinks.Listener {
   private final WaitTrees waitTrees;
   private final IntSupplier level;
   // Bounded by the dispatchers, which refuse claims when too many wait.
-  private final Map<Long, RemoteCaller> waitingClaims = new HashMap<>();
+  private final Map<Long, RemoteCall> waitingClaims = new HashMap<>();
 
   /** Large answers that wait for room on the link. They still count in the backlog. */
   private final Queue<RelayFrame.Answer> unsent = new ArrayDeque<>();
@@ -64,7 +64,7 @@ final class RelayServer implements RelayLinks.Listener {
     switch (RelayFrame.decode(frame)) {
       case RelayFrame.Ask ask -> serve(link, ask);
       case RelayFrame.Cancel(long id) -> {
-        RemoteCaller caller = waitingClaims.remove(id);
+        RemoteCall caller = waitingClaims.remove(id);
         if (caller != null) {
           caller.isCancelled = true;
         }
@@ -117,23 +117,21 @@ final class RelayServer implements RelayLinks.Listener {
   }
 
   private void serve(End link, RelayFrame.Ask ask) {
-    Request request = ask.request().request();
+    ValidRequest request = ask.request();
     int group = ask.group();
     if (!(ask.insists() ? replicas.holds(group) : replicas.serves(group))) {
       new RelayFrame.Decline(ask.id()).sendOn(link);
-    } else if (ask.stampMillis() == RelayFrame.UNSTAMPED && Requests.isBareOpening(request)) {
+    } else if (ask.stampMillis() == RelayFrame.UNSTAMPED && request.isBareOpening()) {
       // Held up on the link for a mere moment, it could end a session that was opened after it.
       new RelayFrame.Stamp(ask.id(), clock.monotonicMillis()).sendOn(link);
     } else {
-      boolean waits = Requests.waitMillis(request) > 0;
-      RemoteCaller caller = new RemoteCaller(link, ask, waits);
-      if (waits) {
-        waitingClaims.put(ask.id(), caller);
+      RemoteCall call = new RemoteCall(link, ask);
+      if (call.waits()) {
+        waitingClaims.put(ask.id(), call);
       } else {
         otherRequests++;
       }
-      long waitedMillis = ask.waitedMillis() + millisOnTheWay(ask);
-      replicas.submit(group, ask.request(), DelayedCaller.of(caller, waitedMillis));
+      replicas.submit(group, request, call);
     }
   }
 
@@ -143,44 +141,46 @@ final class RelayServer implements RelayLinks.Listener {
         : Math.clamp(clock.monotonicMillis() - ask.stampMillis(), 0, Integer.MAX_VALUE);
   }
 
-  private final class RemoteCaller implements Caller {
+  private final class RemoteCall extends Call {
     private final End link;
     private final long id;
-
-    /** The request itself is not kept: once it is answered, no share counts it. */
-    private final Reply substitute;
-
     private final int group;
-    private final boolean waits;
+    private final long waitedMillis;
     private final OptionalLong arrivedMillis;
     volatile boolean isCancelled;
 
-    RemoteCaller(End link, RelayFrame.Ask ask, boolean waits) {
-      Request request = ask.request().request();
+    RemoteCall(End link, RelayFrame.Ask ask) {
+      super(ask.request());
+      this.waitedMillis = ask.waitedMillis() + millisOnTheWay(ask);
       this.arrivedMillis =
-          Requests.isBareOpening(request)
+          ask.request().isBareOpening()
               ? OptionalLong.of(ask.stampMillis() - ask.waitedMillis())
               : OptionalLong.empty();
-      this.substitute = ReplyBacklog.substituteFor(request);
       this.link = link;
       this.id = ask.id();
       this.group = ask.group();
-      this.waits = waits;
     }
 
     @Override
-    public void reply(Reply reply) {
-      Reply queued = backlog.add(reply, substitute);
-      loop.execute(
-          () -> {
-            if (waits) {
-              waitingClaims.remove(id);
-            } else {
-              otherRequests--;
-            }
-            Reply sent = Level2Refusals.encode(queued, level.getAsInt());
-            send(link, new RelayFrame.Answer(id, replicas.sequencerOf(group), sent));
-          });
+    protected void send(Reply reply) {
+      unlist();
+      Reply queued = backlog.add(reply, ReplyBacklog.substituteFor(request().mayChangeState()));
+      loop.execute(new Answered(link, id, group, waits(), queued));
+    }
+
+    @Override
+    protected void sendStored(byte[] result) {
+      send(StoredResult.decode(result));
+    }
+
+    @Override
+    protected boolean hasLeft() {
+      return isCancelled || hasLeft;
+    }
+
+    @Override
+    public long waitedMillis() {
+      return waitedMillis;
     }
 
     @Override
@@ -189,13 +189,36 @@ final class RelayServer implements RelayLinks.Listener {
     }
 
     @Override
-    public boolean isGone() {
-      return isCancelled || hasLeft;
+    public boolean hasRoomFor(int replyBytes) {
+      return backlog.hasRoomFor(replyBytes);
+    }
+  }
+
+  /** It does not keep the request: once that is answered, no share counts it. */
+  private final class Answered implements Runnable {
+    private final End link;
+    private final long id;
+    private final int group;
+    private final boolean waited;
+    private final Reply reply;
+
+    Answered(End link, long id, int group, boolean waited, Reply reply) {
+      this.link = link;
+      this.id = id;
+      this.group = group;
+      this.waited = waited;
+      this.reply = reply;
     }
 
     @Override
-    public boolean hasRoomFor(int replyBytes) {
-      return backlog.hasRoomFor(replyBytes);
+    public void run() {
+      if (waited) {
+        waitingClaims.remove(id);
+      } else {
+        otherRequests--;
+      }
+      Reply sent = Level2Refusals.encode(reply, level.getAsInt());
+      send(link, new RelayFrame.Answer(id, replicas.sequencerOf(group), sent));
     }
   }
 }

@@ -3,7 +3,6 @@ package io.viewq.node.relay;
 import io.viewq.api.backend.RoutingRefusals;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
-import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -62,7 +61,7 @@ final class RelayedRequest implements Caller {
   }
 
   static int bytesOf(ValidRequest request) {
-    return Requests.decodedBytes(request.request()) + OVERHEAD_BYTES;
+    return request.decodedBytes() + OVERHEAD_BYTES;
   }
 
   int group() {
@@ -107,11 +106,11 @@ final class RelayedRequest implements Caller {
 
   /** Whether it adds so little to a link that it need not wait for room there. */
   boolean isSmall() {
-    return request.request().getSerializedSize() <= OVERHEAD_BYTES;
+    return request.size() <= OVERHEAD_BYTES;
   }
 
   boolean isBulky() {
-    return request.request().getSerializedSize() > BULKY_BYTES;
+    return request.size() > BULKY_BYTES;
   }
 
   /** Notes time in which its link was carrying bulk, and which does not count against it. */
@@ -120,7 +119,7 @@ final class RelayedRequest implements Caller {
   }
 
   boolean isRead() {
-    return !Requests.mayChangeState(request.request());
+    return !request.mayChangeState();
   }
 
   boolean waits() {
@@ -137,13 +136,16 @@ final class RelayedRequest implements Caller {
    * @return whether it is safe to send another
    */
   boolean copyLost() {
-    mayBeApplied |= Requests.mayChangeState(request.request());
+    mayBeApplied |= request.mayChangeState();
     return isRepeatable();
   }
 
   boolean isRepeatable() {
-    Request sent = request.request();
-    return !sent.hasOpenSession() || sent.getOpenSession().hasKey();
+    return !isOpening() || request.request().getOpenSession().hasKey();
+  }
+
+  private boolean isOpening() {
+    return request.kind() == Request.KindCase.OPEN_SESSION;
   }
 
   /**
@@ -164,6 +166,13 @@ final class RelayedRequest implements Caller {
   }
 
   @Override
+  public void replyStored(byte[] result) {
+    if (end()) {
+      caller.replyStored(result);
+    }
+  }
+
+  @Override
   public boolean isGone() {
     return isOver.get() || caller.isGone();
   }
@@ -174,7 +183,7 @@ final class RelayedRequest implements Caller {
    */
   @Override
   public long waitedMillis() {
-    long excusedMillis = request.request().hasOpenSession() ? 0 : heldUpMillis.get() + waitMillis();
+    long excusedMillis = isOpening() ? 0 : heldUpMillis.get() + waitMillis();
     long ownMillis = clock.monotonicMillis() - begunMillis - excusedMillis;
     return caller.waitedMillisAt(begunMillis) + Math.max(0, ownMillis);
   }
@@ -200,6 +209,6 @@ final class RelayedRequest implements Caller {
   }
 
   private int waitMillis() {
-    return Requests.waitMillis(request.request());
+    return request.waitMillis();
   }
 }

@@ -5,10 +5,10 @@ import io.viewq.group.Clock;
 import io.viewq.loop.Scheduler;
 import io.viewq.loop.SharedBudget;
 import io.viewq.protocol.Replies;
-import io.viewq.protocol.Requests;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.service.Call;
 import io.viewq.service.Caller;
 import io.viewq.service.Dispatcher;
 import io.viewq.service.ForwardingCaller;
@@ -46,6 +46,7 @@ public final class Rerouter {
   private final Scheduler loop;
   private final SharedBudget budget = new SharedBudget(MOST_WAITING_BYTES);
   private final List<Rerouted> rerouted = new ArrayList<>();
+  private final Call.Detour detour = this::reroute;
 
   public Rerouter(Router router, Clock clock, Scheduler loop) {
     this.router = router;
@@ -56,45 +57,24 @@ public final class Rerouter {
 
   /** Takes a request for one zone. For any thread. */
   public void submit(ValidRequest request, Caller caller) {
-    int group = router.zones().groupOf(request.request());
-    router.submitTo(group, request, new FirstCopy(group, request, caller));
+    int group = router.groupOf(request);
+    Call call = Call.of(request, caller);
+    call.setDetour(detour, group, clock.monotonicMillis());
+    router.submitTo(group, request, call);
   }
 
-  private final class FirstCopy implements ForwardingCaller {
-    final int group;
-    final ValidRequest request;
-    final Caller caller;
-    final long begunMillis = clock.monotonicMillis();
-
-    FirstCopy(int group, ValidRequest request, Caller caller) {
-      this.group = group;
-      this.request = request;
-      this.caller = caller;
-    }
-
-    @Override
-    public void reply(Reply reply) {
-      if (!Dispatcher.isForeignZone(reply)) {
-        caller.reply(reply);
-        return;
-      }
-      Rerouted next = new Rerouted(this, reply);
-      if (budget.tryTake(RelayedRequest.bytesOf(request))) {
-        loop.execute(() -> rerouted.add(next));
-      } else {
-        next.answer(reply);
-      }
-    }
-
-    @Override
-    public Caller caller() {
-      return caller;
+  private void reroute(Call call, Reply refusal) {
+    Rerouted next = new Rerouted(call, refusal);
+    if (budget.tryTake(RelayedRequest.bytesOf(call.request()))) {
+      loop.execute(() -> rerouted.add(next));
+    } else {
+      next.answer(refusal);
     }
   }
 
   /** A request that has been refused once. It has one copy under way at most. */
   private final class Rerouted implements ForwardingCaller {
-    private final FirstCopy first;
+    private final Call first;
     private final boolean isAfterSplit;
     private final long waitEndMillis;
     private final AtomicBoolean isAnswered = new AtomicBoolean();
@@ -109,12 +89,12 @@ public final class Rerouter {
     /** The answer to the last copy, or null while that is under way. */
     private volatile @Nullable Reply refusal;
 
-    Rerouted(FirstCopy first, Reply refusal) {
+    Rerouted(Call first, Reply refusal) {
       this.first = first;
-      this.group = first.group;
+      this.group = first.routedGroup();
       this.refusal = refusal;
       this.isAfterSplit = Dispatcher.isSplitOffZone(refusal);
-      this.waitEndMillis = first.begunMillis + Requests.waitMillis(first.request.request());
+      this.waitEndMillis = first.routedMillis() + first.request().waitMillis();
     }
 
     @Override
@@ -132,7 +112,7 @@ public final class Rerouter {
 
     @Override
     public Caller caller() {
-      return first.caller;
+      return first;
     }
 
     @Override
@@ -157,7 +137,7 @@ public final class Rerouter {
       }
       boolean isOver = isGone();
       if (isOver) {
-        budget.giveBack(RelayedRequest.bytesOf(first.request));
+        budget.giveBack(RelayedRequest.bytesOf(first.request()));
       }
       return isOver;
     }
@@ -174,9 +154,9 @@ public final class Rerouter {
       long waitedMillis = waitedMillis() + Math.max(0, nowMillis - waitEndMillis);
       router.submitTo(
           group,
-          waitEndMillis > first.begunMillis
-              ? first.request.waitingUntil(waitEndMillis, nowMillis)
-              : first.request,
+          waitEndMillis > first.routedMillis()
+              ? first.request().waitingUntil(waitEndMillis, nowMillis)
+              : first.request(),
           DelayedCaller.of(this, waitedMillis));
     }
 
@@ -190,7 +170,7 @@ public final class Rerouter {
 
     private int nextOwner() {
       ZoneTable zones = router.zones();
-      String zone = first.request.request().getZone();
+      String zone = first.request().zone();
       return zones.nextOwner(zone, group).orElseGet(() -> zones.groupOf(zone));
     }
 
@@ -207,7 +187,7 @@ public final class Rerouter {
     }
 
     private boolean mayChangeState() {
-      return Requests.mayChangeState(first.request.request());
+      return first.request().mayChangeState();
     }
   }
 }

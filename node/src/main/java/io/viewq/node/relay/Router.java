@@ -16,8 +16,8 @@ import io.viewq.loop.ReplyBacklog;
 import io.viewq.loop.Scheduler;
 import io.viewq.loop.SharedBudget;
 import io.viewq.node.peer.RelayLinks;
-import io.viewq.protocol.Requests;
 import io.viewq.protocol.ZoneTable;
+import io.viewq.protocol.wire.Request;
 import io.viewq.service.Caller;
 import io.viewq.service.WaitingClaimLimit;
 import io.viewq.state.validation.ValidRequest;
@@ -115,7 +115,13 @@ public final class Router {
 
   /** See {@link io.viewq.api.backend.Backend#submit}. */
   public void submit(ValidRequest request, Caller caller) {
-    submitTo(zones().groupOf(request.request()), request, caller);
+    submitTo(groupOf(request), request, caller);
+  }
+
+  int groupOf(ValidRequest request) {
+    return request.zone().isEmpty()
+        ? zones().groupOf(request.request())
+        : zones().groupOf(request.zone());
   }
 
   /** Whether this node has a seat in a group that a split is making, and cannot serve it yet. */
@@ -131,7 +137,7 @@ public final class Router {
   }
 
   void submitTo(int group, ValidRequest request, Caller caller) {
-    otherSites.note(group, request.request());
+    otherSites.note(group, request);
     Caller dated =
         caller instanceof RelayedRequest ? caller : DelayedCaller.of(caller, pauses.waitedMillis());
     if (replicas.serves(group)) {
@@ -140,7 +146,8 @@ public final class Router {
       loop.execute(() -> beginAgain(returned));
     } else {
       // Openings keep their order, which decides between two sessions of one worker.
-      boolean isStale = caller.waitedMillis() > 0 && !request.request().hasOpenSession();
+      boolean isStale =
+          caller.waitedMillis() > 0 && request.kind() != Request.KindCase.OPEN_SESSION;
       passOn(group, request, dated, isStale ? stale::add : this::begin);
     }
   }
@@ -179,10 +186,10 @@ public final class Router {
   /** Returns what gives the room back, or null if there is none. */
   private @Nullable Runnable takeRoomFor(ValidRequest request) {
     int bytes = RelayedRequest.bytesOf(request);
-    if (Requests.waitMillis(request.request()) == 0) {
+    if (request.waitMillis() == 0) {
       return budget.tryTake(bytes) ? () -> budget.giveBack(bytes) : null;
     }
-    String zone = request.request().getZone();
+    String zone = request.zone();
     if (!waitingRoom.hasRoomFor(zone)) {
       return null;
     }

@@ -11,6 +11,7 @@ import io.viewq.node.SiteMaps;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
+import io.viewq.state.validation.ValidRequest;
 import io.viewq.storage.WholeFile;
 import io.viewq.storage.disk.RealDisk;
 import java.io.IOException;
@@ -87,7 +88,9 @@ class OtherSitesTest {
 
   private void claimIn(String zone) {
     Write.Builder claim = Write.newBuilder().setClaim(Claim.newBuilder().addQueues("pick"));
-    sites.note(groupOf(zone), Request.newBuilder().setZone(zone).setWrite(claim).build());
+    sites.note(
+        groupOf(zone),
+        new ValidRequest(Request.newBuilder().setZone(zone).setWrite(claim).build(), 0));
   }
 
   private int groupOf(String zone) {

@@ -8,11 +8,12 @@ import io.viewq.protocol.wire.FailureCause;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
-import io.viewq.service.Caller;
-import java.util.ArrayList;
+import io.viewq.service.Call;
+import io.viewq.service.CallList;
 import java.util.HashMap;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,34 +28,13 @@ public final class HolderCommands {
   /** A shorter wait counts for all groups, which spares heartbeats a list of the busy ones. */
   private static final long BRIEF_MILLIS = 100;
 
-  private static final int FEW_WATCHED = 1_024;
-
   /** A client that gives up after the node has held it up for less had some other reason. */
   private static final long DISCOURAGING_MILLIS = 150;
 
   /**
-   * A replica's word that the sender's leases outlast its next try, so that requeues need not stop.
+   * What a replica says of leases in a refusal may be out of date if the command has been in the
+   * cluster for longer.
    */
-  public static final Reply REFUSED_WITH_LEASES_KEPT =
-      Replies.because(
-          FailureCause.LEASES_KEPT,
-          Replies.retryAfter(
-              500,
-              ErrorCode.OVERLOADED,
-              "The disks are nearly full, so work is slowed until space comes back. Retry the same ID"
-                  + " within 5 seconds."));
-
-  /** The same, if the command acts on no task that its sender may hold. */
-  public static final Reply REFUSED_WITHOUT_A_CLAIM =
-      Replies.because(
-          FailureCause.NO_CLAIM_CONCERNED,
-          Replies.retryAfter(
-              500,
-              ErrorCode.OVERLOADED,
-              "The disks are nearly full, so work is slowed until space comes back. Retry the same ID"
-                  + " later."));
-
-  /** Either word may be out of date if the command has been in the cluster for longer. */
   private static final long PROMPT_MILLIS = 2_000;
 
   private record Progress(Waits waits, long atMillis) {}
@@ -62,10 +42,12 @@ public final class HolderCommands {
   private final HolderWaits node;
   private final Clock clock;
 
-  /** Oldest first. At most half of them have been answered, unless they are few. */
-  private final List<Watched> watched = new ArrayList<>();
+  /** The thread's calls, of all kinds. */
+  private final CallList calls = new CallList(this::noteFailure);
 
-  private int sweepAtSize = FEW_WATCHED;
+  /** Oldest first. */
+  private final Set<Undecoded> undecoded = new LinkedHashSet<>();
+
   private volatile long readUpToMillis;
 
   // The longest that was given to heldUp in the present period of RETRY_MILLIS, and in the last.
@@ -91,23 +73,16 @@ public final class HolderCommands {
     return write.hasComplete() || write.hasRequeue() || write.hasExtend() || request.hasResolve();
   }
 
-  /** Returns the caller to submit a request with, which has just been read. */
-  public Caller watch(Request request, Caller caller) {
-    return isHolders(request) ? watchIn(request.getZone(), caller) : caller;
+  /** Takes a call that has just been read, of any kind, before it is submitted. */
+  public Call watch(Call call) {
+    calls.adopt(call, readUpToMillis);
+    return call;
   }
 
   /** Counts what may be a holder's command for that zone as waiting, until the result is run. */
   public Runnable watchUndecoded(String zone) {
-    Caller command = watchIn(zone, null);
-    return () -> command.reply(Reply.getDefaultInstance());
-  }
-
-  private Caller watchIn(String zone, @Nullable Caller caller) {
-    if (watched.size() >= sweepAtSize) {
-      sweep();
-    }
-    Watched command = new Watched(zone, caller, readUpToMillis);
-    watched.add(command);
+    Undecoded command = new Undecoded(zone, readUpToMillis);
+    undecoded.add(command);
     return command;
   }
 
@@ -160,28 +135,21 @@ public final class HolderCommands {
   /** Says that all that had reached this thread's sockets by that monotonic time has been read. */
   public void readUpTo(long millis) {
     readUpToMillis = millis;
-    sweep();
     long nowMillis = clock.monotonicMillis();
     if (nowMillis - periodBeganMillis >= HolderWaits.RETRY_MILLIS) {
       periodBeganMillis = nowMillis;
       earlierHeldUpMillis = heldUpMillis;
       heldUpMillis = 0;
     }
-    long anySinceMillis = millis;
-    Map<Integer, Integer> groupMillis = new HashMap<>();
-    for (Watched command : watched) {
-      if (nowMillis - command.sinceMillis <= BRIEF_MILLIS) {
-        anySinceMillis = Math.min(anySinceMillis, command.sinceMillis);
+    Tally tally = new Tally(nowMillis, millis);
+    // A slow group keeps all its zones waiting, and naming each would only swell the reports.
+    calls.visitHolders((zone, sinceMillis) -> tally.add(node.groupOf(zone), sinceMillis));
+    for (Undecoded command : undecoded) {
+      if (!tally.add(node.keyOf(command.zone), command.sinceMillis)) {
         break;
       }
-      long waitMillis = nowMillis - command.sinceMillis;
-      // A slow group keeps all its zones waiting, and naming each would only swell the reports.
-      groupMillis.putIfAbsent(
-          command.isDecoded ? node.groupOf(command.zone) : node.keyOf(command.zone),
-          Waits.bounded(waitMillis));
     }
-    progress =
-        new Progress(new Waits(Waits.bounded(nowMillis - anySinceMillis), groupMillis), nowMillis);
+    progress = new Progress(tally.waits(), nowMillis);
   }
 
   /** For any thread. The waits grow for as long as this one does not report. */
@@ -199,67 +167,59 @@ public final class HolderCommands {
     return Replies.asksForRetry(code) && code != ErrorCode.OUT_OF_ORDER;
   }
 
-  private void sweep() {
-    watched.removeIf(command -> command.isOver);
-    sweepAtSize = Math.max(FEW_WATCHED, 2 * watched.size());
+  private void noteFailure(String zone, long sinceMillis, Reply failure) {
+    if (!isRefusal(failure)) {
+      return;
+    }
+    FailureCause cause = failure.getFailure().getCause();
+    boolean isPrompt = clock.monotonicMillis() - sinceMillis <= PROMPT_MILLIS;
+    if (isPrompt && cause == FailureCause.LEASES_KEPT) {
+      node.refusedWithLeasesKept(zone);
+    } else if (!isPrompt || cause != FailureCause.NO_CLAIM_CONCERNED) {
+      node.refused(zone);
+    }
   }
 
-  /** One command, from the earliest time at which it may have arrived until its reply. */
-  private final class Watched implements Caller {
+  /** What may be a command, from the earliest time at which it may have arrived until it is run. */
+  private final class Undecoded implements Runnable {
     final String zone;
     final long sinceMillis;
-    final boolean isDecoded;
 
-    volatile boolean isOver;
-
-    /** Null once it is answered, so that the list keeps no request alive. */
-    volatile @Nullable Caller caller;
-
-    Watched(String zone, @Nullable Caller caller, long sinceMillis) {
+    Undecoded(String zone, long sinceMillis) {
       this.zone = zone;
-      this.caller = caller;
-      this.isDecoded = caller != null;
       this.sinceMillis = sinceMillis;
     }
 
     @Override
-    public void reply(Reply reply) {
-      if (isRefusal(reply)) {
-        noteRefusal(reply.getFailure().getCause());
+    public void run() {
+      undecoded.remove(this);
+    }
+  }
+
+  /** The longest waits among the commands that it is shown. */
+  private static final class Tally {
+    private final long nowMillis;
+    private final Map<Integer, Integer> millisByKey = new HashMap<>();
+    private long anySinceMillis;
+
+    Tally(long nowMillis, long readUpToMillis) {
+      this.nowMillis = nowMillis;
+      this.anySinceMillis = readUpToMillis;
+    }
+
+    /** Returns whether a younger command could still make a difference. */
+    boolean add(int key, long sinceMillis) {
+      boolean isBrief = nowMillis - sinceMillis <= BRIEF_MILLIS;
+      if (isBrief) {
+        anySinceMillis = Math.min(anySinceMillis, sinceMillis);
+      } else {
+        millisByKey.merge(key, Waits.bounded(nowMillis - sinceMillis), Math::max);
       }
-      Caller waiting = caller;
-      caller = null;
-      isOver = true;
-      if (waiting != null) {
-        waiting.reply(reply);
-      }
+      return !isBrief;
     }
 
-    private void noteRefusal(FailureCause cause) {
-      boolean isPrompt = clock.monotonicMillis() - sinceMillis <= PROMPT_MILLIS;
-      if (isPrompt && cause == FailureCause.LEASES_KEPT) {
-        node.refusedWithLeasesKept(zone);
-      } else if (!isPrompt || cause != FailureCause.NO_CLAIM_CONCERNED) {
-        node.refused(zone);
-      }
-    }
-
-    /** A holder that has hung up will try again, so the fate of its command matters even then. */
-    @Override
-    public boolean isGone() {
-      return false;
-    }
-
-    @Override
-    public long waitedMillis() {
-      Caller waiting = caller;
-      return waiting == null ? 0 : waiting.waitedMillis();
-    }
-
-    @Override
-    public boolean hasRoomFor(int replyBytes) {
-      Caller waiting = caller;
-      return waiting != null && waiting.hasRoomFor(replyBytes);
+    Waits waits() {
+      return new Waits(Waits.bounded(nowMillis - anySinceMillis), millisByKey);
     }
   }
 }

@@ -5,6 +5,7 @@ import io.viewq.group.NodeId;
 import io.viewq.group.detector.WaitReports;
 import io.viewq.group.detector.Waits;
 import io.viewq.protocol.ZoneTable;
+import io.viewq.service.Lag;
 import io.viewq.state.tasks.RequeuesDue;
 import java.util.HashMap;
 import java.util.List;

@@ -14,8 +14,11 @@ import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
+import io.viewq.service.Call;
 import io.viewq.service.Caller;
+import io.viewq.service.Lag;
 import io.viewq.state.tasks.RequeuesDue;
+import io.viewq.state.validation.ValidRequest;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -54,7 +57,7 @@ class HolderWaitsTest {
 
   @Test
   void aCommandUnderWayDelaysItsOwnGroupByItsAgeUntilItIsAnswered() {
-    Caller caller = intake.watch(extension(), DEVICE);
+    Caller caller = watch(extension());
     pass(3_000);
     assertThat(sequencer.requeueLag(GROUP).millis()).isBetween(3_000L, 3_000 + HEALTHY_MILLIS);
     assertHealthy(OTHER_GROUP);
@@ -87,7 +90,7 @@ class HolderWaitsTest {
   @ParameterizedTest
   @EnumSource(names = {"OVERLOADED", "NO_QUORUM", "DISK_FULL", "OUTCOME_UNKNOWN"})
   void aRefusalStopsItsZonesRequeuesUntilTheRetryHasHadItsTime(ErrorCode code) {
-    intake.watch(extension(), DEVICE).reply(Replies.failure(code, "again"));
+    watch(extension()).reply(Replies.failure(code, "again"));
 
     pass(HolderWaits.RETRY_MILLIS - 100);
     assertThat(lagOf(ZONE)).isGreaterThanOrEqualTo(Waits.UNBOUNDED_MILLIS);
@@ -161,7 +164,7 @@ class HolderWaitsTest {
     Request enqueue = Request.newBuilder().setZone(ZONE).setWrite(write).build();
     Reply refusal = Replies.failure(ErrorCode.OVERLOADED, "again");
 
-    intake.watch(enqueue, DEVICE).reply(refusal);
+    watch(enqueue).reply(refusal);
     intake.answered(enqueue, refusal);
     pass(1_000);
 
@@ -174,7 +177,7 @@ class HolderWaitsTest {
     pass(4_000);
     assertThat(sequencer.requeueLag(OTHER_GROUP).millis()).isGreaterThan(4_000);
 
-    var _ = intake.watch(extension(), DEVICE);
+    var _ = watch(extension());
     isReading = true;
     pass(100);
     assertThat(sequencer.requeueLag(GROUP).millis()).isGreaterThan(4_100);
@@ -282,5 +285,9 @@ class HolderWaitsTest {
   private static Request extension() {
     Write.Builder write = Write.newBuilder().setExtend(Extend.getDefaultInstance());
     return Request.newBuilder().setZone(ZONE).setWrite(write).build();
+  }
+
+  private Caller watch(Request request) {
+    return intake.watch(Call.of(new ValidRequest(request, 0), DEVICE));
   }
 }

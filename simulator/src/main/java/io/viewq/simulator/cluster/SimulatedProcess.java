@@ -15,6 +15,7 @@ import io.viewq.node.host.HostedReplicas;
 import io.viewq.node.relay.LocalReplicas;
 import io.viewq.node.relay.Rerouter;
 import io.viewq.node.relay.Router;
+import io.viewq.service.Call;
 import io.viewq.service.Caller;
 import io.viewq.service.holders.HolderCommands;
 import io.viewq.state.DispatchConfig;
@@ -81,7 +82,7 @@ final class SimulatedProcess {
             config,
             drawTuning(),
             new HostThreads(
-                ordering, detecting, appliers, new SimulatedDeadlines(this, newCpuLane())),
+                ordering, detecting, appliers, new SimulatedWatchdog(this, newCpuLane())),
             named == null ? peers : named,
             storage,
             directory == null ? maps : directory.directory,
@@ -174,11 +175,11 @@ final class SimulatedProcess {
   void submit(int group, ValidRequest request, Caller caller) {
 
     if (rerouter != null) {
-      rerouter.submit(request, intake.watch(request.request(), caller));
+      rerouter.submit(request, intake.watch(Call.of(request, caller)));
     } else if (router != null) {
-      router.submit(request, intake.watch(request.request(), caller));
+      router.submit(request, intake.watch(Call.of(request, caller)));
     } else if (own.holds(group)) {
-      own.submit(group, request, intake.watch(request.request(), caller));
+      own.submit(group, request, intake.watch(Call.of(request, caller)));
     }
   }
 

@@ -1,4 +1,4 @@
-package io.viewq.service.holders;
+package io.viewq.service;
 
 import io.viewq.state.tasks.RequeuesDue;
 import java.util.Collections;
