@@ -1326,6 +1326,8 @@ paths:
         | `add` | `nodes: [{address, rack?, site?}]` |
         | `drain`, `undrain`, `remove` | `nodes: [NAME]` |
         | `replace` | `node`, `address` |
+        | `replace_site` | `site`; `nodes: [NAME]`, all that it has; `heirs: [{address, rack?}]`. It gives their data up, even if they serve |
+        | `remove_site` | `site`; `abandoned?`, the groups whose data there is given up. It counts no tasks |
         | `rebalance`, `upgrade` | |
         | `move_zones` | `zones: [NAME]`, `site?`. Refused if a disk lacks room for the copy or, without `force`, if a node that needs one is silent |
         | `split` | `group`; `earlier?`, how often it has been halved before; `salt?`, which picks the half; `acknowledge?`, which marks it until an `acknowledge_split`. Likewise |

@@ -186,18 +186,20 @@ final class InitCommand implements Runnable {
     Protection protection = protectionOf(addresses);
     NewAddresses.check(addresses, List.of(), protection);
     FirstSites first = new FirstSites(sites);
-    if (siteGroups.isPresent() && first.isEmpty()) {
-      throw new ConfigException("--site-groups needs --sites, with the site of each node");
-    }
     if (groupsOf.isPresent() && !forRestore) {
       throw new ConfigException("--groups-of needs --for-restore");
+    }
+    PastGroups past = groupsOf.map(RestoreCommand::groupsOf).orElse(PastGroups.NONE);
+    boolean hasSiteGroups = !first.isEmpty() || !past.removedSites().isEmpty();
+    if (siteGroups.isPresent() && !hasSiteGroups) {
+      throw new ConfigException("--site-groups needs --sites, with the site of each node");
     }
     ClusterConfig cluster =
         new ClusterConfig(
             new SecureRandom().nextLong(),
             addresses,
             groups,
-            first.isEmpty() ? 0 : siteGroups.orElse(DEFAULT_SITE_GROUPS),
+            hasSiteGroups ? siteGroups.orElse(DEFAULT_SITE_GROUPS) : 0,
             // A script may give its own beside the one that a backup prints.
             replicas.stream().max(Integer::compare).orElseGet(() -> defaultReplicas(first)),
             // A script may add its own to those that a backup prints, so the last counts.
@@ -211,7 +213,7 @@ final class InitCommand implements Runnable {
                 forRestore,
                 Instant.now().getEpochSecond(),
                 /* mayHaveServed= */ false,
-                groupsOf.map(RestoreCommand::groupsOf).orElse(PastGroups.NONE),
+                past,
                 Program.CURRENT.highestLevel()));
     if (replicas.isEmpty() && addresses.size() == 2) {
       throw new ConfigException(

@@ -111,7 +111,7 @@ final class ClientMap {
               .setName(site.name())
               .addAllNodes(
                   source.nodes().stream()
-                      .filter(member -> member.site().equals(site.name()))
+                      .filter(member -> member.site().equals(site.name()) && !site.isRemoved())
                       .map(member -> member.node().number())
                       .toList())
               .setFirstGroup(site.firstGroup())

@@ -29,7 +29,8 @@ public record NewestNodeMap(String clusterName, MapSource source, Supplier<ZoneT
     return map.hasGroup(group)
         && map.splitOf(group)
             .map(GroupSplit::isRestored)
-            .orElseGet(() -> map.site(map.siteOf(group)).filter(it -> it.added() > 0).isEmpty());
+            .orElseGet(
+                () -> map.site(map.namedSiteOf(group)).filter(it -> it.added() > 0).isEmpty());
   }
 
   @Override
@@ -47,7 +48,10 @@ public record NewestNodeMap(String clusterName, MapSource source, Supplier<ZoneT
     Topology map = source.map();
     return map.dataGroups()
         .filter(group -> !map.showsFounded(group))
-        .filter(group -> !map.siteOf(group).equals(site) && Zones.isWithin(site, map.siteOf(group)))
+        .filter(
+            group ->
+                !map.namedSiteOf(group).equals(site)
+                    && Zones.isWithin(site, map.namedSiteOf(group)))
         .boxed()
         .toList();
   }

@@ -32,9 +32,17 @@ public final class ZoneTable {
     private final int first;
     private final int count;
 
+    private final boolean isOfRemovedSite;
+
     public Range(int first, int count) {
+      this(first, count, /* isOfRemovedSite= */ false);
+    }
+
+    /** The groups of a removed site keep their zones, and live as the shared ones do. */
+    public Range(int first, int count, boolean isOfRemovedSite) {
       this.first = first;
       this.count = count;
+      this.isOfRemovedSite = isOfRemovedSite;
     }
 
     public int first() {
@@ -128,7 +136,9 @@ public final class ZoneTable {
     Map<String, Integer> namedZones = new LinkedHashMap<>();
     for (Site site : map.getSitesList()) {
       namedZones.putAll(site.getKeptZonesMap());
-      sites.put(site.getName(), new Range(site.getFirstGroup(), site.getGroupsCount()));
+      sites.put(
+          site.getName(),
+          new Range(site.getFirstGroup(), site.getGroupsCount(), site.getNodesCount() == 0));
     }
     List<Child> children = new ArrayList<>();
     for (SplitGroup it : map.getSplitGroupsList()) {
@@ -297,10 +307,12 @@ public final class ZoneTable {
   public Optional<String> siteOf(int group) {
     Child child = children.get(group);
     if (child != null) {
-      return child.site.isEmpty() ? Optional.empty() : Optional.of(child.site);
+      Range site = sites.get(child.site);
+      boolean isShared = child.site.isEmpty() || (site != null && site.isOfRemovedSite);
+      return isShared ? Optional.empty() : Optional.of(child.site);
     }
     return sites.entrySet().stream()
-        .filter(site -> site.getValue().contains(group))
+        .filter(site -> site.getValue().contains(group) && !site.getValue().isOfRemovedSite)
         .map(Map.Entry::getKey)
         .findFirst();
   }

@@ -8,8 +8,8 @@ import io.viewq.state.tasks.TaskBoard;
 import io.viewq.state.zones.ZoneSet;
 
 /**
- * Turns a group's state from a backup into that of a new cluster. It drops the sessions, which are
- * named after the old cluster, and fits the zones to the new one. The group's first view does the
+ * Turns a group's state from a backup into one that can go on. It drops the sessions, whose results
+ * no backup has, and for a new cluster it fits the zones to that. The group's first view does the
  * rest: see {@link EraRules}. Like all else here, it comes out the same on every replica.
  */
 public final class BackupRestore {
@@ -25,9 +25,39 @@ public final class BackupRestore {
    */
   public static void revive(
       Store store, Checkpoint seed, ZoneSet founded, int splitsMade, long keepFinishedMillis) {
+    OwnedZones zones = zonesIn(store, founded);
+    TaskBoard board = reviveTasks(store, seed, keepFinishedMillis);
+    zones.revive(founded, splitsMade, board.eventsEnd());
+    store.write(seed, zones::writeBack);
+  }
+
+  /**
+   * The same, in the cluster that was backed up. The zones stay as they were, and the group then
+   * follows the map, as one does that is recovered from an old disk.
+   *
+   * @param wanted the zones that the map asks for
+   * @throws IllegalStateException if the backup is of another group that has had the same number
+   */
+  public static void reviveInOwnCluster(
+      Store store, Checkpoint seed, ZoneSet founded, ZoneSet wanted, long keepFinishedMillis) {
+    ZoneSet own = zonesIn(store, founded).share();
+    if (!own.site().equals(wanted.site())
+        || own.index() != wanted.index()
+        || !own.splits().stream().allMatch(wanted::lists)
+        || !founded.splits().stream().allMatch(own::lists)) {
+      throw new IllegalStateException(
+          "a group of the backup has a site or a split that the cluster's map lacks, as after a recovery of the directory");
+    }
+    var _ = reviveTasks(store, seed, keepFinishedMillis);
+  }
+
+  private static OwnedZones zonesIn(Store store, ZoneSet founded) {
     OwnedZones zones = new OwnedZones();
     zones.begin(founded, store, (_, _) -> {});
+    return zones;
+  }
 
+  private static TaskBoard reviveTasks(Store store, Checkpoint seed, long keepFinishedMillis) {
     store.write(seed, SessionTable::dropAll);
     // So that no earlier release, which would quarantine nothing, ever serves these rows.
     store.write(seed, GroupLevel.rowOf(EraRules.LEVEL));
@@ -42,9 +72,8 @@ public final class BackupRestore {
             DispatchConfig.OVERRUN_BYTES,
             0,
             (_, _) -> {});
-    zones.revive(founded, splitsMade, board.eventsEnd());
-    store.write(seed, zones::writeBack);
     board.wallClock().forget();
     store.write(seed, board::writeBack);
+    return board;
   }
 }

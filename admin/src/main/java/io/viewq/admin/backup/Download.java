@@ -151,9 +151,9 @@ final class Download implements Contents.Children {
                           it.child(),
                           it.zones(),
                           it.salt(),
-                          map.siteOf(it.isCalledOff() ? it.parent() : it.child())))
+                          map.namedSiteOf(it.isCalledOff() ? it.parent() : it.child())))
               .toList();
-      return new PastGroups(List.of(), splits, map.skippedGroups());
+      return new PastGroups(List.of(), splits, map.skippedGroups(), List.of());
     } catch (ClusterException _) {
       throw new CommandException(
           ExitCode.UNAVAILABLE,

@@ -36,7 +36,8 @@ import tools.jackson.databind.JsonNode;
  * @param keepEventsMs 0 if 0.3.0 or an earlier release wrote it
  * @param retryWindowMs likewise 0 then
  * @param groups those that it has files of, in ascending order
- * @param sites in the order of their groups; empty if the cluster has none
+ * @param sites in the order of their groups; empty if the cluster has none. One that has been
+ *     removed has no nodes
  * @param nodesWithoutSite how many a cluster with sites had
  * @param splits those that the groups had made when they were frozen, and those that the restore is
  *     to finish. See {@link Contents}
@@ -75,7 +76,7 @@ public record Manifest(
   /** Some group is above the first level, and has rows that 0.3.0 cannot read. */
   private static final int VERSION_WITH_LEVELS = 3;
 
-  /** It lacks some groups, and 0.4.0 would take it for whole. */
+  /** It lacks some groups, and 0.4.0 would take it for whole. Or it has a removed site. */
   private static final int VERSION_WITH_GAPS = 4;
 
   /** Takes a map without the groups that splits have made. */
@@ -88,7 +89,7 @@ public record Manifest(
       String site,
       List<Gap> missing) {
     int version;
-    if (!missing.isEmpty()) {
+    if (!missing.isEmpty() || map.getSitesList().stream().anyMatch(it -> it.getNodesCount() == 0)) {
       version = VERSION_WITH_GAPS;
     } else if (levelOf(contents.groups()) > Program.FIRST_LEVEL) {
       version = VERSION_WITH_LEVELS;
@@ -104,7 +105,7 @@ public record Manifest(
         keepEventsMs,
         map.getRetryWindowMs(),
         contents.groups(),
-        SiteSummary.allIn(map),
+        SiteSummary.withRemovedIn(map),
         countNodesWithoutSite(map),
         contents.splits(),
         sitesWithoutGroups,
@@ -188,7 +189,8 @@ public record Manifest(
   public boolean hasGroupsOf(ClusterConfig cluster) {
     return cluster.groups() == sharedGroups()
         && cluster.siteGroups() == siteGroups()
-        && List.copyOf(cluster.firstSites().sizes().keySet()).equals(siteNames())
+        && List.copyOf(cluster.firstSites().sizes().keySet())
+            .equals(siteNames().stream().filter(it -> !removedSites().contains(it)).toList())
         && cluster.pastGroups().equals(pastGroups());
   }
 
@@ -196,7 +198,8 @@ public record Manifest(
     return new PastGroups(
         sites.stream().map(SiteSummary::site).toList(),
         splitsInItsSites(),
-        contents().missingNumbers());
+        contents().missingNumbers(),
+        removedSites());
   }
 
   private List<PastSplit> splitsInItsSites() {
@@ -238,10 +241,15 @@ public record Manifest(
                 Collections.nCopies(nodesWithoutSite, FirstSites.NO_SITE).stream(),
                 sites.stream().flatMap(it -> it.nodes().stream().map(_ -> it.site())))
             .collect(joining(","));
-    return sites.isEmpty()
-        ? options
-        : "%s%s --site-groups %s --sites %s"
-            .formatted(options, hasSmallSite() ? " --replicas 1" : "", siteGroups(), ofNodes);
+    if (sites.isEmpty()) {
+      return options;
+    }
+    return "%s%s --site-groups %s%s"
+        .formatted(
+            options,
+            hasSmallSite() ? " --replicas 1" : "",
+            siteGroups(),
+            removedSites().size() == sites.size() ? "" : " --sites " + ofNodes);
   }
 
   /** By default, {@code init} takes such a site for a misspelling. */
@@ -268,6 +276,10 @@ public record Manifest(
 
   private int siteGroups() {
     return sites.isEmpty() ? 0 : sites.getFirst().groups().size();
+  }
+
+  private List<String> removedSites() {
+    return sites.stream().filter(it -> it.nodes().isEmpty()).map(SiteSummary::site).toList();
   }
 
   private List<String> siteNames() {

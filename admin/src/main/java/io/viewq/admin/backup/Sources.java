@@ -4,11 +4,11 @@ import io.viewq.admin.CommandException;
 import io.viewq.admin.ExitCode;
 import io.viewq.cluster.config.Address;
 import io.viewq.protocol.Placements;
+import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.NodeAddress;
 import io.viewq.protocol.wire.Site;
-import io.viewq.protocol.wire.SplitGroup;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -80,22 +80,10 @@ final class Sources {
    */
   String siteOf(int group) {
     ClusterMap map = newest;
-    SplitGroup child =
-        map.getSplitGroupsList().stream()
-            .filter(it -> it.getGroup() == group)
-            .findAny()
-            .orElse(null);
-    if (child == null) {
-      return map.getSitesList().stream()
-          .filter(it -> group >= it.getFirstGroup())
-          .filter(it -> group < it.getFirstGroup() + it.getGroupsCount() && it.getNodesCount() > 0)
-          .map(Site::getName)
-          .findAny()
-          .orElse("");
-    }
-    return child.getSite().isEmpty()
+    String meant = ZoneTable.of(map).siteOf(group).orElse("");
+    return meant.isEmpty()
         ? ""
-        : siteWithMostOf(child.getPlacement().getReplicasList()).orElse(child.getSite());
+        : siteWithMostOf(Placements.of(map, group).getReplicasList()).orElse(meant);
   }
 
   private Optional<String> siteWithMostOf(List<Integer> nodes) {

@@ -208,6 +208,16 @@ public record RecoveryPlan(
     return new RecoveryPlan(health, map, others, postponed, beingCopied);
   }
 
+  /** Leaves out all other groups. */
+  public RecoveryPlan onlyFor(List<Integer> groups) {
+    return new RecoveryPlan(
+        health,
+        map,
+        steps.stream().filter(step -> groups.contains(step.group())).toList(),
+        postponed.stream().filter(groups::contains).toList(),
+        beingCopied.stream().filter(groups::contains).toList());
+  }
+
   /** Whether a split has made the group. */
   public boolean isSplitOff(int group) {
     return map.splitOf(group).isPresent();

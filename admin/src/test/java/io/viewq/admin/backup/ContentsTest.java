@@ -63,7 +63,7 @@ class ContentsTest {
         List.of(0),
         group -> frozen(group, group == 2 ? 1 : 2),
         new Splits(),
-        () -> new PastGroups(List.of(), begun, List.of()));
+        () -> new PastGroups(List.of(), begun, List.of(), List.of()));
   }
 
   private static Optional<BackupPoint> frozen(int group, int splits) {

@@ -9,7 +9,13 @@ import java.util.stream.IntStream;
 
 /** A site as pages and commands list it: with its nodes' names and its groups' numbers. */
 public record SiteSummary(String site, List<String> nodes, List<Integer> groups) {
+  /** Leaves out the sites that have been removed. */
   public static List<SiteSummary> allIn(ClusterMap map) {
+    return withRemovedIn(map).stream().filter(site -> !site.nodes().isEmpty()).toList();
+  }
+
+  /** A removed site has no nodes. */
+  public static List<SiteSummary> withRemovedIn(ClusterMap map) {
     return map.getSitesList().stream().map(site -> of(site, map)).toList();
   }
 

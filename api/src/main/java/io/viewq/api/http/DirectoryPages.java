@@ -36,7 +36,7 @@ import tools.jackson.databind.exc.UnrecognizedPropertyException;
 /** The paths with which operators read and change the cluster's map. */
 final class DirectoryPages {
   private static final String CHANGES =
-      "Send {change: {action, ...}, dry_run?, force?}, where `action` is add, drain, undrain, remove, replace, rebalance, move_zones, split, revoke or upgrade.";
+      "Send {change: {action, ...}, dry_run?, force?}, where `action` is add, drain, undrain, remove, replace, replace_site, remove_site, rebalance, move_zones, split, revoke or upgrade.";
 
   private static final int GROUPS_NAMED = 10;
 

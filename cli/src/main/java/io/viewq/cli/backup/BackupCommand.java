@@ -9,6 +9,7 @@ import io.viewq.admin.backup.Gap;
 import io.viewq.admin.backup.SourceConnection;
 import io.viewq.admin.connect.Reached;
 import io.viewq.cli.ClusterOptions;
+import io.viewq.cli.NotEmpty;
 import io.viewq.cli.text.Output;
 import io.viewq.cluster.config.Address;
 import io.viewq.group.NodeId;
@@ -52,6 +53,7 @@ public final class BackupCommand implements Callable<Integer> {
 
   @Option(
       names = "--site",
+      converter = NotEmpty.class,
       paramLabel = "NAME",
       description =
           "Only that site's zones. It needs no other site, so it works while that is cut off.")
@@ -63,9 +65,6 @@ public final class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    if (site.filter(String::isEmpty).isPresent()) {
-      throw CommandException.usage("--site needs a site's name");
-    }
     try {
       if (checkOnly) {
         check();

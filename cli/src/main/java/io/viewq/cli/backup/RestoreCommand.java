@@ -10,6 +10,8 @@ import io.viewq.admin.FileErrors;
 import io.viewq.admin.backup.Backup;
 import io.viewq.admin.backup.Manifest;
 import io.viewq.admin.backup.RestoreProgress;
+import io.viewq.admin.text.Terminal;
+import io.viewq.cli.NotEmpty;
 import io.viewq.cli.text.Output;
 import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.cluster.config.ClusterDirectory;
@@ -19,6 +21,8 @@ import io.viewq.cluster.config.NodeConfig;
 import io.viewq.cluster.config.NodeFile;
 import io.viewq.cluster.config.Origin;
 import io.viewq.cluster.config.PastGroups;
+import io.viewq.cluster.topology.Topology;
+import io.viewq.group.NodeId;
 import io.viewq.migrate.MigratedBackup;
 import io.viewq.node.backup.BackupSource;
 import io.viewq.node.backup.Restorer;
@@ -34,6 +38,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
@@ -46,8 +52,8 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "restore",
     description = {
-      "Fills the nodes of a new cluster from a backup, before they first start.",
-      "It gives no task out until 'viewq resume'. It knows no old session or token."
+      "Fills the nodes of a new cluster, or of one site, from a backup, before they first start.",
+      "No task is given out until 'viewq resume'. No old session or claim token works."
     })
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class RestoreCommand implements Callable<Integer> {
@@ -56,6 +62,14 @@ public final class RestoreCommand implements Callable<Integer> {
       Start the nodes once all are restored, and keep the old cluster stopped. No task is given out,
       and no holder goes on, until you have checked the tasks against the site and run 'viewq resume'.\
       """;
+
+  @Option(
+      names = "--site",
+      converter = NotEmpty.class,
+      paramLabel = "NAME",
+      description =
+          "Only that site. The rest of its cluster may be running: see 'viewq cluster replace-site'.")
+  private String site = "";
 
   @Mixin private WaivedSites waived;
   @Mixin private Output output;
@@ -77,6 +91,10 @@ public final class RestoreCommand implements Callable<Integer> {
   private Optional<Path> data;
 
   private record Target(NodeConfig node, Path home, Path data) {
+    boolean isInClusterOf(Backup backup) {
+      return node.cluster().name().equals(backup.manifest().clusterId());
+    }
+
     String name() {
       return node.self().toString();
     }
@@ -111,23 +129,30 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   private void restore(Backup backup) throws IOException, InterruptedException {
-    backup.requireWhole("", waived.names(), ExitCode.USAGE);
+    backup.requireWhole(site, waived.names(), ExitCode.USAGE);
     List<Target> targets = targets(backup);
+    boolean isIntoOwnCluster = !site.isEmpty() && targets.getFirst().isInClusterOf(backup);
     RestoreProgress progress = new RestoreProgress(directory, backup.manifest());
     Map<Target, Restorer> restorers = new HashMap<>();
     for (Target target : targets) {
-      requireFit(backup, target.node().cluster());
-      if (!progress.hasFilled(target.name(), target.data())) {
-        Staging.requireUnused(target.data());
-      }
       BackupSource migrated =
           new MigratedBackup(
               backup, backup.manifest().keepFinishedMs(), Staging.scratchOf(target.data()));
-      restorers.put(target, new Restorer(migrated, target.node(), target.home()));
+      Topology map = isIntoOwnCluster ? replacedSite(target).requireMap() : null;
+      if (map == null) {
+        requireFit(backup, target);
+      }
+      if (!progress.hasFilled(target.name(), target.data())) {
+        Staging.requireUnused(target.data());
+      }
+      restorers.put(
+          target,
+          map == null
+              ? Restorer.inNewCluster(migrated, target.node(), target.home())
+              : Restorer.inOwnCluster(migrated, target.node(), target.home(), map));
     }
-    Backup checked = backup.check(waived.names());
-    targets.forEach(target -> requireEventsKept(checked, target));
-    checked.question().ifPresent(output.progress()::println);
+    Backup checked =
+        isIntoOwnCluster ? checkForSite(backup, restorers) : checkForNewCluster(backup, targets);
     Backup.Summary summary = checked.summary();
     output.progress().printf("Restoring %s.%n", summary.inWords());
     List<Filled> nodes = new ArrayList<>();
@@ -142,7 +167,48 @@ public final class RestoreCommand implements Callable<Integer> {
       nodes.add(report(target, restorer));
     }
     progress.end();
-    output.print(new Restored(summary, nodes), out -> out.println(NEXT_STEPS));
+    output.print(
+        new Restored(summary, nodes),
+        out -> out.println(isIntoOwnCluster ? nextStepsOfSite() : NEXT_STEPS));
+  }
+
+  private String nextStepsOfSite() {
+    return """
+    Once all the site's new nodes are restored, start them and run 'viewq recover'. No task is given
+    out until you have checked the tasks against the floor and run 'viewq resume %s'.\
+    """
+        .formatted(site);
+  }
+
+  private Backup checkForNewCluster(Backup backup, List<Target> targets)
+      throws IOException, InterruptedException {
+    Backup checked = backup.check(waived.names());
+    targets.forEach(target -> requireEventsKept(checked, target));
+    checked.question().ifPresent(output.progress()::println);
+    return checked;
+  }
+
+  /** It reads only the files that are needed, which may be a small part of a full backup. */
+  private Backup checkForSite(Backup backup, Map<Target, Restorer> restorers)
+      throws IOException, InterruptedException {
+    SortedSet<Integer> filled = new TreeSet<>();
+    SortedSet<Integer> empty = new TreeSet<>();
+    restorers.forEach(
+        (target, restorer) -> {
+          filled.addAll(restorer.groups());
+          empty.addAll(replacedSite(target).leftEmptyBy(restorer));
+        });
+    backup.checkFilesOf(List.copyOf(filled));
+    if (!empty.isEmpty()) {
+      output.warn(
+          "the backup has no file of groups %s. 'viewq recover' makes one that was split off since from its parent's. Any other needs another backup on one of its nodes, or --start-empty"
+              .formatted(Terminal.ranges(List.copyOf(empty))));
+    }
+    return backup;
+  }
+
+  private ReplacedSite replacedSite(Target target) {
+    return ReplacedSite.read(site, target.node(), target.home());
   }
 
   private Filled report(Target target, Restorer restorer) {
@@ -153,8 +219,10 @@ public final class RestoreCommand implements Callable<Integer> {
     return filled;
   }
 
-  private List<Target> targets(Backup backup) {
-    if (Files.notExists(directory)) {
+  private List<Target> targets(Backup backup) throws IOException {
+    if (Files.notExists(directory) && !site.isEmpty()) {
+      throw ReplacedSite.notReplaced(directory, site);
+    } else if (Files.notExists(directory)) {
       throw usage(
           "%s does not exist. First make the new cluster: viewq init DIR --nodes HOST:PORT,... %s"
               .formatted(directory, backup.initOptions()));
@@ -166,10 +234,29 @@ public final class RestoreCommand implements Callable<Integer> {
     if (data.isPresent()) {
       throw usage("--data is for one node; name its directory, such as " + directory.resolve("n1"));
     }
-    return IntStream.rangeClosed(1, NodeFile.read(directory.resolve("n1")).cluster().nodes().size())
-        .mapToObj(number -> directory.resolve("n" + number))
-        .map(home -> new Target(NodeFile.read(home), home, home.resolve("data")))
-        .toList();
+    if (site.isEmpty()) {
+      int count = NodeFile.read(directory.resolve("n1")).cluster().nodes().size();
+      return IntStream.rangeClosed(1, count).mapToObj(NodeId::new).map(this::targetOf).toList();
+    }
+    List<Target> ofSite =
+        ClusterDirectory.nodesIn(directory).stream()
+            .map(this::targetOf)
+            .filter(it -> it.isInClusterOf(backup) ? replacedSite(it).hasNode() : isOfSite(it))
+            .toList();
+    if (ofSite.isEmpty()) {
+      throw ReplacedSite.notReplaced(directory, site);
+    }
+    return ofSite;
+  }
+
+  private Target targetOf(NodeId node) {
+    Path home = directory.resolve(node.toString());
+    return new Target(NodeFile.read(home), home, home.resolve("data"));
+  }
+
+  /** For a first node of a new cluster. */
+  private boolean isOfSite(Target target) {
+    return target.node().cluster().firstSites().of(target.node().self()).equals(site);
   }
 
   private static void requireEventsKept(Backup backup, Target target) {
@@ -182,13 +269,22 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private void requireFit(Backup backup, ClusterConfig cluster) {
+  private void requireFit(Backup backup, Target target) {
+    ClusterConfig cluster = target.node().cluster();
     Manifest manifest = backup.manifest();
     String remedy = "Make a new one: viewq init DIR --nodes HOST:PORT,... " + backup.initOptions();
-    if (cluster.name().equals(manifest.clusterId())) {
+    if (target.isInClusterOf(backup)) {
       throw usage(
-          "%s belongs to the cluster that was backed up, whose sessions and tokens must not work again. %s"
-              .formatted(directory, remedy));
+          "%s belongs to the cluster that was backed up, whose sessions and tokens must not work again. %s%s"
+              .formatted(
+                  directory,
+                  manifest.sites().isEmpty() ? "" : "For one site of it, give --site. Otherwise: ",
+                  remedy));
+    }
+    if (!site.isEmpty() && !(cluster.isRestored() && isOfSite(target))) {
+      throw usage(
+          "the backup is of the cluster %s. %s is neither of that, nor a first node of %s in one that was made for a restore"
+              .formatted(manifest.clusterId(), directory, site));
     }
     if (cluster.origin() instanceof Origin.Added) {
       throw usage(

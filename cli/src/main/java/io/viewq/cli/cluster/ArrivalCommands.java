@@ -33,6 +33,18 @@ import picocli.CommandLine.Parameters;
 final class ArrivalCommands {
   private ArrivalCommands() {}
 
+  static List<MapChange.Newcomer> newcomers(
+      List<Address> addresses, List<String> racks, String site) {
+    if (!racks.isEmpty() && racks.size() != addresses.size()) {
+      throw usage("--racks needs one rack for each of the %d nodes".formatted(addresses.size()));
+    }
+    return IntStream.range(0, addresses.size())
+        .mapToObj(
+            i ->
+                new MapChange.Newcomer(addresses.get(i), racks.isEmpty() ? "" : racks.get(i), site))
+        .toList();
+  }
+
   abstract static class ArrivalCommand extends ChangeCommand {
     @Mixin private CertificateOption certificates;
 
@@ -93,11 +105,11 @@ final class ArrivalCommands {
       return nodes;
     }
 
-    private Path homeOf(NodeConfig node) {
+    Path homeOf(NodeConfig node) {
       return files().resolve(node.self().toString());
     }
 
-    private Path files() {
+    Path files() {
       return cluster
           .directory()
           .orElseThrow(() -> usage("give --cluster DIR, which gets the new node's directory"));
@@ -135,17 +147,7 @@ final class ArrivalCommands {
 
     @Override
     MapChange change() {
-      if (!racks.isEmpty() && racks.size() != nodes.size()) {
-        throw usage("--racks needs one rack for each of the %d nodes".formatted(nodes.size()));
-      }
-      List<Address> addresses = addresses();
-      return new MapChange.Add(
-          IntStream.range(0, nodes.size())
-              .mapToObj(
-                  i ->
-                      new MapChange.Newcomer(
-                          addresses.get(i), racks.isEmpty() ? "" : racks.get(i), site))
-              .toList());
+      return new MapChange.Add(newcomers(addresses(), racks, site));
     }
 
     @Override

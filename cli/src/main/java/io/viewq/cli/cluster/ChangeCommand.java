@@ -17,10 +17,16 @@ abstract class ChangeCommand extends DirectoryCommand {
 
   @Option(
       names = "--force",
-      description = "Go ahead even if the failure of one rack could then stop a group.")
+      description = "Go ahead even if the failure of one rack or site could then stop a group.")
   private boolean force;
 
+  /** Reads what {@link #change} depends on. */
+  void prepare(DirectoryClient directory) throws IOException, InterruptedException {}
+
   abstract MapChange change();
+
+  /** Throws if the state of the cluster forbids that plan, also in a dry run. */
+  void examine(MapPage plan) throws InterruptedException {}
 
   /** Throws unless {@link #follow} could do its part for that plan. */
   void rehearse(DirectoryClient directory, MapPage plan) throws IOException, InterruptedException {}
@@ -34,7 +40,9 @@ abstract class ChangeCommand extends DirectoryCommand {
 
   @Override
   final void run(DirectoryClient directory) throws IOException, InterruptedException {
+    prepare(directory);
     MapPage plan = directory.propose(new Proposal(change(), /* dryRun= */ true, force));
+    examine(plan);
     if (dryRun) {
       output.print(
           Layout.of(plan.map()),

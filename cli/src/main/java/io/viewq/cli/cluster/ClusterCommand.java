@@ -13,6 +13,8 @@ import picocli.CommandLine.Command;
       MoveCommands.DrainCommand.class,
       MoveCommands.UndrainCommand.class,
       MoveCommands.RemoveCommand.class,
+      ReplaceSiteCommand.class,
+      RemoveSiteCommand.class,
       MoveCommands.RebalanceCommand.class,
       UpgradeCommand.class,
       SplitCommands.HalveCommand.class,

@@ -101,9 +101,9 @@ public final class AbsentGroups {
           "The directory's map is a recovered one, and has %s. If the cluster has a further site, or"
               + " a move that 'viewq cluster show' lacks, its nodes may be serving zones that these groups"
               + " will take for their own. Then stop those nodes, or mend the link to them, first.%n%n",
-          plan.map().sites().isEmpty()
+          plan.map().openSites().isEmpty()
               ? "no site"
-              : "the sites " + plan.map().sites().stream().map(Site::name).toList());
+              : "the sites " + plan.map().openSites().stream().map(Site::name).toList());
     }
     List<Integer> absent = absent(plan, isUnheard);
     // Any other group goes by its own log.

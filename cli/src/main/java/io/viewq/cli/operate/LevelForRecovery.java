@@ -17,9 +17,9 @@ import java.util.List;
  * Takes a cluster to the level at which groups can be recovered. Below it a recovered group would
  * not be quarantined, since its replicas must apply entries as release 0.4.0 does.
  */
-record LevelForRecovery(Health health) {
+public record LevelForRecovery(Health health) {
   /** Says what the operator is about to accept, or throws if a running node is too old. */
-  void explain(PrintWriter out) {
+  public void explain(PrintWriter out) {
     if (health.level() >= EraGrant.LEVEL) {
       return;
     }
@@ -41,7 +41,7 @@ record LevelForRecovery(Health health) {
   }
 
   /** The directory must serve. */
-  void raise(DirectoryClient directory) throws IOException, InterruptedException {
+  public void raise(DirectoryClient directory) throws IOException, InterruptedException {
     if (health.level() >= EraGrant.LEVEL) {
       return;
     }

@@ -102,7 +102,9 @@ public record ClusterConfig(
               .formatted(replicas, nodes.size()));
     }
     if (origin instanceof Origin.Founding founding) {
-      founding.sites().check(nodes.size(), groups, siteGroups, replicas);
+      if (!founding.sites().isEmpty() || founding.past().removedSites().isEmpty()) {
+        founding.sites().check(nodes.size(), groups, siteGroups, replicas);
+      }
       Set<String> sites = founding.sites().sizes().keySet();
       var _ = founding.past().sitesByFirstGroup(sites, groups, siteGroups);
     }

@@ -56,6 +56,7 @@ public final class NodeFile {
       List<String> siteOrder,
       List<PastSplit> splits,
       List<Integer> skippedGroups,
+      List<String> removedSites,
       List<Integer> numbers,
       int founder,
       String founderAddress) {
@@ -72,7 +73,7 @@ public final class NodeFile {
               restored,
               created,
               mayHaveServed,
-              new PastGroups(siteOrder, splits, skippedGroups),
+              new PastGroups(siteOrder, splits, skippedGroups, removedSites),
               firstLevel)
           : new Origin.Added(
               numbers.stream().map(NodeId::new).toList(),
@@ -238,6 +239,7 @@ public final class NodeFile {
     defaults.putArray("splits");
     defaults.putArray("site_order");
     defaults.putArray("skipped_groups");
+    defaults.putArray("removed_sites");
     defaults.putArray("numbers");
     Fields fields =
         TOML.treeToValue(defaults.setAll(TOML.readValue(text, ObjectNode.class)), Fields.class);

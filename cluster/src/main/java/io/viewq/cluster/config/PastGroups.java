@@ -17,18 +17,22 @@ import java.util.TreeSet;
  *     names
  * @param splits in the order of their children. The sites get the numbers that those leave free
  * @param skippedGroups the numbers that a recovered directory gave to no group
+ * @param removedSites those that have groups and no nodes, in the order of their names
  */
 public record PastGroups(
     List<String> siteOrder,
     List<PastSplit> splits,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> skippedGroups) {
-  public static final PastGroups NONE = new PastGroups(List.of(), List.of(), List.of());
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> skippedGroups,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> removedSites) {
+  public static final PastGroups NONE = new PastGroups(List.of(), List.of(), List.of(), List.of());
 
   public PastGroups {
     siteOrder =
         siteOrder.equals(siteOrder.stream().sorted().toList()) ? List.of() : List.copyOf(siteOrder);
     splits = List.copyOf(splits);
     skippedGroups = List.copyOf(skippedGroups);
+    removedSites = removedSites.stream().sorted().toList();
+    removedSites.forEach(FirstSites::requireName);
   }
 
   /**
@@ -38,7 +42,9 @@ public record PastGroups(
    *     children come after their parents
    */
   public SortedMap<Integer, String> sitesByFirstGroup(
-      Set<String> sites, int directory, int siteGroups) {
+      Set<String> sitesWithNodes, int directory, int siteGroups) {
+    Set<String> sites = new TreeSet<>(sitesWithNodes);
+    require(removedSites.stream().allMatch(sites::add) && (sites.isEmpty() || siteGroups > 0));
     Deque<String> left = new ArrayDeque<>(siteOrder.isEmpty() ? new TreeSet<>(sites) : siteOrder);
     require(left.size() == sites.size() && left.containsAll(sites));
     SortedMap<Integer, String> firsts = new TreeMap<>();

@@ -287,7 +287,7 @@ public final class Adoption {
   private static long grantOf(int group, Topology map) {
     return map.splitOf(group)
         .map(GroupSplit::version)
-        .or(() -> map.site(map.siteOf(group)).map(Site::added))
+        .or(() -> map.site(map.namedSiteOf(group)).map(Site::added))
         .orElse(0L);
   }
 

@@ -43,6 +43,8 @@ public final class Editor {
           case MapChange.Remove(var nodes) -> remove(map, nodes);
           case MapChange.Undrain(var nodes) -> adapt(map, each(map, nodes, this::undrain));
           case MapChange.Replace(var node, var address) -> replace(map, node, address);
+          case MapChange.ReplaceSite change -> new SiteChanges(cluster, this).replace(map, change);
+          case MapChange.RemoveSite change -> new SiteChanges(cluster, this).remove(map, change);
           case MapChange.Rebalance() ->
               each(map, Pool.allOf(map), (m, pool) -> replan(m, pool, Double.POSITIVE_INFINITY));
           case MapChange.Revoke(var tokens) -> revoke(map, tokens);
@@ -78,6 +80,7 @@ public final class Editor {
   }
 
   private void requireSafe(Proposal proposal, Topology map, Topology next) {
+    SiteChanges.requireLevel(proposal, map, next);
     DirectoryRecovery.requireNoNewGroups(map, next);
     if (!next.nodes().equals(map.nodes())) {
       requireMajoritiesCanRun(map, next);
@@ -104,8 +107,7 @@ public final class Editor {
     return GroupMoves.advance(edited).withVersion(edited.version() + 1);
   }
 
-  private static <T> Topology each(
-      Topology map, List<T> items, BiFunction<Topology, T, Topology> edit) {
+  static <T> Topology each(Topology map, List<T> items, BiFunction<Topology, T, Topology> edit) {
     Topology next = map;
     for (T item : items) {
       next = edit.apply(next, item);
@@ -153,7 +155,7 @@ public final class Editor {
     }
   }
 
-  private Topology putOnRings(Topology map, Member member) {
+  Topology putOnRings(Topology map, Member member) {
     return each(
         map.with(member),
         Pool.of(map, member),
@@ -192,7 +194,7 @@ public final class Editor {
             .anyMatch(m -> m.address().equals(address) && m.node().compareTo(node) > 0);
   }
 
-  private void checkNew(Address address, Stream<Member> peers) {
+  void checkNew(Address address, Stream<Member> peers) {
     NewAddresses.check(
         List.of(address),
         peers.filter(peer -> peer.state() != State.LEAVING).map(Member::address).toList(),
@@ -221,7 +223,7 @@ public final class Editor {
   }
 
   /** A node that is leaving may have the same address: its machine has often been rebuilt. */
-  private Member admit(Topology map, Address address, String rack, String site) {
+  Member admit(Topology map, Address address, String rack, String site) {
     for (Member other : map.nodes()) {
       if (other.state() != State.LEAVING && other.address().overlaps(address)) {
         throw new ConfigException(
@@ -245,7 +247,7 @@ public final class Editor {
     return new Member(new NodeId(map.lastNumber() + 1), address, rack, site, State.JOINING);
   }
 
-  private Topology retire(Topology map, NodeId node, State state) {
+  Topology retire(Topology map, NodeId node, State state) {
     if (state == State.LEAVING && NodeNumbers.isRemoved(map, node)) {
       return map;
     }
@@ -264,6 +266,9 @@ public final class Editor {
   }
 
   private Topology takeOffRing(Topology map, Pool pool, NodeId node) {
+    if (!pool.names(map).contains(node)) {
+      return map;
+    }
     List<NodeId> ring = Placement.without(pool.names(map), List.of(node));
     if (ring.size() < cluster.replicas()) {
       throw new ConfigException(
@@ -365,16 +370,29 @@ public final class Editor {
     return map.withRevoked(Revocations.adding(map, tokens));
   }
 
-  private Topology adapt(Topology before, Topology edited) {
-    return each(
-        edited,
-        poolsWithOtherRings(before, edited),
-        (map, pool) ->
-            replan(pool.withRing(map, ringOf(map, pool).smoothed().names()), pool, EVENNESS_PRICE));
+  Topology adapt(Topology before, Topology edited) {
+    List<Pool> pools = poolsWithOtherRings(before, edited);
+    for (Pool pool : pools) {
+      if (pool.names(before).isEmpty() && pool.names(edited).size() < cluster.replicas()) {
+        throw new ConfigException(
+            "the site %s has been removed, and needs %d nodes at once to come back"
+                .formatted(pool.site(), cluster.replicas()));
+      }
+    }
+    return each(edited, pools, this::replanSmoothed);
+  }
+
+  Topology replanShared(Topology map) {
+    return replanSmoothed(map, Pool.SHARED);
+  }
+
+  private Topology replanSmoothed(Topology map, Pool pool) {
+    return replan(pool.withRing(map, ringOf(map, pool).smoothed().names()), pool, EVENNESS_PRICE);
   }
 
   private static List<Pool> poolsWithOtherRings(Topology before, Topology after) {
-    return Pool.allOf(before).stream()
+    return Pool.allOf(after).stream()
+        .filter(pool -> pool.isShared() || before.site(pool.site()).isPresent())
         .filter(pool -> !pool.names(after).equals(pool.names(before)))
         .toList();
   }
@@ -398,8 +416,8 @@ public final class Editor {
   private void requireRacksAsSafe(Pool pool, Topology before, Topology after) {
     if (ringOf(before, pool).outlivesARack() && !ringOf(after, pool).outlivesARack()) {
       throw new ConfigException(
-          "one rack would then hold a majority of some groups, which would stop if it failed;"
-              + " add nodes in other racks first, or force the change");
+          "one %s would then hold a majority of some groups, which would stop if it failed; add nodes in other %1$ss first, or force the change"
+              .formatted(pool.isShared() && after.membersOf("").isEmpty() ? "site" : "rack"));
     }
   }
 

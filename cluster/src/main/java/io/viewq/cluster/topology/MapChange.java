@@ -48,6 +48,24 @@ public sealed interface MapChange {
   @JsonTypeName("replace")
   record Replace(NodeId node, Address address) implements MapChange {}
 
+  /**
+   * Removes the nodes of a lost site, and adds others. See {@link Reseating} for its groups.
+   *
+   * @param nodes all that it has. If none of them is left, this does nothing
+   * @param heirs their own sites are not read
+   */
+  @JsonTypeName("replace_site")
+  record ReplaceSite(String site, List<NodeId> nodes, List<Newcomer> heirs) implements MapChange {}
+
+  /**
+   * Removes a site's nodes. Its groups move to where the shared ones live.
+   *
+   * @param abandoned the groups that are not to move, but to get a {@link Reseating}
+   */
+  @JsonTypeName("remove_site")
+  record RemoveSite(String site, @JsonSetter(nulls = Nulls.AS_EMPTY) List<Integer> abandoned)
+      implements MapChange {}
+
   /** Spreads the replicas as evenly as the racks allow, however many must move. */
   @JsonTypeName("rebalance")
   record Rebalance() implements MapChange {}

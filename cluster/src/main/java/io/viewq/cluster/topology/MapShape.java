@@ -48,7 +48,7 @@ final class MapShape {
     return site.groups() == cluster.groupsOfASite()
         && site.added() >= 0
         && (site.standby() == null || isWhole(site.standby()))
-        && ring.size() >= cluster.replicas()
+        && (site.isRemoved() || ring.size() >= cluster.replicas())
         && isDistinct(ring)
         && ring.stream().allMatch(node -> map.find(node).isPresent())
         && site.keptZones().values().stream().allMatch(group -> hasZones(group, map, cluster));

@@ -59,7 +59,7 @@ record NewSites(ClusterConfig cluster) {
   }
 
   static boolean mayHaveZonesOf(Topology map, int group, String site) {
-    return Zones.isWithin(site, map.siteOf(SplitLineage.of(map, group).line().getFirst()));
+    return Zones.isWithin(site, map.namedSiteOf(SplitLineage.of(map, group).line().getFirst()));
   }
 
   /** Whether the report says that a planned site cannot be made, since too many zones must stay. */
@@ -111,7 +111,7 @@ record NewSites(ClusterConfig cluster) {
   static String describeSites(Topology map) {
     String names =
         Stream.concat(
-                map.sites().stream().map(Site::name),
+                map.openSites().stream().map(Site::name),
                 map.sitesUnderWay().stream().map(PlannedSite::name))
             .collect(Collectors.joining(", "));
     return names.isEmpty() ? "the cluster has no site yet" : "the cluster has " + names;

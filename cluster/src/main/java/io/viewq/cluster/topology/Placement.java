@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.viewq.group.Assignment;
+import io.viewq.group.Epoch;
 import io.viewq.group.Lineup;
 import io.viewq.group.NodeId;
 import io.viewq.group.Wish;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param secondOwners the groups that must give up its zones before it serves them again, since an
  *     {@link Adoption} has brought it back
  * @param leastEra above the eras of all second owners that it has had, or 0. Their robots may be at
- *     its pallets, with higher tokens, so it must begin an era, and with that a quarantine
+ *     its pallets, with higher tokens, so it must begin an era, and with that a quarantine. After a
+ *     {@link Reseating}, it is above the era of the lineup
  */
 public record Placement(
     Assignment assignment,
@@ -129,6 +131,25 @@ public record Placement(
   /** Returns the highest era that the group has been granted, or has reported. */
   public long era() {
     return Math.max(grant == null ? 0 : grant.era(), assignment.lineup().era());
+  }
+
+  /** Whether it serves only once it has begun a new era. */
+  public boolean owesEra() {
+    return assignment.lineup().era() < leastEra;
+  }
+
+  /** See {@link Reseating}. It counts as founded, so that empty disks never begin it unasked. */
+  Placement reseated(List<NodeId> seats) {
+    long era = era() + 1;
+    Wish wish = assignment.wishing(seats).wish();
+    Lineup lineup = new Lineup(Epoch.firstOf(era, 0).counter(), seats, null, wish);
+    return new Placement(
+        new Assignment(wish, lineup),
+        target,
+        /* founded= */ true,
+        grant,
+        secondOwners,
+        Math.max(leastEra, era + 1));
   }
 
   Placement withGrant(EraGrant newGrant) {

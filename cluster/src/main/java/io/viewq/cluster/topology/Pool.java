@@ -24,8 +24,13 @@ record Pool(String site) {
   static final Pool SHARED = new Pool("");
 
   static List<Pool> allOf(Topology map) {
-    return Stream.concat(Stream.of(SHARED), map.sites().stream().map(it -> new Pool(it.name())))
+    return Stream.concat(Stream.of(SHARED), map.openSites().stream().map(it -> new Pool(it.name())))
         .toList();
+  }
+
+  /** Returns the pool of the groups that are meant for that site. */
+  static Pool hosting(Topology map, String site) {
+    return map.site(site).filter(Site::isRemoved).isPresent() ? SHARED : new Pool(site);
   }
 
   /** Returns the pools on whose rings the node belongs, its site's first. */
@@ -89,8 +94,12 @@ record Pool(String site) {
     int first = isShared() ? 0 : siteIn(map).firstGroup();
     int count = isShared() ? map.directory() : siteIn(map).groups();
     List<Integer> numbers = new ArrayList<>(IntStream.range(first, first + count).boxed().toList());
+    map.sites().stream()
+        .filter(it -> isShared() && it.isRemoved())
+        .flatMapToInt(it -> IntStream.range(it.firstGroup(), it.firstGroup() + it.groups()))
+        .forEach(numbers::add);
     map.splits().stream()
-        .filter(split -> split.site().equals(site) && !split.isCalledOff())
+        .filter(split -> equals(hosting(map, split.site())) && !split.isCalledOff())
         .forEach(split -> numbers.add(split.child()));
     if (isShared() && map.directory() >= 0) {
       numbers.add(map.directory());

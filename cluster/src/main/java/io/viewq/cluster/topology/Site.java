@@ -2,6 +2,7 @@ package io.viewq.cluster.topology;
 
 import static java.util.stream.Collectors.toMap;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
@@ -70,6 +71,15 @@ public record Site(
         /* learnedBack= */ 0,
         null,
         null);
+  }
+
+  /**
+   * Whether its nodes have been taken out. Its groups then live as the shared ones do. They keep
+   * their numbers and zones, on which tokens, cursors and later splits rest.
+   */
+  @JsonIgnore
+  public boolean isRemoved() {
+    return ring.isEmpty();
   }
 
   /** Returns the version of the last word that gave it its zones. */

@@ -76,7 +76,7 @@ record Splits(ClusterConfig cluster) {
     while (used.contains(salt)) {
       salt = (salt + 1) & Integer.MAX_VALUE;
     }
-    Topology begun = begin(map, group, List.of(), salt, map.siteOf(group));
+    Topology begun = begin(map, group, List.of(), salt, map.namedSiteOf(group));
     boolean marks = halve.acknowledge() && map.level() >= GroupSplit.ACKNOWLEDGING_LEVEL;
     return begun.with(SplitLineage.of(begun, group).halvings().getLast().withUnacknowledged(marks));
   }
@@ -179,7 +179,7 @@ record Splits(ClusterConfig cluster) {
         && !map.isSplitting(group)) {
       return relocate(map, group, site);
     }
-    return begin(map, group, zones, 0, site.isEmpty() ? map.siteOf(group) : site);
+    return begin(map, group, zones, 0, site.isEmpty() ? map.namedSiteOf(group) : site);
   }
 
   /** Zones that have a group to themselves need no further split in order to change sites. */
@@ -227,7 +227,7 @@ record Splits(ClusterConfig cluster) {
    * moves for a split.
    */
   private List<NodeId> placeFor(Topology map, int from, String site) {
-    Pool pool = new Pool(site);
+    Pool pool = Pool.hosting(map, site);
     List<NodeId> present = map.group(from).target();
     List<NodeId> homes = pool.groups(map).stream().map(it -> it.target().getFirst()).toList();
     return Collections.min(
@@ -266,7 +266,7 @@ record Splits(ClusterConfig cluster) {
           "site %s is still being added; start its nodes, and run 'viewq cluster wait' first"
               .formatted(site));
     }
-    if (!site.isEmpty() && map.site(site).isEmpty()) {
+    if (!site.isEmpty() && map.site(site).filter(it -> !it.isRemoved()).isEmpty()) {
       throw new ConfigException(
           "there is no site %s: %s".formatted(site, NewSites.describeSites(map)));
     }

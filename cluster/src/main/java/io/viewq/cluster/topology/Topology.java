@@ -146,9 +146,11 @@ public record Topology(
             (first, name) -> {
               List<Member> own =
                   nodes.stream().filter(member -> member.site().equals(name)).toList();
-              NodeRing ring = new NodeRing(own, cluster.replicas()).interleaved();
+              NodeRing ring =
+                  own.isEmpty() ? shared : new NodeRing(own, cluster.replicas()).interleaved();
               rings.put(name, ring);
-              sites.add(new Site(name, first, cluster.siteGroups(), ring.names(), 0, Map.of()));
+              List<NodeId> names = own.isEmpty() ? List.of() : ring.names();
+              sites.add(new Site(name, first, cluster.siteGroups(), names, 0, Map.of()));
               byFirstNumber.put(
                   first, Planner.found(ring, cluster.siteGroups(), /* endsWithDirectory= */ false));
             });
@@ -215,7 +217,10 @@ public record Topology(
   /** Builds the table of a map that has been heard. {@link KnownZones} keeps one. */
   public ZoneTable zones() {
     Map<String, ZoneTable.Range> ranges = new LinkedHashMap<>();
-    sites.forEach(it -> ranges.put(it.name(), new ZoneTable.Range(it.firstGroup(), it.groups())));
+    sites.forEach(
+        it ->
+            ranges.put(
+                it.name(), new ZoneTable.Range(it.firstGroup(), it.groups(), it.isRemoved())));
     List<ZoneTable.Child> children =
         decidedSplits().stream()
             .map(
@@ -273,8 +278,18 @@ public record Topology(
     return sites.stream().filter(site -> site.name().equals(name)).findFirst();
   }
 
-  /** Returns the name of the group's site, which is empty for a shared group. */
+  /** Returns the sites that have not been removed. */
+  public List<Site> openSites() {
+    return sites.stream().filter(site -> !site.isRemoved()).toList();
+  }
+
+  /** Returns the site at which the group is to live, which is empty if it lives as a shared one. */
   public String siteOf(int group) {
+    return Pool.hosting(this, namedSiteOf(group)).site();
+  }
+
+  /** Returns the site that the group was made for or moved to, also if that has been removed. */
+  public String namedSiteOf(int group) {
     return splitOf(group)
         .map(GroupSplit::site)
         .or(
@@ -294,6 +309,14 @@ public record Topology(
   /** Returns one of the {@link #sitesUnderWay}. */
   public Optional<PlannedSite> plannedSite(String name) {
     return sitesUnderWay().stream().filter(site -> site.name().equals(name)).findFirst();
+  }
+
+  /** Returns the site's nodes that are not leaving. */
+  public List<NodeId> stayingAt(String site) {
+    return membersOf(site).stream()
+        .filter(member -> member.state() != Member.State.LEAVING)
+        .map(Member::node)
+        .toList();
   }
 
   List<Member> membersOf(String site) {
@@ -389,7 +412,7 @@ public record Topology(
     return hasMoved()
         || !plannedSites.isEmpty()
         || !splits.isEmpty()
-        || sites.stream().anyMatch(it -> it.added() > 0);
+        || sites.stream().anyMatch(it -> it.added() > 0 || it.isRemoved());
   }
 
   /** Returns the sites that have been added, and whose groups have not all been founded. */
@@ -399,8 +422,8 @@ public record Topology(
             .filter(site -> site.added() > 0)
             .filter(
                 site ->
-                    !new Pool(site.name())
-                        .groups(this).stream().limit(site.groups()).allMatch(Placement::founded));
+                    !groups.subList(site.firstGroup(), site.firstGroup() + site.groups()).stream()
+                        .allMatch(Placement::founded));
     return Stream.concat(unfounded.map(Site::name), sitesUnderWay().stream().map(PlannedSite::name))
         .toList();
   }
@@ -416,13 +439,13 @@ public record Topology(
   /** Whether, once all moves are over, every group keeps a majority when a whole rack fails. */
   public boolean outlivesARack(int replicas) {
     return Pool.allOf(this).stream()
-        .filter(pool -> sites.isEmpty() || !pool.isShared())
+        .filter(pool -> openSites().isEmpty() || !pool.isShared())
         .allMatch(pool -> pool.ring(this, replicas).outlivesARack());
   }
 
   /** Whether the shared groups and the directory keep a majority when a whole site fails. */
   public boolean outlivesASite(int replicas) {
-    return !sites.isEmpty() && Pool.SHARED.ring(this, replicas).outlivesARack();
+    return !openSites().isEmpty() && Pool.SHARED.ring(this, replicas).outlivesARack();
   }
 
   public Topology withLevel(int newLevel) {

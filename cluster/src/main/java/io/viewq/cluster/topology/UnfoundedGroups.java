@@ -37,7 +37,7 @@ record UnfoundedGroups(ClusterConfig cluster) {
   private boolean beginsEmpty(Topology map, int group) {
     return map.splitOf(group).isEmpty()
         && (cluster.isKnownToBeginEmpty()
-            || map.site(map.siteOf(group)).filter(site -> site.added() > 0).isPresent());
+            || map.site(map.namedSiteOf(group)).filter(site -> site.added() > 0).isPresent());
   }
 
   private static Placement without(List<NodeId> leaving, Placement group) {

@@ -99,7 +99,7 @@ public final class ZoneSets {
 
   /** The shared groups are like those of a site without a name. */
   private static Site homeOf(Topology map, int group) {
-    return map.site(map.siteOf(group))
+    return map.site(map.namedSiteOf(group))
         .orElseGet(() -> new Site("", 0, map.directory(), List.of(), 0, Map.of()));
   }
 

@@ -45,7 +45,7 @@ record NumbersChecker(Cluster cluster) implements Observer {
     if (split.isPresent()) {
       return split.filter(GroupSplit::isDecided).map(it -> "split " + it.version());
     }
-    return Optional.of(map.siteOf(group))
+    return Optional.of(map.namedSiteOf(group))
         .filter(_ -> map.hasGroup(group))
         .map(name -> map.site(name).map(it -> name + " " + it.added()).orElse("first"));
   }

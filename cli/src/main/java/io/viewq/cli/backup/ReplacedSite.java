@@ -1,0 +1,48 @@
+package io.viewq.cli.backup;
+
+import static io.viewq.admin.CommandException.usage;
+
+import io.viewq.cluster.config.NodeConfig;
+import io.viewq.cluster.topology.Topology;
+import io.viewq.node.backup.Restorer;
+import io.viewq.node.directory.MapSeed;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A site whose nodes {@code viewq cluster replace-site} has replaced, as the map in one node's
+ * directory has it.
+ */
+record ReplacedSite(String name, NodeConfig node, Path home, Optional<Topology> seed) {
+  static ReplacedSite read(String name, NodeConfig node, Path home) {
+    return new ReplacedSite(name, node, home, new MapSeed(home, node.cluster().name()).read());
+  }
+
+  boolean hasNode() {
+    return seed.filter(map -> map.stayingAt(name).contains(node.self())).isPresent();
+  }
+
+  /** Returns the map, or says what must come first. */
+  Topology requireMap() {
+    Topology map = seed.filter(_ -> hasNode()).orElseThrow(() -> notReplaced(home, name));
+    if (map.stayingAt(name).stream()
+        .allMatch(it -> Restorer.groupsWithoutCopy(map, it).isEmpty())) {
+      throw notReplaced(home, name);
+    }
+    return map;
+  }
+
+  /** Returns the node's groups that wait for a backup, and that the restorer does not fill. */
+  List<Integer> leftEmptyBy(Restorer restorer) {
+    return Restorer.groupsWithoutCopy(requireMap(), node.self()).stream()
+        .filter(group -> !restorer.groups().contains(group))
+        .toList();
+  }
+
+  static RuntimeException notReplaced(Path directory, String name) {
+    return usage(
+        "%s has no new node of %s that waits for a backup. 'viewq cluster replace-site %2$s HOST:PORT,...' writes those nodes' directories; run it again if it was interrupted"
+            .formatted(directory, name));
+  }
+}
