@@ -64,9 +64,18 @@ public final class Inspector {
   private final HttpClient http;
 
   public Inspector(List<Address> nodes, Credentials credentials) {
+    this(nodes, credentials, credentials.httpClient());
+  }
+
+  private Inspector(List<Address> nodes, Credentials credentials, HttpClient http) {
     this.credentials = credentials;
-    this.http = credentials.httpClient();
+    this.http = http;
     this.nodes = nodes;
+  }
+
+  /** Returns one that asks only that node. */
+  public Inspector onlyAt(Address node) {
+    return new Inspector(List.of(node), credentials, http);
   }
 
   /** Whether each of many benches may ask each node: they ask in turn, and wait for the silent. */
@@ -116,6 +125,11 @@ public final class Inspector {
   /** Counts the connections that all nodes have open from clients. */
   public long countConnections() throws InterruptedException {
     return total("viewq_client_connections"::equals);
+  }
+
+  /** Counts the requests that the nodes' present processes have answered. */
+  public long countRequests() throws InterruptedException {
+    return total(series -> series.startsWith("viewq_request_duration_seconds_count"));
   }
 
   /** Adds up, over all nodes, the metrics whose series (a name with its labels) pass a test. */

@@ -16,6 +16,7 @@ import io.viewq.lab.cluster.ColdStores;
 import io.viewq.lab.cluster.Meter;
 import io.viewq.lab.cluster.PrivateNetwork;
 import io.viewq.lab.cluster.Relaunch;
+import io.viewq.lab.cluster.SpareCores;
 import io.viewq.lab.driver.Part;
 import io.viewq.lab.link.Access;
 import io.viewq.lab.load.Profile;
@@ -110,8 +111,15 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--rest",
       paramLabel = "DURATION",
-      description = "How long clients get to go back to a node after its return (default: 20s).")
+      description =
+          "The least time for clients to go back to a node after its return (default: 20s). The next trial waits until they have.")
   private Duration rest = Duration.ofSeconds(20);
+
+  @Option(
+      names = "--spare-cores",
+      paramLabel = "N",
+      description = "Keep N cores for a node that is started again, as if it had its own server.")
+  private int spareCores;
 
   @Option(
       names = "--node",
@@ -178,6 +186,9 @@ public final class BenchCommand implements Callable<Integer> {
     }
     if ((trials.isPresent() || victim != null) && scenario == null) {
       throw usage("--trials and --node need --scenario");
+    }
+    if (spareCores != 0 && (scenario == null || scenario.needsRunningCluster())) {
+      throw usage("--spare-cores needs a scenario that runs its own nodes");
     }
     if (!trialsAt.isEmpty() && parts == null) {
       throw usage("--trials-at needs --merge");
@@ -250,9 +261,10 @@ public final class BenchCommand implements Callable<Integer> {
           "--node takes no options of a temporary cluster, and needs a scenario that harms only one node");
     }
     Setup setup = checked(() -> setup(chosen));
+    SpareCores cores = SpareCores.reserve(spareCores);
     Job job =
         venue -> {
-          Outcome outcome = Stage.play(chosen.script(), setup, venue, progress()::println);
+          Outcome outcome = Stage.play(chosen.script(), setup, venue, cores, progress()::println);
           return print(
               ScenarioReport.of(
                   chosen.toString(), venue.credentials().security(), setup, venue.part(), outcome));
@@ -293,7 +305,8 @@ public final class BenchCommand implements Callable<Integer> {
         warmup.orElse(FULL_SIZE_WARMUP),
         measureFrom,
         duration.orElse(chosen.duration()),
-        rest);
+        rest,
+        spareCores);
   }
 
   private Workload workload() {

@@ -29,6 +29,9 @@ record ScenarioText(PrintWriter out) {
     if (hasFleet) {
       fleet(report);
     }
+    if (report.setup().spareCores() > 0) {
+      row("spare cores", report.setup().spareCores() + ", which only a returning node uses");
+    }
     out.println();
     outcome.scores().forEach(this::score);
     new SharedRows(out).nodes(outcome.nodes());

@@ -1,8 +1,7 @@
 package io.viewq.lab.cluster;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static io.viewq.lab.cluster.Programs.run;
 
-import io.viewq.admin.ClusterException;
 import io.viewq.cluster.config.Address;
 import java.io.IOException;
 import java.time.Duration;
@@ -155,14 +154,5 @@ public final class PrivateNetwork {
 
   private static String host(int node) {
     return "127.0.1." + (1 + node);
-  }
-
-  private static String run(String... command) throws IOException, InterruptedException {
-    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
-    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-    if (process.waitFor() != 0) {
-      throw new ClusterException(command[0] + " failed: " + output.strip());
-    }
-    return output;
   }
 }

@@ -52,7 +52,7 @@ enum Restarts implements Script {
     trial.stop(node);
     Thread.sleep(stage.setup().duration());
     outage.beginReturn();
-    stage.cluster().start();
+    stage.restartNodes();
     Set<String> kinds = new ConcurrentSkipListSet<>();
     long errors =
         stage

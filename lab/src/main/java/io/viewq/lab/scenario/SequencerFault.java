@@ -12,9 +12,9 @@ import java.util.List;
 
 /** The busiest sequencer's node fails, for long enough to be removed, and then returns. */
 enum SequencerFault implements Script {
-  SILENT(120, 250),
+  SILENT(60, 150),
   SILENT_FOR_PYTHON(250, 400),
-  KILLED(120, 250),
+  KILLED(60, 150),
   KILLED_WITH_MANY_GROUPS(400, 600);
 
   private final int medianMillis;

@@ -24,6 +24,7 @@ enum SlowSequencer implements Script {
   private static final Duration RUNNING = Duration.ofMillis(10);
   private static final Duration ROUND_TRIP = Duration.ofMillis(300);
   private static final int LOST_PERCENT = 10;
+  private static final int TARGET_MILLIS = 250;
 
   boolean needsPrivateNetwork() {
     return this != CPU && this != DISK;
@@ -45,18 +46,29 @@ enum SlowSequencer implements Script {
           Waits late =
               stage.waitsDuring(
                   it -> it.dueNanos() >= graceEndNanos, () -> slow(stage, trial.harm(victim)));
-          stage.gauge("longest wait in the first 5 s, ms").record(early.close().longestMillis());
-          stage.gauge("longest wait from then, ms").atMost(500).record(late.longestMillis());
+          stage
+              .gauge("longest wait in the first 5 s, ms")
+              .atMost(TARGET_MILLIS)
+              .record(early.close().longestMillis());
+          stage
+              .gauge("longest wait from then, ms")
+              .atMost(TARGET_MILLIS)
+              .record(late.longestMillis());
           stage.gauge("normal p99, ms").record(normal.p99Millis());
           stage
               .gauge("p99 after 5 s, times normal")
               .atMost(2)
               .record(late.p99Millis() / normal.p99Millis());
           Waits after = stage.waitsDuring(trial::restoreAndRest);
-          stage.gauge("longest wait at the return, ms").atMost(500).record(after.longestMillis());
+          stage
+              .gauge("longest wait at the return, ms")
+              .atMost(TARGET_MILLIS)
+              .record(after.longestMillis());
+          // A narrow link looks well while it leads nothing, so a fault that lasts is tried once
+          // more.
           stage
               .gauge("most changes of sequencer in a group")
-              .atMost(2)
+              .atMost(this == LINK ? 4 : 2)
               .count(trial.views().mostChangesOfSequencerInAGroup());
         });
   }

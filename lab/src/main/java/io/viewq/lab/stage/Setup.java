@@ -11,7 +11,8 @@ import java.time.Instant;
  * @param rate the fleet's operations a second, in an open loop
  * @param measureFrom the warm-up goes on until then
  * @param duration how long the scenario's fault or load lasts
- * @param rest how long clients get to go back to a node that has its groups again
+ * @param rest the least time that clients get to go back to a node that has its groups again
+ * @param spareCores how many cores only a returning node uses
  */
 public record Setup(
     Workload workload,
@@ -21,7 +22,8 @@ public record Setup(
     Duration warmup,
     Instant measureFrom,
     Duration duration,
-    Duration rest) {
+    Duration rest,
+    int spareCores) {
   /** The size of the site that the targets are for. */
   public static final int FULL_DEVICES = 40_000;
 
@@ -53,6 +55,7 @@ public record Setup(
         warmup,
         measureFrom,
         duration,
-        rest);
+        rest,
+        spareCores);
   }
 }

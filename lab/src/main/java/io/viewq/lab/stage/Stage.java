@@ -11,6 +11,7 @@ import io.viewq.cluster.config.Address;
 import io.viewq.cluster.config.Durations;
 import io.viewq.lab.cluster.Meter;
 import io.viewq.lab.cluster.PrivateNetwork;
+import io.viewq.lab.cluster.SpareCores;
 import io.viewq.lab.driver.Drivers;
 import io.viewq.lab.link.Access;
 import io.viewq.lab.load.Profile;
@@ -40,6 +41,9 @@ public final class Stage {
   private static final Duration POLL = Duration.ofMillis(200);
   private static final Duration SETTLE_LIMIT = Duration.ofMinutes(2);
 
+  /** Clients take up to half of this to go back. They never do if their groups have moved. */
+  private static final Duration RETURN_LIMIT = Duration.ofMinutes(1);
+
   /** Something that takes time. */
   public interface Action {
     void run() throws IOException, InterruptedException;
@@ -52,6 +56,7 @@ public final class Stage {
 
   private final Setup setup;
   private final TargetCluster venue;
+  private final SpareCores spareCores;
   private final Consumer<String> progress;
   private final Inspector inspector;
   private final Drivers drivers = new Drivers();
@@ -62,11 +67,14 @@ public final class Stage {
   private Loading loading = Loading.NONE;
   private List<Meter> meters = List.of();
   private @Nullable EventFollower follower;
+  private @Nullable ClientSpread firstSpread;
   private long warmMillis;
   private long connections;
   private long checkedBesides;
 
-  private Stage(Setup setup, TargetCluster venue, Consumer<String> progress) {
+  private Stage(
+      Setup setup, TargetCluster venue, SpareCores spareCores, Consumer<String> progress) {
+    this.spareCores = spareCores;
     this.setup = setup;
     this.venue = venue;
     this.progress = progress;
@@ -75,9 +83,13 @@ public final class Stage {
 
   /** Plays a script on a cluster that is ready. One that breaks off still has an outcome. */
   public static Outcome play(
-      Script script, Setup setup, TargetCluster venue, Consumer<String> progress)
+      Script script,
+      Setup setup,
+      TargetCluster venue,
+      SpareCores spareCores,
+      Consumer<String> progress)
       throws IOException, InterruptedException {
-    Stage stage = new Stage(setup, venue, progress);
+    Stage stage = new Stage(setup, venue, spareCores, progress);
     try (Drivers drivers = stage.drivers) {
       try {
         script.play(stage);
@@ -155,17 +167,52 @@ public final class Stage {
     meters = venue.meters();
   }
 
-  /** Plays the steps once for each trial, each time from a whole and settled cluster. */
+  /**
+   * Plays the steps once for each trial, each time from a whole and settled cluster whose clients
+   * are where they were at first.
+   */
   public void trials(Trial.Steps steps) throws IOException, InterruptedException {
     for (int number = 1; number <= setup.trials(); number++) {
       progress.accept("Trial %d of %d".formatted(number, setup.trials()));
       awaitSettled();
-      Trial trial = new Trial(this);
+      ClientSpread spread = spread();
+      firstSpread = firstSpread == null ? spread : firstSpread;
+      Trial trial = new Trial(this, /* isLast= */ number == setup.trials());
       markTrial(System.currentTimeMillis());
       steps.play(trial);
       trial.restore();
       gauge("healthy members removed").atMost(0).count(trial.healthyMembersRemoved());
+      if (!trial.harmed().isEmpty()) {
+        gauge("the fleet's connections that the fault hit")
+            .count(trial.harmed().stream().mapToLong(it -> spread.at(it).connections()).sum());
+      }
+      trial.awaitClients();
+      spareCores.vacate();
     }
+  }
+
+  /** Starts the nodes that are stopped, and waits until all are ready. */
+  public void restartNodes() throws IOException, InterruptedException {
+    spareCores.restart(cluster());
+  }
+
+  /** Waits until those nodes have as many clients as before the first trial, or says that not. */
+  void awaitClientsOf(List<Address> nodes) throws InterruptedException {
+    ClientSpread first = requireNonNull(firstSpread);
+    Instant deadline = Instant.now().plus(RETURN_LIMIT);
+    while (!nodes.isEmpty()) {
+      ClientSpread now = spread();
+      if (nodes.stream().allMatch(node -> now.hasRegained(node, first))) {
+        return;
+      } else if (Instant.now().isAfter(deadline)) {
+        progress.accept("  some clients have not gone back, so the next fault hits fewer");
+        return;
+      }
+    }
+  }
+
+  private ClientSpread spread() throws InterruptedException {
+    return ClientSpread.of(inspector.isCheapToPoll() ? venue.nodes() : List.of(), inspector);
   }
 
   public void markTrial(long wallMillis) {

@@ -3,13 +3,13 @@ package io.viewq.lab.stage;
 import io.viewq.admin.ClusterException;
 import io.viewq.admin.local.Inspector.View;
 import io.viewq.admin.local.LocalNode;
+import io.viewq.cluster.config.Address;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** One round of a scenario, which knows whom it has harmed and how the groups stood before. */
 public final class Trial {
@@ -17,22 +17,26 @@ public final class Trial {
 
   private final Stage stage;
   private final Map<Integer, View> viewsBefore;
-  private final Set<String> harmed = new HashSet<>();
+  private final Map<String, Address> harmed = new HashMap<>();
   private final List<LocalNode> silenced = new ArrayList<>();
+
+  /** Whether another trial follows, for which the clients have yet to go back. */
+  private boolean mustAwaitClients;
 
   /** What happens in each trial. */
   public interface Steps {
     void play(Trial trial) throws IOException, InterruptedException;
   }
 
-  Trial(Stage stage) throws InterruptedException {
+  Trial(Stage stage, boolean isLast) throws InterruptedException {
+    mustAwaitClients = !isLast;
     this.stage = stage;
     viewsBefore = stage.inspector().views();
   }
 
   /** Marks a node as not healthy, so that its groups may remove it. */
   public LocalNode harm(LocalNode node) {
-    harmed.add(node.name());
+    harmed.put(node.name(), node.address());
     return node;
   }
 
@@ -62,7 +66,7 @@ public final class Trial {
       }
     }
     silenced.clear();
-    stage.cluster().start();
+    stage.restartNodes();
     stage.awaitSettled();
   }
 
@@ -70,6 +74,18 @@ public final class Trial {
   public void restoreAndRest() throws IOException, InterruptedException {
     restore();
     Thread.sleep(stage.setup().rest());
+    awaitClients();
+  }
+
+  void awaitClients() throws InterruptedException {
+    if (mustAwaitClients) {
+      mustAwaitClients = false;
+      stage.awaitClientsOf(harmed());
+    }
+  }
+
+  List<Address> harmed() {
+    return List.copyOf(harmed.values());
   }
 
   /** Returns the views since the trial began. */
@@ -78,10 +94,10 @@ public final class Trial {
   }
 
   public long takeoversFromHealthyNodes() throws InterruptedException {
-    return views().takeoversExceptFrom(harmed);
+    return views().takeoversExceptFrom(harmed.keySet());
   }
 
   long healthyMembersRemoved() throws InterruptedException {
-    return views().membersRemovedExcept(harmed);
+    return views().membersRemovedExcept(harmed.keySet());
   }
 }
