@@ -15,7 +15,6 @@ import java.util.function.Predicate;
  * them.
  */
 final class AwaitedResults {
-  private record OperationId(String session, long seq) {}
 
   private record Waiting(Call call, boolean isRetry) {}
 

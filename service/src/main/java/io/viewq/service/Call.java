@@ -92,6 +92,9 @@ public abstract class Call implements Caller {
   boolean isProbe;
   @Nullable List<Call> duplicates;
 
+  /** For {@link Waiters}: when it was asked, in the group's elapsed time, as its probes say. */
+  long loggedAskedMillis;
+
   // The rest is for the dispatcher's thread too.
   private @Nullable Admission admission;
   private long copyExpiryMillis = Long.MIN_VALUE;

@@ -411,6 +411,8 @@ public final class Dispatcher implements Application {
       service.observe(message, outcome, messages.get(i).remaining());
       if (delivery.local()) {
         service.ordered().delivered(message.tag(), outcome);
+      } else {
+        service.ordered().deliveredFromOther(message, outcome);
       }
     }
     if (zoneSource != null && state.forkIfDue(zoneSource)) {

@@ -13,6 +13,7 @@ import io.viewq.state.RequestTiming;
 import io.viewq.state.StateMachine;
 import io.viewq.state.StateReplies;
 import io.viewq.state.sessions.OperationVerdict;
+import io.viewq.state.tasks.Instruction;
 import io.viewq.state.tasks.StoredResult;
 import io.viewq.state.validation.ValidRequest;
 import java.util.ArrayDeque;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +77,7 @@ final class OrderedCalls {
   private final Pipelines pipelines = new Pipelines();
   private final Consumer<Call> sendAgain = this::sendAgain;
   private final Consumer<Call> lose = this::lose;
+  private final ToLongBiFunction<String, String> claimable;
   private final Consumer<Call> enqueue = this::enqueue;
 
   private boolean isOrderSlow;
@@ -101,6 +104,7 @@ final class OrderedCalls {
     this.standing = standing;
     this.waiters = waiters;
     this.state = state;
+    this.claimable = state::claimableAfterRecalls;
 
     this.sentMessages = shared.sentMessages();
     this.disk = shared.disk();
@@ -160,6 +164,23 @@ final class OrderedCalls {
     answerSizes.delivered(message, messageBytes);
     hasMessageChangedTasks = state.eventsEnd() != eventsEnd;
     eventsEnd = state.eventsEnd();
+  }
+
+  /** Takes note of another replica's message, which has just been applied. */
+  void deliveredFromOther(Ordered message, Outcome outcome) {
+    boolean foundNothing = Outcome.NONE.equals(outcome);
+    if ((foundNothing || waiters.hasParked())
+        && message instanceof Ordered.Operation probe
+        && probe.isProbe()
+        && probe.instruction() instanceof Instruction.Take take) {
+      var place =
+          new OtherWaiters.Place(
+              probe.terms().askedMillis(), new OperationId(probe.session(), probe.seq()));
+      List<QueueName> queues =
+          take.queues().stream().map(queue -> new QueueName(probe.zone(), queue)).toList();
+      waiters.noteOthersProbe(
+          new OtherWaiters.Claim(place, queues, Math.max(1, take.max()), nowMillis), foundNothing);
+    }
   }
 
   /** Answers those who wait for one of this process's messages, which has just been applied. */
@@ -246,11 +267,13 @@ final class OrderedCalls {
   void viewChanged() {
     resumedMillis = clock.monotonicMillis();
     sentMessages.resume();
+    waiters.others().forgetAll(); // Their nodes may be gone.
   }
 
   void snapshotInstalled() {
     sentMessages.loseAll(this::awaitExpiry);
     waiters.results.sendAgainIf(_ -> true);
+    waiters.others().forgetAll();
   }
 
   /** Nothing more will be delivered, so what is in flight must give back its share of the node. */
@@ -306,7 +329,7 @@ final class OrderedCalls {
     releaseDeferred(nowMillis);
     // Parked claims go first, as they have waited longer than any that is pending.
     if (waiters.hasPromisingQueues()) {
-      waiters.wake(state::claimableAfterRecalls, enqueue);
+      waiters.wake(claimable, enqueue, nowMillis);
     }
     sendQueued();
   }
@@ -432,14 +455,15 @@ final class OrderedCalls {
   }
 
   private void multicast(Kind kind, Call call) {
-    long offsetMillis = state.elapsedAt(timerSender.groupMillisAt(nowMillis)) - nowMillis;
-    long askedMillis = Math.max(0, call.askedMillis() + offsetMillis);
-    long expiresMillis = Math.max(0, call.expiryMillis(nowMillis) + offsetMillis);
+    call.loggedAskedMillis = elapsedAt(call.askedMillis());
     sentMessages.send(
         kind,
         call,
         new RequestTiming(
-            askedMillis, expiresMillis, pipelines.send(call), timerSender.wallOffsetIfNeeded()),
+            call.loggedAskedMillis,
+            elapsedAt(call.expiryMillis(nowMillis)),
+            pipelines.send(call),
+            timerSender.wallOffsetIfNeeded()),
         nowMillis);
   }
 
@@ -449,8 +473,12 @@ final class OrderedCalls {
    */
   private boolean routeWaitingClaim(Call call) {
     boolean mayWait = nowMillis < call.waitEndMillis();
+    boolean mayPark = mayWait && (call.wasMulticast() || !waiters.isContested(call));
     if (call.isAbandoned()
-        || (mayWait && state.forecasts().wouldFindNothing(call.request(), groupMillis()))) {
+        || (mayPark && state.forecasts().wouldFindNothing(call.request(), groupMillis()))) {
+      if (!call.wasMulticast()) {
+        call.loggedAskedMillis = elapsedAt(call.askedMillis());
+      }
       waitOn(call);
       return false;
     }
@@ -521,6 +549,11 @@ final class OrderedCalls {
   /** Ends a call for which a serving replica found no room in time. */
   private static void shed(Call call) {
     call.refuse(Refusals.OVERLOADED);
+  }
+
+  /** Turns a time of this node's monotonic clock into the group's elapsed time. */
+  private long elapsedAt(long millis) {
+    return Math.max(0, state.elapsedAt(groupMillis()) + (millis - nowMillis));
   }
 
   private long groupMillis() {

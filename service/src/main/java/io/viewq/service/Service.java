@@ -233,6 +233,7 @@ final class Service {
     }
     timerSender.sendIfDueBy(standing.groupMillis());
     directory.tick();
+    waiters.others().expire(clock.monotonicMillis());
   }
 
   void drain() {

@@ -1,16 +1,20 @@
 package io.viewq.service;
 
 import io.viewq.protocol.wire.Reply;
+import io.viewq.service.OtherWaiters.Place;
 import io.viewq.state.StateMachine;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -23,11 +27,14 @@ import java.util.function.ToLongBiFunction;
  *
  * <p>A queue with tasks wakes only as many claims as it can satisfy, counting those already on
  * their way. A woken claim <em>probes</em>: it is multicast, and parks again if it lost the race.
+ * Tasks are left to the {@link OtherWaiters} that have waited longer.
  */
 final class Waiters implements StateMachine.Listener {
-  private record QueueName(String zone, String queue) {}
-
-  private record OperationId(String session, long seq) {}
+  /**
+   * Tasks are left to claims on other replicas for this long, and until the next tick. Those
+   * claims' callers may have left, or their nodes may be slow.
+   */
+  static final long LEAVING_MILLIS = 30;
 
   /** They hear of the same changes, and their waits end for the same reasons. */
   final WaitingReaders readers = new WaitingReaders();
@@ -46,6 +53,11 @@ final class Waiters implements StateMachine.Listener {
   /** How many of each queue's tasks the claims that were woken for it may take. */
   private final Map<QueueName, Long> spokenFor = new HashMap<>();
 
+  private final OtherWaiters others = new OtherWaiters(this::lookAgain);
+
+  /** Since when each queue has had tasks that a claim here leaves to others. */
+  private final SequencedMap<QueueName, Long> leftSinceMillis = new LinkedHashMap<>();
+
   /** Claims whose wait has ended for any reason but a task. */
   private final Queue<Call> unparked = new ArrayDeque<>();
 
@@ -56,6 +68,8 @@ final class Waiters implements StateMachine.Listener {
   void park(Call call) {
     boolean lostRace = wokenFor.containsKey(call);
     endProbe(call, false);
+    others.remove(operationOf(call)); // A copy that its client has given up.
+
     for (String queue : queuesOf(call)) {
       byQueue.add(new QueueName(call.zone(), queue), call, lostRace);
     }
@@ -75,27 +89,74 @@ final class Waiters implements StateMachine.Listener {
   }
 
   /** Unparks claims for the tasks that have turned up, and hands each over to be multicast. */
-  void wake(ToLongBiFunction<String, String> claimable, Consumer<Call> probe) {
+  void wake(ToLongBiFunction<String, String> claimable, Consumer<Call> probe, long nowMillis) {
+    leftSinceMillis.forEach(
+        (name, millis) -> {
+          if (nowMillis - millis >= LEAVING_MILLIS) {
+            promising.add(name);
+          }
+        });
     while (!promising.isEmpty()) {
       QueueName name = promising.removeFirst();
-      long tasks = claimable.applyAsLong(name.zone(), name.queue());
-      while (byQueue.has(name) && spokenFor.getOrDefault(name, 0L) < tasks) {
-        Call call = byQueue.get(name).getFirst();
-        unpark(call);
-        if (call.isAbandoned()) {
-          call.end();
-        } else {
-          wokenFor.put(call, name);
-          spokenFor.merge(name, appetiteOf(call), Long::sum);
-          probe.accept(call);
-        }
+      if (wakeFor(name, claimable.applyAsLong(name.zone(), name.queue()), probe)) {
+        leftSinceMillis.remove(name);
+      } else if (nowMillis - leftSinceMillis.computeIfAbsent(name, _ -> nowMillis)
+          >= LEAVING_MILLIS) {
+        others.forgetAllOf(name);
       }
     }
   }
 
+  /** Returns false if it has left tasks to other replicas that a claim here could take. */
+  private boolean wakeFor(QueueName name, long tasks, Consumer<Call> probe) {
+    Iterator<OtherWaiters.Claim> elsewhere = others.waitingFor(name);
+    OtherWaiters.Claim other = elsewhere.hasNext() ? elsewhere.next() : null;
+    long left = 0;
+    while (byQueue.has(name) && spokenFor.getOrDefault(name, 0L) < tasks) {
+      Call call = byQueue.get(name).getFirst();
+      if (spokenFor.getOrDefault(name, 0L) + left >= tasks) {
+        return false;
+      } else if (other != null && Place.ORDER.compare(other.place(), placeOf(call)) < 0) {
+        left += other.appetite();
+        other = elsewhere.hasNext() ? elsewhere.next() : null;
+      } else if (call.isAbandoned()) {
+        unpark(call);
+        call.end();
+      } else {
+        unpark(call);
+        wokenFor.put(call, name);
+        spokenFor.merge(name, appetiteOf(call), Long::sum);
+        probe.accept(call);
+      }
+    }
+    return true;
+  }
+
+  /** Whether a claim should probe before it first parks, so that other replicas know its place. */
+  boolean isContested(Call call) {
+    return others.sharesAny(call.zone(), call.request().claimQueues());
+  }
+
+  /** Whether {@link #noteOthersProbe} has any use for a probe that has found a task. */
+  boolean hasParked() {
+    return !waitEnds.isEmpty();
+  }
+
+  void noteOthersProbe(OtherWaiters.Claim claim, boolean foundNothing) {
+    others.noteProbe(claim);
+    if (foundNothing && !byOperation.has(claim.place().id())) {
+      others.add(claim);
+      claim.queues().forEach(this::lookAgain);
+    }
+  }
+
+  OtherWaiters others() {
+    return others;
+  }
+
   /** Whether {@link #wake} has anything to look at. */
   boolean hasPromisingQueues() {
-    return !promising.isEmpty();
+    return !promising.isEmpty() || !leftSinceMillis.isEmpty();
   }
 
   boolean hasAny() {
@@ -139,8 +200,10 @@ final class Waiters implements StateMachine.Listener {
 
   @Override
   public void decided(String session, long seq) {
-    if (!waitEnds.isEmpty()) {
-      endWaits(byOperation.get(new OperationId(session, seq)));
+    if (!waitEnds.isEmpty() || !others.isEmpty()) {
+      OperationId id = new OperationId(session, seq);
+      endWaits(byOperation.get(id));
+      others.remove(id);
     }
   }
 
@@ -152,6 +215,17 @@ final class Waiters implements StateMachine.Listener {
   @Override
   public void superseded(String session) {
     endWaits(bySession.get(session));
+  }
+
+  /** A claim elsewhere has gone, so the next gets its own time to take a task. */
+  private void lookAgain(QueueName name) {
+    if (leftSinceMillis.remove(name) != null) {
+      markPromising(name);
+    }
+  }
+
+  private static Place placeOf(Call call) {
+    return new Place(call.loggedAskedMillis, operationOf(call));
   }
 
   private void markPromising(QueueName name) {

@@ -1,0 +1,3 @@
+package io.viewq.service;
+
+record OperationId(String session, long seq) {}

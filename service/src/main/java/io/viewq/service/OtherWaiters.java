@@ -1,0 +1,140 @@
+package io.viewq.service;
+
+import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingLong;
+
+import io.viewq.protocol.Limits;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.SequencedMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The claims that are parked on other replicas, as far as the log shows them: a probe that finds
+ * nothing parks again where it came from. Without this, the replica that hears of a task first
+ * would always get it. Like the {@link Waiters}, it only steers calls, so it may be wrong or
+ * forget. See journal/decisions/waiting-at-any-node.md.
+ */
+final class OtherWaiters {
+  /** Further claims compete by their speed, until older ones have made room. */
+  private static final int MOST_CLAIMS = 4_096;
+
+  private static final int MOST_SHARED_QUEUES = 1_024;
+
+  /** A queue counts as shared for this long after a probe, which should outlast a device's task. */
+  private static final long SHARED_MILLIS = 300_000;
+
+  /**
+   * A claim's place among all that wait, on which the replicas agree.
+   *
+   * @param askedMillis as in its last {@link io.viewq.state.RequestTiming}
+   */
+  record Place(long askedMillis, OperationId id) {
+    static final Comparator<Place> ORDER =
+        comparingLong(Place::askedMillis)
+            .thenComparing(place -> place.id().session())
+            .thenComparingLong(place -> place.id().seq());
+  }
+
+  /** One claim, which may take that many tasks. */
+  record Claim(Place place, List<QueueName> queues, int appetite, long heardMillis) {}
+
+  /** In the order in which they were heard of. */
+  private final SequencedMap<OperationId, Claim> byOperation = new LinkedHashMap<>();
+
+  private final Map<QueueName, NavigableSet<Claim>> byQueue = new HashMap<>();
+
+  /** When another replica last probed each, oldest first. */
+  private final SequencedMap<QueueName, Long> probedMillis = new LinkedHashMap<>();
+
+  private final Consumer<QueueName> onLeft;
+
+  /** Takes who hears that a claim has stopped waiting for a queue. */
+  OtherWaiters(Consumer<QueueName> onLeft) {
+    this.onLeft = onLeft;
+  }
+
+  boolean isEmpty() {
+    return byOperation.isEmpty();
+  }
+
+  void noteProbe(Claim claim) {
+    claim.queues().forEach(queue -> probedMillis.putLast(queue, claim.heardMillis()));
+    while (probedMillis.size() > MOST_SHARED_QUEUES) {
+      probedMillis.pollFirstEntry();
+    }
+  }
+
+  void add(Claim claim) {
+    unlist(byOperation.remove(claim.place().id()));
+    if (byOperation.size() < MOST_CLAIMS) {
+      byOperation.put(claim.place().id(), claim);
+      for (QueueName queue : claim.queues()) {
+        byQueue
+            .computeIfAbsent(queue, _ -> new TreeSet<>(comparing(Claim::place, Place.ORDER)))
+            .add(claim);
+      }
+    }
+  }
+
+  void remove(OperationId id) {
+    Claim claim = byOperation.remove(id);
+    if (claim != null) {
+      unlist(claim);
+      claim.queues().forEach(onLeft);
+    }
+  }
+
+  /** Whether claims on any of these queues have lately come to another replica. */
+  boolean sharesAny(String zone, List<String> queues) {
+    return !probedMillis.isEmpty()
+        && queues.stream().anyMatch(queue -> probedMillis.containsKey(new QueueName(zone, queue)));
+  }
+
+  /** Returns those that wait for a queue, the longest first. */
+  Iterator<Claim> waitingFor(QueueName queue) {
+    NavigableSet<Claim> claims = byQueue.get(queue);
+    return claims == null ? Collections.emptyIterator() : claims.iterator();
+  }
+
+  void forgetAllOf(QueueName queue) {
+    while (byQueue.containsKey(queue)) {
+      remove(byQueue.get(queue).getFirst().place().id());
+    }
+  }
+
+  void forgetAll() {
+    while (!isEmpty()) {
+      remove(byOperation.firstEntry().getKey());
+    }
+  }
+
+  /** The log does not show that a claim's caller has left. */
+  void expire(long nowMillis) {
+    while (!isEmpty()
+        && nowMillis - byOperation.firstEntry().getValue().heardMillis() > Limits.WAIT_MILLIS) {
+      remove(byOperation.firstEntry().getKey());
+    }
+    while (!probedMillis.isEmpty()
+        && nowMillis - probedMillis.firstEntry().getValue() > SHARED_MILLIS) {
+      probedMillis.pollFirstEntry();
+    }
+  }
+
+  private void unlist(@Nullable Claim claim) {
+    if (claim != null) {
+      for (QueueName queue : claim.queues()) {
+        byQueue.computeIfPresent(
+            queue, (_, claims) -> claims.remove(claim) && claims.isEmpty() ? null : claims);
+      }
+    }
+  }
+}

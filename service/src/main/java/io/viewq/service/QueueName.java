@@ -1,0 +1,3 @@
+package io.viewq.service;
+
+record QueueName(String zone, String queue) {}
