@@ -64,6 +64,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [Stampedes](decisions/stampedes.md)
 - [The CPU of a request outside the state machine](decisions/request-path.md)
 - [The apply path](decisions/apply-path.md)
+- [The claim that has waited longest gets the task, at any node](decisions/waiting-at-any-node.md)
 - [The garbage collector](decisions/garbage-collector.md)
 - [Thread layout](decisions/threads.md)
 - [What a request costs over HTTP](decisions/http-cost.md)
