@@ -162,9 +162,9 @@ public final class RowReader {
     advance(unsignedInt());
   }
 
-  /** Whether all that has not been read is these bytes. */
-  public boolean isRest(byte[] expected) {
-    return Arrays.equals(bytes, offset, end, expected, 0, expected.length);
+  /** Reads what {@link #part} would return, and returns whether it is these bytes. */
+  public boolean isPart(byte[] expected) {
+    return Arrays.equals(bytes, advance(unsignedInt()), offset, expected, 0, expected.length);
   }
 
   /** Passes over an optional text, and returns whether it was there. */

@@ -28,6 +28,14 @@ public final class RowWriter {
     bytes = new byte[capacity];
   }
 
+  /** Goes on after a row. It copies the array before it adds anything. */
+  public static RowWriter after(byte[] row) {
+    RowWriter out = new RowWriter(0);
+    out.bytes = row;
+    out.size = row.length;
+    return out;
+  }
+
   /** Appends any long; those from 0 to 127 take one byte, and negative ones ten. */
   public RowWriter unsigned(long value) {
     reserve(MAX_VARINT_BYTES);
@@ -125,6 +133,22 @@ public final class RowWriter {
     raw(other.bytes, 0, other.size);
     other.clear();
     return this;
+  }
+
+  /** Begins what {@link RowReader#part} reads. Returns what {@link #endPart} takes. */
+  public int beginPart() {
+    return unsigned(0).size;
+  }
+
+  public void endPart(int start) {
+    fillIn(start - 1, size - start);
+  }
+
+  /** Makes room for that many bytes in all, and no more. */
+  public void resize(int capacity) {
+    if (capacity != bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(size, capacity));
+    }
   }
 
   /** Drops all but that many bytes. */

@@ -7,54 +7,97 @@ final class Entries {
   /** Among a billion keys, one look-up in a thousand then reads a block in vain. */
   static final int HASH_BITS = 40;
 
-  private static final int PLACE_BITS = Long.SIZE - 1 - HASH_BITS;
+  /** Each hash, and then its block. */
+  private long[] pairs;
 
-  private long[] hashes;
-  private long[] blocks;
   private int size;
 
   Entries(int capacity) {
-    hashes = new long[capacity];
-    blocks = new long[capacity];
+    pairs = new long[2 * capacity];
   }
 
   int size() {
     return size;
   }
 
+  int capacity() {
+    return pairs.length / 2;
+  }
+
   long hash(int place) {
-    return hashes[place];
+    return pairs[2 * place];
   }
 
   long block(int place) {
-    return blocks[place];
+    return pairs[2 * place + 1];
   }
 
   void add(long hash, long block) {
-    if (size == hashes.length) {
-      hashes = Arrays.copyOf(hashes, 2 * size + 1);
-      blocks = Arrays.copyOf(blocks, 2 * size + 1);
+    if (size == capacity()) {
+      pairs = Arrays.copyOf(pairs, 2 * Math.max(2 * size, 2));
     }
-    hashes[size] = hash;
-    blocks[size++] = block;
+    set(size++, hash, block);
   }
 
   void addAll(Entries other, int from, int to) {
     for (int place = from; place < to; place++) {
-      add(other.hashes[place], other.blocks[place]);
+      add(other.hash(place), other.block(place));
     }
   }
 
-  /** Returns them in the order of their hashes. */
-  Entries sorted() {
-    long[] order = new long[size];
-    Arrays.setAll(order, place -> hashes[place] << PLACE_BITS | place);
-    Arrays.sort(order);
-    Entries sorted = new Entries(size);
-    for (long entry : order) {
-      sorted.add(entry >>> PLACE_BITS, blocks[(int) (entry & ((1 << PLACE_BITS) - 1))]);
+  Entries clear() {
+    size = 0;
+    return this;
+  }
+
+  /** Empties it, and gives back its room if most of that was unused. */
+  void clearForAsMany() {
+    if (size < capacity() / 4) {
+      pairs = new long[2 * size];
     }
+    size = 0;
+  }
+
+  /**
+   * Returns them in the order of their hashes. Those are salted, so they are spread evenly, and
+   * their upper bits alone leave only neighbours to exchange.
+   */
+  Entries sorted() {
+    int[] starts = new int[size + 1];
+    for (int place = 0; place < size; place++) {
+      starts[expectedPlace(hash(place)) + 1]++;
+    }
+    for (int place = 0; place < size; place++) {
+      starts[place + 1] += starts[place];
+    }
+    Entries sorted = new Entries(size);
+    sorted.size = size;
+    for (int place = 0; place < size; place++) {
+      sorted.set(starts[expectedPlace(hash(place))]++, hash(place), block(place));
+    }
+    sorted.sortByInsertion();
     return sorted;
+  }
+
+  private int expectedPlace(long hash) {
+    return (int) ((hash * size) >>> HASH_BITS);
+  }
+
+  private void sortByInsertion() {
+    for (int place = 1; place < size; place++) {
+      long hash = hash(place);
+      long block = block(place);
+      int to = place;
+      for (; to > 0 && hash(to - 1) > hash; to--) {
+        set(to, hash(to - 1), block(to - 1));
+      }
+      set(to, hash, block);
+    }
+  }
+
+  private void set(int place, long hash, long block) {
+    pairs[2 * place] = hash;
+    pairs[2 * place + 1] = block;
   }
 
   /** Merges another sorted list into this sorted one. */
@@ -62,22 +105,26 @@ final class Entries {
     int ours = size;
     addAll(other, 0, other.size);
     for (int theirs = other.size, to = size - 1; theirs > 0; to--) {
-      boolean isOurs = ours > 0 && hashes[ours - 1] > other.hashes[theirs - 1];
+      boolean isOurs = ours > 0 && hash(ours - 1) > other.hash(theirs - 1);
       Entries from = isOurs ? this : other;
       int place = isOurs ? --ours : --theirs;
-      hashes[to] = from.hashes[place];
-      blocks[to] = from.blocks[place];
+      set(to, from.hash(place), from.block(place));
     }
   }
 
   /** Returns the distinct blocks that are live, highest first. */
   long[] liveBlocksDescending(HashIndex.Blocks all) {
-    return Arrays.stream(blocks, 0, size)
-        .filter(all::isLive)
-        .map(block -> -block)
-        .sorted()
-        .distinct()
-        .map(block -> -block)
-        .toArray();
+    long[] ascending = new long[size];
+    Arrays.setAll(ascending, this::block);
+    Arrays.sort(ascending);
+    long[] live = new long[size];
+    int count = 0;
+    for (int place = size - 1; place >= 0; place--) {
+      if ((place == 0 || ascending[place - 1] != ascending[place])
+          && all.isLive(ascending[place])) {
+        live[count++] = ascending[place];
+      }
+    }
+    return count == size ? live : Arrays.copyOf(live, count);
   }
 }

@@ -56,7 +56,7 @@ public final class HashIndex {
   private static final int CACHE_BYTES_PER_RECENT_ENTRY = 512;
 
   /** Only writing a segment prunes {@link Repeats}. */
-  private static final int MOST_RECENT_REPEATS = 4;
+  private static final int MOST_RECENT_REPEATS = 3;
 
   /** The further steps that each write-back then takes, which cost it a few milliseconds. */
   private static final int STEPS_WHILE_MOSTLY_DEAD = 8;
@@ -77,7 +77,11 @@ public final class HashIndex {
   private final List<HashSegment> segments = new ArrayList<>();
 
   private long lastSegmentNumber;
-  private RecentEntries recent = new RecentEntries(0);
+  private final RecentEntries recent = new RecentEntries();
+
+  /** Whether a look-up has met {@link #MOST_RECENT_REPEATS} of them. */
+  private boolean hasMetRepeats;
+
   private long highestBlock;
   private int additionsSinceStep;
   private byte[] writtenHead;
@@ -111,14 +115,14 @@ public final class HashIndex {
   }
 
   public void add(Key key, long block) {
-    int repeats = recent.add(hashOf(key), block);
+    recent.add(hashOf(key), block);
     highestBlock = Math.max(highestBlock, block);
     long most = cache.capacityBytes() / CACHE_BYTES_PER_RECENT_ENTRY;
     if (recent.size() >= Math.clamp(most, HashSegment.PAGE_ENTRIES, MOST_RECENT_ENTRIES)) {
       flush();
       return;
     }
-    if (repeats >= MOST_RECENT_REPEATS) {
+    if (hasMetRepeats) {
       // One key can cause this at every fourth addition, so it must not drive the large merges.
       writeRecent();
       advanceMerges(/* mostParts= */ 1);
@@ -136,6 +140,7 @@ public final class HashIndex {
     long hash = hashOf(key);
     Entries found = new Entries(0);
     recent.find(hash, found);
+    hasMetRepeats |= found.size() >= MOST_RECENT_REPEATS;
     for (int i = 0; i < segments.size() && segments.get(i).stamp > since; i++) {
       rows.find(segments.get(i), hash, found);
     }
@@ -174,17 +179,18 @@ public final class HashIndex {
   }
 
   private void writeRecent() {
-    Entries entries = recent.all();
+    Entries entries = recent.sorted();
     HashSegment segment =
         HashSegment.forEntries(
             ++lastSegmentNumber, entries.size(), highestBlock, clock.getAsLong());
-    rows.writeAll(segment, entries.sorted());
+    rows.writeAll(segment, entries);
     segments.addFirst(segment);
     forgetRecent();
   }
 
   private void forgetRecent() {
-    recent = new RecentEntries(recent.size());
+    recent.clear();
+    hasMetRepeats = false;
     highestBlock = 0;
   }
 

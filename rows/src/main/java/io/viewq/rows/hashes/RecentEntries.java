@@ -1,71 +1,74 @@
 package io.viewq.rows.hashes;
 
-/** The entries that are in no {@link HashSegment} yet, as a hash table in one array. */
+import java.util.Arrays;
+
+/**
+ * The entries that are in no {@link HashSegment} yet, in the order of their arrival. They are put
+ * in buckets only when a look-up needs that, which on a follower is seldom. Each addition would
+ * otherwise miss the processor's cache.
+ */
 final class RecentEntries {
-  private static final int LEAST_CELLS = 16;
+  private static final int NONE = -1;
+  private static final int[] NO_PLACES = {};
 
-  /** Each cell is a hash plus one, or 0 if it is free, and a block. A quarter or more are free. */
-  private long[] cells;
+  private final Entries entries = new Entries(0);
 
-  private int size;
+  /** By bucket, the place of its newest entry. There are at least as many as entries. */
+  private int[] newest = NO_PLACES;
 
-  /** Begins with room for about that many. */
-  RecentEntries(int expected) {
-    cells = new long[2 * Math.max(LEAST_CELLS, 2 * Integer.highestOneBit(expected))];
-  }
+  /** By place, that of the entry before it in its bucket. */
+  private int[] earlier = NO_PLACES;
+
+  private int countInBuckets;
 
   int size() {
-    return size;
+    return entries.size();
   }
 
-  /** Returns how many it now has with that hash. */
-  int add(long hash, long block) {
-    if (++size > cells.length / 8 * 3) {
-      Entries all = all();
-      cells = new long[2 * cells.length];
-      for (int place = 0; place < all.size(); place++) {
-        put(all.hash(place), all.block(place));
-      }
-    }
-    return put(hash, block);
+  void add(long hash, long block) {
+    entries.add(hash, block);
   }
 
   /** Adds the entries with that hash to the list. */
   void find(long hash, Entries found) {
-    for (int at = firstCell(hash); cells[at] != 0; at = nextCell(at)) {
-      if (cells[at] == hash + 1) {
-        found.add(hash, cells[at + 1]);
+    if (size() == 0) {
+      return;
+    }
+    fillBuckets();
+    for (int place = newest[bucketOf(hash)]; place != NONE; place = earlier[place]) {
+      if (entries.hash(place) == hash) {
+        found.add(hash, entries.block(place));
       }
     }
   }
 
-  Entries all() {
-    Entries all = new Entries(size);
-    for (int at = 0; at < cells.length; at += 2) {
-      if (cells[at] != 0) {
-        all.add(cells[at] - 1, cells[at + 1]);
-      }
+  Entries sorted() {
+    return entries.sorted();
+  }
+
+  /** Keeps room for about as many as it had. */
+  void clear() {
+    entries.clearForAsMany();
+    countInBuckets = 0;
+    newest = NO_PLACES;
+    earlier = NO_PLACES;
+  }
+
+  private void fillBuckets() {
+    if (newest.length < size()) {
+      newest = new int[2 * Integer.highestOneBit(entries.capacity() - 1 | 1)];
+      earlier = new int[newest.length];
+      Arrays.fill(newest, NONE);
+      countInBuckets = 0;
     }
-    return all;
-  }
-
-  private int put(long hash, long block) {
-    int count = 1;
-    int at = firstCell(hash);
-    for (; cells[at] != 0; at = nextCell(at)) {
-      count += cells[at] == hash + 1 ? 1 : 0;
+    for (; countInBuckets < size(); countInBuckets++) {
+      int bucket = bucketOf(entries.hash(countInBuckets));
+      earlier[countInBuckets] = newest[bucket];
+      newest[bucket] = countInBuckets;
     }
-    cells[at] = hash + 1;
-    cells[at + 1] = block;
-    return count;
   }
 
-  /** Goes by the upper bits, so that the cells are nearly sorted. */
-  private int firstCell(long hash) {
-    return (int) ((hash * cells.length) >>> Entries.HASH_BITS) & ~1;
-  }
-
-  private int nextCell(int at) {
-    return (at + 2) & (cells.length - 1);
+  private int bucketOf(long hash) {
+    return (int) hash & (newest.length - 1);
   }
 }

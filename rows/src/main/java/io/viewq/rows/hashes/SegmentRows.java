@@ -23,6 +23,12 @@ final class SegmentRows {
   /** Sizes fall by half or more, so all such segments' filters take under a tenth of the cache. */
   private static final int CACHE_BYTES_PER_KEPT_FILTER = 128 << 10;
 
+  /** Lists for the part that is being written. Making them anew was a tenth of all allocation. */
+  private record Lists(Entries part, Entries newer) {}
+
+  private static final ThreadLocal<Lists> LISTS =
+      ThreadLocal.withInitial(() -> new Lists(new Entries(0), new Entries(0)));
+
   private final RowCache cache;
   private final Rows<byte[]> rows;
   private final int tag;
@@ -55,7 +61,7 @@ final class SegmentRows {
   void writeAll(HashSegment segment, Entries sorted) {
     for (int place = 0; !segment.isWhole(); ) {
       long end = startOfPart(segment, segment.writtenParts + 1);
-      Entries part = new Entries(Math.min(sorted.size(), HashSegment.PART_ENTRIES));
+      Entries part = LISTS.get().part().clear();
       for (; place < sorted.size() && sorted.hash(place) < end; place++) {
         if (blocks.isLive(sorted.block(place))) {
           part.add(sorted.hash(place), sorted.block(place));
@@ -69,9 +75,8 @@ final class SegmentRows {
   void mergePart(HashSegment segment) {
     long from = startOfPart(segment, segment.writtenParts);
     long to = startOfPart(segment, segment.writtenParts + 1);
-    Entries merged = takeRange(segment.inputs.getLast(), from, to, shareOf(segment, from, to));
-    HashSegment newer = segment.inputs.getFirst();
-    merged.merge(takeRange(newer, from, to, shareOf(newer, from, to)));
+    Entries merged = takeRange(segment.inputs.getLast(), from, to, LISTS.get().part());
+    merged.merge(takeRange(segment.inputs.getFirst(), from, to, LISTS.get().newer()));
     writePart(segment, merged);
     if (segment.isWhole()) {
       segment.inputs = List.of();
@@ -115,13 +120,8 @@ final class SegmentRows {
     return filter;
   }
 
-  /** Returns a little more than the entries that the segment is likely to have in that range. */
-  private static int shareOf(HashSegment segment, long from, long to) {
-    return (int) (segment.weight() * 1.1 * (to - from) / (1L << Entries.HASH_BITS));
-  }
-
-  private Entries takeRange(HashSegment input, long from, long to, int capacity) {
-    Entries taken = new Entries(capacity);
+  private Entries takeRange(HashSegment input, long from, long to, Entries taken) {
+    taken.clear();
     for (int page = input.pageOf(from); page <= input.pageOf(to - 1); page++) {
       Key key = key(input, PAGE, page);
       new Page(read(key)).collect(from, to, blocks, taken);

@@ -35,7 +35,6 @@ final class Archive implements HashIndex.Blocks {
   private final HashIndex index;
   private final long spanMillis;
   private final Deque<Span> spans = new ArrayDeque<>();
-  private final RowWriter scratch = new RowWriter();
 
   /**
    * The block after {@link #lastBlock}: each task's key and then its record, with their lengths.
@@ -69,7 +68,8 @@ final class Archive implements HashIndex.Blocks {
   void add(FinishedTask finished) {
     Key key = finished.task().key;
     open.unsigned(key.length()).raw(key.bytes(), 0, key.length());
-    open.unsigned(finished.write(scratch).size()).take(scratch);
+    int part = open.beginPart();
+    finished.write(open).endPart(part);
     openDeadlineMillis = finished.deadlineMillis();
     index.add(key, lastBlock + 1);
     if (open.size() >= FULL_BYTES) {
@@ -86,9 +86,11 @@ final class Archive implements HashIndex.Blocks {
       RowReader block = read(number);
       RowReader last = null;
       while (block.hasMore()) {
-        boolean isIt = block.part().isRest(task.bytes());
-        RowReader record = block.part();
-        last = isIt ? record : last;
+        if (block.isPart(task.bytes())) {
+          last = block.part();
+        } else {
+          block.skipPart();
+        }
       }
       if (last != null) {
         return FinishedTask.read(task, last);
@@ -148,9 +150,9 @@ final class Archive implements HashIndex.Blocks {
           Keys.archived(lastDroppedBlock + 1).bytes());
     }
     if (hasDropped || writtenLastBlock != lastBlock) {
-      scratch.unsigned(lastDroppedBlock).unsigned(spans.size());
-      spans.forEach(span -> scratch.unsigned(span.lastBlock()).unsigned(span.deadlineMillis()));
-      changes.put(Table.ROWS, Keys.ARCHIVE_HEAD.bytes(), scratch.finish());
+      RowWriter head = new RowWriter().unsigned(lastDroppedBlock).unsigned(spans.size());
+      spans.forEach(span -> head.unsigned(span.lastBlock()).unsigned(span.deadlineMillis()));
+      changes.put(Table.ROWS, Keys.ARCHIVE_HEAD.bytes(), head.finish());
       writtenLastBlock = lastBlock;
       writtenLastDroppedBlock = lastDroppedBlock;
     }

@@ -13,8 +13,13 @@ import java.util.Arrays;
  * on it, and it is not stored.
  */
 final class RecentKeys {
-  /** The filters then reach back 32,768 tasks or more, which a bulk load may have in flight. */
+  /** The filters can then reach back 32,768 tasks or more, which a bulk load may have in flight. */
   private static final int MOST_WORDS = 1 << 13;
+
+  /**
+   * Most senders' word is a few tasks old, and filters of this size stay in the processor's cache.
+   */
+  private static final int LEAST_WORDS = 1 << 7;
 
   /** A node with many groups gives each less. */
   private static final int CACHE_BYTES_PER_WORD = 256;
@@ -23,6 +28,7 @@ final class RecentKeys {
   private static final int TASKS_PER_WORD = 4;
 
   private final Ledger ledger;
+  private final int mostWords;
 
   // Bloom filters of the keys of the latest tasks, and of those before them.
   private long[] newer;
@@ -33,6 +39,9 @@ final class RecentKeys {
   /** The newer filter has the tasks that were created after this ticket. */
   private long newerSince;
 
+  /** The most tickets by which a sender's word has been behind, since the newer filter began. */
+  private long longestLag;
+
   /** Nothing is known of the tasks that were created up to this ticket. */
   private long horizon;
 
@@ -40,9 +49,10 @@ final class RecentKeys {
   private long distrusted;
 
   RecentKeys(Ledger ledger, long cacheBytes) {
-    int words = Integer.highestOneBit(Math.clamp(cacheBytes / CACHE_BYTES_PER_WORD, 1, MOST_WORDS));
-    this.newer = new long[words];
-    this.older = new long[words];
+    this.mostWords =
+        Integer.highestOneBit(Math.clamp(cacheBytes / CACHE_BYTES_PER_WORD, 1, MOST_WORDS));
+    this.newer = new long[Math.min(LEAST_WORDS, mostWords)];
+    this.older = new long[1];
     this.ledger = ledger;
     forgetAll();
   }
@@ -54,7 +64,7 @@ final class RecentKeys {
     if (newerTasks == newer.length * TASKS_PER_WORD) {
       beginNewFilter();
     }
-    newer[wordOf(key)] |= bitsOf(key);
+    newer[wordOf(key, newer)] |= bitsOf(key);
     newerTasks++;
   }
 
@@ -63,10 +73,11 @@ final class RecentKeys {
    * created since the ticket.
    */
   boolean isNoneSince(long ticket, Key key) {
-    return horizon < ticket
-        && trusted(ticket) == ticket
-        && lacks(newer, key)
-        && (newerSince <= ticket || lacks(older, key));
+    if (trusted(ticket) == 0) {
+      return false;
+    }
+    longestLag = Math.max(longestLag, ledger.lastTicket() - ticket);
+    return horizon < ticket && lacks(newer, key) && (newerSince <= ticket || lacks(older, key));
   }
 
   /** Stops relying on what senders saw up to now. */
@@ -80,22 +91,30 @@ final class RecentKeys {
     return distrusted < ticket && ticket <= ledger.lastTicket() ? ticket : 0;
   }
 
+  /** It gets room for several times the lag, but shrinks slowly, since a load comes in bursts. */
   private void beginNewFilter() {
+    long wanted = Math.max(Math.max(4 * longestLag, LEAST_WORDS), newer.length / 2);
+    int words = Integer.highestOneBit((int) Math.min(wanted, mostWords));
     long[] oldest = older;
-    Arrays.fill(oldest, 0);
     older = newer;
-    newer = oldest;
+    if (oldest.length == words) {
+      Arrays.fill(oldest, 0);
+      newer = oldest;
+    } else {
+      newer = new long[words];
+    }
     newerTasks = 0;
+    longestLag = 0;
     horizon = Math.max(horizon, newerSince);
     newerSince = ledger.lastTicket();
   }
 
-  private boolean lacks(long[] filter, Key key) {
-    return (bitsOf(key) & ~filter[wordOf(key)]) != 0;
+  private static boolean lacks(long[] filter, Key key) {
+    return (bitsOf(key) & ~filter[wordOf(key, filter)]) != 0;
   }
 
-  private int wordOf(Key key) {
-    return key.hashCode() & (newer.length - 1);
+  private static int wordOf(Key key, long[] filter) {
+    return key.hashCode() & (filter.length - 1);
   }
 
   /** Three bits, chosen by the hash's upper 18. A shift takes six bits of its distance. */

@@ -8,6 +8,7 @@ import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
 import io.viewq.rows.Slot;
 import java.util.Arrays;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +37,10 @@ final class Run extends Slot {
   // Where a slot's numbers are.
   private static final int READY = 0;
   private static final int TICKET = 1;
+
+  /** The offset of its id in the lower half, and the hash of its lock in the upper. */
   private static final int ID_AT = 2;
+
   private static final int FIELDS = 3;
 
   private static final long[] NO_SLOTS = {};
@@ -61,9 +65,8 @@ final class Run extends Slot {
   /**
    * The header, and each task: its rank as a step from the last, its id, its lock and its details.
    */
-  private byte[] bytes;
+  private final RowWriter stored;
 
-  private int length;
   private int size;
 
   // Those of the last task, or else of the start.
@@ -83,13 +86,12 @@ final class Run extends Slot {
     super(key);
     this.gapsKey = Keys.gapsOf(key);
     this.number = key.fields().number();
-    this.bytes = bytes;
+    this.stored = RowWriter.after(bytes);
     RowReader in = new RowReader(bytes);
     zone = in.name();
     queue = in.name();
     start = new Rank(0, in.signed(), in.unsigned(), in.unsigned());
-    length = bytes.length;
-    indexedLength = length - in.remaining();
+    indexedLength = bytes.length - in.remaining();
     index();
     size = indexedSize;
     lastReadyMillis = ofPrevious(size, READY, start.readyMillis());
@@ -102,45 +104,39 @@ final class Run extends Slot {
     return new Run(key, out.unsigned(start.readyMillis()).unsigned(start.ticket()).finish());
   }
 
-  /** Takes a task that ranks after the others, and two writers to use and leave empty. */
-  void append(Task task, RowWriter out, RowWriter details) {
+  /** Takes a task that ranks after the others. */
+  void append(Task task) {
     hasGrown = true;
-    TaskCodec.writeDetails(task, details);
     Invariant.check(++size <= MOST_TASKS, "a run has too many tasks");
-    out.unsigned(task.dueMillis - lastReadyMillis).unsigned(task.ticket - lastTicket);
+    stored.unsigned(task.dueMillis - lastReadyMillis).unsigned(task.ticket - lastTicket);
     lastReadyMillis = task.dueMillis;
     lastTicket = task.ticket;
-    task.key.copySecondText(out).optionalName(task.lock).unsigned(details.size()).take(details);
-    int end = length + out.size();
-    if (end > bytes.length) {
-      bytes = Arrays.copyOf(bytes, 2 * end);
-    }
-    System.arraycopy(out.array(), 0, bytes, length, out.size());
-    out.clear();
-    length = end;
+    int details = task.key.copySecondText(stored).optionalName(task.lock).beginPart();
+    TaskCodec.writeDetails(task, stored);
+    stored.endPart(details);
   }
 
   /** Makes room for about as much as another run has. */
   void expectAsMuchAs(Run other) {
-    bytes = Arrays.copyOf(bytes, Math.max(length, other.length + other.length / 8));
+    stored.resize(other.stored.size() + other.stored.size() / 8);
   }
 
   /** Gives back the room for further tasks. */
   void seal() {
-    bytes = length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
+    stored.resize(stored.size());
   }
 
   /** Whether it should go on growing across a write-back. */
   boolean isWorthCarrying() {
-    return hasGrown && size < MOST_CARRIED_TASKS && length < MOST_CARRIED_BYTES;
+    return hasGrown && size < MOST_CARRIED_TASKS && stored.size() < MOST_CARRIED_BYTES;
   }
 
   boolean hasRoom() {
-    return size < MOST_TASKS - KEPT_SLOTS && length < FULL_BYTES;
+    return size < MOST_TASKS - KEPT_SLOTS && stored.size() < FULL_BYTES;
   }
 
   boolean hasRoomForSameLock() {
-    return size < MOST_TASKS && length < 2 * FULL_BYTES;
+    return size < MOST_TASKS && stored.size() < 2 * FULL_BYTES;
   }
 
   int size() {
@@ -160,11 +156,23 @@ final class Run extends Slot {
     return Key.of(Keys.TASK, zone, reader(slot));
   }
 
-  @Nullable Name lock(int slot) {
+  /** Returns the slot, and those among the others whose tasks have the same lock. */
+  long withLockOf(int slot, long among) {
     index();
-    if ((locked >>> slot & 1) == 0) {
-      return null;
+    long own = 1L << slot;
+    if ((locked & own) == 0) {
+      return own;
     }
+    long others = withLockHash(among & ~own, lockHash(slot));
+    return others == 0 ? own : own | withLock(others, lock(slot));
+  }
+
+  boolean hasLockAmong(int slot, Set<Name> locks) {
+    index();
+    return !locks.isEmpty() && (locked >>> slot & 1) != 0 && locks.contains(lock(slot));
+  }
+
+  private Name lock(int slot) {
     RowReader in = reader(slot);
     in.skipText();
     return in.name();
@@ -175,7 +183,8 @@ final class Run extends Slot {
     RowReader in = reader(slot);
     Task task = new Task(Key.of(Keys.TASK, zone, in), zone, queue);
     task.lock = in.optionalName();
-    TaskCodec.readDetails(task, in.part());
+    in.unsigned(); // The length of the details.
+    TaskCodec.readDetails(task, in);
     task.priority = start.value();
     task.dueMillis = slots[slot * FIELDS + READY];
     task.ticket = slots[slot * FIELDS + TICKET];
@@ -202,7 +211,19 @@ final class Run extends Slot {
   /** Returns those of the slots whose tasks have the lock. */
   long withLock(long among, Name lock) {
     index();
-    return matching(among & locked, lock, true);
+    return matching(withLockHash(among, lock.hashCode()), lock, true);
+  }
+
+  private int lockHash(int slot) {
+    return (int) (slots[slot * FIELDS + ID_AT] >>> Integer.SIZE);
+  }
+
+  private long withLockHash(long among, int hash) {
+    long found = 0;
+    for (long left = among & locked; left != 0; left &= left - 1) {
+      found |= lockHash(Long.numberOfTrailingZeros(left)) == hash ? Long.lowestOneBit(left) : 0;
+    }
+    return found;
   }
 
   private long matching(long among, Name name, boolean isLock) {
@@ -220,7 +241,7 @@ final class Run extends Slot {
 
   private RowReader reader(int slot) {
     index();
-    return new RowReader(bytes, (int) slots[slot * FIELDS + ID_AT], length);
+    return new RowReader(stored.array(), (int) slots[slot * FIELDS + ID_AT], stored.size());
   }
 
   private long ofPrevious(int slot, int field, long atStart) {
@@ -228,8 +249,8 @@ final class Run extends Slot {
   }
 
   private void index() {
-    if (indexedLength < length) {
-      indexRest(new RowReader(bytes, indexedLength, length));
+    if (indexedLength < stored.size()) {
+      indexRest(new RowReader(stored.array(), indexedLength, stored.size()));
     }
   }
 
@@ -244,24 +265,28 @@ final class Run extends Slot {
       }
       slots[slot * FIELDS + READY] = ofPrevious(slot, READY, start.readyMillis()) + in.unsigned();
       slots[slot * FIELDS + TICKET] = ofPrevious(slot, TICKET, start.ticket()) + in.unsigned();
-      slots[slot * FIELDS + ID_AT] = (long) length - in.remaining();
+      slots[slot * FIELDS + ID_AT] = (long) stored.size() - in.remaining();
       in.skipText();
-      locked |= in.skipText() ? 1L << slot : 0;
+      Name lock = in.optionalName();
+      if (lock != null) {
+        locked |= 1L << slot;
+        slots[slot * FIELDS + ID_AT] |= (long) lock.hashCode() << Integer.SIZE;
+      }
       in.skipPart();
     }
-    indexedLength = length;
+    indexedLength = stored.size();
   }
 
   private static final class Codec implements RowCodec<Run> {
     @Override
     public void write(Run run, RowWriter out) {
-      out.raw(run.bytes, 0, run.length);
+      out.raw(run.stored.array(), 0, run.stored.size());
     }
 
     @Override
     public byte[] encode(Run run, RowWriter out) {
       run.seal();
-      return run.bytes;
+      return run.stored.array();
     }
 
     @Override
@@ -271,10 +296,10 @@ final class Run extends Slot {
 
     @Override
     public int heapBytes(Run run) {
-      return 320
+      return 352
           + run.zone.length()
           + run.queue.length()
-          + run.bytes.length
+          + run.stored.array().length
           + Long.BYTES * FIELDS * Math.min(4 * run.size, MOST_TASKS);
     }
   }

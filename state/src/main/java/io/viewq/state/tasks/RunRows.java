@@ -3,8 +3,11 @@ package io.viewq.state.tasks;
 import io.viewq.rows.Changes;
 import io.viewq.rows.Key;
 import io.viewq.rows.RowCache;
+import io.viewq.rows.RowCodec;
+import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
 import io.viewq.rows.Rows;
+import io.viewq.rows.Slot;
 import io.viewq.rows.Table;
 import io.viewq.rows.hashes.HashIndex;
 import java.util.ArrayList;
@@ -24,8 +27,16 @@ final class RunRows implements HashIndex.Blocks {
 
   private record QueuePriority(long queue, long priority) {}
 
+  private static final class Gaps extends Slot {
+    long slots;
+
+    Gaps(Key key) {
+      super(key);
+    }
+  }
+
   private final Rows<Run> runs;
-  private final Rows<Long> gaps;
+  private final Rows<Gaps> gaps;
   private final RunNumbers numbers;
   private final HashIndex byKey;
   private final Indexes indexes;
@@ -36,15 +47,12 @@ final class RunRows implements HashIndex.Blocks {
    */
   private Map<QueuePriority, Run> open = new HashMap<>();
 
-  private final RowWriter out = new RowWriter();
-  private final RowWriter details = new RowWriter();
-
   RunRows(RowCache cache, Indexes indexes, Ledger ledger, long hashSalt) {
     this.runs =
         cache
             .rows(Table.RUNS, Run.CODEC)
             .carriedUnder(Keys.CARRIED_RUNS, (run, _) -> run.isWorthCarrying());
-    this.gaps = cache.rows(Table.INDEXES, new NumberCodec()).carriedUnder(Keys.CARRIED_GAPS);
+    this.gaps = cache.rows(Table.INDEXES, new GapsCodec()).carriedUnder(Keys.CARRIED_GAPS);
     this.numbers = new RunNumbers(cache, ledger);
     this.byKey = new HashIndex(cache, Keys.RUN_HASHES, hashSalt, this, ledger::lastTicket);
     this.indexes = indexes;
@@ -83,7 +91,7 @@ final class RunRows implements HashIndex.Blocks {
   }
 
   void append(Run run, Task task) {
-    run.append(task, out, details);
+    run.append(task);
     runs.putAway(run.key, run);
     ledger.tasksInRuns++;
     note(task.key, run);
@@ -110,8 +118,8 @@ final class RunRows implements HashIndex.Blocks {
 
   /** Returns the slots whose tasks are still in the run. */
   long present(Run run) {
-    Long gone = gaps.get(run.gapsKey);
-    return gone == null ? run.all() : run.all() & ~gone;
+    Gaps gone = gaps.get(run.gapsKey);
+    return gone == null ? run.all() : run.all() & ~gone.slots;
   }
 
   @Nullable IndexEntry first(TaskQueue queue) {
@@ -143,9 +151,11 @@ final class RunRows implements HashIndex.Blocks {
   /** Takes the tasks in those slots off the run. */
   void remove(TaskQueue queue, Run run, long slots) {
     ledger.tasksInRuns -= Long.bitCount(slots);
-    long left = present(run) & ~slots;
-    if (left != 0) {
-      gaps.put(run.gapsKey, run.all() & ~left);
+    Gaps gone = gaps.get(run.gapsKey);
+    gone = gone != null ? gone : new Gaps(run.gapsKey);
+    gone.slots |= slots;
+    if (gone.slots != run.all()) {
+      gaps.changed(gone);
       return;
     }
     open.remove(new QueuePriority(queue.number, run.start.value()), run);
@@ -168,7 +178,7 @@ final class RunRows implements HashIndex.Blocks {
     }
     Run shrunk = Run.empty(run.key, run.task(0), run.start);
     for (; left != 0; left &= left - 1) {
-      shrunk.append(run.task(Long.numberOfTrailingZeros(left)), out, details);
+      shrunk.append(run.task(Long.numberOfTrailingZeros(left)));
     }
     open.remove(new QueuePriority(queue.number, run.start.value()), run);
     close(run);
@@ -241,5 +251,24 @@ final class RunRows implements HashIndex.Blocks {
   void writeBack(Changes changes) {
     byKey.writeBack(changes);
     open.values().forEach(run -> run.hasGrown = false);
+  }
+
+  private static final class GapsCodec implements RowCodec<Gaps> {
+    @Override
+    public void write(Gaps gaps, RowWriter out) {
+      out.unsigned(gaps.slots);
+    }
+
+    @Override
+    public Gaps read(Key key, RowReader in) {
+      Gaps gaps = new Gaps(key);
+      gaps.slots = in.unsigned();
+      return gaps;
+    }
+
+    @Override
+    public int heapBytes(Gaps gaps) {
+      return Long.BYTES;
+    }
   }
 }

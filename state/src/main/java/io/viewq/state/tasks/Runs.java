@@ -233,10 +233,9 @@ final class Runs {
     if (first == null) {
       return null;
     }
+    int slot = Long.numberOfTrailingZeros(first.bits());
     Run run = first.run();
-    Name lock = run.lock(Long.numberOfTrailingZeros(first.bits()));
-    return lock == null
-            || (run.withLock(rows.present(run), lock) == first.bits() && !locks.contains(lock))
+    return run.withLockOf(slot, rows.present(run)) == first.bits() && !run.hasLockAmong(slot, locks)
         ? first
         : null;
   }
@@ -385,7 +384,10 @@ final class Runs {
   private Task takeOut(TaskQueue queue, Slots slots, Predicate<Task> isLeaving) {
     Run run = slots.run();
     Task wanted = slots.first();
-    long tasks = wanted.lock == null ? slots.bits() : run.withLock(rows.present(run), wanted.lock);
+    long tasks =
+        wanted.lock == null
+            ? slots.bits()
+            : run.withLockOf(Long.numberOfTrailingZeros(slots.bits()), rows.present(run));
     LockQueue lane =
         wanted.lock == null ? null : emptyLane(queue, wanted.lock, Long.bitCount(tasks));
     for (long left = tasks; left != 0; left &= left - 1) {

@@ -56,9 +56,10 @@ final class RocksStore implements Store {
   /** The results that it has written, less its part of those that have left the disk since. */
   private final AtomicLong resultBytes = new AtomicLong();
 
-  private volatile long finishingBytes;
-  private volatile long promisedBytes;
-  private volatile long payloadBytes;
+  // Each new or finished task sets these three. A volatile write would wait for all earlier ones.
+  private final AtomicLong finishingBytes = new AtomicLong();
+  private final AtomicLong promisedBytes = new AtomicLong();
+  private final AtomicLong payloadBytes = new AtomicLong();
   private volatile boolean inTheWay;
 
   RocksStore(Database database, StoreThreads threads, Catalog.Head head) {
@@ -248,29 +249,29 @@ final class RocksStore implements Store {
 
   @Override
   public void noteFinishingBytes(long bytes) {
-    finishingBytes = bytes;
+    finishingBytes.setOpaque(bytes);
   }
 
   @Override
   public void notePromisedBytes(long bytes) {
-    promisedBytes = bytes;
+    promisedBytes.setOpaque(bytes);
   }
 
   @Override
   public void notePayloadBytes(long bytes) {
-    payloadBytes = bytes;
+    payloadBytes.setOpaque(bytes);
   }
 
   long payloadBytes() {
-    return payloadBytes;
+    return payloadBytes.get();
   }
 
   long promisedBytes() {
-    return promisedBytes;
+    return promisedBytes.get();
   }
 
   long finishingBytes() {
-    return finishingBytes;
+    return finishingBytes.get();
   }
 
   long resultBytes() {
@@ -309,9 +310,9 @@ final class RocksStore implements Store {
                 }));
     head = new Catalog.Head(space, Checkpoint.ORIGIN);
     resultBytes.set(0);
-    finishingBytes = 0;
-    promisedBytes = 0;
-    payloadBytes = 0;
+    finishingBytes.set(0);
+    promisedBytes.set(0);
+    payloadBytes.set(0);
     inTheWay = false;
   }
 }
