@@ -6,9 +6,9 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.Replies;
-import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Request;
+import io.viewq.state.validation.ValidRequest;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -57,7 +57,7 @@ class LargestRequestsTest {
 
     assertThat(node.backend.nextCall().request().equals(request)).isTrue();
     int leastBytesOfAString = 48;
-    assertThat(Requests.decodedBytes(request)).isGreaterThan(leastBytesOfAString * parts);
+    assertThat(ValidRequest.of(request).decodedBytes()).isGreaterThan(leastBytesOfAString * parts);
   }
 
   private static String list(int count, String pattern) {

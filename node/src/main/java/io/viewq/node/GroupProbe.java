@@ -60,7 +60,7 @@ final class GroupProbe {
     Search read =
         Search.newBuilder().setSought(Sought.ALL_QUEUES).setLimit(1).setGroup(group).build();
     router.accept(
-        new ValidRequest(Request.newBuilder().setSearch(read).build(), 0), new Read(group));
+        ValidRequest.ofNode(Request.newBuilder().setSearch(read).build()), new Read(group));
   }
 
   private int takeNext() {

@@ -167,7 +167,7 @@ final class NodeBackend implements Backend {
 
   private void readZonesEvents(Request request, Caller caller) {
     rerouter.submit(
-        new ValidRequest(request, 0),
+        ValidRequest.ofNode(request),
         new FormerOwnerCheck(request, caller, router::zones, router::submit));
   }
 

@@ -126,7 +126,7 @@ final class QueueCensus {
   private CompletableFuture<Reply> ask(Search.Builder search) {
     CompletableFuture<Reply> answer = new CompletableFuture<>();
     router.accept(
-        new ValidRequest(Request.newBuilder().setSearch(search).build(), 0),
+        ValidRequest.ofNode(Request.newBuilder().setSearch(search).build()),
         new Caller() {
           @Override
           public void reply(Reply reply) {

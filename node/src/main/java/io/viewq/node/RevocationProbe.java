@@ -112,7 +112,7 @@ final class RevocationProbe {
       if (!isGone()) {
         Request request =
             Request.newBuilder().setSearch(search.toBuilder().setGroup(group)).build();
-        router.accept(new ValidRequest(request, 0), this);
+        router.accept(ValidRequest.ofNode(request), this);
       }
     }
 

@@ -1,6 +1,5 @@
 package io.viewq.protocol;
 
-import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Request;
@@ -18,40 +17,7 @@ public final class Requests {
   /** The same for one id in a task's {@code after}. */
   public static final int AWAITED_ID_BYTES = 64;
 
-  /** Ordering and storing this many bytes takes about as long as a small operation. */
-  private static final int BYTES_PER_WORK = 2 << 10;
-
   private Requests() {}
-
-  /**
-   * Returns about how much heap a request's contents take. A task of a few bytes takes many times
-   * its encoded size.
-   */
-  public static int decodedBytes(Request request) {
-    Write write = request.getWrite();
-    int queues = write.getClaim().getQueuesCount() + write.getComplete().getNext().getQueuesCount();
-    return contentBytes(request) + PART_BYTES * (tasksIn(write) + queues);
-  }
-
-  /** Returns how many small operations take about as long as the request. */
-  public static int work(Request request) {
-    Write write = request.getWrite();
-    int claimed = write.getClaim().getMax() + write.getComplete().getNext().getMax();
-    return Math.max(1, tasksIn(write) + claimed) + contentBytes(request) / BYTES_PER_WORK;
-  }
-
-  private static int tasksIn(Write write) {
-    return write.getEnqueue().getTasksCount() + write.getComplete().getTasksCount();
-  }
-
-  private static int contentBytes(Request request) {
-    Enqueue enqueue = request.getWrite().getEnqueue();
-    int awaitedIds = 0;
-    for (int i = 0; i < enqueue.getTasksCount(); i++) {
-      awaitedIds += enqueue.getTasks(i).getAfterCount();
-    }
-    return request.getSerializedSize() + AWAITED_ID_BYTES * awaitedIds;
-  }
 
   /**
    * Whether it opens a named worker's session without saying which one that replaces. Only its age

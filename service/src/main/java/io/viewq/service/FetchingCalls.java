@@ -29,7 +29,7 @@ final class FetchingCalls {
   private record NewIds(StateMachine state, Call call) implements Runnable {
     @Override
     public void run() {
-      call.setNovelty(state.checkNovelty(call.request().request()));
+      call.setNovelty(state.checkNovelty(call.request()));
     }
   }
 

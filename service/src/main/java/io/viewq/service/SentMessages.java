@@ -79,15 +79,10 @@ final class SentMessages {
     diskBytes += call.reservedDiskBytes;
     LogMessage message =
         new LogMessage(
-            kind,
-            call.tag,
-            terms,
-            state.forecasts().fingerprintOf(call.request()),
-            call.request().request());
+            kind, call.tag, terms, state.forecasts().fingerprintOf(call.request()), call.request());
     UnusedIdsHint unusedIds = call.takeNovelty();
     if (unusedIds == null) {
-      unusedIds =
-          call.isEnqueue() ? state.checkNovelty(call.request().request()) : UnusedIdsHint.UNKNOWN;
+      unusedIds = state.checkNovelty(call.request());
     }
     group.multicast(message.encode(state.level().logVersion(), unusedIds, encoder));
   }

@@ -2,6 +2,7 @@ package io.viewq.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
@@ -20,14 +21,19 @@ class UnreadableMessagesTest extends GroupScenario {
         new LogMessage(Kind.REQUEST, -1, RequestTiming.NONE, 0, Device.open("w")).encode();
     byte[] ofUnknownKind = valid.clone();
     ofUnknownKind[1] = 99;
-    Request noCommand = Request.newBuilder().setWrite(Write.newBuilder().setSeq(1)).build();
+    // A cancel is logged as a Write that has only that field. This one has a session in its place.
+    Write.Builder write =
+        Write.newBuilder().setSession("s").setSeq(1).setCancel(Cancel.newBuilder().setTask("t"));
+    Request cancel = Request.newBuilder().setZone("z").setWrite(write).build();
+    byte[] noCommand = new LogMessage(Kind.PROBE, -1, RequestTiming.NONE, 0, cancel).encode();
+    noCommand[noCommand.length - 5] = Write.SESSION_FIELD_NUMBER << 3 | 2;
     List<byte[]> unreadable =
         List.of(
             Arrays.copyOf(valid, 1),
             Arrays.copyOf(valid, valid.length - 1),
             ofUnknownKind,
             new LogMessage(Kind.REQUEST, -1, RequestTiming.NONE, 0, Device.getTask("t")).encode(),
-            new LogMessage(Kind.PROBE, -1, RequestTiming.NONE, 0, noCommand).encode());
+            noCommand);
     int before = group.logSize();
     unreadable.forEach(b::multicast);
     group.settle();

@@ -157,10 +157,8 @@ public final class Forecasts {
    * Returns the fingerprint to log, which is the former one for a retry from before the upgrade.
    */
   public long fingerprintOf(ValidRequest valid) {
-    Request request = valid.request();
-    Write write = request.getWrite();
-    return request.hasWrite()
-            && state.check(request.getZone(), write.getSession(), write.getSeq())
+    return valid.isWrite()
+            && state.check(valid.zone(), valid.session(), valid.seq())
                 instanceof OperationVerdict.Done done
             && done.fingerprint() != valid.fingerprint()
             && done.fingerprint() == valid.formerFingerprint()

@@ -3,7 +3,6 @@ package io.viewq.state;
 import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.Request;
-import io.viewq.protocol.wire.Write;
 import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
 import io.viewq.state.access.RevokedTokens;
@@ -15,6 +14,7 @@ import io.viewq.state.tasks.LogVersion;
 import io.viewq.state.tasks.RequeuesDue;
 import io.viewq.state.tasks.UnusedIdsHint;
 import io.viewq.state.tasks.WallClock;
+import io.viewq.state.validation.ValidRequest;
 import io.viewq.state.zones.ZoneSet;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param tag rises with each message of one process, which alone uses it, to find who is waiting
  */
 public record LogMessage(
-    Kind kind, long tag, RequestTiming terms, long fingerprint, Request request) {
+    Kind kind, long tag, RequestTiming terms, long fingerprint, ValidRequest request) {
   private static final List<LogVersion> VERSIONS = List.of(LogVersion.values());
 
   private static final int OPERATION = 1;
@@ -44,6 +44,11 @@ public record LogMessage(
     REQUEST,
     /** A claim that has time left to wait: if it finds no task, it stays undecided. */
     PROBE
+  }
+
+  /** Takes a request that is known to be valid. A write is checked again, which is slow. */
+  public LogMessage(Kind kind, long tag, RequestTiming terms, long fingerprint, Request request) {
+    this(kind, tag, terms, fingerprint, ValidRequest.ofNode(request));
   }
 
   public static byte[] encode(Ordered.Timer timer) {
@@ -90,17 +95,12 @@ public record LogMessage(
   /** Takes what {@link StateMachine#checkNovelty} said, and a writer to use and leave empty. */
   public byte[] encode(LogVersion version, UnusedIdsHint unusedIds, RowWriter out) {
     out.unsigned(version.number);
-    if (request.hasWrite()) {
-      Write write = request.getWrite();
+    if (request.isWrite()) {
       out.unsigned(kind == Kind.PROBE ? PROBING_OPERATION : OPERATION).unsigned(tag);
-      writeTerms(terms, out).fixed(fingerprint).text(request.getZone()).text(request.getActingAs());
-      out.text(write.getSession()).unsigned(write.getSeq()).unsigned(write.getAfter());
-      out.flag(write.getAfterApplied());
-      writeBearer(version, out);
-      Instructions.write(version, write, unusedIds, out);
+      request.writeForLog(writeTerms(terms, out).fixed(fingerprint), version, unusedIds);
     } else {
       writeTerms(terms, out.unsigned(ABOUT_SESSION).unsigned(tag))
-          .bytes(requestUnder(version, request).toByteString());
+          .bytes(requestUnder(version, request.request()).toByteString());
     }
     return out.finish();
   }
@@ -212,16 +212,6 @@ public record LogMessage(
       }
       default -> null;
     };
-  }
-
-  private void writeBearer(LogVersion version, RowWriter out) {
-    out.flag(request.hasBearer());
-    if (request.hasBearer()) {
-      out.fixed(request.getBearer().getToken()).fixed(request.getBearer().getScope());
-      if (version.isAtLeast(LogVersion.V8)) {
-        out.fixed(request.getBearer().getName()).unsigned(request.getBearer().getIssuedSecond());
-      }
-    }
   }
 
   /**

@@ -4,7 +4,6 @@ import io.viewq.group.Checkpoint;
 import io.viewq.group.Invariant;
 import io.viewq.group.View;
 import io.viewq.protocol.wire.Reply;
-import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
 import io.viewq.rows.Store;
 import io.viewq.state.former.OldFormats;
@@ -15,6 +14,7 @@ import io.viewq.state.tasks.Stranded;
 import io.viewq.state.tasks.TaskBoard;
 import io.viewq.state.tasks.UnusedIdsHint;
 import io.viewq.state.tasks.WallClock;
+import io.viewq.state.validation.ValidRequest;
 import io.viewq.state.zones.SplitCounters;
 import io.viewq.state.zones.ZoneSource;
 import java.util.List;
@@ -311,10 +311,9 @@ public final class StateMachine {
   }
 
   /** See {@link TaskBoard#checkNovelty}. It knows nothing of any request but an enqueue. */
-  public UnusedIdsHint checkNovelty(Request request) {
-    Write write = request.getWrite();
-    return write.hasEnqueue()
-        ? board.checkNovelty(request.getZone(), write.getEnqueue(), checkpoint.timeMillis())
+  public UnusedIdsHint checkNovelty(ValidRequest request) {
+    return request.command() == Write.CommandCase.ENQUEUE
+        ? board.checkNovelty(request.zone(), request.newTasks(), checkpoint.timeMillis())
         : UnusedIdsHint.UNKNOWN;
   }
 

@@ -21,12 +21,15 @@ import io.viewq.protocol.Framing;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.Authenticate;
+import io.viewq.protocol.wire.DescribeCluster;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.state.validation.InvalidRequestException;
+import io.viewq.state.validation.RequestParser;
 import io.viewq.state.validation.ValidRequest;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One connection of the native protocol, with many requests in flight. */
 public final class NativeConnection extends ClientConnection {
@@ -139,9 +142,10 @@ public final class NativeConnection extends ClientConnection {
                 .formatted(length, Limits.REQUEST_BYTES));
       }
       if (mayDecode(frame)) {
-        Request request = Frames.decode(frame);
-        if (!(hasLittleOldInput() && request.hasWrite() && Frames.abandon(input, request))) {
-          serve(request);
+        ValidRequest valid = check(frame);
+        if (valid != null
+            && !(hasLittleOldInput() && valid.isWrite() && Frames.abandon(input, valid.id()))) {
+          serve(valid);
         }
       } else {
         noteRefusal(frame);
@@ -284,29 +288,45 @@ public final class NativeConnection extends ClientConnection {
     }
   }
 
-  private void serve(Request request) {
+  /** Returns null if it has refused the request. A stranger's is refused unchecked. */
+  private @Nullable ValidRequest check(byte[] frame) throws InvalidRequestException {
+    ValidRequest write = gate().isStranger() ? null : ValidRequest.ofUsualWrite(frame);
+    if (write != null) {
+      openingStepsLeft = 0;
+      return write;
+    }
+    Request request = RequestParser.parse(frame);
     openingStepsLeft = request.getZone().isEmpty() ? Math.max(0, openingStepsLeft - 1) : 0;
     try {
       var _ = request.hasAuthenticate() ? authenticate(request.getAuthenticate()) : gate().grant();
-      ValidRequest valid = ValidRequest.of(request);
-      if (request.hasAuthenticate()) {
-        write(request.getId(), 0, Reply.getDefaultInstance());
-      } else if (request.hasAbandon()) {
-        abandon(request.getAbandon().getId());
-      } else if (request.hasDescribeCluster()) {
-        if (request.getDescribeCluster().getWatchedNode() > 0) {
-          watchers.add(this, request.getDescribeCluster().getWatchedNode());
-        }
-        answerAtOnce(
-            track(new Exchange(this, valid, arrivedMillis())),
-            descriptions.answer(request.getDescribeCluster()));
-      } else {
-        submit(new Exchange(this, gate().permit(valid), arrivedMillis()));
-      }
+      return ValidRequest.of(request);
     } catch (InvalidRequestException e) {
       loop().intake().answered(request, e.reply());
       refuse(request.getId(), e.reply());
+      return null;
     }
+  }
+
+  private void serve(ValidRequest valid) {
+    try {
+      switch (valid.kind()) {
+        case AUTHENTICATE -> write(valid.id(), 0, Reply.getDefaultInstance());
+        case ABANDON -> abandon(valid.request().getAbandon().getId());
+        case DESCRIBE_CLUSTER -> describe(valid);
+        default -> submit(new Exchange(this, gate().permit(valid), arrivedMillis()));
+      }
+    } catch (InvalidRequestException e) {
+      loop().intake().answered(valid.request(), e.reply());
+      refuse(valid.id(), e.reply());
+    }
+  }
+
+  private void describe(ValidRequest valid) {
+    DescribeCluster question = valid.request().getDescribeCluster();
+    if (question.getWatchedNode() > 0) {
+      watchers.add(this, question.getWatchedNode());
+    }
+    answerAtOnce(track(new Exchange(this, valid, arrivedMillis())), descriptions.answer(question));
   }
 
   private void submit(Exchange exchange) throws InvalidRequestException {

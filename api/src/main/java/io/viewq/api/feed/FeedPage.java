@@ -187,7 +187,7 @@ final class FeedPage {
     if (request.hasBearer() && token == Token.UNJUDGED) {
       token = Token.AWAITED;
       Request read = Requests.smallestReadOf(group).setBearer(request.getBearer()).build();
-      feed.router.accept(new ValidRequest(read, 0), new TokenVerdict());
+      feed.router.accept(ValidRequest.ofNode(read), new TokenVerdict());
     }
   }
 
@@ -451,7 +451,7 @@ final class FeedPage {
     source.state = read.getWaitMs() > 0 ? State.WAITING : State.ASKED;
     source.sinceMillis = feed.clock.monotonicMillis();
     feed.router.accept(
-        new ValidRequest(base.toBuilder().setReadEvents(read).build(), 0),
+        ValidRequest.ofNode(base.toBuilder().setReadEvents(read).build()),
         new Part(source, base, read.getWaitMs() > 0));
   }
 

@@ -111,6 +111,6 @@ public final class FormerOwnerCheck implements ForwardingCaller {
             .setLimit(1)
             .clearWaitMs();
     router.accept(
-        new ValidRequest(request.toBuilder().clearZone().setReadEvents(read).build(), 0), this);
+        ValidRequest.ofNode(request.toBuilder().clearZone().setReadEvents(read).build()), this);
   }
 }

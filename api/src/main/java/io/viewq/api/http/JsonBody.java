@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import io.viewq.protocol.Limits;
+import io.viewq.state.validation.Fields;
 import io.viewq.state.validation.InvalidRequestException;
 import io.viewq.state.validation.JsonText;
 import java.nio.ByteBuffer;
@@ -68,7 +69,7 @@ final class JsonBody {
 
   String string() throws InvalidRequestException {
     expect(parser.hasToken(JsonToken.VALUE_STRING), "a string");
-    return parser.getString();
+    return Fields.whole(field, parser.getString());
   }
 
   boolean bool() throws InvalidRequestException {

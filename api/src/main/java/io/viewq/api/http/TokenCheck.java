@@ -37,7 +37,7 @@ final class TokenCheck implements Caller {
       int group, Bearer bearer, Backend backend, Duration patience) {
     TokenCheck check =
         new TokenCheck(
-            backend, new ValidRequest(Requests.smallestReadOf(group).setBearer(bearer).build(), 0));
+            backend, ValidRequest.ofNode(Requests.smallestReadOf(group).setBearer(bearer).build()));
     check.send();
     return check.taken.orTimeout(patience.toMillis(), MILLISECONDS);
   }

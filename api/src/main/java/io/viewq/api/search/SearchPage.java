@@ -188,7 +188,7 @@ public final class SearchPage implements Caller {
     Search.Builder part =
         request.getSearch().toBuilder().setGroup(cursor.group()).setLimit(room()).clearAfter();
     Optional.ofNullable(cursor.within()).ifPresent(part::setAfter);
-    router.accept(new ValidRequest(request.toBuilder().setSearch(part).build(), 0), this);
+    router.accept(ValidRequest.ofNode(request.toBuilder().setSearch(part).build()), this);
   }
 
   /** Takes the table by which the cursor last moved. */

@@ -13,6 +13,7 @@ import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
 import io.viewq.state.validation.InvalidRequestException;
+import io.viewq.state.validation.RequestParser;
 import io.viewq.state.validation.ValidRequest;
 import java.util.Collections;
 import java.util.List;
@@ -34,7 +35,7 @@ class FramesTest {
   void theEnqueueWithTheMostFieldsIsDecoded() throws Exception {
     Request request = enqueue(Limits.TASKS_PER_REQUEST, FULL_TASK);
 
-    assertThat(Frames.decode(request.toByteArray())).isEqualTo(request);
+    assertThat(RequestParser.parse(request.toByteArray())).isEqualTo(request);
   }
 
   @Test
@@ -45,7 +46,7 @@ class FramesTest {
             enqueue(100_000, NewTask.getDefaultInstance()),
             request(Write.newBuilder().setClaim(queues)),
             request(Write.newBuilder().setComplete(Complete.newBuilder().setNext(queues))))) {
-      assertThatThrownBy(() -> Frames.decode(flood.toByteArray()))
+      assertThatThrownBy(() -> ValidRequest.of(flood.toByteArray()))
           .hasMessageContaining("more tasks, queues or fields");
     }
   }
@@ -61,13 +62,12 @@ class FramesTest {
       byte[] frame = Mutations.of(run % 50 == 0 ? large : small, random);
       ValidRequest valid;
       try {
-        valid = ValidRequest.of(Frames.decode(frame));
+        valid = ValidRequest.of(frame);
       } catch (InvalidRequestException e) {
         assertThat(Frames.idOf(frame) == 5 || frame[0] != 8 || frame[1] != 5).isTrue();
         continue;
       }
-      assertThat(ValidRequest.of(Frames.decode(valid.request().toByteArray())).fingerprint())
-          .isEqualTo(valid.fingerprint());
+      assertThat(ValidRequest.of(valid.frame()).fingerprint()).isEqualTo(valid.fingerprint());
       accepted++;
     }
     assertThat(accepted).isBetween(runs / 100, runs / 2);

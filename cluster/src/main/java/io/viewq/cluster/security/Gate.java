@@ -1,11 +1,11 @@
 package io.viewq.cluster.security;
 
-import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.FailureCause;
 import io.viewq.state.access.RevokedTokens;
 import io.viewq.state.validation.InvalidRequestException;
+import io.viewq.state.validation.Origin;
 import io.viewq.state.validation.ValidRequest;
 import java.time.Instant;
 import java.util.List;
@@ -113,15 +113,14 @@ public final class Gate {
   /** Returns the request as the last token may submit it. Nothing waits past the token's end. */
   public ValidRequest permit(ValidRequest request) throws InvalidRequestException {
     TokenGrant grant = grant();
-    if (request.request().hasBearer()
-        || request.request().getSearch().getRevokedTokensCount() > 0
-        || request.request().getReadEvents().getWithSiteZone()) {
+    if (hasFieldsOfNodes(request)) {
       throw InvalidRequestException.invalid(
           "Only nodes set `bearer`, `revoked_tokens` and `with_site_zone`. Leave them out.");
     }
-    ValidRequest permitted = grant.permit(request, presented == null ? null : presented.bearer());
+    ValidRequest permitted =
+        grant.permit(request, presented == null ? Origin.NONE : presented.origin());
     requireRevocations();
-    return verifier == null || Requests.waitMillis(request.request()) == 0
+    return verifier == null || request.waitMillis() == 0
         ? permitted
         : permitted.waitingAtMost(verifier.millisLeft(grant));
   }
@@ -166,6 +165,13 @@ public final class Gate {
   /** See {@link TokenVerifier#latestIssueSecond}. It is 0 in a cluster without tokens. */
   public long latestIssueSecond() {
     return verifier == null ? 0 : verifier.latestIssueSecond();
+  }
+
+  private static boolean hasFieldsOfNodes(ValidRequest valid) {
+    return valid.bearer() != null
+        || (!valid.isWrite()
+            && (valid.request().getSearch().getRevokedTokensCount() > 0
+                || valid.request().getReadEvents().getWithSiteZone()));
   }
 
   /** A new token can look older than its name's revocation, which would puzzle its owner. */

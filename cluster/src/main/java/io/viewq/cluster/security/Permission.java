@@ -1,7 +1,7 @@
 package io.viewq.cluster.security;
 
-import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
+import io.viewq.state.validation.ValidRequest;
 
 /** The kinds of thing that a role may be allowed to do. */
 public enum Permission {
@@ -24,13 +24,13 @@ public enum Permission {
     this.phrase = phrase;
   }
 
-  static Permission neededBy(Request request) {
-    return switch (request.getKindCase()) {
-      case WRITE -> neededBy(request.getWrite());
+  static Permission neededBy(ValidRequest request) {
+    return switch (request.kind()) {
+      case WRITE -> neededBy(request.command());
       case OPEN_SESSION, RESOLVE -> USE_SESSIONS;
       case SEARCH -> SEARCH;
       case RESUME -> SUPERVISE;
-      case READ_EVENTS -> request.getZone().isEmpty() ? SEARCH : READ;
+      case READ_EVENTS -> request.zone().isEmpty() ? SEARCH : READ;
       case GET_TASK,
           GET_HISTORY,
           GET_LOCK,
@@ -48,8 +48,8 @@ public enum Permission {
     };
   }
 
-  private static Permission neededBy(Write write) {
-    return switch (write.getCommandCase()) {
+  private static Permission neededBy(Write.CommandCase command) {
+    return switch (command) {
       case CLAIM, CLAIM_TASK, COMPLETE, REQUEUE, EXTEND -> WORK;
       case ENQUEUE, CANCEL, UPDATE -> PRODUCE;
       case RELEASE, CONFIGURE, COMMAND_NOT_SET -> SUPERVISE;

@@ -4,12 +4,14 @@ import static io.viewq.cluster.security.TokenGrant.forbidden;
 
 import io.viewq.cluster.config.ConfigException;
 import io.viewq.protocol.Limits;
-import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.QueueSet;
+import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Write;
 import io.viewq.state.Ownership;
 import io.viewq.state.validation.Fields;
 import io.viewq.state.validation.InvalidRequestException;
+import io.viewq.state.validation.ValidRequest;
 import java.util.List;
 
 /**
@@ -42,20 +44,30 @@ public record QueueRights(List<String> patterns) {
    * Returns the write as the token with that name may submit it. Only the zone's group knows the
    * queue of a task, so a write that names a task takes the rights there.
    */
-  Write confine(Write write, String name) throws InvalidRequestException {
+  ValidRequest confine(ValidRequest write, String name) throws InvalidRequestException {
     QueueSet own = queuesOf(name);
-    Claim claim = write.hasComplete() ? write.getComplete().getNext() : write.getClaim();
-    for (String queue : claim.getQueuesList()) {
+    for (String queue : write.claimQueues()) {
       if (!Ownership.covers(own, queue)) {
         throw forbidden(
             "This token may not claim from the queue '%s'. Name only its own queues: %s."
                 .formatted(queue, String.join(", ", patterns).replace(OWN_NAME, name)));
       }
     }
-    // Otherwise it could claim any task, by moving it into one of its queues first.
-    boolean movesIn =
-        write.getUpdate().hasQueue() && Ownership.covers(own, write.getUpdate().getQueue());
-    return write.hasClaimTask() || movesIn ? write.toBuilder().setOnlyFrom(own).build() : write;
+    if (write.command() != Write.CommandCase.CLAIM_TASK && !movesInto(own, write)) {
+      return write;
+    }
+    Request request = write.request();
+    return ValidRequest.ofNode(
+        request.toBuilder().setWrite(request.getWrite().toBuilder().setOnlyFrom(own)).build());
+  }
+
+  /** A token could otherwise claim any task, by moving it into one of its queues first. */
+  private static boolean movesInto(QueueSet own, ValidRequest write) {
+    if (write.command() != Write.CommandCase.UPDATE) {
+      return false;
+    }
+    Update update = write.request().getWrite().getUpdate();
+    return update.hasQueue() && Ownership.covers(own, update.getQueue());
   }
 
   /** The name goes in last, so that a {@code *} in it is an ordinary character. */

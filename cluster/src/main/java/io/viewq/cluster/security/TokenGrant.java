@@ -16,6 +16,7 @@ import io.viewq.state.access.Revocation;
 import io.viewq.state.access.WorkerNames;
 import io.viewq.state.validation.Fields;
 import io.viewq.state.validation.InvalidRequestException;
+import io.viewq.state.validation.Origin;
 import io.viewq.state.validation.ValidRequest;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -140,22 +141,30 @@ public record TokenGrant(
   }
 
   /**
-   * Returns the request as it may be submitted. Whose a session or a claim is, only the zone's
-   * group knows, so the request takes the bearer's name there.
+   * Returns what the token adds to its writes. Whose a session or a claim is, only the zone's group
+   * knows, so a write takes the bearer's name there.
    */
-  public ValidRequest permit(ValidRequest valid, @Nullable Bearer bearer)
-      throws InvalidRequestException {
-    Request request = valid.request();
-    require(Permission.neededBy(request));
-    Request.Builder confined = confine(request);
+  public Origin originOf(@Nullable Bearer bearer) {
+    return new Origin(hasRoleWith(Permission.ACT_AS_ANY_WORKER) ? "" : name, bearer);
+  }
+
+  /** Returns the request as it may be submitted. Takes what {@link #originOf} returned. */
+  public ValidRequest permit(ValidRequest valid, Origin origin) throws InvalidRequestException {
+    require(Permission.neededBy(valid));
+    if (valid.isWrite()) {
+      requireZone(valid.zone());
+      return (queues.isLimited() ? queues.confine(valid, name) : valid).from(origin);
+    }
+    Request.Builder confined = confine(valid.request());
+    Bearer bearer = origin.bearer();
     if (confined == null && bearer == null) {
       return valid;
     }
-    Request.Builder permitted = confined == null ? request.toBuilder() : confined;
+    Request.Builder permitted = confined == null ? valid.request().toBuilder() : confined;
     if (bearer != null) {
       permitted.setBearer(bearer);
     }
-    return new ValidRequest(permitted.build(), valid.fingerprint());
+    return ValidRequest.ofNode(permitted.build());
   }
 
   /**
@@ -191,9 +200,6 @@ public record TokenGrant(
     }
     if (request.hasOpenSession()) {
       confined.setOpenSession(confine(request.getOpenSession()));
-    }
-    if (request.hasWrite() && queues.isLimited()) {
-      confined.setWrite(queues.confine(request.getWrite(), name));
     }
     return confined;
   }

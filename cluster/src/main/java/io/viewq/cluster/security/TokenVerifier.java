@@ -3,6 +3,7 @@ package io.viewq.cluster.security;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.state.access.Revocation;
 import io.viewq.state.access.RevokedTokens;
+import io.viewq.state.validation.Origin;
 import java.nio.ByteBuffer;
 import java.security.PublicKey;
 import java.time.Instant;
@@ -22,7 +23,12 @@ public final class TokenVerifier {
   private static final int SLOTS = 1 << Character.SIZE;
 
   /** Holds the token's digest only, so that comparing reveals nothing and a heap dump no token. */
-  record Verified(byte[] digest, TokenGrant grant, Bearer bearer, AtomicBoolean isRefusedByGroup) {
+  record Verified(
+      byte[] digest,
+      TokenGrant grant,
+      Bearer bearer,
+      Origin origin,
+      AtomicBoolean isRefusedByGroup) {
     boolean isFor(byte[] other) {
       return Arrays.equals(digest, other);
     }
@@ -91,7 +97,9 @@ public final class TokenVerifier {
       return null;
     }
     latestSeenSecond.accumulateAndGet(grant.issuedSecond(), Math::max);
-    Verified verified = new Verified(digest, grant, bearerOf(grant), new AtomicBoolean());
+    Bearer bearer = bearerOf(grant);
+    Verified verified =
+        new Verified(digest, grant, bearer, grant.originOf(bearer), new AtomicBoolean());
     recent.set(slot, verified);
     return verified;
   }

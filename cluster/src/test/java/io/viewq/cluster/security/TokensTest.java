@@ -14,6 +14,7 @@ import io.viewq.protocol.wire.Resolve;
 import io.viewq.protocol.wire.Search;
 import io.viewq.state.access.Revocation;
 import io.viewq.state.validation.InvalidRequestException;
+import io.viewq.state.validation.Origin;
 import io.viewq.state.validation.ValidRequest;
 import java.security.KeyPair;
 import java.security.Signature;
@@ -46,7 +47,7 @@ class TokensTest {
       ReadEvents.Builder read = ReadEvents.newBuilder().setWaitMs(30_000);
       Request request = Request.newBuilder().setZone(zone).setReadEvents(read).build();
 
-      assertThat(gate.permit(new ValidRequest(request, 0)).request().getReadEvents().getWaitMs())
+      assertThat(gate.permit(ValidRequest.ofNode(request)).request().getReadEvents().getWaitMs())
           .isEqualTo(5_000);
     }
   }
@@ -112,7 +113,7 @@ class TokensTest {
             .setActingAs("robot-2")
             .setResolve(Resolve.newBuilder().setSession("s").setSeq(1));
 
-    assertThat(ROBOT.permit(ValidRequest.of(request.build()), null).request().getActingAs())
+    assertThat(ROBOT.permit(ValidRequest.of(request.build()), Origin.NONE).request().getActingAs())
         .isEqualTo("robot-1");
   }
 
@@ -125,9 +126,12 @@ class TokensTest {
             .setGetTask(GetTask.newBuilder().setTask("t"));
     ValidRequest valid = ValidRequest.of(read.build());
 
-    assertThat(ROBOT.permit(valid, null).request().getWithEpisodes()).isFalse();
+    assertThat(ROBOT.permit(valid, Origin.NONE).request().getWithEpisodes()).isFalse();
     assertThat(
-            TokenGrant.of(Role.SUPERVISOR, "ann").permit(valid, null).request().getWithEpisodes())
+            TokenGrant.of(Role.SUPERVISOR, "ann")
+                .permit(valid, Origin.NONE)
+                .request()
+                .getWithEpisodes())
         .isTrue();
   }
 
@@ -214,7 +218,7 @@ class TokensTest {
     Request search =
         Request.newBuilder().setSearch(Search.newBuilder().setZonePrefix("wh07")).build();
 
-    assertThat(gate.permit(new ValidRequest(search, 0)).request().getSearch().getZonePrefix())
+    assertThat(gate.permit(ValidRequest.ofNode(search)).request().getSearch().getZonePrefix())
         .isEqualTo("wh07-");
   }
 
@@ -225,6 +229,10 @@ class TokensTest {
 
   private static String workerFor(OpenSession.Builder opening) throws InvalidRequestException {
     Request request = Request.newBuilder().setZone("wh07-a").setOpenSession(opening).build();
-    return ROBOT.permit(ValidRequest.of(request), null).request().getOpenSession().getWorker();
+    return ROBOT
+        .permit(ValidRequest.of(request), Origin.NONE)
+        .request()
+        .getOpenSession()
+        .getWorker();
   }
 }

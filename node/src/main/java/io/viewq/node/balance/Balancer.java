@@ -115,7 +115,7 @@ public final class Balancer {
     Search.Builder search =
         Search.newBuilder().setSought(Sought.ALL_QUEUES).setLimit(1).setGroup(group);
     router.accept(
-        new ValidRequest(Request.newBuilder().setSearch(search).build(), 0),
+        ValidRequest.ofNode(Request.newBuilder().setSearch(search).build()),
         new Reading(group, period));
   }
 

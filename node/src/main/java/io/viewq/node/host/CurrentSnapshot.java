@@ -28,7 +28,7 @@ public final class CurrentSnapshot implements Caller {
     Request.Builder read = Requests.smallestReadOf(group.number());
     bearer.ifPresent(read::setBearer);
     CurrentSnapshot caller = new CurrentSnapshot(group);
-    if (!group.offer(new ValidRequest(read.build(), 0), caller)) {
+    if (!group.offer(ValidRequest.ofNode(read.build()), caller)) {
       caller.fail("This node is overloaded.");
     }
     return caller.asked.thenCompose(Function.identity());

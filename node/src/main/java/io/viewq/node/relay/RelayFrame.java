@@ -92,7 +92,7 @@ sealed interface RelayFrame {
                   .putLong(waitedMillis)
                   .putLong(stampMillis)
                   .flip(),
-              request.request().toByteArray());
+              request.frame());
       case Cancel _ -> link.send(head(2).flip(), new byte[0]);
       case Answer(_, int sequencer, Reply reply) -> {
         ByteBuffer head = head(3).putInt(sequencer).flip();
@@ -150,17 +150,19 @@ sealed interface RelayFrame {
   }
 
   /** Validates again: one bad request in a group's log would stop every replica, at every start. */
-  private static ValidRequest decodeRequest(ByteBuffer frame)
-      throws InvalidProtocolBufferException {
+  private static ValidRequest decodeRequest(ByteBuffer frame) {
     if (frame.remaining() > Group.MAX_MESSAGE_BYTES) {
       throw new BadFrameException("it passed on a request of " + frame.remaining() + " bytes");
     }
-    Request request = Request.parseFrom(frame);
-    if (request.hasDescribeCluster() || request.hasAbandon()) {
-      throw new BadFrameException("it passed on a request that is for no group");
-    }
+    byte[] bytes = new byte[frame.remaining()];
+    frame.get(bytes);
     try {
-      return ValidRequest.of(request);
+      ValidRequest request = ValidRequest.of(bytes);
+      if (request.kind() == Request.KindCase.DESCRIBE_CLUSTER
+          || request.kind() == Request.KindCase.ABANDON) {
+        throw new BadFrameException("it passed on a request that is for no group");
+      }
+      return request;
     } catch (InvalidRequestException e) {
       throw new BadFrameException("it passed on an invalid request", e);
     }

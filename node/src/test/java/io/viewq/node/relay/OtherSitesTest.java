@@ -87,10 +87,11 @@ class OtherSitesTest {
   }
 
   private void claimIn(String zone) {
-    Write.Builder claim = Write.newBuilder().setClaim(Claim.newBuilder().addQueues("pick"));
+    Write.Builder claim =
+        Write.newBuilder().setSession("s").setSeq(1).setClaim(Claim.newBuilder().addQueues("pick"));
     sites.note(
         groupOf(zone),
-        new ValidRequest(Request.newBuilder().setZone(zone).setWrite(claim).build(), 0));
+        ValidRequest.ofNode(Request.newBuilder().setZone(zone).setWrite(claim).build()));
   }
 
   private int groupOf(String zone) {

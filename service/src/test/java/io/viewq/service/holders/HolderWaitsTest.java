@@ -2,6 +2,7 @@ package io.viewq.service.holders;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.group.detector.Waits;
@@ -11,6 +12,7 @@ import io.viewq.protocol.Zones;
 import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Extend;
+import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
@@ -160,7 +162,14 @@ class HolderWaitsTest {
 
   @Test
   void otherRequestsDelayNothing() {
-    Write.Builder write = Write.newBuilder().setEnqueue(Enqueue.getDefaultInstance());
+    Write.Builder write =
+        Write.newBuilder()
+            .setSession("s")
+            .setSeq(1)
+            .setEnqueue(
+                Enqueue.newBuilder()
+                    .setQueue("q")
+                    .addTasks(NewTask.newBuilder().setPayload(ByteString.copyFromUtf8("1"))));
     Request enqueue = Request.newBuilder().setZone(ZONE).setWrite(write).build();
     Reply refusal = Replies.failure(ErrorCode.OVERLOADED, "again");
 
@@ -283,11 +292,12 @@ class HolderWaitsTest {
   }
 
   private static Request extension() {
-    Write.Builder write = Write.newBuilder().setExtend(Extend.getDefaultInstance());
+    Write.Builder write =
+        Write.newBuilder().setSession("s").setSeq(1).setExtend(Extend.newBuilder().setTask("t"));
     return Request.newBuilder().setZone(ZONE).setWrite(write).build();
   }
 
   private Caller watch(Request request) {
-    return intake.watch(Call.of(new ValidRequest(request, 0), DEVICE));
+    return intake.watch(Call.of(ValidRequest.ofNode(request), DEVICE));
   }
 }

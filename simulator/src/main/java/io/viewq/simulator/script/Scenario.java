@@ -306,7 +306,7 @@ public final class Scenario {
               return false;
             }
           };
-      node(node).submit(group, new ValidRequest(request.build(), 0), operator);
+      node(node).submit(group, ValidRequest.ofNode(request.build()), operator);
       runUntil("the operator is answered", () -> !replies.isEmpty());
       if (!replies.getFirst().hasFailure()) {
         return replies.getFirst();

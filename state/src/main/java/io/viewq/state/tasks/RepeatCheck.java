@@ -2,7 +2,6 @@ package io.viewq.state.tasks;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
-import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Name;
 import io.viewq.state.validation.JsonText;
@@ -25,21 +24,18 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The priority is left out. It orders the work, and supervisors and holders change it.
  */
-record RepeatCheck(Tables tables, long nowMillis) {
+public record RepeatCheck(Tables tables, long nowMillis) {
   /** Is in the row of a task that was created below level 3, and of a reply. */
   static final int NO_DIGEST = 0;
 
   /** An id that is taken costs about a read of this size, since it is in a run or a block. */
   private static final int LOOK_UP_BYTES = 4 << 10;
 
-  /** The sender of an enqueue puts this in the log, so that no other replica parses the payload. */
-  static int digestOf(NewTask task) {
-    return digestOf(
-        JsonText.meaningOf(task.getPayload()), task.hasReplyTo() ? task.getReplyTo() : null);
-  }
-
-  /** With 32 bits it misses one difference in four billion, and costs a finished task 5 bytes. */
-  private static int digestOf(long payloadMeaning, @Nullable String replyTo) {
+  /**
+   * The sender of an enqueue puts this in the log, so that no other replica parses the payload.
+   * With 32 bits it misses one difference in four billion, and costs a finished task 5 bytes.
+   */
+  public static int digestOf(long payloadMeaning, @Nullable String replyTo) {
     int digest =
         Long.hashCode(
             replyTo == null

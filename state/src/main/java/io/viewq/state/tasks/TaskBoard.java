@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.viewq.group.Invariant;
 import io.viewq.protocol.ZonePrefix;
-import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -164,9 +163,9 @@ public final class TaskBoard {
    * Looks up the ids and locks of an enqueue that this replica is about to send, to spare the
    * others that.
    */
-  public UnusedIdsHint checkNovelty(String zone, Enqueue enqueue, long nowMillis) {
+  public UnusedIdsHint checkNovelty(String zone, List<UnusedIdsHint.Names> tasks, long nowMillis) {
     cache.trim();
-    return UnusedIdsHint.of(tables, zone, enqueue.getTasksList(), nowMillis);
+    return UnusedIdsHint.of(tables, zone, tasks, nowMillis);
   }
 
   /** Reads the rows that finding the task by its id would, and changes nothing. */

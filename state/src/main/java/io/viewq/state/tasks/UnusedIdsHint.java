@@ -1,11 +1,11 @@
 package io.viewq.state.tasks;
 
-import io.viewq.protocol.wire.NewTask;
 import io.viewq.rows.Key;
 import io.viewq.rows.Name;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the sender of an enqueue saw of its ids and locks, so that the other replicas need not look.
@@ -14,13 +14,16 @@ import java.util.List;
  * @param unusedLocks the places of the tasks whose lock no task held or waited for then
  */
 public record UnusedIdsHint(long ticket, BitSet unusedLocks) {
+  /** Those of one task of the enqueue. */
+  public record Names(@Nullable String id, @Nullable String lock) {}
+
   public static final UnusedIdsHint UNKNOWN = new UnusedIdsHint(0, new BitSet());
 
-  static UnusedIdsHint of(Tables tables, String zone, List<NewTask> tasks, long nowMillis) {
+  static UnusedIdsHint of(Tables tables, String zone, List<Names> tasks, long nowMillis) {
     List<Key> keys = new ArrayList<>(tasks.size());
-    for (NewTask task : tasks) {
-      if (task.hasId()) {
-        keys.add(Keys.task(zone, task.getId()));
+    for (Names task : tasks) {
+      if (task.id() != null) {
+        keys.add(Keys.task(zone, task.id()));
       }
     }
     if (!tables.live().lacksAll(keys)
@@ -31,13 +34,14 @@ public record UnusedIdsHint(long ticket, BitSet unusedLocks) {
     return new UnusedIdsHint(tables.ledger().lastTicket(), unusedLocks(tables, zone, tasks));
   }
 
-  private static BitSet unusedLocks(Tables tables, String zone, List<NewTask> tasks) {
+  private static BitSet unusedLocks(Tables tables, String zone, List<Names> tasks) {
     BitSet unused = new BitSet();
     List<Locks.Lock> locks = new ArrayList<>();
     for (int i = 0; i < tasks.size(); i++) {
-      if (tasks.get(i).hasLock()) {
+      String lock = tasks.get(i).lock();
+      if (lock != null) {
         unused.set(i);
-        locks.add(tables.locks().named(Name.of(zone), Name.of(tasks.get(i).getLock())));
+        locks.add(tables.locks().named(Name.of(zone), Name.of(lock)));
       }
     }
     boolean haveNoRows = locks.size() > 1 && tables.locks().haveNoRows(locks);

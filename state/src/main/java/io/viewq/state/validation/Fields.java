@@ -2,13 +2,16 @@ package io.viewq.state.validation;
 
 import static io.viewq.state.validation.InvalidRequestException.invalid;
 import static io.viewq.state.validation.InvalidRequestException.tooLarge;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.GeneratedMessageLite;
 import com.google.protobuf.UnknownFieldSetLite;
+import com.google.protobuf.UnsafeByteOperations;
 import io.viewq.protocol.Limits;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The rules for single fields. Each check returns the value that passed it. */
 public final class Fields {
@@ -23,6 +26,8 @@ public final class Fields {
 
   // Protobuf Lite keeps the fields that it does not know, but only in a protected member.
   private static final VarHandle UNKNOWN_FIELDS = findUnknownFields();
+
+  private static final char REPLACEMENT = 0xFFFD;
 
   private Fields() {}
 
@@ -52,6 +57,17 @@ public final class Fields {
     return id.indexOf('\1') >= 0 && RESERVED_ID.matcher(id).matches() ? id : name(field, id);
   }
 
+  /** Half a surrogate pair would be encoded as "?", so that two names would become one. */
+  public static String whole(String field, String text) throws InvalidRequestException {
+    for (int i = 0; i < text.length(); i++) {
+      if (Character.isSurrogate(text.charAt(i))
+          && Character.isBmpCodePoint(text.codePointAt(i++))) {
+        throw invalid("`" + field + "` has half of a surrogate pair. Send valid Unicode.");
+      }
+    }
+    return text;
+  }
+
   static String text(String field, String text) throws InvalidRequestException {
     return sized(field, text, TEXT_BYTES);
   }
@@ -70,18 +86,43 @@ public final class Fields {
     return count;
   }
 
-  /** Ignoring a newer client's field would apply something other than what it asked for. */
   static void allKnown(GeneratedMessageLite<?, ?> message) throws InvalidRequestException {
     if (((UnknownFieldSetLite) UNKNOWN_FIELDS.get(message)).getSerializedSize() > 0) {
-      throw invalid(
-          "The %s message has a field that this node does not know. Leave it out, or upgrade the node."
-              .formatted(message.getClass().getSimpleName()));
+      throw unknownFieldIn(message.getClass().getSimpleName());
     }
+  }
+
+  /** Ignoring a newer client's field would apply something other than what it asked for. */
+  static InvalidRequestException unknownFieldIn(String message) {
+    return invalid(
+        "The %s message has a field that this node does not know. Leave it out, or upgrade the node."
+            .formatted(message));
+  }
+
+  /** The session's form is not checked: one that the group never issued counts as expired. */
+  static void operationId(String session, long seq) throws InvalidRequestException {
+    if (session.isEmpty() || session.length() > Limits.NAME_BYTES) {
+      throw invalid("The operation ID has no valid session. Use the one that opening returned.");
+    }
+    text("session", session);
+    if (seq < 1) {
+      throw invalid("The operation ID's `seq` must be from 1 to 2^63 - 1. Count it up from 1.");
+    }
+  }
+
+  /** Returns null unless the bytes are UTF-8. */
+  static @Nullable String decode(byte[] bytes, int offset, int length) {
+    String text = new String(bytes, offset, length, UTF_8);
+    // The JDK puts that character in place of each fault, but a client may send it too.
+    return text.indexOf(REPLACEMENT) < 0
+            || UnsafeByteOperations.unsafeWrap(bytes, offset, length).isValidUtf8()
+        ? text
+        : null;
   }
 
   private static String sized(String field, String text, int maxBytes)
       throws InvalidRequestException {
-    int bytes = utf8Length(field, text);
+    int bytes = utf8Length(whole(field, text));
     if (bytes > maxBytes) {
       throw tooLarge(
           "`" + field + "` takes " + bytes + " bytes of UTF-8. Shorten it to " + maxBytes + ".");
@@ -89,16 +130,11 @@ public final class Fields {
     return text;
   }
 
-  /** Half a surrogate pair would be stored as "?", so that two names would become one. */
-  private static int utf8Length(String field, String text) throws InvalidRequestException {
-    int bytes = 0;
-    for (int i = 0; i < text.length(); ) {
-      int codePoint = text.codePointAt(i);
-      if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
-        throw invalid("`" + field + "` has half of a surrogate pair. Send valid Unicode.");
-      }
-      bytes += codePoint < 0x80 ? 1 : codePoint < 0x800 ? 2 : codePoint < 0x10000 ? 3 : 4;
-      i += Character.charCount(codePoint);
+  private static int utf8Length(String text) {
+    int bytes = text.length();
+    for (int i = 0; i < text.length(); i++) {
+      char c = text.charAt(i);
+      bytes += c < 0x80 ? 0 : c < 0x800 || Character.isSurrogate(c) ? 1 : 2;
     }
     return bytes;
   }

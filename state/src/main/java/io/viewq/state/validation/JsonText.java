@@ -70,7 +70,7 @@ public final class JsonText {
 
   private static long meaningOf(ByteString payload, RepeatedNames repeats) {
     try {
-      return hashOf("payload", payload, repeats);
+      return hashOf("payload", payload.toByteArray(), 0, payload.size(), repeats);
     } catch (InvalidRequestException e) {
       throw new Invariant.Violation("a payload that was accepted is invalid: " + e.getMessage());
     }
@@ -80,18 +80,18 @@ public final class JsonText {
    * Checks that the bytes are one JSON value. The hash ignores spacing, escapes and the order of
    * members, but not how a number is written, since its digits are kept.
    */
-  static long hashOf(String field, ByteString json, RepeatedNames repeats)
+  static long hashOf(String field, byte[] bytes, int offset, int length, RepeatedNames repeats)
       throws InvalidRequestException {
-    if (json.size() > Limits.PAYLOAD_BYTES) {
+    if (length > Limits.PAYLOAD_BYTES) {
       throw tooLarge(
           "`%s` takes %s bytes, and the limit is %s. Store it elsewhere and send a reference."
-              .formatted(field, json.size(), Limits.PAYLOAD_BYTES));
+              .formatted(field, length, Limits.PAYLOAD_BYTES));
     }
-    if (!json.isValidUtf8()) {
+    String json = Fields.decode(bytes, offset, length);
+    if (json == null) {
       throw invalid("`" + field + "` is not valid UTF-8. Send JSON text in UTF-8.");
     }
-    try (JsonParser parser =
-        PAYLOADS.createParser(ObjectReadContext.empty(), json.toStringUtf8())) {
+    try (JsonParser parser = PAYLOADS.createParser(ObjectReadContext.empty(), json)) {
       if (parser.nextToken() == null) {
         throw invalid("`" + field + "` is missing. Give any JSON value, such as null.");
       }

@@ -1,171 +1,254 @@
 package io.viewq.state.validation;
 
-import static io.viewq.state.validation.InvalidRequestException.invalid;
-
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import io.viewq.group.Invariant;
-import io.viewq.protocol.Limits;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Bearer;
-import io.viewq.protocol.wire.Claim;
-import io.viewq.protocol.wire.GetOperation;
-import io.viewq.protocol.wire.ListOrder;
-import io.viewq.protocol.wire.ListTasks;
 import io.viewq.protocol.wire.NewTask;
-import io.viewq.protocol.wire.OpenSession;
-import io.viewq.protocol.wire.QueueSet;
-import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Request;
-import io.viewq.protocol.wire.Resume;
-import io.viewq.protocol.wire.Search;
-import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
+import io.viewq.rows.RowWriter;
+import io.viewq.state.tasks.LogVersion;
+import io.viewq.state.tasks.UnusedIdsHint;
 import io.viewq.state.validation.JsonText.RepeatedNames;
+import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A request that is within every limit of the API, so that delivering it cannot fail. */
+/**
+ * A request that is within every limit of the API, so that delivering it cannot fail. Any thread
+ * may make or read one. A write is kept as its frame and a draft of its message for the log, and
+ * any other request as protobuf's objects.
+ */
 public final class ValidRequest {
-  private final Request request;
-  private final long fingerprint;
+  /** Ordering and storing this many bytes takes about as long as a small operation. */
+  private static final int BYTES_PER_WORK = 2 << 10;
 
-  public ValidRequest(Request request, long fingerprint) {
+  private final CheckedWrite write;
+
+  /** A write's own, or that with a token's additions. */
+  private final Origin origin;
+
+  /** A write's is parsed when it is first asked for. */
+  private volatile @Nullable Request request;
+
+  private ValidRequest(CheckedWrite write, Origin origin) {
+    this.write = write;
+    this.origin = origin;
+  }
+
+  private ValidRequest(Request request) {
+    this.write = CheckedWrite.NONE;
+    this.origin = Origin.NONE;
     this.request = request;
-    this.fingerprint = fingerprint;
+  }
+
+  /** Checks a frame, and keeps it. */
+  public static ValidRequest of(byte[] frame) throws InvalidRequestException {
+    ValidRequest write = ofUsualWrite(frame);
+    return write != null ? write : of(RequestParser.parse(frame));
+  }
+
+  /**
+   * Returns the valid write that the frame holds, as an encoder would write it. Otherwise it
+   * returns null, and the frame must be {@linkplain RequestParser parsed} for {@link #of(Request)}.
+   */
+  public static @Nullable ValidRequest ofUsualWrite(byte[] frame) {
+    CheckedWrite write = WriteCheck.asSent(frame);
+    return write == null ? null : new ValidRequest(write, write.origin);
+  }
+
+  /** Its texts must be whole Unicode, as they are in any request that was parsed. */
+  public static ValidRequest of(Request request) throws InvalidRequestException {
+    if (request.hasWrite()) {
+      CheckedWrite write = WriteCheck.of(request, RepeatedNames.ORDERED);
+      return new ValidRequest(write, write.origin);
+    }
+    MessageCheck.check(request);
+    return new ValidRequest(request);
+  }
+
+  /** Takes a request that a node has made or changed itself, on trust unless it is a write. */
+  public static ValidRequest ofNode(Request request) {
+    try {
+      return request.hasWrite() ? of(request) : new ValidRequest(request);
+    } catch (InvalidRequestException e) {
+      throw violation(e);
+    }
+  }
+
+  /** Checks one task as an enqueue would. */
+  public static void check(NewTask task) throws InvalidRequestException {
+    WriteCheck.check(task);
   }
 
   /** Returns it as protobuf's objects. For a write that is slow, so keep it to rare cases. */
   public Request request() {
-    return request;
+    Request parsed = request;
+    if (parsed == null) {
+      CodedInputStream in = UnsafeByteOperations.unsafeWrap(write.frame).newCodedInput();
+      in.enableAliasing(true); // Payloads are then held only once.
+      try {
+        parsed = added().addTo(Request.parseFrom(in));
+      } catch (IOException e) {
+        throw violation(e);
+      }
+      request = parsed;
+    }
+    return parsed;
+  }
+
+  /** Returns it as a frame, to be passed on. The array must not be changed. */
+  public byte[] frame() {
+    if (!isWrite()) {
+      return request().toByteArray();
+    }
+    byte[] added = added().wireBytes();
+    if (added.length == 0) {
+      return write.frame;
+    }
+    byte[] frame = Arrays.copyOf(write.frame, write.frame.length + added.length);
+    System.arraycopy(added, 0, frame, write.frame.length, added.length);
+    return frame;
+  }
+
+  /**
+   * Returns a write with the {@code acting_as} and {@code bearer} of that origin, if it has them.
+   */
+  public ValidRequest from(Origin added) {
+    Invariant.check(isWrite(), "only a write takes an origin");
+    return new ValidRequest(write, added.over(origin));
+  }
+
+  /** Appends a write's message for the log, from its zone on. */
+  public void writeForLog(RowWriter out, LogVersion version, UnusedIdsHint unusedIds) {
+    write.draft.writeTo(out, write.frame, origin, version, unusedIds);
   }
 
   /** Returns for a write a hash of its command's meaning, and otherwise 0. */
   public long fingerprint() {
-    return fingerprint;
+    return write.fingerprint;
+  }
+
+  /** Returns the fingerprint that the releases before 0.2.0 gave this write. It is slow. */
+  public long formerFingerprint() {
+    try {
+      return WriteCheck.of(request(), RepeatedNames.UNORDERED).fingerprint;
+    } catch (InvalidRequestException e) {
+      throw violation(e);
+    }
   }
 
   public long id() {
-    return request.getId();
+    return isWrite() ? write.id : request().getId();
   }
 
   public Request.KindCase kind() {
-    return request.getKindCase();
+    return isWrite() ? Request.KindCase.WRITE : request().getKindCase();
   }
 
   /** Returns {@code COMMAND_NOT_SET} unless it is a write. */
   public Write.CommandCase command() {
-    return request.getWrite().getCommandCase();
+    return write.command;
   }
 
   public boolean isWrite() {
-    return request.hasWrite();
+    return write.command != Write.CommandCase.COMMAND_NOT_SET;
   }
 
   public String zone() {
-    return request.getZone();
+    return isWrite() ? write.zone : request().getZone();
   }
 
   /** Returns that of a write or a {@code resolve}, and otherwise the empty string. */
   public String session() {
-    return request.hasResolve()
-        ? request.getResolve().getSession()
-        : request.getWrite().getSession();
+    return isWrite() ? write.session : request().getResolve().getSession();
   }
 
   /** Returns that of a write or a {@code resolve}, and otherwise 0. */
   public long seq() {
-    return request.hasResolve() ? request.getResolve().getSeq() : request.getWrite().getSeq();
+    return isWrite() ? write.seq : request().getResolve().getSeq();
   }
 
   public long after() {
-    return request.getWrite().getAfter();
+    return write.after;
   }
 
   public boolean afterApplied() {
-    return request.getWrite().getAfterApplied();
+    return write.afterApplied;
   }
 
   /** See {@link Requests#waitMillis}. */
   public int waitMillis() {
-    return Requests.waitMillis(request);
+    return isWrite() ? write.waitMillis : Requests.waitMillis(request());
   }
 
   public String actingAs() {
-    return request.getActingAs();
+    return isWrite() ? origin.actingAs() : request().getActingAs();
   }
 
   public @Nullable Bearer bearer() {
-    return request.hasBearer() ? request.getBearer() : null;
+    if (isWrite()) {
+      return origin.bearer();
+    }
+    return request().hasBearer() ? request().getBearer() : null;
   }
 
   public boolean withoutPayloads() {
-    return request.getWithoutPayloads();
+    return isWrite() ? write.withoutPayloads : request().getWithoutPayloads();
   }
 
-  /** Returns about how many bytes it takes on the wire. */
+  /** Returns the size of its {@link #frame}. */
   public int size() {
-    return request.getSerializedSize();
+    return isWrite()
+        ? write.frame.length + added().wireBytes().length
+        : request().getSerializedSize();
   }
 
-  /** See {@link Requests#work}. */
+  /** Returns how many small operations take about as long. */
   public int work() {
-    return Requests.work(request);
+    return Math.max(1, write.taskCount + write.claimMax) + contentBytes() / BYTES_PER_WORK;
   }
 
-  /** See {@link Requests#decodedBytes}. */
+  /** Returns about how much heap its contents take. A small task takes many times its size. */
   public int decodedBytes() {
-    return Requests.decodedBytes(request);
+    return contentBytes() + Requests.PART_BYTES * (write.taskCount + write.claimQueues.size());
   }
 
   /** Returns how many entries an enqueue or a {@code complete} has in its {@code tasks}. */
   public int taskCount() {
-    Write write = request.getWrite();
-    return write.getEnqueue().getTasksCount() + write.getComplete().getTasksCount();
+    return write.taskCount;
+  }
+
+  /** Returns the ids and locks of an enqueue's tasks. */
+  public List<UnusedIdsHint.Names> newTasks() {
+    return write.newTasks;
   }
 
   /** Returns the task of a cancel, update or {@code claim_task}, and otherwise the empty string. */
   public String namedTask() {
-    Write write = request.getWrite();
-    return switch (write.getCommandCase()) {
-      case CANCEL -> write.getCancel().getTask();
-      case UPDATE -> write.getUpdate().getTask();
-      case CLAIM_TASK -> write.getClaimTask().getTask();
-      default -> "";
-    };
+    return write.namedTask;
   }
 
   /** Returns the size of its longest result or reason, in bytes of UTF-8. */
   public int longestText() {
-    Write write = request.getWrite();
-    int longest =
-        Math.max(
-            write.getComplete().getResult().size(),
-            Math.max(
-                write.getRequeue().getReasonBytes().size(),
-                write.getRelease().getReasonBytes().size()));
-    for (var each : write.getComplete().getTasksList()) {
-      longest = Math.max(longest, each.getResult().size());
-    }
-    return longest;
+    return write.longestText;
   }
 
   public boolean hasWhere() {
-    return Requests.whereOf(request.getWrite()).isPresent();
+    return write.hasWhere;
   }
 
   /** Returns the queues of a claim, or of the {@code next} of a {@code complete}. */
   public List<String> claimQueues() {
-    return claim().getQueuesList();
+    return write.claimQueues;
   }
 
   /** Returns the most tasks that it claims from {@link #claimQueues}, or 0 if there are none. */
   public int claimMax() {
-    return claim().getQueuesCount() == 0 ? 0 : Math.max(1, claim().getMax());
-  }
-
-  private Claim claim() {
-    Write write = request.getWrite();
-    return write.hasComplete() ? write.getComplete().getNext() : write.getClaim();
+    return write.claimMax;
   }
 
   /** Whether it is one that the holder of a task sends to keep it or to end its claim. */
@@ -182,235 +265,26 @@ public final class ValidRequest {
 
   /** See {@link Requests#mayChangeState}. */
   public boolean mayChangeState() {
-    return Requests.mayChangeState(request);
+    return isWrite() || Requests.mayChangeState(request());
   }
 
   /** See {@link Requests#isBareOpening}. */
   public boolean isBareOpening() {
-    return Requests.isBareOpening(request);
+    return !isWrite() && Requests.isBareOpening(request());
   }
 
   /** Whether both are writes that would be answered alike, so that they can share one message. */
   public boolean isCopyOf(ValidRequest other) {
+    CheckedWrite that = other.write;
     return isWrite()
-        && other.isWrite()
-        && fingerprint == other.fingerprint
-        && seq() == other.seq()
-        && after() == other.after()
-        && afterApplied() == other.afterApplied()
-        && session().equals(other.session())
-        && zone().equals(other.zone())
-        && actingAs().equals(other.actingAs())
-        && Objects.equals(bearer(), other.bearer())
-        && request.getWrite().getOnlyFrom().equals(other.request.getWrite().getOnlyFrom());
-  }
-
-  /** Checks a request. Any thread may call this. */
-  public static ValidRequest of(Request request) throws InvalidRequestException {
-    Fields.allKnown(request);
-    long fingerprint = 0;
-    switch (request.getKindCase()) {
-      case WRITE -> {
-        checkEnvelope(request.getWrite());
-        fingerprint = CommandCheck.fingerprintOf(request.getWrite(), RepeatedNames.ORDERED);
-      }
-      case OPEN_SESSION -> checkOpening(request.getOpenSession());
-      case RESOLVE -> {
-        Fields.allKnown(request.getResolve());
-        checkOperationId(request.getResolve().getSession(), request.getResolve().getSeq());
-      }
-      case GET_OPERATION -> {
-        GetOperation operation = request.getGetOperation();
-        Fields.allKnown(operation);
-        checkOperationId(operation.getSession(), operation.getSeq());
-      }
-      case GET_TASK -> {
-        Fields.allKnown(request.getGetTask());
-        Fields.taskReference("task", request.getGetTask().getTask());
-      }
-      case GET_QUEUE -> {
-        Fields.allKnown(request.getGetQueue());
-        Fields.name("queue", request.getGetQueue().getQueue());
-      }
-      case GET_WORKER -> {
-        Fields.allKnown(request.getGetWorker());
-        Fields.name("worker", request.getGetWorker().getWorker());
-      }
-      case GET_LOCK -> {
-        Fields.allKnown(request.getGetLock());
-        Fields.name("lock", request.getGetLock().getLock());
-      }
-      case GET_TAG -> {
-        Fields.allKnown(request.getGetTag());
-        Fields.name("tag", request.getGetTag().getTag());
-      }
-      case GET_HISTORY -> {
-        Fields.allKnown(request.getGetHistory());
-        Fields.taskReference("task", request.getGetHistory().getTask());
-      }
-      case READ_EVENTS -> checkFeed(request);
-      case SEARCH -> checkSearch(request.getSearch());
-      case RESUME -> checkResume(request.getResume());
-      case LIST_QUEUES -> Fields.allKnown(request.getListQueues());
-      case LIST_TASKS -> checkListing(request.getListTasks());
-      case DESCRIBE_CLUSTER -> Fields.allKnown(request.getDescribeCluster());
-      case ABANDON -> Fields.allKnown(request.getAbandon());
-      case AUTHENTICATE -> Fields.allKnown(request.getAuthenticate());
-      case KIND_NOT_SET -> throw invalid("The request asks for nothing. Set one of its kinds.");
-    }
-    switch (request.getKindCase()) {
-      case DESCRIBE_CLUSTER, ABANDON, AUTHENTICATE, READ_EVENTS -> {}
-      case SEARCH, RESUME -> {
-        if (!request.getZone().isEmpty()) {
-          throw invalid("A search or `resume` has no `zone`. Give a `zone_prefix` instead.");
-        }
-      }
-      default -> Fields.name("zone", request.getZone());
-    }
-    if (!request.getActingAs().isEmpty()) {
-      Fields.name("acting_as", request.getActingAs());
-    }
-    return new ValidRequest(request, fingerprint);
-  }
-
-  /** Returns the fingerprint that the releases before 0.2.0 gave this write. It is slow. */
-  public long formerFingerprint() {
-    try {
-      return CommandCheck.fingerprintOf(request.getWrite(), RepeatedNames.UNORDERED);
-    } catch (InvalidRequestException e) {
-      throw new Invariant.Violation("a request that was accepted is invalid: " + e.getMessage());
-    }
-  }
-
-  /** Checks one task as an enqueue would. */
-  public static void check(NewTask task) throws InvalidRequestException {
-    CommandCheck.check(task);
-  }
-
-  private static void checkEnvelope(Write write) throws InvalidRequestException {
-    Fields.allKnown(write);
-    checkOperationId(write.getSession(), write.getSeq());
-    if (Long.compareUnsigned(write.getAfter(), write.getSeq()) >= 0) {
-      throw invalid("`after` must be 0 or an earlier `seq` than this operation's own.");
-    }
-    Fields.range("wait_ms", write.getWaitMs(), 0, Limits.WAIT_MILLIS);
-    if (write.getWaitMs() != 0 && !write.hasClaim()) {
-      throw invalid("Only a claim on `queues` can wait. Leave out `wait_ms`.");
-    }
-    if (write.hasOnlyFrom()) {
-      checkOnlyFrom(write);
-    }
-  }
-
-  private static void checkOnlyFrom(Write write) throws InvalidRequestException {
-    QueueSet queues = write.getOnlyFrom();
-    Fields.allKnown(queues);
-    if (!write.hasClaimTask() && !write.hasUpdate()) {
-      throw invalid("Only `claim_task` and `update` take `only_from`. Leave it out.");
-    }
-    int count = queues.getNamesCount() + queues.getPrefixesCount();
-    Fields.count("only_from", count, Limits.QUEUES_PER_TOKEN);
-    for (List<String> texts : List.of(queues.getNamesList(), queues.getPrefixesList())) {
-      for (String text : texts) {
-        Fields.text("only_from", text);
-      }
-    }
-  }
-
-  /** The session's form is not checked: one that the group never issued counts as expired. */
-  private static void checkOperationId(String session, long seq) throws InvalidRequestException {
-    if (session.isEmpty() || session.length() > Limits.NAME_BYTES) {
-      throw invalid("The operation ID has no valid session. Use the one that opening returned.");
-    }
-    Fields.text("session", session);
-    if (seq < 1) {
-      throw invalid("The operation ID's `seq` must be from 1 to 2^63 - 1. Count it up from 1.");
-    }
-  }
-
-  private static void checkOpening(OpenSession opening) throws InvalidRequestException {
-    Fields.allKnown(opening);
-    if (!opening.getWorker().isEmpty()) {
-      Fields.name("worker", opening.getWorker());
-    }
-    Fields.text("key", opening.getKey());
-    Fields.range("replaces", opening.getReplaces(), 0, Long.MAX_VALUE);
-  }
-
-  private static void checkResume(Resume resume) throws InvalidRequestException {
-    Fields.allKnown(resume);
-    Fields.range("era", resume.getEra(), 1, Long.MAX_VALUE);
-    if (!resume.getZonePrefix().isEmpty()) {
-      Fields.name("zone_prefix", resume.getZonePrefix());
-    }
-  }
-
-  private static void checkSearch(Search search) throws InvalidRequestException {
-    Fields.allKnown(search);
-    switch (search.getSought()) {
-      case ALL_QUEUES, OVERDUE_TASKS, DEAD_TASKS, CRASH_LOOPING_TASKS, QUARANTINES -> {
-        if (search.hasName()) {
-          throw invalid("A search by `name` looks in every state. Leave out one or the other.");
-        }
-      }
-      case NAMED_TASKS -> {
-        if (Fields.text("name", search.getName()).isEmpty()) {
-          throw invalid("`name` is missing or empty. Give that of a task, a worker or a lock.");
-        }
-      }
-      case SOUGHT_UNSPECIFIED, UNRECOGNIZED ->
-          throw invalid(
-              "Across zones, `state` must be overdue, dead or crash_looping. List others by queue.");
-    }
-    if (!search.getZonePrefix().isEmpty()) {
-      Fields.name("zone_prefix", search.getZonePrefix());
-    }
-    if (search.hasLimit()) {
-      Fields.range("limit", search.getLimit(), 1, Limits.TASKS_PER_REQUEST);
-    }
-    Fields.text("after", search.getAfter());
-  }
-
-  /** The group that reads the cursor checks it. That of all groups can be long. */
-  private static void checkFeed(Request request) throws InvalidRequestException {
-    ReadEvents feed = request.getReadEvents();
-    Fields.allKnown(feed);
-    if (!request.getZone().isEmpty()) {
-      Fields.name("zone", request.getZone());
-      if (!feed.getZonePrefix().isEmpty()) {
-        throw invalid("Give a `zone` or a `zone_prefix`, not both.");
-      }
-    } else if (!feed.getZonePrefix().isEmpty()) {
-      Fields.name("zone_prefix", feed.getZonePrefix());
-    }
-    if (feed.hasLimit()) {
-      Fields.range("limit", feed.getLimit(), 1, Limits.EVENTS_PER_PAGE);
-    }
-    Fields.range("wait_ms", feed.getWaitMs(), 0, Limits.WAIT_MILLIS);
-  }
-
-  private static void checkListing(ListTasks listing) throws InvalidRequestException {
-    Fields.allKnown(listing);
-    Fields.name("queue", listing.getQueue());
-    switch (listing.getState()) {
-      case READY, DELAYED, BLOCKED, CLAIMED, OVERDUE, DEAD -> {}
-      case COMPLETED, CANCELLED, TASK_STATE_UNSPECIFIED, UNRECOGNIZED ->
-          throw invalid(
-              "`state` must be ready, delayed, blocked, claimed, overdue or dead."
-                  + " Finished tasks can only be looked up by id.");
-    }
-    boolean isTimed =
-        listing.getState() != TaskState.READY
-            && listing.getState() != TaskState.DEAD
-            && listing.getState() != TaskState.BLOCKED;
-    if (listing.getOrder() != ListOrder.LIST_ORDER_UNSPECIFIED
-        && (listing.getOrder() != ListOrder.DUE || !isTimed)) {
-      throw invalid("`order` can only be due, for delayed, claimed or overdue tasks.");
-    }
-    if (listing.hasLimit()) {
-      Fields.range("limit", listing.getLimit(), 1, Limits.TASKS_PER_REQUEST);
-    }
-    Fields.text("after", listing.getAfter());
+        && write.fingerprint == that.fingerprint
+        && write.seq == that.seq
+        && write.after == that.after
+        && write.afterApplied == that.afterApplied
+        && write.session.equals(that.session)
+        && write.zone.equals(that.zone)
+        && write.onlyFrom.equals(that.onlyFrom)
+        && origin.isSameAs(other.origin);
   }
 
   /** Returns this waiting request as it should be passed on: its wait does not start again. */
@@ -420,9 +294,21 @@ public final class ValidRequest {
 
   /** Returns this request with its wait, if it has one, cut to that length. */
   public ValidRequest waitingAtMost(long millis) {
-    int waitMillis = Math.clamp(millis, 0, Requests.waitMillis(request));
-    return waitMillis == Requests.waitMillis(request)
-        ? this
-        : new ValidRequest(Requests.withWait(request, waitMillis), fingerprint);
+    int waitMillis = Math.clamp(millis, 0, waitMillis());
+    return waitMillis == waitMillis() ? this : ofNode(Requests.withWait(request(), waitMillis));
+  }
+
+  /** A field that the frame has already is overridden by the later one. */
+  @SuppressWarnings("ReferenceEquality")
+  private Origin added() {
+    return origin == write.origin ? Origin.NONE : origin;
+  }
+
+  private int contentBytes() {
+    return size() + Requests.AWAITED_ID_BYTES * write.awaitedIds;
+  }
+
+  private static Invariant.Violation violation(Exception cause) {
+    return new Invariant.Violation("a request that was accepted is invalid: " + cause.getMessage());
   }
 }

@@ -82,8 +82,8 @@ final class CurrentMachine implements Machine, StateMachine.Listener, ZoneSource
                 timing.follows(),
                 timing.wallOffsetMillis()),
             valid.fingerprint(),
-            valid.request())
-        .encode(LogVersion.V7, state.checkNovelty(valid.request()), new RowWriter());
+            valid)
+        .encode(LogVersion.V7, state.checkNovelty(valid), new RowWriter());
   }
 
   @Override

@@ -63,6 +63,10 @@ final class FrozenRelease implements AutoCloseable {
         .newInstance();
   }
 
+  Class<?> load(String name) throws ClassNotFoundException {
+    return loader.loadClass(name);
+  }
+
   @Override
   public void close() throws IOException {
     loader.close();

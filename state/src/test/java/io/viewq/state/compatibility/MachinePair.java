@@ -14,8 +14,9 @@ import io.viewq.state.compatibility.Machine.Verdict;
 import io.viewq.state.tasks.Dice;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
-import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Two replicas of one group, one on the release and one on today's code. Each call goes to both,
@@ -84,12 +85,14 @@ final class MachinePair {
   Entry deliver(List<byte[]> messages, Checkpoint after, IntPredicate followsChild) {
     if (earlierVersion != 0) {
       return entryOf(
-          released.deliverAs(earlierVersion, messages, after.encode()), openings::corrected);
+          released.deliverAs(earlierVersion, messages, after.encode()),
+          messages,
+          openings::corrected);
     }
     Effects former = released.deliver(messages, after.encode());
     Effects present = current.deliver(messages, after.encode());
-    Entry entry = entryOf(former, openings::corrected);
-    Entry todays = entryOf(present, UnaryOperator.identity());
+    Entry entry = entryOf(former, messages, openings::corrected);
+    Entry todays = entryOf(present, messages, (_, reply) -> reply);
     for (int i = 0; i < messages.size(); i++) {
       expectSame("message " + i, entry.answers().get(i), todays.answers().get(i));
     }
@@ -116,7 +119,7 @@ final class MachinePair {
     Reply former = parse(Reply.parser(), released.read(request.toByteArray(), nowMillis));
     if (earlierVersion == 0) {
       Reply present = replyIn(current.read(request.toByteArray(), nowMillis));
-      expectSame(request, openings.corrected(ComparedReply.of(former)), present);
+      expectSame(request, ComparedReply.of(former), present);
     }
     return former;
   }
@@ -148,10 +151,16 @@ final class MachinePair {
     machine.open(settings, new Machine.Tuning(cacheBytes, overrunBytes, dice.below(1_000)), image);
   }
 
-  private static Entry entryOf(Effects effects, UnaryOperator<Reply> correction) {
+  private static Entry entryOf(
+      Effects effects, List<byte[]> messages, BiFunction<byte[], Reply, Reply> correction) {
     return new Entry(
-        effects.answers().stream()
-            .map(it -> new Answer(it.verdict(), correction.apply(replyIn(it.reply()))))
+        IntStream.range(0, messages.size())
+            .mapToObj(
+                i -> {
+                  Machine.Answer it = effects.answers().get(i);
+                  return new Answer(
+                      it.verdict(), correction.apply(messages.get(i), replyIn(it.reply())));
+                })
             .toList(),
         effects.ended().stream()
             .map(it -> new Ended(it.session(), it.seq(), replyIn(it.reply())))

@@ -1,7 +1,12 @@
 package io.viewq.state.compatibility;
 
+import static java.util.Objects.requireNonNull;
+
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.SessionOpened;
+import io.viewq.state.LogMessage;
+import io.viewq.state.Ordered;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,14 +19,18 @@ final class SupersededOpenings {
   private final Map<List<String>, String> latestSessions = new HashMap<>();
 
   /** Takes each of the release's replies in order, and returns what today's code must say. */
-  Reply corrected(Reply former) {
+  Reply corrected(byte[] message, Reply former) {
     if (!former.hasSessionOpened()) {
       return former;
     }
+    var opening =
+        (Ordered.AboutSession) requireNonNull(LogMessage.decode(ByteBuffer.wrap(message)));
     SessionOpened opened = former.getSessionOpened();
     String session = opened.getSession();
     List<String> worker =
-        List.of(session.substring(0, session.lastIndexOf('-')), opened.getWorker());
+        List.of(
+            opening.request().getZone(),
+            opened.getWorker());
     if (!former.getReplayed()) {
       latestSessions.put(worker, session);
     }

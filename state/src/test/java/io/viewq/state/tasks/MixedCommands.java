@@ -265,7 +265,7 @@ public final class MixedCommands {
         ? Release.newBuilder().setTask(recent(dead))
         : Release.newBuilder()
             .setTask(claim.getId())
-            .setExpect(Expected.newBuilder().setAttempt(claim.getAttempt()));
+            .setExpect(Expected.newBuilder().setAttempt(Math.max(1, claim.getAttempt())));
   }
 
   private Release.Builder releaseAll() {

@@ -8,6 +8,7 @@ import io.viewq.protocol.wire.ClaimTask;
 import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.Expected;
 import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.OnOverdue;
@@ -102,7 +103,7 @@ final class RandomCommands {
               it ->
                   it.setExpect(
                       maybe(
-                          ReferenceZone.sight(held),
+                          held.info.hasHolder() ? ReferenceZone.sight(held) : Expected.newBuilder(),
                           seen -> seen.setHolder(worker()),
                           seen -> seen.setAttempt(oneOf(1, 2)),
                           seen -> seen.setState(TaskState.OVERDUE))));

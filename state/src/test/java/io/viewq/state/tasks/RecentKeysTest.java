@@ -8,6 +8,7 @@ import io.viewq.protocol.wire.Enqueue;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.rows.Table;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,7 +53,9 @@ class RecentKeysTest {
   @ValueSource(ints = {20_000, 40_000})
   void aTaskKeepsItHoweverManyHaveBeenCreatedSince(int others) {
     board.enqueue("pick", task("x"));
-    board.enqueue("pick", Collections.nCopies(others, task()).toArray(NewTask.Builder[]::new));
+    for (int left = others; left > 0; left -= 1_000) {
+      board.enqueue("pick", Collections.nCopies(1_000, task()).toArray(NewTask.Builder[]::new));
+    }
 
     assertThat(creates()).isFalse();
   }
@@ -107,10 +110,11 @@ class RecentKeysTest {
   void aBatchDoesNotTakeAHeldLockForUnused() {
     board.enqueue("lift", task("holder").setLock("pallet"));
     board.take("lift");
-    Enqueue.Builder batch = Enqueue.newBuilder().setQueue("pick");
-    batch.addTasks(task("free").setLock("other")).addTasks(task("rival").setLock("pallet"));
+    var batch =
+        List.of(
+            new UnusedIdsHint.Names("free", "other"), new UnusedIdsHint.Names("rival", "pallet"));
 
-    assertThat(board.board.checkNovelty(board.zone, batch.build(), 0).unusedLocks().stream())
+    assertThat(board.board.checkNovelty(board.zone, batch, 0).unusedLocks().stream())
         .containsExactly(0);
   }
 

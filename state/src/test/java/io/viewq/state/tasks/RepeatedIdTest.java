@@ -19,6 +19,7 @@ import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Where;
+import io.viewq.state.validation.JsonText;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -181,8 +182,8 @@ class RepeatedIdTest {
   /** It is stored, so it can never change. */
   @Test
   void theDigestIsThatOfEarlierBuilds() {
-    assertThat(RepeatCheck.digestOf(task("t").build())).isEqualTo(-2051808815);
-    assertThat(RepeatCheck.digestOf(wholeTask().build())).isEqualTo(1071988900);
+    assertThat(digestOf(task("t").build())).isEqualTo(-2051808815);
+    assertThat(digestOf(wholeTask().build())).isEqualTo(1071988900);
   }
 
   @Test
@@ -306,5 +307,10 @@ class RepeatedIdTest {
     assertThat(task.hasState()).isNotEqualTo(task.getCreated());
     return (task.getCreated() ? "created" : task.getState().name())
         + (task.getConflict() ? " conflict" : "");
+  }
+
+  private static int digestOf(NewTask task) {
+    return RepeatCheck.digestOf(
+        JsonText.meaningOf(task.getPayload()), task.hasReplyTo() ? task.getReplyTo() : null);
   }
 }

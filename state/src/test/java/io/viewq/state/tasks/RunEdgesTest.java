@@ -225,7 +225,7 @@ class RunEdgesTest {
 
   @Test
   void aLockThatHasBeenInManyRunsIsFoundInTheLast() {
-    Enqueue rival = Enqueue.newBuilder().addTasks(task().setLock("dock")).build();
+    var rival = List.of(new UnusedIdsHint.Names(null, "dock"));
     for (int i = 0; i < 10; i++) {
       board.enqueue("pick", task(), task(), task("visit-" + i).setLock("dock"));
       board.writeBack();

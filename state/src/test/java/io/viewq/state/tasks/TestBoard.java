@@ -38,13 +38,18 @@ import io.viewq.rows.CountingStore;
 import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
 import io.viewq.state.DispatchConfig;
+import io.viewq.state.validation.ValidRequest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
 /** A board with its store and its time, and short ways to call it. */
 final class TestBoard {
+  /** What comes before the command in a message with the shortest names. */
+  private static final int ENVELOPE_BYTES = 9;
+
   /** The wall clock at group time 0. */
   static final long WALL_MILLIS = 1_800_000_000_000L;
 
@@ -181,11 +186,12 @@ final class TestBoard {
 
   /** Returns the command as a replica with this board would put it in the log. */
   byte[] send(MessageLite.Builder command) {
-    Write write = MixedCommands.writeOf(command);
+    Write.Builder write = MixedCommands.writeOf(command).toBuilder().setSession("s").setSeq(1);
+    ValidRequest valid =
+        ValidRequest.ofNode(Request.newBuilder().setZone("z").setWrite(write).build());
     RowWriter out = new RowWriter();
-    Instructions.write(
-        version, write, board.checkNovelty(zone, write.getEnqueue(), nowMillis), out);
-    return out.finish();
+    valid.writeForLog(out, version, board.checkNovelty(zone, valid.newTasks(), nowMillis));
+    return Arrays.copyOfRange(out.array(), ENVELOPE_BYTES, out.size());
   }
 
   /** Puts the command in one entry after another, until it is applied. */
