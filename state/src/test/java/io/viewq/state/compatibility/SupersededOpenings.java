@@ -27,10 +27,7 @@ final class SupersededOpenings {
         (Ordered.AboutSession) requireNonNull(LogMessage.decode(ByteBuffer.wrap(message)));
     SessionOpened opened = former.getSessionOpened();
     String session = opened.getSession();
-    List<String> worker =
-        List.of(
-            opening.request().getZone(),
-            opened.getWorker());
+    List<String> worker = List.of(opening.request().getZone(), opened.getWorker());
     if (!former.getReplayed()) {
       latestSessions.put(worker, session);
     }
