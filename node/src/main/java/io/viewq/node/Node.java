@@ -43,6 +43,7 @@ import io.viewq.node.peer.SavedAddresses;
 import io.viewq.node.peer.SocketRelayLinks;
 import io.viewq.node.relay.Router;
 import io.viewq.node.relay.SavedHolderZones;
+import io.viewq.node.standby.StandbyMeans;
 import io.viewq.protocol.AddressBook;
 import io.viewq.rows.ChangedSettingException;
 import io.viewq.state.levels.LevelException;
@@ -73,6 +74,7 @@ public final class Node implements AutoCloseable {
   private static final int HANDOVER_MILLIS = 2_000;
   private static final int CHECKPOINT_MILLIS = 10_000;
   private static final int CLOSE_MILLIS = 15_000;
+  private static final int SPOOL_FILE_BYTES = 8 << 20;
 
   private final NodeConfig config;
   private final Deque<Runnable> closers;
@@ -82,6 +84,7 @@ public final class Node implements AutoCloseable {
   private final HostRuntime runtime;
   private final Host host;
   private final SocketRelayLinks relayLinks;
+  private final SocketRelayLinks standbyLinks;
   private final Router router;
   private final Backend backend;
   private final ClientPorts clientPorts;
@@ -193,6 +196,12 @@ public final class Node implements AutoCloseable {
     ReportedFoundings founded =
         new ReportedFoundings(config.self(), readFounded(seed.home(), storage, data), cache);
     directory.watch(_ -> founded.check());
+    IoLoop standby = new IoLoop("standby", failed);
+    closers.push(standby::close);
+    standbyLinks = new SocketRelayLinks(identity, Purpose.STANDBY, standby);
+    IoLoop spool = new IoLoop("spool", failed);
+    closers.push(spool::close);
+
     runtime = new HostRuntime(identity, ordering, sizing, failed);
     closers.push(runtime::close);
     HostContext context =
@@ -201,6 +210,7 @@ public final class Node implements AutoCloseable {
             HostTuning.of(config.cluster(), sizing.memory()),
             runtime.threads(),
             runtime.peers(),
+            new StandbyMeans(standbyLinks, standby, storage.files(), spool, SPOOL_FILE_BYTES),
             storage,
             directory,
             founded,
@@ -253,6 +263,8 @@ public final class Node implements AutoCloseable {
 
     runtime.start();
     relay.start();
+    standby.start();
+    spool.start();
     directory.start(host::follow, host::groupsWithData);
     directoryLoop.start();
     LOG.info(
@@ -374,6 +386,7 @@ public final class Node implements AutoCloseable {
       case HEARTBEAT -> runtime.peers().heartbeatAcceptor();
       case LIFELINE -> runtime.peers().lifelineAcceptor();
       case RELAY -> relayLinks.acceptor();
+      case STANDBY -> standbyLinks.acceptor();
       case DIRECTORY -> directoryLinks.acceptor(directory::accept);
     };
   }

@@ -39,6 +39,9 @@ public record Outcome(
   /** The seeds from this one on run the real directory, and lose it. */
   public static final long FIRST_SEED_WITH_DIRECTORY = 3_000_000_000L;
 
+  /** The seeds from this one on give sites standbys. */
+  public static final long FIRST_SEED_WITH_STANDBYS = 4_000_000_000L;
+
   private static final int TRACE_LEAD_MILLIS = 3_000;
 
   /** Runs the cluster, clients and faults that the seed draws. */
@@ -46,7 +49,7 @@ public record Outcome(
     World world = new World(seed, printing);
     Throwable failure = null;
     try {
-      if (seed >= FIRST_SEED_WITH_DIRECTORY) {
+      if (seed >= FIRST_SEED_WITH_DIRECTORY && seed < FIRST_SEED_WITH_STANDBYS) {
         new DirectoryRun(world).run();
       } else {
         run(world, seed);
@@ -61,9 +64,11 @@ public record Outcome(
   private static void run(World world, long seed) {
     Dice dice = world.newDice();
     Setup setup =
-        seed >= FIRST_SEED_WITH_SPLITS
-            ? Setup.drawWithSplits(dice)
-            : seed >= FIRST_SEED_WITH_SITES ? Setup.drawWithSites(dice) : Setup.draw(dice);
+        seed >= FIRST_SEED_WITH_STANDBYS
+            ? Setup.drawWithStandbys(dice)
+            : seed >= FIRST_SEED_WITH_SPLITS
+                ? Setup.drawWithSplits(dice)
+                : seed >= FIRST_SEED_WITH_SITES ? Setup.drawWithSites(dice) : Setup.draw(dice);
     Simulation simulation = new Simulation(world, setup, Habits.draw(dice));
     Cluster cluster = simulation.cluster();
     Workload workload = new Workload(simulation.clients());
@@ -76,7 +81,9 @@ public record Outcome(
     nemesis.start();
     int millis = nemesis.campaignMillis();
     if (cluster.registry() instanceof EditedRegistry registry) {
-      if (!setup.sites().added().isEmpty()) {
+      if (seed >= FIRST_SEED_WITH_STANDBYS) {
+        new StandbyOrders(world, setup, registry).schedule(millis);
+      } else if (!setup.sites().added().isEmpty()) {
         new SiteAddition(world, setup, registry, simulation.clients(), workload).schedule(millis);
       }
       if (setup.sites().splits() > 0) {

@@ -79,6 +79,7 @@ public final class Simulation {
     poll("every replica is ready in one full view", deadlineMillis, cluster::isWhole);
     poll("every operation is decided", deadlineMillis, () -> clients.undecided() == 0);
     poll("the views come to rest", deadlineMillis, () -> isQuietSince(healedMillis));
+    poll("every standby is current", deadlineMillis, cluster.standbys()::areAllCurrent);
     if (judging) {
       judge(deadlineMillis);
     }

@@ -16,6 +16,7 @@ public final class Admissions {
   private final SharedLog log;
   private final LogSetup setup;
   private final Set<Integer> groups = new HashSet<>();
+  private final Set<Integer> exempt = new HashSet<>();
   private final boolean hasServed;
   private long groupChanges;
   private long digest;
@@ -42,7 +43,7 @@ public final class Admissions {
     // Each view admits the node again, and a failover brings hundreds at once.
     if (groups.add(group) || log.groupChanges() != groupChanges) {
       groupChanges = log.groupChanges();
-      isComplete = groups.containsAll(log.groups());
+      isComplete = log.groups().stream().allMatch(it -> groups.contains(it) || exempt.contains(it));
       digest = Testimony.digestOf(log.groups());
     }
     witness.admit(digest, isComplete, setup.host().clock().wallMillis());
@@ -50,6 +51,16 @@ public final class Admissions {
     if (isComplete) {
       completeGroups = digest;
     }
+  }
+
+  /** Says, on the ordering thread, that the group's journal is a copy's, which has no vote. */
+  public void exempt(int group) {
+    exempt.add(group);
+  }
+
+  /** Call it once that journal has been dropped. */
+  public void endExemption(int group) {
+    exempt.remove(group);
   }
 
   /**

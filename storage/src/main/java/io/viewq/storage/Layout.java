@@ -32,6 +32,7 @@ final class Layout {
       Set.of(
           LOCK,
           SetAside.DIRECTORY,
+          NodeDisk.SPOOL,
           DAMAGE_MARK,
           UNADMITTED_MARK,
           SyncMark.FILE,
@@ -89,6 +90,7 @@ final class Layout {
   static void clear(Disk disk) throws IOException {
     disk.delete(SharedLog.DIRECTORY);
     disk.delete(STORE);
+    disk.delete(NodeDisk.SPOOL);
     disk.delete(DAMAGE_MARK);
     disk.delete(WholeFile.DISCARDED);
     disk.syncDirectory(Disk.ROOT);

@@ -14,6 +14,9 @@ import java.util.function.Consumer;
  * own, around the same {@link DataDirectory}.
  */
 public interface NodeDisk {
+  /** Where in the data directory the entries wait that a standby lacks. */
+  String SPOOL = "spool";
+
   /** Returns the node's incarnation, standing and log. */
   DataDirectory directory();
 

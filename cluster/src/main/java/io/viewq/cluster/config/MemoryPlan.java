@@ -87,6 +87,11 @@ public record MemoryPlan(long heapBytes, long storeBytes) {
     return sixtyFourths(1);
   }
 
+  /** Entries and chunks that a standby's copies have asked for. */
+  public long standbyBytes() {
+    return sixtyFourths(1);
+  }
+
   /** Entries that wait for the disk. */
   public long unsyncedBytes() {
     return sixtyFourths(1);

@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -34,6 +36,24 @@ public final class Standbys {
   /** Returns the groups that the standby of that site copies, in ascending order. */
   public static List<Integer> groupsOf(Topology map, String site) {
     return map.dataGroups().filter(group -> covers(map, site, group)).boxed().toList();
+  }
+
+  /** Returns the sites for whose standbys the node keeps that group. */
+  public static Stream<String> sitesKeptBy(Topology map, NodeId node, int group) {
+    return sitesKeptBy(map, node).filter(site -> covers(map, site, group));
+  }
+
+  /** Returns the groups that the node keeps for any standby, in ascending order. */
+  public static SortedSet<Integer> groupsKeptBy(Topology map, NodeId node) {
+    SortedSet<Integer> groups = new TreeSet<>();
+    sitesKeptBy(map, node).forEach(site -> groups.addAll(groupsOf(map, site)));
+    return groups;
+  }
+
+  private static Stream<String> sitesKeptBy(Topology map, NodeId node) {
+    return sitesOf(map).stream()
+        .filter(site -> requireNonNull(site.standby()).keepers().contains(node))
+        .map(Site::name);
   }
 
   /**

@@ -6,8 +6,12 @@ import io.viewq.group.MemoryPool.Account;
 /** One replica's accounts in its node's {@link EntryMemory}. */
 public record MemoryAccounts(Account tail, Account deliveries, Account peerReads) {
   static MemoryAccounts open(Environment environment) {
-    EntryMemory memory = environment.memory();
-    Runnable drain = () -> environment.thread().execute(() -> {}); // A drain follows each task.
+    // A drain follows each task.
+    return open(environment.memory(), () -> environment.thread().execute(() -> {}));
+  }
+
+  /** See {@link io.viewq.group.MemoryPool#open} for the task. */
+  public static MemoryAccounts open(EntryMemory memory, Runnable drain) {
     return new MemoryAccounts(
         memory.tails().open(drain),
         memory.deliveries().open(drain),

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -55,11 +56,15 @@ public final class CrossCheck {
 
   /** Repeats the last attestation, which in a quiet group may be the only one for a long time. */
   public void repeatTo(NodeId peer) {
-    points.descendingMap().values().stream()
+    latest().ifPresent(own -> local.send(peer, own));
+  }
+
+  /** Returns this replica's last attestation. */
+  public Optional<Attestation> latest() {
+    return points.descendingMap().values().stream()
         .map(point -> point.said.get(local.self()))
         .filter(own -> own != null)
-        .findFirst()
-        .ifPresent(own -> local.send(peer, own));
+        .findFirst();
   }
 
   /** Takes another's word, if it has a seat: a newcomer only repeats the replica that it copied. */

@@ -1,11 +1,13 @@
 package io.viewq.group.member;
 
 import io.viewq.group.Application;
+import io.viewq.group.AwakeClock;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Checkpoint.DeliveredView;
 import io.viewq.group.Delivery;
 import io.viewq.group.Invariant;
 import io.viewq.group.MemoryPool;
+import io.viewq.group.Tuning;
 import io.viewq.group.View;
 import io.viewq.group.local.Local;
 import io.viewq.group.log.Bundle;
@@ -17,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 
 /**
@@ -29,10 +32,11 @@ public final class Deliverer {
 
   private record Unapplied(long index, int bytes, int heapBytes, long deliveredAt) {}
 
-  private final Local local;
+  private final Tuning tuning;
+  private final AwakeClock awake;
   private final GroupLog log;
   private final Application application;
-  private final OwnMulticasts outbox;
+  private final Predicate<Bundle> isOwn;
   private final long firstPosition;
   private final MemoryPool.Account memory;
   private final CRC32C checksum = new CRC32C();
@@ -56,12 +60,34 @@ public final class Deliverer {
       OwnMulticasts outbox,
       Checkpoint saved,
       long firstPosition) {
+    this(
+        local.log(),
+        local.memory().deliveries(),
+        local.tuning(),
+        local.awake(),
+        application,
+        outbox::sent,
+        saved,
+        firstPosition);
+  }
+
+  /** {@code isOwn} is asked once about each bundle: see {@link Delivery#local}. */
+  public Deliverer(
+      GroupLog log,
+      MemoryPool.Account memory,
+      Tuning tuning,
+      AwakeClock awake,
+      Application application,
+      Predicate<Bundle> isOwn,
+      Checkpoint saved,
+      long firstPosition) {
     this.firstPosition = firstPosition;
-    this.local = local;
-    this.log = local.log();
+    this.tuning = tuning;
+    this.awake = awake;
+    this.log = log;
     this.application = application;
-    this.outbox = outbox;
-    this.memory = local.memory().deliveries();
+    this.isOwn = isOwn;
+    this.memory = memory;
     delivered = saved;
     installed = Mark.of(saved);
     savedIndex = saved.index();
@@ -87,7 +113,7 @@ public final class Deliverer {
     while (!paused
         && !reading
         && delivered.index() < log.stable()
-        && unappliedBytes < Math.min(local.tuning().windowBytes(), limitBytes)) {
+        && unappliedBytes < Math.min(tuning.windowBytes(), limitBytes)) {
       long next = delivered.index() + 1;
       if (!readAhead.isEmpty()) {
         deliver(readAhead.remove());
@@ -125,15 +151,14 @@ public final class Deliverer {
     long digest = digestWith(entry);
     Invariant.check(timeMillis >= delivered.timeMillis(), "group time ran backwards");
     log.delivered(entry);
-    unapplied.add(
-        new Unapplied(index, entry.bytes().length, entry.heapBytes(), local.awake().now()));
+    unapplied.add(new Unapplied(index, entry.bytes().length, entry.heapBytes(), awake.now()));
     unappliedBytes += entry.bytes().length;
     switch (entry) {
       case Entry.Messages(_, Bundle bundle, _) -> {
         List<ByteBuffer> messages = bundle.messages();
         long position = delivered.position() + messages.size();
         delivered = new Checkpoint(index, position, timeMillis, digest, delivered.views());
-        application.deliver(new Delivery(bundle.node(), outbox.sent(bundle), messages, delivered));
+        application.deliver(new Delivery(bundle.node(), isOwn.test(bundle), messages, delivered));
       }
       case Entry.ViewChange(_, View view, _) -> {
         long position = index == 1 ? firstPosition : delivered.position() + 1;
@@ -204,8 +229,8 @@ public final class Deliverer {
   public boolean keepsUpWith(long stableIndex) {
     if (delivered.index() >= Math.min(goalIndex, stableIndex)) {
       goalIndex = stableIndex;
-      goalSetAt = local.awake().now();
-    } else if (local.awake().since(goalSetAt) > LAG_MILLIS) {
+      goalSetAt = awake.now();
+    } else if (awake.since(goalSetAt) > LAG_MILLIS) {
       goalIndex = Long.MAX_VALUE;
     }
     return goalIndex != Long.MAX_VALUE;
@@ -221,6 +246,6 @@ public final class Deliverer {
 
   /** Returns for how long the application has had the oldest entry that it has yet to apply. */
   public long unappliedMillis() {
-    return unapplied.isEmpty() ? 0 : local.awake().since(unapplied.element().deliveredAt);
+    return unapplied.isEmpty() ? 0 : awake.since(unapplied.element().deliveredAt);
   }
 }

@@ -10,6 +10,8 @@ import io.viewq.group.NodeId;
 import io.viewq.group.RosterStatus;
 import io.viewq.group.Status;
 import io.viewq.group.View;
+import io.viewq.group.copy.CopySource;
+import io.viewq.group.copy.StableLog;
 import io.viewq.group.detector.Pace;
 import io.viewq.group.flush.Consent;
 import io.viewq.group.flush.Flush;
@@ -645,6 +647,28 @@ public final class Replica implements Group {
     return phaseMachine.phase() instanceof Departed && !status.departed() && isNoLongerNeeded()
         ? new RosterStatus(status.lineup(), status.peers(), "", /* departed= */ true)
         : status;
+  }
+
+  /** Returns what a standby's copy may take from this replica, unless that has stopped. */
+  public Optional<CopySource> asSource() {
+    if (hasStopped() || receiver.isCommitting()) {
+      return Optional.empty();
+    }
+    // One that wakes from a pause calls itself serving before it has heard what it missed.
+    boolean isCurrent =
+        status().serving() && local.environment().clock().monotonicMillis() <= currentUntilMillis();
+    long stableIndex =
+        Math.max(
+            local.log().stable(),
+            phaseMachine.phase() instanceof Following(Follower follower)
+                ? follower.sequencerStable()
+                : 0);
+    return Optional.of(
+        new CopySource(
+            new StableLog(local.log(), local.environment().journal()),
+            Optional.of(new CopySource.Goal(stableIndex, /* ageMillis= */ 0))
+                .filter(_ -> isCurrent),
+            crossCheck.latest()));
   }
 
   /** Returns how far this replica has delivered. */

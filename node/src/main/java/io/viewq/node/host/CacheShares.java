@@ -1,6 +1,7 @@
 package io.viewq.node.host;
 
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 
 /**
@@ -29,13 +30,11 @@ final class CacheShares {
     this.loads = new double[positions.length];
   }
 
-  static long[] positionsOf(List<HostedGroup> groups) {
-    return groups.stream()
-        .mapToLong(group -> group.replica().peek().delivered().position())
-        .toArray();
+  static long[] positionsOf(Collection<HostedState> groups) {
+    return groups.stream().mapToLong(group -> group.delivered().get().position()).toArray();
   }
 
-  void rebalance(List<HostedGroup> groups) {
+  void rebalance(List<HostedState> groups) {
     long[] shares = nextShares(positionsOf(groups));
     for (int i = 0; i < shares.length; i++) {
       long bytes = shares[i];

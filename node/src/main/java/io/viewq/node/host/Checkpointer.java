@@ -3,9 +3,9 @@ package io.viewq.node.host;
 import io.viewq.group.Checkpoint;
 import io.viewq.loop.Scheduler;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -24,13 +24,13 @@ final class Checkpointer {
 
   private final HostContext node;
   private final Scheduler loop;
-  private final List<HostedGroup> groups;
-  private final Map<HostedGroup, Long> savedIndexes = new HashMap<>();
+  private final Collection<HostedState> groups;
+  private final Map<HostedState, Long> savedIndexes = new HashMap<>();
   private long lastRoundMillis;
   private @Nullable Round round;
   private @Nullable CompletableFuture<Void> demanded;
 
-  Checkpointer(HostContext node, Scheduler loop, List<HostedGroup> groups) {
+  Checkpointer(HostContext node, Scheduler loop, Collection<HostedState> groups) {
     this.node = node;
     this.loop = loop;
     this.groups = groups;
@@ -57,14 +57,14 @@ final class Checkpointer {
     return demanded != null || node.log().isCheckpointDue();
   }
 
-  private boolean hasChanged(HostedGroup group) {
-    return group.replica().peek().delivered().index() != savedIndexes.getOrDefault(group, 0L);
+  private boolean hasChanged(HostedState group) {
+    return group.delivered().get().index() != savedIndexes.getOrDefault(group, 0L);
   }
 
   private final class Round {
     private final @Nullable CompletableFuture<Void> done;
-    private final Queue<HostedGroup> remaining = new ArrayDeque<>();
-    private final Map<HostedGroup, Checkpoint> written = new LinkedHashMap<>();
+    private final Queue<HostedState> remaining = new ArrayDeque<>();
+    private final Map<HostedState, Checkpoint> written = new LinkedHashMap<>();
 
     Round(@Nullable CompletableFuture<Void> done) {
       this.done = done;
@@ -73,7 +73,7 @@ final class Checkpointer {
 
     void next() {
       remaining.retainAll(groups); // One that has moved away must not write again.
-      HostedGroup group = remaining.poll();
+      HostedState group = remaining.poll();
       if (group != null) {
         group.execute(
             dispatcher ->
@@ -89,7 +89,7 @@ final class Checkpointer {
       }
     }
 
-    private void wrote(HostedGroup group, Checkpoint checkpoint) {
+    private void wrote(HostedState group, Checkpoint checkpoint) {
       written.put(group, checkpoint);
       loop.after(done != null || isUrgent() ? 0 : TICK_MILLIS, this::next);
     }
@@ -100,7 +100,7 @@ final class Checkpointer {
       }
       written.forEach(
           (group, checkpoint) -> {
-            group.replica().touch().saved(checkpoint);
+            group.saved().accept(checkpoint);
             savedIndexes.put(group, checkpoint.index());
           });
       savedIndexes.keySet().retainAll(groups);

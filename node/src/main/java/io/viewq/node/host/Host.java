@@ -92,7 +92,7 @@ public final class Host {
     mover = new Mover(node, ordering, detector, running);
     loop.every(Mover.PERIOD_MILLIS, mover::tick);
     loop.every(DIRECTORY_SAVE_MILLIS, () -> running.directory().ifPresent(HostedDirectory::save));
-    checkpointer = new Checkpointer(node, loop, groups);
+    checkpointer = new Checkpointer(node, loop, running.states());
     QuickTimers timers = ordering.timers();
     timers.every(Checkpointer.TICK_MILLIS, checkpointer::tick);
     loop.every(CacheShares.PERIOD_MILLIS, running::shareCache);
@@ -118,6 +118,10 @@ public final class Host {
   /** See {@link io.viewq.service.RequestMemory#mayAdmit}. */
   public boolean mayAdmit(int requestBytes) {
     return applying.admitted().mayAdmit(requestBytes);
+  }
+
+  public RunningCopies copies() {
+    return running.copies();
   }
 
   /** See {@link Mover#arrivalObstacle}. */

@@ -8,6 +8,7 @@ import io.viewq.group.NodeId;
 import io.viewq.node.directory.FoundedGroups;
 import io.viewq.node.directory.MapSource;
 import io.viewq.node.peer.Peers;
+import io.viewq.node.standby.StandbyMeans;
 import io.viewq.storage.Admissions;
 import io.viewq.storage.NodeDisk;
 import io.viewq.storage.log.SharedLog;
@@ -29,6 +30,7 @@ public record HostContext(
     HostTuning tuning,
     HostThreads threads,
     Peers peers,
+    StandbyMeans standby,
     NodeDisk storage,
     MapSource directory,
     FoundedGroups founded,

@@ -62,10 +62,13 @@ final class Mover {
     this.detector = detector;
     this.running = running;
     this.stored = node.storage().recoveredGroups();
+    running.copies().recover();
+    stored.removeIf(running::isReserved);
     this.arrivals = new ArrivalWatch(node.self(), this::trusts);
     this.map = node.directory().map();
     this.loans = new BackupLoans(node, running, this::startStored);
     running.splitter().onForked(this::startStored);
+    running.copies().handOverTo(this::startStored, () -> arrivalObstacle.isEmpty());
     follow(map);
   }
 
@@ -92,6 +95,7 @@ final class Mover {
       // A removed node hears of no later map, so a replica must not wait for one.
       ordering.replicas().forEach(host -> host.touch().dismiss());
     }
+    running.copies().follow(map);
     check();
   }
 
@@ -145,6 +149,8 @@ final class Mover {
   private void start(Predicate<Integer> isWanted) {
     Set<Integer> due = new TreeSet<>(stored);
     due.removeIf(group -> !map.hasGroup(group));
+    // Until a split is decided, the map only guesses where its child will be.
+    due.removeIf(group -> map.splitOf(group).filter(split -> !split.isDecided()).isPresent());
     for (Integer group : assigned) {
       if (running.group(group) == null && isWanted.test(group)) {
         due.add(group);

@@ -31,6 +31,14 @@ public interface ReplicaTap {
     return replica;
   }
 
+  /** Returns what takes the calls of a standby's copy, which starts from that checkpoint. */
+  default Application applicationOfCopy(int group, Application application, Checkpoint saved) {
+    return application;
+  }
+
+  /** Says that the host has stopped its copy of the group. */
+  default void copyStopped(int group) {}
+
   /** Says that the group's replica has departed, and that the host has stopped it. */
   default void evicted(int group) {}
 

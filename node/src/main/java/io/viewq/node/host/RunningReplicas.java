@@ -8,10 +8,13 @@ import io.viewq.group.GroupConfig;
 import io.viewq.service.Caller;
 import io.viewq.state.DispatchConfig;
 import io.viewq.state.validation.ValidRequest;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
@@ -36,6 +39,8 @@ final class RunningReplicas {
   // The groups that run here, and those whose data is still being made or deleted.
   private final Set<Integer> occupied = ConcurrentHashMap.newKeySet();
   private final Splitter splitter;
+  private final RunningCopies copies;
+  private final Map<Integer, HostedState> states = new TreeMap<>();
   private @Nullable HostedDirectory directory;
   private @Nullable BiConsumer<ValidRequest, Caller> router;
   private CacheShares shares;
@@ -48,6 +53,7 @@ final class RunningReplicas {
     this.cacheBytes = node.tuning().rowBytes();
 
     this.shares = new CacheShares(cacheBytes, new long[0]);
+    this.copies = new RunningCopies(node, ordering, this, applying.workers());
   }
 
   /** Returns a live view of the data groups, in ascending order. For any thread. */
@@ -66,6 +72,37 @@ final class RunningReplicas {
 
   Splitter splitter() {
     return splitter;
+  }
+
+  RunningCopies copies() {
+    return copies;
+  }
+
+  /** Returns a live view of the replicas' states and the copies', by ascending group. */
+  Collection<HostedState> states() {
+    return Collections.unmodifiableCollection(states.values());
+  }
+
+  void addState(int number, HostedState state) {
+    states.put(number, state);
+    reshare();
+  }
+
+  void removeState(int number) {
+    states.remove(number);
+    reshare();
+  }
+
+  /**
+   * Returns a share of the cache that one more state can have until the next {@link #shareCache}.
+   */
+  long leastCacheBytes() {
+    return cacheBytes / (2L * (states.size() + 1));
+  }
+
+  /** Whether a group's store is in use. For any thread. */
+  boolean isReserved(int number) {
+    return occupied.contains(number);
   }
 
   /** Claims a group's store, and returns false if it is in use. For any thread. */
@@ -115,7 +152,7 @@ final class RunningReplicas {
     }
     HostedGroup group = requireNonNull(byNumber.remove(number));
     groups.remove(group);
-    reshare();
+    removeState(number);
     passWaitsOn(group);
     group.execute(
         dispatcher -> {
@@ -149,7 +186,7 @@ final class RunningReplicas {
   }
 
   void shareCache() {
-    shares.rebalance(groups);
+    shares.rebalance(List.copyOf(states.values()));
   }
 
   private ReplicaHost open(int number, GroupConfig replica, long firstCacheBytes) {
@@ -163,12 +200,12 @@ final class RunningReplicas {
             config, replica, new MapZones(number, node, splitter), node, ordering, applying);
     groups.add((int) groups.stream().filter(other -> other.number() < number).count(), group);
     byNumber.put(number, group);
-    reshare();
+    addState(number, HostedState.of(group));
     return group.replica();
   }
 
   private void reshare() {
-    shares = new CacheShares(cacheBytes, CacheShares.positionsOf(groups));
+    shares = new CacheShares(cacheBytes, CacheShares.positionsOf(states.values()));
   }
 
   private void delete(int number) {

@@ -84,7 +84,9 @@ final class Splitter {
           || parent.hasPassed(split)
           || running.group(split.child()) != null
           || hasLeft(map, split.child())) {
-        node.storage().forks().discard(split.parent(), split.child());
+        if (running.copies().copy(split.parent()) == null) {
+          node.storage().forks().discard(split.parent(), split.child());
+        }
       } else if (parent.replica().peek().logEnd().isPresent()
           && node.storage().forks().prepare(split.parent(), split.child())
           && parent.status().ready()

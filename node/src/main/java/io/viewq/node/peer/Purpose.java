@@ -11,7 +11,9 @@ public enum Purpose {
   /** Nothing but its end; see {@link Lifelines}. */
   LIFELINE(4, Integer.MAX_VALUE, 0),
   /** The cluster's map, and proposals to change it. */
-  DIRECTORY(5, 2_000, 4 << 20);
+  DIRECTORY(5, 2_000, 4 << 20),
+  /** What a standby's copies pull. Only a map of level 3 has a node dial one. */
+  STANDBY(6, 5_000, 16 << 20);
 
   final byte code;
 

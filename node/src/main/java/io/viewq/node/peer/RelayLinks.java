@@ -5,8 +5,9 @@ import java.nio.ByteBuffer;
 import java.util.function.Supplier;
 
 /**
- * The links on which requests are passed between nodes. A node has {@link SocketRelayLinks}, and
- * the simulator has its own. Everything here is for the relay's thread.
+ * The links on which requests are passed between nodes, or those on which standbys pull. A node has
+ * {@link SocketRelayLinks}, and the simulator has its own. Everything here is for the thread of
+ * that purpose.
  */
 public interface RelayLinks {
   /** One end of a link. Frames arrive once and in order, until the link closes. */
@@ -25,6 +26,9 @@ public interface RelayLinks {
 
     /** See {@link Link#abort}. */
     void abort();
+
+    /** Has the link send at most that fast from now on, and make the best of a lossy uplink. */
+    default void pace(long bytesPerSecond) {}
   }
 
   /** Hears what a {@link Link.Listener} hears. */

@@ -2,21 +2,29 @@ package io.viewq.node.peer;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.channel.Channel;
 import io.viewq.group.NodeId;
 import io.viewq.loop.IoLoop;
+import io.viewq.node.peer.RelayLinks.End;
 import java.nio.ByteBuffer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A node's relay connections, on one loop. */
+/** A node's connections for the relay or for standbys, on one loop. */
 public final class SocketRelayLinks implements RelayLinks {
   private final IoLoop loop;
+  private final Purpose purpose;
   private final Dialer dialer;
   private @Nullable Supplier<Listener> listeners;
 
   public SocketRelayLinks(PeerIdentity identity, IoLoop loop) {
+    this(identity, Purpose.RELAY, loop);
+  }
+
+  public SocketRelayLinks(PeerIdentity identity, Purpose purpose, IoLoop loop) {
     this.loop = loop;
-    this.dialer = new Dialer(identity, Purpose.RELAY, loop);
+    this.purpose = purpose;
+    this.dialer = new Dialer(identity, purpose, loop);
   }
 
   @Override
@@ -26,9 +34,11 @@ public final class SocketRelayLinks implements RelayLinks {
         new Dialer.Outcome() {
           @Override
           public void connected(PeerConnection connection) {
-            PeerLink link = connection.open(new Events(dialler));
-            link.limitResending();
-            dialler.connected(new SocketEnd(link));
+            PeerLink link = connection.open(new Events(dialler, connection.channel));
+            if (purpose == Purpose.RELAY) {
+              link.limitResending();
+            }
+            dialler.connected(new SocketEnd(link, connection.channel));
           }
 
           @Override
@@ -45,10 +55,11 @@ public final class SocketRelayLinks implements RelayLinks {
 
   public PeerPort.Acceptor acceptor() {
     Supplier<Listener> given = requireNonNull(listeners, "nobody accepts relay links");
-    return new PeerPort.Acceptor(loop, connection -> connection.open(new Events(given.get())));
+    return new PeerPort.Acceptor(
+        loop, connection -> connection.open(new Events(given.get(), connection.channel)));
   }
 
-  private record SocketEnd(PeerLink link) implements End {
+  private record SocketEnd(PeerLink link, Channel channel) implements End {
     @Override
     public void send(ByteBuffer head, byte[] body) {
       link.send(head.remaining() + body.length).writeBytes(head).writeBytes(body);
@@ -73,17 +84,22 @@ public final class SocketRelayLinks implements RelayLinks {
     public void abort() {
       link.abort();
     }
+
+    @Override
+    public void pace(long bytesPerSecond) {
+      UplinkOptions.pace(channel, bytesPerSecond);
+    }
   }
 
-  private record Events(Listener listener) implements PeerLink.Listener {
+  private record Events(Listener listener, Channel channel) implements PeerLink.Listener {
     @Override
     public void received(PeerLink link, ByteBuffer frame) {
-      listener.received(new SocketEnd(link), frame);
+      listener.received(new SocketEnd(link, channel), frame);
     }
 
     @Override
     public void hasRoomAgain(PeerLink link) {
-      listener.hasRoomAgain(new SocketEnd(link));
+      listener.hasRoomAgain(new SocketEnd(link, channel));
     }
 
     @Override
@@ -93,7 +109,7 @@ public final class SocketRelayLinks implements RelayLinks {
 
     @Override
     public void closed(PeerLink link) {
-      listener.closed(new SocketEnd(link));
+      listener.closed(new SocketEnd(link, channel));
     }
   }
 }

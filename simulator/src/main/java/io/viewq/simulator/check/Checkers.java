@@ -9,10 +9,12 @@ import java.util.function.LongSupplier;
 /** All the checkers of one run. */
 public final class Checkers implements Observer {
   private final History history;
+  private final StandbyChecker standbys;
   private final List<Checker> checkers;
 
   public Checkers(Setup setup, LongSupplier nowMillis) {
     history = new History(nowMillis);
+    standbys = new StandbyChecker(history);
     checkers =
         List.of(
             new TotalOrderChecker(history),
@@ -38,6 +40,7 @@ public final class Checkers implements Observer {
             new EventChecker(history),
             new OwnerChecker(history, setup.allZones()),
             new LevelChecker(history, setup.firstProgram().highestLevel()),
+            standbys,
             new ConvergenceChecker(history));
   }
 
@@ -49,9 +52,9 @@ public final class Checkers implements Observer {
     history.observe(observation);
   }
 
-  /** Whether every replica has delivered all that any replica of its group has. */
+  /** Whether every replica and copy has delivered all that any replica of its group has. */
   public boolean areReplicasLevel() {
-    return history.areReplicasLevel();
+    return history.areReplicasLevel() && standbys.areCopiesLevel();
   }
 
   /** Judges the whole history. Call it once the cluster has recovered and been audited. */

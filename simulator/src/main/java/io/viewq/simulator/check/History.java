@@ -249,6 +249,15 @@ final class History implements Observer {
     return stepsOf(group).lastEntry().getValue().after;
   }
 
+  /** Returns the furthest that any replica of the group had delivered at that true time. */
+  Checkpoint headAt(int group, long realMillis) {
+    return stepsOf(group).descendingMap().values().stream()
+        .filter(step -> step.realMillis <= realMillis)
+        .map(Step::after)
+        .findFirst()
+        .orElse(Checkpoint.ORIGIN);
+  }
+
   /** Notes a view that no flush can cut any more, though nobody may have delivered it yet. */
   void noteStable(int group, View view) {
     stableViews.merge(

@@ -44,6 +44,10 @@ public final class Cluster {
     return network;
   }
 
+  public StandbyWatch standbys() {
+    return new StandbyWatch(this);
+  }
+
   public Registry registry() {
     return registry;
   }
@@ -88,7 +92,11 @@ public final class Cluster {
     return registry.of(group).isSettled()
         && view.filter(it -> it.members().equals(replicas)).isPresent()
         && nodes.stream()
-            .allMatch(it -> replicas.contains(it.id()) ? isIn.test(it) : !it.holds(group));
+            .allMatch(
+                it ->
+                    replicas.contains(it.id())
+                        ? isIn.test(it)
+                        : !it.holds(group) || standbys().groupsKeptBy(it.id()).contains(group));
   }
 
   /** Returns a line for each replica, saying where it stands. */
@@ -103,6 +111,13 @@ public final class Cluster {
                     new ReplicaId(node.id(), group),
                     node.isRunning() ? Narrator.describe(node.status(group)) : "down",
                     node.view(group).map(Narrator::describe).orElse("none")));
+      }
+    }
+    for (Node node : nodes) {
+      for (int group : standbys().groupsKeptBy(node.id())) {
+        text.append(
+            "\n  copy %s: %s"
+                .formatted(new ReplicaId(node.id(), group), standbys().stateOf(node.id(), group)));
       }
     }
     return text.toString();

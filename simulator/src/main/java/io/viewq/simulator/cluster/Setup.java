@@ -136,6 +136,12 @@ public record Setup(
     return drawn.with(drawn.sites.withSplits(dice.between(1, 4)));
   }
 
+  /** Draws three sites that may get standbys, and nodes to spare, whose site is never added. */
+  public static Setup drawWithStandbys(Dice dice) {
+    List<String> sites = List.of("east", "west", "north");
+    return draw(dice).with(3, new Sites(sites, dice.between(1, 2), "spare", dice.between(0, 3)));
+  }
+
   public Setup with(Sites newSites) {
     return with(size, newSites);
   }

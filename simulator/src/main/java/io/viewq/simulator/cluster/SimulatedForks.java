@@ -1,5 +1,7 @@
 package io.viewq.simulator.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Invariant;
 import io.viewq.rows.Changes;
@@ -67,7 +69,12 @@ final class SimulatedForks implements Forks {
       int parent, int child, Checkpoint first, Consumer<Changes> differences) {
     Invariant.check(node.stores.savedIndex(child) == 0, "a fork would replace a group's state");
     node.world.trace().reach(hasCopyFor(child) ? "fork" : "fork without a copy");
-    node.world.report(new Forked(new ReplicaId(node.id(), parent), child, first));
+    if (requireNonNull(node.process()).replicas.isCopy(parent)) {
+      Invariant.check(prepare(parent, child), "a standby would fork without a copy of the rows");
+      node.world.trace().reach("copy: fork");
+    } else {
+      node.world.report(new Forked(new ReplicaId(node.id(), parent), child, first));
+    }
     CompletableFuture<Void> durable = new CompletableFuture<>();
     node.stores
         .of(parent)

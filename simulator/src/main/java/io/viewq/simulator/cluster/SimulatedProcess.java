@@ -15,6 +15,7 @@ import io.viewq.node.host.HostedReplicas;
 import io.viewq.node.relay.LocalReplicas;
 import io.viewq.node.relay.Rerouter;
 import io.viewq.node.relay.Router;
+import io.viewq.node.standby.StandbyMeans;
 import io.viewq.service.Call;
 import io.viewq.service.Caller;
 import io.viewq.service.holders.HolderCommands;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SimulatedProcess {
   private static final int USUAL_CPU_MICROS = 40;
+  private static final int SPOOL_FILE_BYTES = 2 << 10;
   private static final MemoryPlan MEMORY = new MemoryPlan(4L << 30);
 
   /** Runs are short, and their loads small. */
@@ -49,6 +51,7 @@ final class SimulatedProcess {
   final ObservedReplicas replicas;
   final Host host;
   final SimulatedRelayLinks relayLinks;
+  final SimulatedRelayLinks standbyLinks;
   private final LocalReplicas own;
   private final @Nullable Router router;
   private final @Nullable Rerouter rerouter;
@@ -77,6 +80,7 @@ final class SimulatedProcess {
     NodeConfig config = new NodeConfig(node.name(), settings, program);
     directory = node.hasFiles() ? new ProcessDirectory(this, config) : null;
     named = node.hasFiles() ? new PeersByName(this, peers) : null;
+    standbyLinks = new SimulatedRelayLinks(node, newCpuLane(), other -> other.standbyLinks);
     HostContext surroundings =
         new HostContext(
             config,
@@ -84,6 +88,8 @@ final class SimulatedProcess {
             new HostThreads(
                 ordering, detecting, appliers, new SimulatedWatchdog(this, newCpuLane())),
             named == null ? peers : named,
+            new StandbyMeans(
+                standbyLinks, standbyLinks.lane, node.disk, newDiskLane(), SPOOL_FILE_BYTES),
             storage,
             directory == null ? maps : directory.directory,
             directory == null ? new SimulatedFoundings(this) : directory.founded,
@@ -94,7 +100,7 @@ final class SimulatedProcess {
             node::fail);
     host = new Host(surroundings);
     own = new ObservedAnswers(node, new HostedReplicas(host));
-    relayLinks = new SimulatedRelayLinks(node, newCpuLane());
+    relayLinks = new SimulatedRelayLinks(node, newCpuLane(), other -> other.relayLinks);
     router = node.cluster.setup().isRelayed() && directory == null ? startRouter(config) : null;
     rerouter =
         router == null || node.cluster.setup().sites().isEmpty()
@@ -229,6 +235,7 @@ final class SimulatedProcess {
   void stop(boolean isSilent) {
     alive = false;
     relayLinks.stop(isSilent);
+    standbyLinks.stop(isSilent);
     storage.stop();
     replicas.stop();
   }

@@ -7,10 +7,11 @@ import io.viewq.node.peer.RelayLinks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Opens one process's relay links, with a real node's time limits. */
+/** Opens one process's links for the relay or for standbys, with a real node's time limits. */
 final class SimulatedRelayLinks implements RelayLinks {
   private static final int CONNECT_MILLIS = 500;
   private static final int GREETING_MILLIS = 2_000;
@@ -18,10 +19,14 @@ final class SimulatedRelayLinks implements RelayLinks {
   final Node node;
   final Lane lane;
   private final Network network;
+  private final Function<SimulatedProcess, SimulatedRelayLinks> ofPeer;
   private final List<RelayEnd> ends = new ArrayList<>();
   private @Nullable Supplier<Listener> guests;
 
-  SimulatedRelayLinks(Node node, Lane lane) {
+  /** {@code ofPeer} picks the links of the same purpose in another process. */
+  SimulatedRelayLinks(
+      Node node, Lane lane, Function<SimulatedProcess, SimulatedRelayLinks> ofPeer) {
+    this.ofPeer = ofPeer;
     this.node = node;
     this.lane = lane;
     this.network = node.cluster.network();
@@ -49,7 +54,7 @@ final class SimulatedRelayLinks implements RelayLinks {
             dialler.failed();
           }
         });
-    target.withProcess(process -> greet(process.relayLinks, dialler, isOver));
+    target.withProcess(process -> greet(ofPeer.apply(process), dialler, isOver));
   }
 
   private void greet(SimulatedRelayLinks other, Dialler dialler, AtomicBoolean isOver) {

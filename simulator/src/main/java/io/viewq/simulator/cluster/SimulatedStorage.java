@@ -1,9 +1,11 @@
 package io.viewq.simulator.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.viewq.rows.DiskRoom;
 import io.viewq.rows.Store;
+import io.viewq.simulator.observe.Observation;
 import io.viewq.simulator.observe.Observation.Erased;
 import io.viewq.simulator.observe.Observation.TaskSetAside;
 import io.viewq.simulator.observe.ReplicaId;
@@ -98,7 +100,9 @@ final class SimulatedStorage implements NodeDisk, DiskSpace {
   }
 
   private void eraseStore(int group, CompletableFuture<Void> done) {
-    node.world.report(new Erased(new ReplicaId(node.id(), group)));
+    if (!requireNonNull(node.process()).replicas.isCopy(group)) {
+      node.world.report(new Erased(new ReplicaId(node.id(), group)));
+    }
     storing.execute(
         () -> {
           node.stores.erase(group);
@@ -122,6 +126,9 @@ final class SimulatedStorage implements NodeDisk, DiskSpace {
     storing.execute(
         () -> {
           if (node.canSetAside) {
+            if (requireNonNull(node.process()).replicas.isCopy(group)) {
+              node.world.report(new Observation.CopySetAside(new ReplicaId(node.id(), group)));
+            }
             copied.complete("the simulated disk");
           } else {
             copied.completeExceptionally(new DiskFullException("the copy"));

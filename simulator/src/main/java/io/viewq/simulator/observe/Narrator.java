@@ -52,6 +52,11 @@ public final class Narrator implements Observer {
       }
       case Forked(var parent, int child, var first) ->
           trace.print(parent, () -> "FORKS group %d at %s".formatted(child, describe(first)));
+      case Observation.CopyReached(var copy, var by, var after) -> {
+        trace.mix(after.digest());
+        trace.reach("copy: " + by);
+        trace.print(copy, () -> "COPY by %s at %s".formatted(by, describe(after)));
+      }
       case Departed(var replica) -> {
         trace.reach("replica departed");
         trace.print(replica, () -> "DEPARTS");

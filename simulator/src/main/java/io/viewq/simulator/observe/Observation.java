@@ -74,6 +74,27 @@ public sealed interface Observation {
   /** A host has a copy of a replica's history up to that index, which a recovery has outranked. */
   record SetAside(ReplicaId replica, long index) implements Observation {}
 
+  /** A standby's copy has come to hold the group as of that checkpoint. */
+  record CopyReached(ReplicaId copy, By by, Checkpoint after) implements Observation {
+    /** How it got there. */
+    public enum By {
+      START,
+      ENTRY,
+      SNAPSHOT
+    }
+  }
+
+  /** A copy was given a chunk of the snapshot with that checkpoint. */
+  record CopyWroteChunk(ReplicaId copy, Checkpoint snapshot) implements Observation {}
+
+  /** A copy whose log ends at that index has begun to report that lag. */
+  record CopyClaims(ReplicaId copy, long index, long lagMillis, boolean isFaulty)
+      implements Observation {}
+
+  record CopySetAside(ReplicaId copy) implements Observation {}
+
+  record CopyStopped(ReplicaId copy) implements Observation {}
+
   record BarrierAsked(ReplicaId replica, long barrier) implements Observation {}
 
   record BarrierPassed(ReplicaId replica, long barrier) implements Observation {}

@@ -1,0 +1,25 @@
+package io.viewq.api.backend;
+
+/**
+ * A copy that this node keeps for a site's standby.
+ *
+ * @param position how far it has been applied
+ * @param lagMillis since it last held all that a serving replica called stable, or else was begun
+ * @param isWhole whether it holds the group as it was that long ago
+ * @param isCopying whether a snapshot is on its way to it
+ * @param obstacle what keeps it from getting on until an operator acts; empty if nothing does
+ */
+public record CopyState(
+    String site,
+    int group,
+    long position,
+    long lagMillis,
+    boolean isWhole,
+    boolean isCopying,
+    String obstacle) {
+
+  /** Returns it as it stands that much later, if nothing has happened. */
+  public CopyState after(long millis) {
+    return new CopyState(site, group, position, lagMillis + millis, isWhole, isCopying, obstacle);
+  }
+}

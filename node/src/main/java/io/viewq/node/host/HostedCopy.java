@@ -1,0 +1,273 @@
+package io.viewq.node.host;
+
+import io.viewq.cluster.topology.GroupSplit;
+import io.viewq.group.Application;
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Delivery;
+import io.viewq.group.Group;
+import io.viewq.group.Restore;
+import io.viewq.group.Snapshot;
+import io.viewq.group.Status;
+import io.viewq.group.View;
+import io.viewq.group.copy.Copy;
+import io.viewq.group.copy.CopySource;
+import io.viewq.loop.Strand;
+import io.viewq.loop.Workers;
+import io.viewq.loop.Workers.Haste;
+import io.viewq.node.standby.KeptCopy;
+import io.viewq.rows.Store;
+import io.viewq.service.ApplyFailure;
+import io.viewq.service.Dispatcher;
+import io.viewq.state.DispatchConfig;
+import io.viewq.state.levels.LevelSource;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's copy of another site's group: a {@link Copy} on the ordering thread, and a dispatcher
+ * that applies its entries and never serves. Its turns are never urgent, so the node's own groups
+ * go first. Unless it says otherwise, a method is for the ordering thread.
+ */
+public final class HostedCopy implements KeptCopy {
+  private static final Logger LOG = LoggerFactory.getLogger(HostedCopy.class);
+
+  private final int group;
+  private final HostContext node;
+  private final Strand strand;
+  private final Dispatcher dispatcher;
+  private final CopyZones zones;
+  private final Store store;
+  private final Copy copy;
+  private final AtomicBoolean isTickDue = new AtomicBoolean();
+
+  private volatile int level;
+  private volatile @Nullable ApplyFailure failure;
+  private Optional<String> nodeObstacle = Optional.empty();
+  private boolean isHeld;
+
+  HostedCopy(
+      DispatchConfig config,
+      CopyZones zones,
+      OptionalLong completeAtMillis,
+      HostContext node,
+      Workers workers) {
+    this.group = config.group();
+    this.node = node;
+    this.zones = zones;
+    this.store = node.storage().store(group);
+    this.strand = new Strand(workers, this::endTurn);
+    // With a memory of its own, it takes no part in pacing the node's bulk loads.
+    this.dispatcher =
+        new Dispatcher(config, store, new ToCopy(), node.clock(), task -> execute(_ -> task.run()));
+    dispatcher.setLevelSource(new Level());
+    dispatcher.setZoneSource(zones);
+    dispatcher.onFailure(this::stop);
+    this.copy =
+        new Copy(
+            new Copy.Surroundings(
+                node.clock(),
+                node.log().journal(group),
+                node.threads().ordering(),
+                node.tuning().entries(),
+                node.tuning().replicas()),
+            node.tap().applicationOfCopy(group, new ToOwnDispatcher(), store.checkpoint()),
+            store.checkpoint(),
+            completeAtMillis);
+  }
+
+  @Override
+  public int group() {
+    return group;
+  }
+
+  @Override
+  public Copy copy() {
+    return copy;
+  }
+
+  /** Returns the group's level, as far as it has applied. For any thread. */
+  public int level() {
+    return level;
+  }
+
+  /** See {@link io.viewq.api.backend.Backend#splitsOf}. For any thread. */
+  public int splits() {
+    return zones.owned().splits().size();
+  }
+
+  boolean hasPassed(GroupSplit split) {
+    return zones.owned().has(split.version());
+  }
+
+  boolean hasFailed() {
+    return failure != null;
+  }
+
+  @Override
+  public Optional<CopySource> asSource() {
+    return hasFailed() ? Optional.empty() : copy.asSource();
+  }
+
+  @Override
+  public Optional<String> obstacle() {
+    return Optional.ofNullable(failure)
+        .map(it -> "it failed to apply position %d (%s)".formatted(it.position(), it.cause()))
+        .or(() -> nodeObstacle);
+  }
+
+  @Override
+  public boolean shouldWait() {
+    return isHeld || store.isBehind();
+  }
+
+  /**
+   * Runs the timers.
+   *
+   * @param obstacle what keeps all of the node's copies from taking anything
+   * @param mustWait whether it is to take nothing for now
+   */
+  void tick(Optional<String> obstacle, boolean mustWait) {
+    nodeObstacle = obstacle;
+    isHeld = mustWait;
+    copy.tick();
+    if (!isTickDue.getAndSet(true)) {
+      execute(
+          to -> {
+            isTickDue.set(false);
+            to.tick();
+          });
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> setAside(String why) {
+    return copy.snapshot()
+        .thenCompose(
+            state ->
+                node.storage()
+                    .setAside(group, to -> state.copyTo(to.restore(state.checkpoint())), List.of())
+                    .whenComplete((_, _) -> state.close()))
+        .thenAccept(
+            place ->
+                LOG.error(
+                    "the standby's copy of group {} is set aside in {}: {}", group, place, why));
+  }
+
+  private void stop(ApplyFailure cause) {
+    node.tap().failed(group, cause);
+    LOG.error(
+        "the standby's copy of group {} cannot apply position {}, and keeps its data",
+        group,
+        cause.position(),
+        cause.thrown());
+    failure = cause;
+    node.threads()
+        .ordering()
+        .execute(
+            () -> {
+              copy.close();
+              node.log().noteStopped(group);
+            });
+  }
+
+  /** Gives the dispatcher an event, later. For any thread. */
+  void execute(Consumer<Dispatcher> event) {
+    strand.addEvent(() -> event.accept(dispatcher));
+    strand.askForTurn(Haste.LEISURELY);
+  }
+
+  <T> CompletableFuture<T> ask(Function<Dispatcher, CompletableFuture<T>> call) {
+    return HostedState.of(this).ask(call);
+  }
+
+  private void endTurn() {
+    dispatcher.drain();
+  }
+
+  private final class Level implements LevelSource {
+    @Override
+    public int wanted() {
+      return level;
+    }
+
+    @Override
+    public void reached(long position, int reached) {
+      level = reached;
+    }
+  }
+
+  /** Carries the dispatcher's calls to the ordering thread. */
+  private final class ToCopy implements Group {
+    private void post(Consumer<Group> call) {
+      node.threads().ordering().execute(() -> call.accept(copy));
+    }
+
+    @Override
+    public void multicast(byte[] message) {
+      post(to -> to.multicast(message));
+    }
+
+    @Override
+    public void barrier(long barrier) {
+      post(to -> to.barrier(barrier));
+    }
+
+    @Override
+    public void applied(Checkpoint checkpoint) {
+      post(to -> to.applied(checkpoint));
+    }
+
+    @Override
+    public void saved(Checkpoint checkpoint) {
+      post(to -> to.saved(checkpoint));
+    }
+
+    @Override
+    public void attest(Checkpoint checkpoint, long resultDigest) {
+      post(to -> to.attest(checkpoint, resultDigest));
+    }
+  }
+
+  /** Carries the copy's calls to the dispatcher's strand. */
+  private final class ToOwnDispatcher implements Application {
+    @Override
+    public void deliver(Delivery delivery) {
+      execute(
+          to -> {
+            to.deliver(delivery);
+            if (to.hasJobs()) {
+              strand.putOffOtherEvents(); // A job's entries are tiny, and take long.
+            }
+          });
+    }
+
+    @Override
+    public void viewChanged(View view, Checkpoint after) {
+      execute(to -> to.viewChanged(view, after));
+    }
+
+    @Override
+    public void barrierPassed(long barrier) {}
+
+    @Override
+    public void statusChanged(Status status) {}
+
+    @Override
+    public CompletableFuture<Snapshot> snapshot() {
+      return ask(Dispatcher::snapshot);
+    }
+
+    @Override
+    public CompletableFuture<Restore> restore(Checkpoint checkpoint) {
+      return ask(to -> to.restore(checkpoint));
+    }
+  }
+}

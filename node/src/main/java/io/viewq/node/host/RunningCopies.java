@@ -1,0 +1,345 @@
+package io.viewq.node.host;
+
+import io.viewq.cluster.topology.GroupSplit;
+import io.viewq.cluster.topology.Standbys;
+import io.viewq.cluster.topology.Topology;
+import io.viewq.group.Checkpoint;
+import io.viewq.group.Split;
+import io.viewq.group.Status;
+import io.viewq.group.copy.Copy;
+import io.viewq.group.replica.Replica;
+import io.viewq.loop.Workers;
+import io.viewq.node.standby.StandbyContext;
+import io.viewq.node.standby.StandbyWork;
+import io.viewq.rows.Changes;
+import io.viewq.service.Dispatcher;
+import io.viewq.state.DispatchConfig;
+import io.viewq.storage.DiskSpace;
+import io.viewq.storage.Forks;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The copies that this node keeps for other sites' standbys, which come and go as the map says.
+ * They share the log, the store and the apply threads with its replicas, and nothing else: no
+ * request, heartbeat or view knows of them. Unless it says otherwise, a method is for the ordering
+ * thread.
+ */
+public final class RunningCopies {
+  private static final Logger LOG = LoggerFactory.getLogger(RunningCopies.class);
+
+  private static final int PERIOD_MILLIS = 200;
+
+  /** Copies stop this far short of a low disk, or half its reserve if that is less. */
+  private static final long MOST_MARGIN_BYTES = 1L << 30;
+
+  private final HostContext node;
+  private final RunningReplicas running;
+  private final OrderingThread ordering;
+  private final Workers workers;
+  private final StandbyWork work;
+  private final NavigableMap<Integer, HostedCopy> copies = new ConcurrentSkipListMap<>();
+
+  /** The children that are to be forked here, each with when its parent was complete before. */
+  private final Map<Integer, OptionalLong> forkable = new ConcurrentHashMap<>();
+
+  /** The parent of each child whose fork is being written. */
+  private final Map<Integer, Integer> forking = new ConcurrentHashMap<>();
+
+  private IntConsumer onHandedOver = _ -> {};
+  private BooleanSupplier mayHandOver = () -> false;
+  private Topology map;
+
+  /**
+   * The groups of which the map has this node keep copies, or would if they were not moving here.
+   */
+  private Set<Integer> covered = Set.of();
+
+  private boolean isTicking;
+
+  RunningCopies(
+      HostContext node, OrderingThread ordering, RunningReplicas running, Workers workers) {
+    this.node = node;
+    this.running = running;
+    this.ordering = ordering;
+    this.workers = workers;
+    this.map = node.directory().map();
+    this.work =
+        new StandbyWork(
+            new StandbyContext(
+                node.self(),
+                node.directory(),
+                node.clock(),
+                node.random(),
+                ordering.loop(),
+                node.standby(),
+                node.storage(),
+                this::replicaAsDonor,
+                node.tuning().memory().standbyBytes()));
+  }
+
+  /** Starts the copies that the disk holds. Call it before any replica is started. */
+  void recover() {
+    for (int group : node.log().groups()) {
+      if (Copy.isKeptIn(node.log().journal(group)) && running.reserve(group)) {
+        if (map.hasGroup(group)) {
+          start(group, OptionalLong.empty());
+        } else {
+          delete(group);
+        }
+      }
+    }
+  }
+
+  /** Returns the node's part in standbys, for what any thread may ask of it. */
+  public StandbyWork work() {
+    return work;
+  }
+
+  /** For any thread. */
+  public @Nullable HostedCopy copy(int group) {
+    return copies.get(group);
+  }
+
+  /** Names who starts a replica on the state of a copy, and says whether it may just now. */
+  void handOverTo(IntConsumer starter, BooleanSupplier isAllowed) {
+    onHandedOver = starter;
+    mayHandOver = isAllowed;
+  }
+
+  /** Takes a map that is on this node's disk. */
+  void follow(Topology saved) {
+    map = saved;
+    covered = Standbys.groupsKeptBy(map, node.self());
+    work.follow(map, copies.values());
+    if (!isTicking && (!covered.isEmpty() || !copies.isEmpty())) {
+      isTicking = true;
+      ordering.loop().repeatWhile(PERIOD_MILLIS, this::tick);
+    }
+  }
+
+  private boolean tick() {
+    Set<Integer> before = Set.copyOf(copies.keySet());
+    List.copyOf(copies.values()).forEach(this::endIfUnwanted);
+    Set<Integer> held = prepareForks();
+    for (int group : covered) {
+      if (!isMovingHere(group)
+          && !copies.containsKey(group)
+          && !awaitsFork(group)
+          && running.reserve(group)) {
+        start(group, OptionalLong.empty());
+      }
+    }
+    if (!before.equals(copies.keySet())) {
+      work.follow(map, copies.values());
+    }
+    Optional<String> obstacle = obstacle();
+    copies.values().forEach(copy -> copy.tick(obstacle, held.contains(copy.group())));
+    isTicking = !covered.isEmpty() || !copies.isEmpty();
+    return isTicking;
+  }
+
+  /** The node's own groups would refuse enqueues if the copies left its disk low. */
+  private Optional<String> obstacle() {
+    DiskSpace space = node.storage().space();
+    long marginBytes = Math.min(MOST_MARGIN_BYTES, (space.roomBytes() - space.spareBytes()) / 2);
+    if (node.directory().isFenced()) {
+      return Optional.of("its node is fenced");
+    }
+    return Optional.of("its node's disk is nearly full")
+        .filter(
+            _ ->
+                node.storage().isDiskLow()
+                    || ordering.isRefusingEntries()
+                    || space.spareBytes() < marginBytes);
+  }
+
+  private boolean isMovingHere(int group) {
+    return map.group(group).assignment().names(node.self());
+  }
+
+  private void start(int group, OptionalLong completeAtMillis) {
+    node.storage().directory().admissions().exempt(group);
+    DispatchConfig config = node.tuning().dispatchers().configOf(group, running.leastCacheBytes());
+    HostedCopy copy =
+        new HostedCopy(
+            config, new CopyZones(group, map, this::fork), completeAtMillis, node, workers);
+    copies.put(group, copy);
+    running.addState(group, HostedState.of(copy));
+  }
+
+  private void endIfUnwanted(HostedCopy hosted) {
+    int group = hosted.group();
+    Copy copy = hosted.copy();
+    if (copy.isInstalling() || forking.containsValue(group)) {
+      return;
+    }
+    if (!covered.contains(group) || (isMovingHere(group) && hosted.asSource().isEmpty())) {
+      stop(hosted, _ -> {}, () -> delete(group));
+    } else if (isMovingHere(group) && mayHandOver.getAsBoolean()) {
+      stop(hosted, Dispatcher::writeBack, () -> handOver(group));
+    }
+  }
+
+  private void stop(HostedCopy hosted, Consumer<Dispatcher> lastWork, Runnable then) {
+    copies.remove(hosted.group());
+    running.removeState(hosted.group());
+    node.tap().copyStopped(hosted.group());
+    hosted.copy().close();
+    work.follow(map, copies.values());
+    hosted.execute(
+        dispatcher -> {
+          lastWork.accept(dispatcher);
+          dispatcher.depart();
+          ordering.loop().execute(then);
+        });
+  }
+
+  /**
+   * A group that moves here goes on from its copy, which may be the last one outside the site. A
+   * state without a journal is that of a blank replica.
+   */
+  private void handOver(int group) {
+    then(
+        node.storage().flushStores(),
+        () ->
+            node.log()
+                .drop(
+                    group,
+                    () ->
+                        ordering
+                            .loop()
+                            .execute(
+                                () -> {
+                                  release(group);
+                                  LOG.info(
+                                      "group {} is moving here, and begins from the standby's copy",
+                                      group);
+                                  onHandedOver.accept(group);
+                                })));
+  }
+
+  private void delete(int group) {
+    then(
+        node.storage().drop(group),
+        () -> {
+          release(group);
+          LOG.info("the standby's copy of group {} is deleted", group);
+        });
+  }
+
+  private void release(int group) {
+    node.storage().directory().admissions().endExemption(group);
+    running.release(group);
+  }
+
+  /**
+   * Keeps a copy of the rows for each fork that is still to come here. A fork without one would
+   * hold up the store's writes for the node's own groups too.
+   *
+   * @return the parents that must take no entries yet, since one of those may be the split
+   */
+  private Set<Integer> prepareForks() {
+    Set<Integer> held = new HashSet<>();
+    Forks forks = node.storage().forks();
+    for (GroupSplit split : map.splits()) {
+      HostedCopy parent = copies.get(split.parent());
+      if (forking.containsKey(split.child())) {
+        forks.waive(split.parent(), split.child()); // The site has the child in any case.
+      } else if (parent != null && isToFork(parent, split)) {
+        forkable.computeIfAbsent(split.child(), _ -> parent.copy().completeAtMillis());
+        if (!forks.prepare(split.parent(), split.child())
+            && split.isDecided()
+            && forks.failedCopies(split.parent(), split.child()) == 0) {
+          held.add(split.parent());
+        }
+      } else if (forkable.remove(split.child()) != null || parent != null) {
+        forks.discard(split.parent(), split.child());
+      }
+    }
+    return held;
+  }
+
+  private boolean isToFork(HostedCopy parent, GroupSplit split) {
+    return !split.isCalledOff()
+        && !parent.hasPassed(split)
+        && !parent.hasFailed()
+        && !parent.copy().isEmpty()
+        && !parent.copy().isFaulty()
+        && !running.isReserved(split.child())
+        && (!split.isDecided()
+            || (covered.contains(split.child()) && !isMovingHere(split.child())));
+  }
+
+  /** Whether the parent's copy may yet fork it, which spares the uplink a snapshot. */
+  private boolean awaitsFork(int group) {
+    return map.splitOf(group)
+        .filter(
+            split ->
+                forkable.containsKey(group)
+                    || (covered.contains(split.parent()) && awaitsFork(split.parent())))
+        .isPresent();
+  }
+
+  /** For the parent's dispatcher. */
+  private void fork(int parent, int child, Checkpoint at, Consumer<Changes> childRows) {
+    OptionalLong completeAtMillis = forkable.get(child);
+    if (completeAtMillis == null
+        || !node.storage().forks().prepare(parent, child)
+        || !running.reserve(child)) {
+      return;
+    }
+    if (node.storage().store(child).checkpoint().index() > 0) {
+      running.release(child);
+      return;
+    }
+    forking.put(child, parent);
+    then(
+        node.storage().forks().fork(parent, child, Split.checkpointOfChild(at), childRows),
+        () -> {
+          forking.remove(child);
+          forkable.remove(child);
+          LOG.info("the standby has split group {} off its copy of group {}", child, parent);
+          start(child, completeAtMillis);
+          work.follow(map, copies.values());
+        });
+  }
+
+  private Optional<StandbyContext.Donor> replicaAsDonor(int number) {
+    HostedGroup group = running.group(number);
+    if (group == null || group.isSuperseded() || node.directory().isFenced()) {
+      return Optional.empty();
+    }
+    Replica replica = group.replica().peek();
+    boolean isSequencer = replica.status().role() == Status.Role.SEQUENCER;
+    return replica
+        .asSource()
+        .map(
+            it ->
+                new StandbyContext.Donor(
+                    it, isSequencer, () -> HostedState.of(group).ask(Dispatcher::snapshot)));
+  }
+
+  private void then(CompletableFuture<Void> stored, Runnable next) {
+    var _ =
+        stored.whenComplete(
+            (_, failure) ->
+                ordering
+                    .loop()
+                    .execute(failure == null ? next : () -> node.failed().accept(failure)));
+  }
+}
