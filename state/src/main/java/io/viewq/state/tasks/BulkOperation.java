@@ -7,6 +7,7 @@ import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.Write;
 import io.viewq.rows.Key;
+import io.viewq.rows.Name;
 import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,10 @@ final class BulkOperation {
   final @Nullable String tag;
   final @Nullable String queue;
 
+  // The keys of those two, which each step looks up.
+  final @Nullable Key tagKey;
+  final @Nullable Key queueKey;
+
   /** The index of the tasks that it {@link #diverts}, but that have come to match only since. */
   final Key spared;
 
@@ -62,6 +67,8 @@ final class BulkOperation {
     Where where = Requests.whereOf(command).orElseThrow();
     this.tag = where.hasTag() ? where.getTag() : null;
     this.queue = where.hasQueue() ? where.getQueue() : null;
+    this.tagKey = tag == null ? null : Keys.tag(Name.of(zone), tag);
+    this.queueKey = queue == null ? null : Keys.queue(zone, queue);
     this.spared = Keys.spared(number);
   }
 

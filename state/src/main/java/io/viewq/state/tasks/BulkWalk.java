@@ -27,13 +27,13 @@ record BulkWalk(Tables tables, BulkOperation operation) {
    * cannot keep the operation from ending.
    */
   @Nullable IndexEntry next() {
-    TaskQueue queue =
-        operation.queue == null ? null : tables.queues().find(operation.zone, operation.queue);
+    TaskQueue queue = operation.queueKey == null ? null : tables.queues().find(operation.queueKey);
+    Tag tag = operation.tagKey == null ? null : tables.tags().find(operation.tagKey);
     IndexEntry entry = null;
     if (operation.tag == null) {
       entry = queue == null ? null : nextIn(queue);
-    } else if (queue != null || operation.queue == null) {
-      entry = nextWith(operation.tag, queue);
+    } else if (tag != null && (queue != null || operation.queue == null)) {
+      entry = nextWith(tag, queue);
     }
     if (entry == null) {
       return null;
@@ -56,7 +56,7 @@ record BulkWalk(Tables tables, BulkOperation operation) {
       return nextFromEnd(
           operation.tag == null
               ? Invariant.present(queue).indexOf(state)
-              : Invariant.present(tables.tags().peek(operation.zone, operation.tag)).index,
+              : Invariant.present(tag).index,
           entry);
     }
     return entry;
@@ -117,8 +117,7 @@ record BulkWalk(Tables tables, BulkOperation operation) {
 
   private @Nullable IndexEntry firstFrom(Rank from, TaskQueue queue, TaskState state) {
     if (state == TaskState.READY) {
-      List<IndexEntry> first = tables.offers().list(queue, from, 1);
-      return first.isEmpty() ? null : first.getFirst();
+      return tables.offers().firstListed(queue, from);
     }
     Key index = queue.indexOf(state);
     if (state == TaskState.CLAIMED) {
@@ -127,11 +126,7 @@ record BulkWalk(Tables tables, BulkOperation operation) {
     return tables.indexes().ceiling(index, from);
   }
 
-  private @Nullable IndexEntry nextWith(String name, @Nullable TaskQueue queue) {
-    Tag tag = tables.tags().peek(operation.zone, name);
-    if (tag == null) {
-      return null;
-    }
+  private @Nullable IndexEntry nextWith(Tag tag, @Nullable TaskQueue queue) {
     Rank from =
         queue != null && operation.cursor.queue() < queue.number
             ? Rank.startOfQueue(queue.number)

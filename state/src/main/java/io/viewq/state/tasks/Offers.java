@@ -73,11 +73,11 @@ final class Offers {
   }
 
   void block(TaskQueue queue, IndexEntry task) {
-    indexes.add(Keys.blocked(queue.number), task.rank(), task.target());
+    indexes.add(queue.blockedIndex, task.rank(), task.target());
   }
 
   void unblock(TaskQueue queue, IndexEntry task) {
-    indexes.remove(Keys.blocked(queue.number), task.rank());
+    indexes.remove(queue.blockedIndex, task.rank());
   }
 
   void giveNotice(TaskQueue queue, IndexEntry notice) {
@@ -160,12 +160,28 @@ final class Offers {
     long millis = ledger.delaysEndedMillis;
     return Stream.of(
             indexes.list(queue.offeredIndex, from, millis, limit),
-            indexes.list(Keys.blocked(queue.number), from, millis, limit),
+            indexes.list(queue.blockedIndex, from, millis, limit),
             runs.list(queue, from, limit))
         .flatMap(List::stream)
         .sorted(Comparator.comparing(IndexEntry::rank))
         .limit(limit)
         .toList();
+  }
+
+  /** Returns the first of what {@link #list} would. */
+  @Nullable IndexEntry firstListed(TaskQueue queue, Rank from) {
+    long millis = ledger.delaysEndedMillis;
+    IndexEntry withRow =
+        earlier(
+            indexes.ceiling(queue.offeredIndex, from, millis),
+            indexes.ceiling(queue.blockedIndex, from, millis));
+    List<IndexEntry> inRun = runs.list(queue, from, 1);
+    return inRun.isEmpty() ? withRow : earlier(withRow, inRun.getFirst());
+  }
+
+  private static @Nullable IndexEntry earlier(
+      @Nullable IndexEntry one, @Nullable IndexEntry other) {
+    return one == null || (other != null && other.rank().isBefore(one.rank())) ? other : one;
   }
 
   private static boolean isOpen(TaskQueue queue) {

@@ -62,7 +62,7 @@ final class OldestWaits {
     }
     List<Front> all = new ArrayList<>();
     addFronts(queue.offeredIndex, /* isOfRuns= */ false, all);
-    addFronts(Keys.blocked(queue.number), /* isOfRuns= */ false, all);
+    addFronts(queue.blockedIndex, /* isOfRuns= */ false, all);
     if (tables.runs().taskCount() > 0) {
       addFronts(queue.runsIndex, /* isOfRuns= */ true, all);
     }

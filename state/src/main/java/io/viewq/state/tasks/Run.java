@@ -191,13 +191,21 @@ final class Run extends Slot {
     return task;
   }
 
-  /** Returns those of the slots whose tasks have the ticket. */
-  long withTicket(long among, long ticket) {
+  /** Returns the slot whose task has the ticket, if any. Tickets rise with the slots. */
+  long withTicket(long ticket) {
     index();
-    for (long left = among; left != 0; left &= left - 1) {
-      long own = slots[Long.numberOfTrailingZeros(left) * FIELDS + TICKET];
-      if (own >= ticket) {
-        return own == ticket ? Long.lowestOneBit(left) : 0;
+    if (ticket < start.ticket() || ticket > lastTicket) {
+      return 0;
+    }
+    for (int low = 0, high = size; low < high; ) {
+      int middle = (low + high) >>> 1;
+      long own = slots[middle * FIELDS + TICKET];
+      if (own == ticket) {
+        return 1L << middle;
+      } else if (own < ticket) {
+        low = middle + 1;
+      } else {
+        high = middle;
       }
     }
     return 0;

@@ -4,9 +4,7 @@ import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Changes;
 import io.viewq.rows.Key;
 import io.viewq.rows.Name;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -75,7 +73,7 @@ final class Runs {
   private @Nullable Run lastFound;
 
   /** A tag's tasks come by ticket, and so from the runs of all their priorities in turn. */
-  private final Deque<Run> walked = new ArrayDeque<>();
+  private final List<Run> walked = new ArrayList<>();
 
   Runs(RunRows rows, Indexes indexes, LiveTasks live, Queues queues) {
     this.rows = rows;
@@ -162,7 +160,7 @@ final class Runs {
   /** Gives the task a row again, if it is in a run. */
   @Nullable Task takeOut(Key task) {
     Slots slots = slotsOf(task, 0);
-    return slots == null ? null : takeOutAndShrink(slots, _ -> false);
+    return slots == null ? null : takeOutAndShrink(slots);
   }
 
   /**
@@ -173,26 +171,42 @@ final class Runs {
    *     at once
    */
   Task rowOf(IndexEntry entry, Predicate<Task> isLeaving) {
-    for (Run run : walked) {
-      long slot = run.withTicket(run.all(), entry.rank().ticket());
+    Slots slots = inWalkedRun(entry.rank().ticket());
+    if (slots == null) {
+      Task task = live.find(entry.target());
+      if (task != null) {
+        return task;
+      }
+      if (walked.size() == MOST_WALKED_RUNS) {
+        shrinkIfSparse(walked.removeFirst());
+      }
+      slots = Linked.row(slotsOf(entry.target(), 0), entry.target());
+      walked.add(slots.run());
+    }
+    // The walk will mostly take the rest of the run too, so shrinking it now would be in vain.
+    Run run = slots.run();
+    Task task = takeOut(queueOf(run), slots, isLeaving);
+    if (!rows.isLive(run.number)) {
+      walked.remove(run);
+    }
+    return task;
+  }
+
+  private @Nullable Slots inWalkedRun(long ticket) {
+    for (int i = walked.size() - 1; i >= 0; i--) {
+      Run run = walked.get(i);
+      long slot = run.withTicket(ticket);
       if (slot != 0 && rows.isLive(run.number) && (rows.present(run) & slot) != 0) {
-        return takeOutAndShrink(new Slots(run, slot), isLeaving);
+        return new Slots(run, slot);
       }
     }
-    Task task = live.find(entry.target());
-    if (task != null) {
-      return task;
-    }
-    Slots slots = Linked.row(slotsOf(entry.target(), 0), entry.target());
-    if (walked.size() == MOST_WALKED_RUNS) {
-      walked.removeLast();
-    }
-    walked.addFirst(slots.run());
-    return takeOutAndShrink(slots, isLeaving);
+    return null;
   }
 
   void endWalk() {
-    walked.clear();
+    while (!walked.isEmpty()) {
+      shrinkIfSparse(walked.removeLast());
+    }
   }
 
   /**
@@ -202,7 +216,7 @@ final class Runs {
   boolean takeOutLock(Name zone, Name lock, long sinceTicket) {
     Slots slots = slotsOfLock(zone, lock, sinceTicket);
     if (slots != null) {
-      takeOutAndShrink(slots, _ -> false);
+      takeOutAndShrink(slots);
     }
     return slots != null;
   }
@@ -367,17 +381,21 @@ final class Runs {
     return tasks == 0 ? null : new Slots(run, tasks);
   }
 
-  private Task takeOutAndShrink(Slots slots, Predicate<Task> isLeaving) {
-    Run run = slots.run();
-    TaskQueue queue = queues.get(Keys.queue(run.zone, run.queue));
-    Task task = takeOut(queue, slots, isLeaving);
-    if (rows.isLive(run.number) && rows.shrinkIfSparse(queue, run)) {
-      lastFound = null; // Its slots may now be others.
-      if (walked.removeIf(it -> it.number == run.number)) {
-        walked.addFirst(rows.peek(run.key));
-      }
-    }
+  private Task takeOutAndShrink(Slots slots) {
+    Task task = takeOut(queueOf(slots.run()), slots, _ -> false);
+    shrinkIfSparse(slots.run());
     return task;
+  }
+
+  private void shrinkIfSparse(Run run) {
+    if (rows.isLive(run.number) && rows.shrinkIfSparse(queueOf(run), run)) {
+      lastFound = null; // Its slots may now be others.
+      walked.removeIf(it -> it.number == run.number);
+    }
+  }
+
+  private TaskQueue queueOf(Run run) {
+    return queues.get(queues.keyOf(run.zone, run.queue.utf8(), 0, run.queue.length()));
   }
 
   /** Returns the first of the slots' tasks. The others of its lock leave with it. */
@@ -399,7 +417,7 @@ final class Runs {
         task.isUnlisted = true;
         break;
       }
-      Key index = left == tasks ? queue.offeredIndex : Keys.blocked(queue.number);
+      Key index = left == tasks ? queue.offeredIndex : queue.blockedIndex;
       indexes.add(index, task.claimRank(), task.key);
       if (lane != null) {
         lane.add(task.offer());

@@ -4,12 +4,11 @@ import io.viewq.rows.Key;
 import io.viewq.rows.RowCodec;
 import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
+import io.viewq.rows.Slot;
 
 /** A tag's row: its totals. Its unfinished tasks are counted in its {@link StateIndex}. */
-final class Tag {
+final class Tag extends Slot {
   static final RowCodec<Tag> CODEC = new Codec();
-
-  final Key key;
 
   /** No other tag or queue of the group has it. */
   final long number;
@@ -22,7 +21,7 @@ final class Tag {
   long cancelled;
 
   Tag(Key key, long number) {
-    this.key = key;
+    super(key);
     this.number = number;
     this.index = Keys.tagged(number);
   }

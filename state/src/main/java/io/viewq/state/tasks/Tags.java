@@ -28,6 +28,10 @@ final class Tags {
     return rows.peek(Keys.tag(Name.of(zone), name));
   }
 
+  @Nullable Tag find(Key key) {
+    return rows.get(key);
+  }
+
   /** Returns the task's tag, if it has one, and makes its row if need be. */
   @Nullable Tag of(Task task) {
     if (task.tag == null) {
@@ -47,7 +51,7 @@ final class Tags {
   }
 
   void changed(Tag tag) {
-    rows.put(tag.key, tag);
+    rows.changed(tag);
   }
 
   void delete(Tag tag) {

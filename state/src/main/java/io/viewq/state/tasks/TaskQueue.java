@@ -35,6 +35,7 @@ final class TaskQueue extends Slot {
   /** The keys of the indexes that nearly every operation uses, built once. */
   final Key offeredIndex;
 
+  final Key blockedIndex;
   final Key runsIndex;
   final Key zonesHeldIndex;
   private final Key claimedIndex;
@@ -84,6 +85,7 @@ final class TaskQueue extends Slot {
     this.name = fields.name();
     this.number = number;
     this.offeredIndex = Keys.offered(number);
+    this.blockedIndex = Keys.blocked(number);
     this.runsIndex = Keys.runsOf(number);
     this.zonesHeldIndex = Keys.heldIn(zone);
     this.claimedIndex = Keys.inState(number, TaskState.CLAIMED);
@@ -262,7 +264,7 @@ final class TaskQueue extends Slot {
 
     @Override
     public int heapBytes(TaskQueue queue) {
-      return 768 + 3 * queue.zone.length() + 2 * queue.name.length();
+      return 832 + 3 * queue.zone.length() + 2 * queue.name.length();
     }
   }
 }
