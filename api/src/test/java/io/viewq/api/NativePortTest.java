@@ -11,18 +11,22 @@ import com.google.protobuf.ByteString;
 import io.viewq.api.FakeBackend.Call;
 import io.viewq.protocol.Framing;
 import io.viewq.protocol.Limits;
+import io.viewq.protocol.Replies;
 import io.viewq.protocol.wire.Abandon;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Claims;
+import io.viewq.protocol.wire.Completed;
 import io.viewq.protocol.wire.DescribeCluster;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Resolved;
+import io.viewq.rows.RowWriter;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -68,6 +72,53 @@ class NativePortTest {
     assertThat(List.of(client.receive(), client.receive()))
         .extracting(Reply::getDoubted)
         .containsExactlyInAnyOrder(0, 4);
+  }
+
+  /** The sizes lie around those at which a nested message's length needs another byte. */
+  @Test
+  void aStoredResultIsSentAsItsReply() throws Exception {
+    NativeSocket client = node.greeted();
+    for (int bytes :
+        IntStream.concat(IntStream.range(100, 130), IntStream.range(16_360, 16_390)).toArray()) {
+      ByteString payload = ByteString.copyFromUtf8("1".repeat(bytes));
+      ClaimedTask.Builder task =
+          ClaimedTask.newBuilder()
+              .setId("t")
+              .setQueue("q")
+              .setPriority(-1)
+              .setAttempt(2)
+              .setToken(300);
+      boolean isLean = bytes % 10 == 0;
+      client.send(read(bytes).setWithoutPayloads(isLean));
+
+      // At position 9 a completion has claimed one task, which has no lease left and no lock.
+      RowWriter stored = new RowWriter().unsigned(9).unsigned(3).flag(true).unsigned(1);
+      stored.text("t").text("q").bytes(payload).signed(-1).unsigned(2).unsigned(300).unsigned(0);
+      node.backend.nextCall().caller().replyStored(stored.optionalText(null).finish());
+
+      task.setPayload(isLean ? ByteString.copyFromUtf8("null") : payload);
+      assertThat(client.receive())
+          .isEqualTo(
+              Reply.newBuilder()
+                  .setId(bytes)
+                  .setPosition(9)
+                  .setSequencer(FakeBackend.SEQUENCER)
+                  .setCompleted(Completed.newBuilder().setNext(Claims.newBuilder().addTasks(task)))
+                  .build());
+    }
+  }
+
+  @Test
+  void aStoredRefusalIsSentWithItsWords() throws Exception {
+    NativeSocket client = node.greeted().send(read(1));
+    ByteString wordless = Replies.failure(ErrorCode.STALE_TOKEN, "").toByteString();
+
+    node.backend
+        .nextCall()
+        .caller()
+        .replyStored(new RowWriter().unsigned(9).unsigned(4).bytes(wordless).finish());
+
+    assertThat(client.receive().getFailure().getMessage()).contains("not the task's current token");
   }
 
   @Test

@@ -39,6 +39,10 @@ public final class ReplyBacklog {
     return reply.getSerializedSize() > UNCOUNTED_BYTES;
   }
 
+  public static boolean isLarge(byte[] result) {
+    return result.length > UNCOUNTED_BYTES;
+  }
+
   /** Returns the error that takes the place of a reply for which there is no memory. */
   public static Reply substituteFor(boolean mayChangeState) {
     return mayChangeState ? RESULT_DROPPED : READ_DROPPED;
@@ -62,11 +66,11 @@ public final class ReplyBacklog {
 
   /** Returns whether there is room for a result in its stored form, and takes it. */
   public boolean tryAdd(byte[] result) {
-    return result.length <= UNCOUNTED_BYTES || budget.tryTake(result.length);
+    return !isLarge(result) || budget.tryTake(result.length);
   }
 
   public void remove(byte[] result) {
-    if (result.length > UNCOUNTED_BYTES) {
+    if (isLarge(result)) {
       budget.giveBack(result.length);
     }
   }

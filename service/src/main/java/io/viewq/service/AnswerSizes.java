@@ -7,7 +7,6 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
-import io.viewq.protocol.wire.Write;
 import io.viewq.state.Ordered;
 import io.viewq.state.StateMachine;
 import io.viewq.state.StateReplies;
@@ -77,9 +76,10 @@ final class AnswerSizes {
 
   /** The same from a write's stored result. */
   void answered(ValidRequest request, byte[] result) {
-    boolean claims = request.claimMax() > 0 || request.command() == Write.CommandCase.CLAIM_TASK;
-    if (claims && (hasSeenLargeTasks || result.length > TASK_BYTES)) {
-      answered(request, StoredResult.decode(result));
+    StoredResult.Claimed claimed =
+        hasSeenLargeTasks || result.length > TASK_BYTES ? StoredResult.claimedIn(result) : null;
+    if (claimed != null) {
+      claimed(request, claimed.firstQueue(), result.length / claimed.tasks());
     }
   }
 

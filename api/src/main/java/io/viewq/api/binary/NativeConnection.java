@@ -20,11 +20,13 @@ import io.viewq.cluster.security.TokenGrant;
 import io.viewq.protocol.Framing;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.Replies;
+import io.viewq.protocol.WireWriter;
 import io.viewq.protocol.wire.Authenticate;
 import io.viewq.protocol.wire.DescribeCluster;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.state.tasks.StoredResult;
 import io.viewq.state.validation.InvalidRequestException;
 import io.viewq.state.validation.RequestParser;
 import io.viewq.state.validation.ValidRequest;
@@ -185,17 +187,18 @@ public final class NativeConnection extends ClientConnection {
   }
 
   @Override
+  protected void answer(Exchange exchange, byte[] result) {
+    settle(exchange, Reply.getDefaultInstance());
+    WireWriter out = loop().replyWriter().number(Reply.ID_FIELD_NUMBER, exchange.request().id());
+    StoredResult.writeReply(result, out);
+    out.numberUnlessZero(Reply.SEQUENCER_FIELD_NUMBER, sequencerOf(exchange.request()));
+    output(Integer.BYTES + out.size()).writeInt(out.size()).writeBytes(out.array(), 0, out.size());
+  }
+
+  @Override
   protected void answer(Exchange exchange, Reply reply) {
-    ValidRequest request = exchange.request();
-    if (!exchange.waits()) {
-      requestsInFlight--;
-      bytesInFlight -= request.size();
-      report(exchange, reply);
-    } else if (exchange.equals(waiting.get(request.id()))) {
-      waiting.remove(request.id());
-    }
-    int sequencer = request.zone().isEmpty() ? 0 : backend.sequencerOf(request.zone());
-    write(request.id(), sequencer, reply);
+    settle(exchange, reply);
+    write(exchange.request().id(), sequencerOf(exchange.request()), reply);
     if (reply.getFailure().getCode() == ErrorCode.UNAUTHENTICATED) {
       gate().noteRefusalOf(exchange.bearer());
       finish(Drop.UNAUTHENTICATED);
@@ -375,6 +378,22 @@ public final class NativeConnection extends ClientConnection {
   private static boolean isThrottleable(Exchange exchange) {
     ValidRequest request = exchange.request();
     return request.isWrite() && request.after() == 0 && !exchange.waits();
+  }
+
+  /** Gives back the room that an exchange took on this connection. */
+  private void settle(Exchange exchange, Reply reply) {
+    ValidRequest request = exchange.request();
+    if (!exchange.waits()) {
+      requestsInFlight--;
+      bytesInFlight -= request.size();
+      report(exchange, reply);
+    } else if (exchange.equals(waiting.get(request.id()))) {
+      waiting.remove(request.id());
+    }
+  }
+
+  private int sequencerOf(ValidRequest request) {
+    return request.zone().isEmpty() ? 0 : backend.sequencerOf(request.zone());
   }
 
   private Exchange track(Exchange exchange) {

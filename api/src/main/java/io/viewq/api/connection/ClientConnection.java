@@ -130,6 +130,11 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
   /** Writes the reply to an exchange. */
   protected abstract void answer(Exchange exchange, Reply reply);
 
+  /** The same for a write's result as it is stored, which is no refusal. */
+  protected void answer(Exchange exchange, byte[] result) {
+    answer(exchange, StoredResult.decode(result));
+  }
+
   /** Returns the claims that are waiting, in a collection that answering them does not change. */
   protected abstract List<Exchange> waitingClaims();
 
@@ -296,12 +301,14 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
   /** Writes a reply. Returns true for the first since {@link #proceed}, which is then due. */
   final boolean deliver(Exchange exchange) {
     byte[] result = exchange.takeResult();
-    Reply reply = result == null ? exchange.takeReply() : StoredResult.decode(result);
-    if (!exchange.isCutShort) {
-      write(
-          exchange,
-          affordable(
-              exchange, exchange.request().withoutPayloads() ? Payloads.leftOutOf(reply) : reply));
+    if (result == null) {
+      writeUnlessCutShort(exchange, exchange.takeReply());
+    } else if (exchange.request().withoutPayloads()
+        || StoredResult.mayBeRefusal(result)
+        || !isAffordable(result.length)) {
+      writeUnlessCutShort(exchange, StoredResult.decode(result));
+    } else if (!exchange.isCutShort) {
+      write(exchange, result);
     }
     boolean first = !hasNewReplies;
     hasNewReplies = true;
@@ -399,15 +406,41 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
     var _ = channel.close();
   }
 
+  private void writeUnlessCutShort(Exchange exchange, Reply reply) {
+    if (!exchange.isCutShort) {
+      boolean isLean = exchange.request().withoutPayloads();
+      write(exchange, affordable(exchange, isLean ? Payloads.leftOutOf(reply) : reply));
+    }
+  }
+
   private void write(Exchange exchange, Reply reply) {
-    loop.metrics().answered(port, exchange, reply);
+    loop.metrics().answered(port, exchange, reply.getFailure().getCode());
     guarded(
         () -> {
           answer(exchange, reply);
-          if (outbox.batchBytes() >= BATCH_BYTES) {
-            send();
-          }
+          sendFullBatch();
         });
+  }
+
+  /**
+   * It makes no lambda, since that is a call into the JVM wherever the code is not yet optimised.
+   */
+  private void write(Exchange exchange, byte[] result) {
+    loop.metrics().answered(port, exchange, ErrorCode.ERROR_CODE_UNSPECIFIED);
+    try {
+      if (!closed) {
+        answer(exchange, result);
+        sendFullBatch();
+      }
+    } catch (RuntimeException | Error e) {
+      fail(e);
+    }
+  }
+
+  private void sendFullBatch() {
+    if (outbox.batchBytes() >= BATCH_BYTES) {
+      send();
+    }
   }
 
   private void take(ByteBuf bytes) {
@@ -545,10 +578,12 @@ public abstract class ClientConnection extends ChannelInboundHandlerAdapter {
 
   /** Returns the reply, or an error if the node could not hold it until the client reads it. */
   private Reply affordable(Exchange exchange, Reply reply) {
-    long bytes = outbox.blockedBytes() + reply.getSerializedSize();
-    return reply.getSerializedSize() < BATCH_BYTES || loop.buffers().hasRoomFor(bytes, countedBytes)
-        ? reply
-        : exchange.substitute();
+    return isAffordable(reply.getSerializedSize()) ? reply : exchange.substitute();
+  }
+
+  private boolean isAffordable(int replyBytes) {
+    return replyBytes < BATCH_BYTES
+        || loop.buffers().hasRoomFor(outbox.blockedBytes() + replyBytes, countedBytes);
   }
 
   private void countMemory() {

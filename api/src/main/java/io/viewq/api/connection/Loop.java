@@ -11,6 +11,7 @@ import io.viewq.group.Clock;
 import io.viewq.loop.ReplyBacklog;
 import io.viewq.loop.SharedBudget;
 import io.viewq.loop.Wakeups;
+import io.viewq.protocol.WireWriter;
 import io.viewq.service.Call;
 import io.viewq.service.CallStack;
 import io.viewq.service.holders.HolderCommands;
@@ -57,6 +58,7 @@ public final class Loop {
   private final Queue<ClientConnection> answered = new ArrayDeque<>();
   private final Future<?> sweeps;
   private final CompletableFuture<@Nullable Void> emptied = new CompletableFuture<>();
+  private final WireWriter replyWriter = new WireWriter();
   private boolean closing;
 
   /** See {@link #catchUp} for its bound. */
@@ -95,6 +97,11 @@ public final class Loop {
 
   public PortMetrics metrics() {
     return metrics;
+  }
+
+  /** Returns an empty writer, which is good until the next call. */
+  public WireWriter replyWriter() {
+    return replyWriter.clear();
   }
 
   public BulkyRequests bulky() {

@@ -10,7 +10,6 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Unit;
 import io.viewq.loop.SharedBudget;
 import io.viewq.protocol.wire.ErrorCode;
-import io.viewq.protocol.wire.Reply;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
@@ -68,8 +67,8 @@ public final class PortMetrics {
     seriesOf(port, Verb.UNKNOWN, code).observe(0);
   }
 
-  void answered(Port port, Exchange exchange, Reply reply) {
-    seriesOf(port, exchange.verb(), reply.getFailure().getCode())
+  void answered(Port port, Exchange exchange, ErrorCode code) {
+    seriesOf(port, exchange.verb(), code)
         .observe(Unit.nanosToSeconds(System.nanoTime() - exchange.startNanos()));
   }
 

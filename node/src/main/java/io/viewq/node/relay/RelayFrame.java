@@ -6,13 +6,16 @@ import io.viewq.group.Group;
 import io.viewq.group.detector.Waits;
 import io.viewq.node.peer.BadFrameException;
 import io.viewq.node.peer.RelayLinks.End;
+import io.viewq.protocol.WireWriter;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.service.holders.HolderWaits.Scope;
+import io.viewq.state.tasks.StoredResult;
 import io.viewq.state.validation.InvalidRequestException;
 import io.viewq.state.validation.ValidRequest;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /** What a relay link carries: a one-byte kind, an id that the asking node chose, and the rest. */
 sealed interface RelayFrame {
@@ -114,6 +117,13 @@ sealed interface RelayFrame {
     }
   }
 
+  /** Sends an {@link Answer} that has a stored result, which must be small and no refusal. */
+  static void sendResult(End link, long id, int sequencer, byte[] result) {
+    WireWriter out = new WireWriter();
+    StoredResult.writeReply(result, out);
+    link.send(head(3, id).putInt(sequencer).flip(), Arrays.copyOf(out.array(), out.size()));
+  }
+
   static RelayFrame decode(ByteBuffer frame) {
     try {
       byte kind = frame.get();
@@ -173,6 +183,10 @@ sealed interface RelayFrame {
   }
 
   private ByteBuffer head(int kind) {
-    return ByteBuffer.allocate(LONGEST_HEAD_BYTES).put((byte) kind).putLong(id());
+    return head(kind, id());
+  }
+
+  private static ByteBuffer head(int kind, long id) {
+    return ByteBuffer.allocate(LONGEST_HEAD_BYTES).put((byte) kind).putLong(id);
   }
 }

@@ -1,5 +1,7 @@
 package io.viewq.node.relay;
 
+import static java.util.Objects.requireNonNull;
+
 import io.viewq.group.Clock;
 import io.viewq.group.detector.Waits;
 import io.viewq.loop.Pauses;
@@ -165,12 +167,17 @@ final class RelayServer implements RelayLinks.Listener {
     protected void send(Reply reply) {
       unlist();
       Reply queued = backlog.add(reply, ReplyBacklog.substituteFor(request().mayChangeState()));
-      loop.execute(new Answered(link, id, group, waits(), queued));
+      loop.execute(new Answered(link, id, group, waits(), queued, null));
     }
 
     @Override
     protected void sendStored(byte[] result) {
-      send(StoredResult.decode(result));
+      if (ReplyBacklog.isLarge(result) || StoredResult.mayBeRefusal(result)) {
+        send(StoredResult.decode(result));
+      } else {
+        unlist();
+        loop.execute(new Answered(link, id, group, waits(), null, result));
+      }
     }
 
     @Override
@@ -200,14 +207,23 @@ final class RelayServer implements RelayLinks.Listener {
     private final long id;
     private final int group;
     private final boolean waited;
-    private final Reply reply;
+    private final @Nullable Reply reply;
+    private final byte @Nullable [] result;
 
-    Answered(End link, long id, int group, boolean waited, Reply reply) {
+    /** Takes either a reply or a stored result. */
+    Answered(
+        End link,
+        long id,
+        int group,
+        boolean waited,
+        @Nullable Reply reply,
+        byte @Nullable [] result) {
       this.link = link;
       this.id = id;
       this.group = group;
       this.waited = waited;
       this.reply = reply;
+      this.result = result;
     }
 
     @Override
@@ -217,8 +233,14 @@ final class RelayServer implements RelayLinks.Listener {
       } else {
         otherRequests--;
       }
-      Reply sent = Level2Refusals.encode(reply, level.getAsInt());
-      send(link, new RelayFrame.Answer(id, replicas.sequencerOf(group), sent));
+      int sequencer = replicas.sequencerOf(group);
+      if (reply == null) {
+        RelayFrame.sendResult(link, id, sequencer, requireNonNull(result));
+      } else {
+        send(
+            link,
+            new RelayFrame.Answer(id, sequencer, Level2Refusals.encode(reply, level.getAsInt())));
+      }
     }
   }
 }

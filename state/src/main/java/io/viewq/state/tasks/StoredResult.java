@@ -1,7 +1,10 @@
 package io.viewq.state.tasks;
 
 import com.google.protobuf.ByteString;
-import io.viewq.group.Invariant;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.WireFormat;
+import io.viewq.protocol.WireWriter;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Claims;
 import io.viewq.protocol.wire.Completed;
@@ -10,6 +13,7 @@ import io.viewq.protocol.wire.EnqueuedTask;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.RowReader;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The form in which a result is kept for retries: its position, its kind, and its fields. A {@link
@@ -34,66 +38,149 @@ public final class StoredResult {
   static final int HAS_ENQUEUED_AT = 1;
   static final int HAS_TAG = 1 << 1;
 
-  private StoredResult() {}
+  private final byte[] stored;
+  private RowReader in;
+  private final WireWriter out;
+
+  private StoredResult(byte[] stored, WireWriter out) {
+    this.stored = stored;
+    this.in = new RowReader(stored);
+    this.out = out;
+  }
 
   public static Reply decode(ByteString stored) {
     return decode(stored.toByteArray());
   }
 
-  /** The first answer and every replay are made here, so they cannot differ. For any thread. */
+  /** Returns the reply as objects, and a refusal with its words. For any thread. */
   public static Reply decode(byte[] stored) {
+    WireWriter out = new WireWriter();
+    writeReply(stored, out);
+    try {
+      return RefusalTexts.explained(Reply.parser().parseFrom(out.array(), 0, out.size()));
+    } catch (InvalidProtocolBufferException e) {
+      throw RowReader.malformed(e.toString());
+    }
+  }
+
+  /**
+   * Whether it may be a refusal, which is stored without its words and must be {@link #decode}d.
+   */
+  public static boolean mayBeRefusal(byte[] stored) {
     RowReader in = new RowReader(stored);
+    var _ = in.unsigned();
+    // Protobuf writes fields in the order of their numbers.
+    return in.unsigned() == OTHER
+        && in.unsigned() > 1
+        && WireFormat.getTagFieldNumber(in.unsignedInt()) <= Reply.FAILURE_FIELD_NUMBER;
+  }
+
+  /**
+   * Appends the fields of its {@code Reply}. The first answer and every replay are made here, so
+   * they cannot differ.
+   */
+  public static void writeReply(byte[] stored, WireWriter out) {
+    new StoredResult(stored, out).reply();
+  }
+
+  /** How many tasks a result has claimed, and the queue of the first. */
+  public record Claimed(int tasks, String firstQueue) {}
+
+  /** Returns null if it has claimed none. */
+  public static @Nullable Claimed claimedIn(byte[] stored) {
+    RowReader in = new RowReader(stored);
+    var _ = in.unsigned();
+    int kind = in.unsignedInt() & ~EXTENDED;
+    int tasks = kind == CLAIMED || (kind == FINISHED && in.flag()) ? in.unsignedInt() : 0;
+    return tasks > 0 && in.skipText() ? new Claimed(tasks, in.text()) : null;
+  }
+
+  private void reply() {
     long position = in.unsigned();
     int kind = in.unsignedInt();
     boolean isExtended = (kind & EXTENDED) != 0;
-    Reply.Builder reply = Reply.newBuilder();
     switch (kind & ~EXTENDED) {
-      case ADDED ->
-          reply.setEnqueued(Enqueued.newBuilder().addAllTasks(in.list(StoredResult::readAdded)));
-      case CLAIMED -> reply.setClaims(readClaims(in, isExtended));
+      case ADDED -> enqueued();
+      case CLAIMED -> claims(Reply.CLAIMS_FIELD_NUMBER, isExtended);
       case FINISHED -> {
-        Completed.Builder completed = Completed.newBuilder();
-        reply.setCompleted(in.flag() ? completed.setNext(readClaims(in, isExtended)) : completed);
+        int completed = out.begin(Reply.COMPLETED_FIELD_NUMBER);
+        if (in.flag()) {
+          claims(Completed.NEXT_FIELD_NUMBER, isExtended);
+        }
+        out.end(completed);
       }
-      case OTHER -> reply.mergeFrom(in.message(Reply.parser()));
-      default -> throw new Invariant.Violation("a remembered result is of an unknown kind");
+      case OTHER -> {
+        int length = in.unsignedInt() - 1;
+        out.encoded(stored, skip(length), length);
+      }
+      default -> throw RowReader.malformed("a remembered result is of an unknown kind");
     }
-    return RefusalTexts.explained(reply.setPosition(position).build());
+    out.numberUnlessZero(Reply.POSITION_FIELD_NUMBER, position);
   }
 
-  private static EnqueuedTask readAdded(RowReader in) {
-    EnqueuedTask.Builder task = EnqueuedTask.newBuilder().setId(in.text());
-    int bits = in.unsignedInt();
-    int state = bits >> STATE_SHIFT;
-    if (state != 0) { // A result that release 0.1.0 stored has none.
-      task.setState(RowReader.present(TaskState.forNumber(state)))
-          .setConflict((bits & CONFLICT) != 0);
+  private void enqueued() {
+    int enqueued = out.begin(Reply.ENQUEUED_FIELD_NUMBER);
+    for (int left = in.unsignedInt(); left > 0; left--) {
+      int task = out.begin(Enqueued.TASKS_FIELD_NUMBER);
+      copy(EnqueuedTask.ID_FIELD_NUMBER);
+      int bits = in.unsignedInt();
+      out.flagIfSet(EnqueuedTask.CREATED_FIELD_NUMBER, (bits & CREATED) != 0);
+      int state = bits >> STATE_SHIFT;
+      if (state != 0) { // A result that release 0.1.0 stored has none.
+        out.number(
+                EnqueuedTask.STATE_FIELD_NUMBER,
+                RowReader.present(TaskState.forNumber(state)).getNumber())
+            .flagIfSet(EnqueuedTask.CONFLICT_FIELD_NUMBER, (bits & CONFLICT) != 0);
+      }
+      out.end(task);
     }
-    return task.setCreated((bits & CREATED) != 0).build();
+    out.end(enqueued);
   }
 
-  private static Claims.Builder readClaims(RowReader in, boolean isExtended) {
-    return Claims.newBuilder().addAllTasks(in.list(_ -> readGrant(in, isExtended)));
+  private void claims(int field, boolean isExtended) {
+    int claims = out.begin(field);
+    for (int left = in.unsignedInt(); left > 0; left--) {
+      int task = out.begin(Claims.TASKS_FIELD_NUMBER);
+      grant(isExtended);
+      out.end(task);
+    }
+    out.end(claims);
   }
 
-  private static ClaimedTask readGrant(RowReader in, boolean isExtended) {
-    ClaimedTask.Builder claim =
-        ClaimedTask.newBuilder()
-            .setId(in.text())
-            .setQueue(in.text())
-            .setPayload(in.bytes())
-            .setPriority(in.signed())
-            .setAttempt(in.unsignedInt())
-            .setToken(in.unsigned())
-            .setLeaseMs(in.unsigned());
-    String lock = in.optionalText();
+  private void grant(boolean isExtended) {
+    copy(ClaimedTask.ID_FIELD_NUMBER);
+    copy(ClaimedTask.QUEUE_FIELD_NUMBER);
+    copy(ClaimedTask.PAYLOAD_FIELD_NUMBER);
+    out.numberUnlessZero(
+            ClaimedTask.PRIORITY_FIELD_NUMBER, CodedOutputStream.encodeZigZag64(in.signed()))
+        .numberUnlessZero(ClaimedTask.ATTEMPT_FIELD_NUMBER, in.unsignedInt())
+        .numberUnlessZero(ClaimedTask.TOKEN_FIELD_NUMBER, in.unsigned())
+        .numberUnlessZero(ClaimedTask.LEASE_MS_FIELD_NUMBER, in.unsigned());
+    copy(ClaimedTask.LOCK_FIELD_NUMBER);
     int bits = isExtended ? in.upTo(HAS_ENQUEUED_AT | HAS_TAG) : 0;
     if ((bits & HAS_ENQUEUED_AT) != 0) {
-      claim.setEnqueuedAtMs(in.unsigned());
+      out.number(ClaimedTask.ENQUEUED_AT_MS_FIELD_NUMBER, in.unsigned());
     }
     if ((bits & HAS_TAG) != 0) {
-      claim.setTag(in.text());
+      copy(ClaimedTask.TAG_FIELD_NUMBER);
     }
-    return (lock == null ? claim : claim.setLock(lock)).build();
+  }
+
+  /** Copies a text, if it is there. */
+  private void copy(int field) {
+    int length = in.unsignedInt() - 1;
+    if (length >= 0) {
+      out.bytes(field, stored, skip(length), length);
+    }
+  }
+
+  /** Passes over that many bytes, and returns where they begin. */
+  private int skip(int length) {
+    int offset = stored.length - in.remaining();
+    if (length < 0 || length > in.remaining()) {
+      throw RowReader.malformed("a field runs past the end");
+    }
+    in = new RowReader(stored, offset + length, stored.length);
+    return offset;
   }
 }
