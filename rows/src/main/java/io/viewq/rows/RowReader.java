@@ -23,8 +23,8 @@ public final class RowReader {
   static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
-  private final byte[] bytes;
-  private final int end;
+  private byte[] bytes;
+  private int end;
   private int offset;
 
   public RowReader(byte[] bytes) {
@@ -38,12 +38,48 @@ public final class RowReader {
     this.end = to;
   }
 
+  /** Goes on in that part of another array. */
+  public void moveTo(byte[] other, int from, int to) {
+    bytes = other;
+    offset = from;
+    end = to;
+  }
+
+  /** Goes on at what {@link #offset} has returned. */
+  public RowReader seek(int earlierOffset) {
+    offset = earlierOffset;
+    return this;
+  }
+
+  /** Returns the array that it reads, which must not be changed. */
+  public byte[] array() {
+    return bytes;
+  }
+
+  /** Returns where in the {@link #array} the next field begins. */
+  public int offset() {
+    return offset;
+  }
+
   public long unsigned() {
+    int at = offset;
+    if (at < end && bytes[at] >= 0) {
+      offset = at + 1;
+      return bytes[at];
+    }
+    return longerUnsigned();
+  }
+
+  // It is apart so that the compiler inlines the rest.
+  private long longerUnsigned() {
+    byte[] source = bytes;
+    int at = offset;
     long value = 0;
-    for (int shift = 0; shift < Long.SIZE && hasMore(); shift += 7) {
-      byte b = bytes[offset++];
+    for (int shift = 0; shift < Long.SIZE && at < end; shift += 7) {
+      byte b = source[at++];
       value |= (b & 0x7FL) << shift;
       if (b >= 0) {
+        offset = at;
         return value;
       }
     }
@@ -169,9 +205,23 @@ public final class RowReader {
 
   /** Passes over an optional text, and returns whether it was there. */
   public boolean skipText() {
+    return passOptionalText() >= 0;
+  }
+
+  /** Passes over a text, which then ends at the {@link #offset}, and returns its length. */
+  public int passText() {
+    int length = passOptionalText();
+    if (length < 0) {
+      throw malformed("a field is missing");
+    }
+    return length;
+  }
+
+  /** The same, but it returns -1 for one that is absent. */
+  public int passOptionalText() {
     int length = unsignedInt() - 1;
     advance(Math.max(length, 0));
-    return length >= 0;
+    return length;
   }
 
   /** Reads an optional text, and returns whether it is this one. */

@@ -38,6 +38,15 @@ public final class RowWriter {
 
   /** Appends any long; those from 0 to 127 take one byte, and negative ones ten. */
   public RowWriter unsigned(long value) {
+    if (value >>> 7 != 0 || size == bytes.length) {
+      return longerUnsigned(value);
+    }
+    bytes[size++] = (byte) value;
+    return this;
+  }
+
+  // It is apart so that the compiler inlines the rest.
+  private RowWriter longerUnsigned(long value) {
     reserve(MAX_VARINT_BYTES);
     byte[] target = bytes;
     int at = size;

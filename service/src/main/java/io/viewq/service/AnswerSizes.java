@@ -7,12 +7,13 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.state.LoggedWrite;
 import io.viewq.state.Ordered;
 import io.viewq.state.StateMachine;
 import io.viewq.state.StateReplies;
-import io.viewq.state.tasks.Instruction;
 import io.viewq.state.tasks.StoredResult;
 import io.viewq.state.validation.ValidRequest;
+import io.viewq.state.tasks.LoggedEnqueue;
 import java.util.BitSet;
 import java.util.List;
 
@@ -49,10 +50,10 @@ final class AnswerSizes {
   /** Learns from a message of any sender. */
   void delivered(Ordered message, int messageBytes) {
     if (messageBytes > TASK_BYTES
-        && message instanceof Ordered.Operation operation
-        && operation.instruction() instanceof Instruction.Add add) {
-      int cell = cellOf(operation.zone(), add.queue());
-      int bytes = messageBytes / Math.max(1, add.tasks().size());
+        && message instanceof LoggedWrite write
+        && write.command() instanceof LoggedEnqueue add) {
+      int cell = cellOf(write.zone().text(), add.queue());
+      int bytes = messageBytes / Math.max(1, add.taskCount());
       payloadBytes[cell] = Math.max(payloadBytes[cell], bytes);
       claimedBytes[cell] = Math.max(claimedBytes[cell], bytes);
       hasSeenLargeTasks |= bytes > TASK_BYTES;

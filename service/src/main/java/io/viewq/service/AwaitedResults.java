@@ -28,7 +28,7 @@ final class AwaitedResults {
 
   void add(Call call, Outcome.Running running, boolean isRetry) {
     waiting
-        .computeIfAbsent(new OperationId(running.session(), running.seq()), _ -> new ArrayDeque<>())
+        .computeIfAbsent(OperationId.of(running.session(), running.seq()), _ -> new ArrayDeque<>())
         .add(new Waiting(call, isRetry));
   }
 
@@ -37,7 +37,7 @@ final class AwaitedResults {
   }
 
   void answer(String session, long seq, Reply result) {
-    Queue<Waiting> calls = waiting.remove(new OperationId(session, seq));
+    Queue<Waiting> calls = waiting.remove(OperationId.of(session, seq));
     if (calls == null) {
       return;
     }

@@ -18,6 +18,7 @@ import io.viewq.rows.DiskRoom;
 import io.viewq.rows.Store;
 import io.viewq.state.DispatchConfig;
 import io.viewq.state.LogMessage;
+import io.viewq.state.LogReader;
 import io.viewq.state.Ordered;
 import io.viewq.state.Outcome;
 import io.viewq.state.ResultDigest;
@@ -366,7 +367,7 @@ public final class Dispatcher implements Application {
 
   @Override
   public boolean canTake(ByteBuffer message) {
-    return LogMessage.isInKnownFormat(message);
+    return LogReader.isInKnownFormat(message);
   }
 
   @Override
@@ -386,7 +387,7 @@ public final class Dispatcher implements Application {
     }
   }
 
-  private void apply(Delivery delivery, @Nullable Ordered[] decoded) {
+  private void apply(Delivery delivery, LogReader reader) {
     advanceTo(delivery.after());
     if (isLarge(delivery) && standing.isServing()) {
       long lagMillis = standing.groupMillis() - delivery.after().timeMillis();
@@ -398,7 +399,7 @@ public final class Dispatcher implements Application {
     boolean hasTimer = false;
     for (int i = 0; i < messages.size(); i++) {
       guard.notePosition(delivery.positionOf(i));
-      Ordered message = decoded[i] != null ? decoded[i] : LogMessage.decode(messages.get(i));
+      Ordered message = reader.read(messages.get(i));
       if (message == null) {
         continue; // Every replica skips it, and its position.
       }

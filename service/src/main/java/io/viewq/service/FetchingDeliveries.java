@@ -2,10 +2,12 @@ package io.viewq.service;
 
 import io.viewq.group.Delivery;
 import io.viewq.protocol.wire.Write;
-import io.viewq.state.LogMessage;
+import io.viewq.state.LogReader;
+import io.viewq.state.LoggedWrite;
 import io.viewq.state.Ordered;
 import io.viewq.state.StateMachine;
-import io.viewq.state.tasks.Instruction;
+import io.viewq.state.tasks.LoggedCommand;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,45 +20,42 @@ import org.jspecify.annotations.Nullable;
  * serves other groups meanwhile, and the reads of several deliveries overlap.
  */
 final class FetchingDeliveries {
-  /** Decoded messages take several times their size, which no share of the heap allows for. */
+  /** No share of the heap allows for these deliveries. */
   private static final int MOST_BYTES = 64 << 10;
 
   private record Waiting(List<Fetch> fetches, long bytes, Runnable event) {}
 
   private final StateMachine state;
   private final Runnable wake;
-  private final BiConsumer<Delivery, @Nullable Ordered[]> apply;
+  private final BiConsumer<Delivery, LogReader> apply;
   private final Queue<Waiting> waiting = new ArrayDeque<>();
   private long bytes;
 
-  /** {@code apply} gets those of a delivery's messages that have been decoded already. */
-  FetchingDeliveries(
-      StateMachine state, Runnable wake, BiConsumer<Delivery, @Nullable Ordered[]> apply) {
+  FetchingDeliveries(StateMachine state, Runnable wake, BiConsumer<Delivery, LogReader> apply) {
     this.state = state;
     this.wake = wake;
     this.apply = apply;
   }
 
   void add(Delivery delivery) {
-    @Nullable Ordered[] messages = new Ordered[delivery.messages().size()];
+    LogReader reader = new LogReader();
     long addedBytes = delivery.sizeBytes();
     List<Fetch> fetches = new ArrayList<>();
     if (bytes + addedBytes > MOST_BYTES) {
       applyAll();
     } else if (!delivery.local()) { // Its own rows were fetched before it was sent.
-      for (int i = 0; i < messages.length; i++) {
-        messages[i] = LogMessage.decode(delivery.messages().get(i));
-        Fetch fetch = fetchFor(messages[i]);
+      for (ByteBuffer message : delivery.messages()) {
+        Fetch fetch = reader.hasOtherVerb(message) ? fetchFor(reader.read(message)) : null;
         if (fetch != null && !fetch.advance()) {
           fetches.add(fetch);
         }
       }
     }
     if (fetches.isEmpty() && waiting.isEmpty()) {
-      apply.accept(delivery, messages);
+      apply.accept(delivery, reader);
     } else {
       bytes += addedBytes;
-      waiting.add(new Waiting(fetches, addedBytes, () -> apply.accept(delivery, messages)));
+      waiting.add(new Waiting(fetches, addedBytes, () -> apply.accept(delivery, reader)));
     }
   }
 
@@ -93,10 +92,12 @@ final class FetchingDeliveries {
   }
 
   private @Nullable Fetch fetchFor(@Nullable Ordered message) {
-    return message instanceof Ordered.Operation operation
-            && operation.instruction() instanceof Instruction.Other(Write write)
-            && !Fetch.taskNamedBy(write).isEmpty()
-        ? new Fetch(state, () -> state.lookFor(operation.zone(), Fetch.taskNamedBy(write)), wake)
-        : null;
+    if (message instanceof LoggedWrite write
+        && write.command() instanceof LoggedCommand.Other(Write command)
+        && !Fetch.taskNamedBy(command).isEmpty()) {
+      String zone = write.zone().text();
+      return new Fetch(state, () -> state.lookFor(zone, Fetch.taskNamedBy(command)), wake);
+    }
+    return null;
   }
 }

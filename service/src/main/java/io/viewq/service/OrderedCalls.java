@@ -1,5 +1,7 @@
 package io.viewq.service;
 
+import io.viewq.state.tasks.LoggedClaim;
+import io.viewq.state.LoggedWrite;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
 import io.viewq.protocol.wire.Reply;
@@ -13,7 +15,7 @@ import io.viewq.state.RequestTiming;
 import io.viewq.state.StateMachine;
 import io.viewq.state.StateReplies;
 import io.viewq.state.sessions.OperationVerdict;
-import io.viewq.state.tasks.Instruction;
+
 import io.viewq.state.tasks.StoredResult;
 import io.viewq.state.validation.ValidRequest;
 import java.util.ArrayDeque;
@@ -170,14 +172,14 @@ final class OrderedCalls {
   void deliveredFromOther(Ordered message, Outcome outcome) {
     boolean foundNothing = Outcome.NONE.equals(outcome);
     if ((foundNothing || waiters.hasParked())
-        && message instanceof Ordered.Operation probe
+        && message instanceof LoggedWrite probe
         && probe.isProbe()
-        && probe.instruction() instanceof Instruction.Take take) {
+        && probe.command() instanceof LoggedClaim take) {
       var place =
           new OtherWaiters.Place(
-              probe.terms().askedMillis(), new OperationId(probe.session(), probe.seq()));
+              probe.askedMillis(), OperationId.of(probe.session(), probe.seq()));
       List<QueueName> queues =
-          take.queues().stream().map(queue -> new QueueName(probe.zone(), queue)).toList();
+          take.queues().stream().map(queue -> new QueueName(probe.zone().text(), queue)).toList();
       waiters.noteOthersProbe(
           new OtherWaiters.Claim(place, queues, Math.max(1, take.max()), nowMillis), foundNothing);
     }

@@ -40,7 +40,7 @@ final class OtherWaiters {
   record Place(long askedMillis, OperationId id) {
     static final Comparator<Place> ORDER =
         comparingLong(Place::askedMillis)
-            .thenComparing(place -> place.id().session())
+            .thenComparingLong(place -> place.id().session())
             .thenComparingLong(place -> place.id().seq());
   }
 

@@ -8,7 +8,7 @@ import io.viewq.state.Ordered;
 import io.viewq.state.RequestTiming;
 import io.viewq.state.StateMachine;
 import io.viewq.state.access.RevokedTokens;
-import io.viewq.state.tasks.Instruction.Hold;
+import io.viewq.state.tasks.Hold;
 import io.viewq.state.tasks.UnusedIdsHint;
 import io.viewq.state.zones.ZoneSet;
 import java.util.ArrayDeque;

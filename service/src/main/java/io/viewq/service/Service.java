@@ -6,6 +6,7 @@ import io.viewq.group.View;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.rows.DiskRoom;
+import io.viewq.state.LoggedWrite;
 import io.viewq.state.Ordered;
 import io.viewq.state.Outcome;
 import io.viewq.state.Refusals;
@@ -157,8 +158,8 @@ final class Service {
   /** Takes note of any sender's message, which has just been applied. */
   void observe(Ordered message, Outcome outcome, int messageBytes) {
     ordered.observe(message, outcome, messageBytes);
-    if (message instanceof Ordered.Operation write) {
-      answers.countWrite(write.zone());
+    if (message instanceof LoggedWrite write) {
+      answers.countWrite(write.zone().text());
     }
     if (message instanceof Ordered.Zones) {
       zonesChanged();

@@ -3,6 +3,7 @@ package io.viewq.service;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.service.OtherWaiters.Place;
 import io.viewq.state.StateMachine;
+import io.viewq.state.sessions.Session;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -199,9 +200,9 @@ final class Waiters implements StateMachine.Listener {
   }
 
   @Override
-  public void decided(String session, long seq) {
+  public void decided(Session session, long seq) {
     if (!waitEnds.isEmpty() || !others.isEmpty()) {
-      OperationId id = new OperationId(session, seq);
+      OperationId id = new OperationId(session.number(), seq);
       endWaits(byOperation.get(id));
       others.remove(id);
     }
@@ -277,7 +278,7 @@ final class Waiters implements StateMachine.Listener {
   }
 
   private static OperationId operationOf(Call call) {
-    return new OperationId(call.session(), call.request().seq());
+    return OperationId.of(call.session(), call.request().seq());
   }
 
   /** Calls by key, in order. It keeps no key without calls. */

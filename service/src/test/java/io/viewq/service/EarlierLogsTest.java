@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewq.protocol.wire.Reply;
-import io.viewq.state.LogMessage;
+import io.viewq.state.LogReader;
 import io.viewq.state.Outcome;
 import io.viewq.state.levels.LevelException;
 import java.io.IOException;
@@ -45,7 +45,7 @@ class EarlierLogsTest {
     List<Line> log = read("0.4.0");
     assertThat(log).hasSize(1_500);
     for (Line line : log) {
-      Outcome outcome = player.deliver(LogMessage.decode(line.message()), line.time());
+      Outcome outcome = player.deliver(new LogReader().read(line.message()), line.time());
       assertThat(outcome instanceof Outcome.Deferred)
           .as("%s", line)
           .isEqualTo(line.outcome().equals("deferred"));
@@ -63,7 +63,7 @@ class EarlierLogsTest {
     for (Line line : log) {
       assertThat(dispatcher.isOutdated(line.message())).as("%s", line).isTrue();
       assertThat(dispatcher.canTake(line.message())).as("%s", line).isFalse();
-      assertThatThrownBy(() -> LogMessage.decode(line.message()))
+      assertThatThrownBy(() -> new LogReader().read(line.message()))
           .isInstanceOf(LevelException.class);
     }
   }

@@ -3,7 +3,7 @@ package io.viewq.service;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.state.Device;
-import io.viewq.state.LogMessage;
+import io.viewq.state.LogReader;
 import io.viewq.state.Ordered;
 import io.viewq.state.tasks.LogVersion;
 import java.nio.ByteBuffer;
@@ -34,13 +34,13 @@ class LevelRiseTest extends GroupScenario {
     founder.send(Device.open("first"));
 
     assertThat(founder.outbox)
-        .map(it -> LogMessage.decode(ByteBuffer.wrap(it)))
+        .map(it -> new LogReader().read(ByteBuffer.wrap(it)))
         .containsExactly(new Ordered.Level(LogVersion.V7, 1, 3));
   }
 
   private Ordered orderTheOnlyMessage() {
     assertThat(b.outbox).hasSize(1);
-    Ordered message = LogMessage.decode(ByteBuffer.wrap(b.outbox.element()));
+    Ordered message = new LogReader().read(ByteBuffer.wrap(b.outbox.element()));
     b.sendOutbox();
     group.settle();
     return message;

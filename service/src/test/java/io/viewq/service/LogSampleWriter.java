@@ -25,6 +25,7 @@ import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.Write;
 import io.viewq.state.Device;
 import io.viewq.state.LogMessage;
+import io.viewq.state.LogReader;
 import io.viewq.state.Ordered;
 import io.viewq.state.Outcome;
 import io.viewq.state.RequestTiming;
@@ -236,7 +237,7 @@ class LogSampleWriter {
 
   private Reply log(byte[] message, boolean sharesEntry) {
     String time = sharesEntry ? "+" : Long.toString(nowMillis);
-    Outcome outcome = player.deliver(LogMessage.decode(ByteBuffer.wrap(message)), time);
+    Outcome outcome = player.deliver(new LogReader().read(ByteBuffer.wrap(message)), time);
     Reply reply = outcome.reply();
     String unanswered = outcome instanceof Outcome.Deferred ? "deferred" : "-";
     HexFormat hex = HexFormat.of();

@@ -19,6 +19,7 @@ import io.viewq.rows.Table;
 import io.viewq.state.Device;
 import io.viewq.state.DispatchConfig;
 import io.viewq.state.LogMessage;
+import io.viewq.state.LogReader;
 import io.viewq.state.RequestTiming;
 import io.viewq.state.StateMachine;
 import io.viewq.state.sessions.OperationVerdict;
@@ -171,6 +172,6 @@ class MemoryBoundsTest {
     byte[] message =
         new LogMessage(LogMessage.Kind.REQUEST, position, RequestTiming.NONE, fingerprint, request)
             .encode();
-    return state.apply(LogMessage.decode(ByteBuffer.wrap(message)), position).reply();
+    return state.apply(new LogReader().read(ByteBuffer.wrap(message)), position).reply();
   }
 }

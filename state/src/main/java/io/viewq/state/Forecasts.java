@@ -9,7 +9,7 @@ import io.viewq.state.sessions.OperationVerdict;
 import io.viewq.state.sessions.RunningOperation;
 import io.viewq.state.sessions.Session;
 import io.viewq.state.tasks.EndingLeases;
-import io.viewq.state.tasks.Instruction.Hold;
+import io.viewq.state.tasks.Hold;
 import io.viewq.state.tasks.StoredResult;
 import io.viewq.state.validation.ValidRequest;
 import java.util.stream.Stream;

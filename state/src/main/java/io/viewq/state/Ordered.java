@@ -1,46 +1,33 @@
 package io.viewq.state;
 
-import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.Request;
 import io.viewq.state.access.RevokedTokens;
-import io.viewq.state.tasks.Instruction;
+import io.viewq.state.tasks.Hold;
 import io.viewq.state.tasks.LogVersion;
 import io.viewq.state.tasks.RequeuesDue;
 import io.viewq.state.tasks.WallClock;
 import io.viewq.state.zones.ZoneSet;
-import org.jspecify.annotations.Nullable;
 
 /** A {@link LogMessage} as it is read once it has its place in the order. */
-public sealed interface Ordered {
+public sealed interface Ordered
+    permits LoggedWrite,
+        Ordered.Revocations,
+        Ordered.Zones,
+        Ordered.Level,
+        Ordered.Resume,
+        Ordered.AboutSession,
+        Ordered.Timer,
+        Ordered.LeaseNotice {
   LogVersion version();
 
   long tag();
 
   /** Returns the sender's wall clock minus group time, or {@link WallClock#NO_OFFSET}. */
   default long wallOffsetMillis() {
-    return switch (this) {
-      case Operation operation -> operation.terms().wallOffsetMillis();
-      case AboutSession about -> about.terms().wallOffsetMillis();
-      default -> WallClock.NO_OFFSET;
-    };
+    return this instanceof AboutSession about
+        ? about.terms().wallOffsetMillis()
+        : WallClock.NO_OFFSET;
   }
-
-  /** A write. */
-  record Operation(
-      LogVersion version,
-      long tag,
-      RequestTiming terms,
-      boolean isProbe,
-      long fingerprint,
-      String zone,
-      String actingAs,
-      String session,
-      long seq,
-      long after,
-      boolean afterApplied,
-      @Nullable Bearer bearer,
-      Instruction instruction)
-      implements Ordered {}
 
   /** Adds to the {@link RevocationTable}, which is then complete in that era. */
   record Revocations(LogVersion version, long tag, long completesEra, RevokedTokens change)
@@ -82,6 +69,5 @@ public sealed interface Ordered {
       implements Ordered {}
 
   /** Keeps the lease of a holder whose command the disks had no room for. */
-  record LeaseNotice(LogVersion version, long tag, String zone, Instruction.Hold hold)
-      implements Ordered {}
+  record LeaseNotice(LogVersion version, long tag, String zone, Hold hold) implements Ordered {}
 }

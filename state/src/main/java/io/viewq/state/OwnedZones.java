@@ -4,6 +4,7 @@ import io.viewq.group.Checkpoint;
 import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.rows.Changes;
+import io.viewq.rows.Name;
 import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
 import io.viewq.rows.Store;
@@ -109,6 +110,11 @@ public final class OwnedZones {
       return null;
     }
     return share.isSplitOff(zone) ? Refusals.SPLIT_OFF_ZONE : Refusals.FOREIGN_ZONE;
+  }
+
+  /** The same, but it decodes the name only if it must. */
+  @Nullable Reply refusalFor(Name zone) {
+    return share.involvesSites() ? refusalFor(zone.text()) : null;
   }
 
   SplitHistory splits() {

@@ -3,11 +3,14 @@ package io.viewq.state;
 import io.viewq.protocol.wire.QueueSet;
 import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.Write;
+import io.viewq.rows.Name;
 import io.viewq.state.access.WorkerNames;
 import io.viewq.state.sessions.SessionTable;
-import io.viewq.state.tasks.Instruction;
-import io.viewq.state.tasks.Instruction.Hold;
+import io.viewq.state.tasks.Hold;
+import io.viewq.state.tasks.LoggedCommand;
+import io.viewq.state.tasks.LoggedCompletion;
 import io.viewq.state.tasks.TaskBoard;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Which workers a request may act as, and from which queues it may take tasks. */
@@ -36,10 +39,27 @@ public final class Ownership {
         && isForeign(actingAs, board.holderWith(zone, hold.task(), hold.token()));
   }
 
+  static boolean usesForeignClaim(LoggedWrite write, TaskBoard board) {
+    if (!write.hasOwner()) {
+      return false;
+    } else if (write.command() instanceof LoggedCompletion one) {
+      return isForeign(write, board.holderWith(write.zone(), one));
+    }
+    List<Hold> holds = write.command().holds();
+    for (int i = 0; i < holds.size(); i++) {
+      String holder =
+          board.holderWith(write.zone().text(), holds.get(i).task(), holds.get(i).token());
+      if (isForeign(write, Name.ofOptional(holder))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Is asked as the write is applied, since the task may move to another queue until then. */
-  static boolean usesForeignQueue(Ordered.Operation operation, TaskBoard board) {
-    return operation.instruction() instanceof Instruction.Other(Write write)
-        && usesForeignQueue(operation.zone(), write, board);
+  static boolean usesForeignQueue(LoggedWrite write, TaskBoard board) {
+    return write.command() instanceof LoggedCommand.Other(Write other)
+        && usesForeignQueue(write.zone().text(), other, board);
   }
 
   private static boolean usesForeignQueue(String zone, Write write, TaskBoard board) {
@@ -52,6 +72,10 @@ public final class Ownership {
     String task = write.hasUpdate() ? write.getUpdate().getTask() : write.getClaimTask().getTask();
     String queue = board.comingQueueOf(zone, task);
     return queue != null && !covers(write.getOnlyFrom(), queue);
+  }
+
+  private static boolean isForeign(LoggedWrite write, @Nullable Name worker) {
+    return worker != null && !write.mayActAs(worker);
   }
 
   private static boolean isForeign(String actingAs, @Nullable String worker) {

@@ -70,9 +70,15 @@ public final class RevocationTable {
 
   /** Returns why a request with that token, if it has one, may do nothing. */
   @Nullable Reply refusalOf(@Nullable Bearer bearer, long era) {
-    if (bearer == null) {
-      return null;
-    } else if (revoked.includes(bearer)) {
+    return bearer == null ? null : refusalOfBearer(revoked.includes(bearer), era);
+  }
+
+  @Nullable Reply refusalOf(LoggedWrite write, long era) {
+    return write.hasBearer() ? refusalOfBearer(write.isAmong(revoked), era) : null;
+  }
+
+  private @Nullable Reply refusalOfBearer(boolean isRevoked, long era) {
+    if (isRevoked) {
       return Refusals.REVOKED;
     }
     return isCompleteIn(era) ? null : Refusals.REVOCATIONS_UNKNOWN;

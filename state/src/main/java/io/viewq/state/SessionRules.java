@@ -1,5 +1,6 @@
 package io.viewq.state;
 
+import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.OpenSession;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
@@ -11,12 +12,10 @@ import io.viewq.state.sessions.Opened;
 import io.viewq.state.sessions.OperationVerdict;
 import io.viewq.state.sessions.RunningOperation;
 import io.viewq.state.sessions.Session;
-import io.viewq.state.tasks.Instruction;
-import io.viewq.state.tasks.Instruction.Hold;
+import io.viewq.state.tasks.LoggedCommand;
 import io.viewq.state.tasks.ResultWriter;
 import io.viewq.state.tasks.StoredResult;
 import io.viewq.state.tasks.TaskBoard;
-import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +49,7 @@ final class SessionRules {
   }
 
   Outcome apply(Ordered.AboutSession about, long position) {
-    if (hasExpired(about.terms())) {
+    if (hasExpired(about.terms().expiresMillis())) {
       return new Outcome.Expired();
     }
     return about.request().hasResolve()
@@ -58,97 +57,110 @@ final class SessionRules {
         : open(about, position);
   }
 
-  Outcome apply(Ordered.Operation operation, long position) {
-    String zone = operation.zone();
-    if (state.isForeign(operation.actingAs(), zone, operation.session())) {
+  Outcome apply(LoggedWrite write, long position) {
+    long nowMillis = state.checkpoint().elapsedMillis();
+    Session session = write.sessionIn(state.sessions(), nowMillis);
+    Reply foreign = state.zones().refusalFor(write.zone());
+    if (foreign != null) {
+      return () -> foreign;
+    }
+    Reply denial = state.revocations().refusalOf(write, state.era());
+    if (denial == null && session != null && !write.mayActAs(session.worker())) {
       return () -> Refusals.FOREIGN_SESSION;
     }
-    return switch (state.check(zone, operation.session(), operation.seq())) {
-      case OperationVerdict.Undecided _ when hasExpired(operation.terms()) -> new Outcome.Expired();
-      case OperationVerdict.Undecided(Session session) -> execute(session, operation, position);
-      case RunningOperation running when running.fingerprint() != operation.fingerprint() ->
+    OperationVerdict settled =
+        session == null
+            ? OperationVerdict.Barred.SESSION_EXPIRED
+            : state.sessions().settled(session, write.seq(), nowMillis);
+    if (denial != null) {
+      // A refusal says that nothing was applied, which is false of a retry whose first copy was.
+      return settled != null && Forecasts.hasBegun(settled)
+          ? () -> Refusals.OUTCOME_UNKNOWN
+          : () -> denial;
+    } else if (settled != null) {
+      return repeat(write, settled);
+    }
+    return hasExpired(write.expiresMillis())
+        ? new Outcome.Expired()
+        : execute(Invariant.present(session), write, position);
+  }
+
+  /** Answers a write whose ID is no longer free. */
+  private Outcome repeat(LoggedWrite write, OperationVerdict settled) {
+    return switch (settled) {
+      case RunningOperation running when running.fingerprint() != write.fingerprint() ->
           () -> Refusals.MISMATCH;
       case RunningOperation _ ->
-          new Outcome.Running(operation.session(), operation.seq(), /* isFirst= */ false);
-      case OperationVerdict.Done done when done.fingerprint() != operation.fingerprint() ->
+          new Outcome.Running(write.session(), write.seq(), /* isFirst= */ false);
+      case OperationVerdict.Done done when done.fingerprint() != write.fingerprint() ->
           () -> Refusals.MISMATCH;
       case OperationVerdict.Done _ -> {
-        Write write =
-            operation.instruction() instanceof Instruction.Other(Write other)
+        String zone = write.zone().text();
+        String session = write.session();
+        Write command =
+            write.command() instanceof LoggedCommand.Other(Write other)
                 ? other
                 : Write.getDefaultInstance();
         yield withResultOf(
-            zone,
-            operation.session(),
-            operation.seq(),
-            it -> replies.replay(zone, operation.session(), write, it));
+            zone, session, write.seq(), it -> replies.replay(zone, session, command, it));
       }
       case OperationVerdict.Barred barred -> () -> Refusals.of(barred);
+      case OperationVerdict.Undecided _ ->
+          throw new Invariant.Violation("a free ID was taken for a repeat");
     };
   }
 
-  private Outcome execute(Session session, Ordered.Operation operation, long position) {
-    List<Hold> holds = operation.instruction().holds();
-    for (int i = 0; i < holds.size(); i++) {
-      if (Ownership.usesForeignClaim(
-          operation.actingAs(), operation.zone(), holds.get(i), state.board())) {
-        return () -> Refusals.FOREIGN_CLAIM;
-      }
-    }
-    if (Ownership.usesForeignQueue(operation, state.board())) {
+  private Outcome execute(Session session, LoggedWrite write, long position) {
+    TaskBoard board = state.board();
+    if (Ownership.usesForeignClaim(write, board)) {
+      return () -> Refusals.FOREIGN_CLAIM;
+    } else if (Ownership.usesForeignQueue(write, board)) {
       return () -> Refusals.FOREIGN_QUEUE;
-    }
-    if (operation.instruction() instanceof Instruction.Other(Write write)
-        && write.hasExtend()
-        && state.board().quarantine().covers(operation.zone())) {
+    } else if (write.command() instanceof LoggedCommand.Other(Write other)
+        && other.hasExtend()
+        && board.quarantine().covers(write.zone().text())) {
       return () -> Refusals.QUARANTINED; // A renewed lease tells a device that it may move.
     }
-    boolean isInOrder = isInOrder(session, operation.after(), operation.afterApplied());
-    boolean followsRunning = state.sessions().isRunning(operation.session(), operation.after());
-    if (followsRunning || !isInOrder || !isInOrder(session, operation.terms().follows())) {
-      state
-          .board()
-          .putOff(operation.zone(), holds, operation.version(), state.checkpoint().timeMillis());
+    long nowMillis = state.checkpoint().timeMillis();
+    boolean isInOrder = isInOrder(session, write.after(), write.afterApplied());
+    boolean followsRunning = state.sessions().isRunning(session, write.after());
+    if (followsRunning || !isInOrder || !isInOrder(session, write.follows())) {
+      board.putOff(write.zone().text(), write.command().holds(), write.version(), nowMillis);
       return isInOrder || followsRunning ? new Outcome.Deferred() : () -> Refusals.OUT_OF_ORDER;
     }
-    boolean isApplied =
-        state
-            .board()
-            .apply(
-                operation.zone(),
-                session.worker(),
-                operation.instruction(),
-                operation.version(),
-                state.checkpoint().timeMillis(),
-                result.begin(position));
-    if (!isApplied) {
+    result.begin(position);
+    if (!board.apply(
+        session.zone(), session.worker(), write.command(), write.version(), nowMillis, result)) {
       return new Outcome.Deferred();
     } else if (result.runningNumber() != 0) {
-      state
-          .sessions()
-          .begin(
-              session,
-              new RunningOperation(
-                  result.runningNumber(),
-                  operation.zone(),
-                  operation.session(),
-                  operation.seq(),
-                  operation.fingerprint()),
-              state.checkpoint().elapsedMillis());
-      return new Outcome.Running(operation.session(), operation.seq(), /* isFirst= */ true);
-    } else if (operation.isProbe() && result.isEmptyClaim()) {
-      return Outcome.NONE;
+      return leaveRunning(session, write);
     }
+    return write.isProbe() && result.isEmptyClaim() ? Outcome.NONE : remember(session, write);
+  }
+
+  private Outcome leaveRunning(Session session, LoggedWrite write) {
+    RunningOperation operation =
+        new RunningOperation(
+            result.runningNumber(),
+            write.zone().text(),
+            session.name(),
+            write.seq(),
+            write.fingerprint());
+    state.sessions().begin(session, operation, state.checkpoint().elapsedMillis());
+    return new Outcome.Running(session.name(), write.seq(), /* isFirst= */ true);
+  }
+
+  private Outcome remember(Session session, LoggedWrite write) {
     Outcome applied = new Outcome.Applied(result.bytes());
     state
         .sessions()
         .remember(
             session,
-            operation.seq(),
-            operation.fingerprint(),
+            write.seq(),
+            write.fingerprint(),
             result.bytes(),
             state.checkpoint().elapsedMillis());
-    listener.decided(operation.session(), operation.seq());
+    listener.decided(session, write.seq());
     state.spillResults();
     return applied;
   }
@@ -176,7 +188,7 @@ final class SessionRules {
     return switch (state.check(request.getZone(), resolve.getSession(), resolve.getSeq())) {
       case OperationVerdict.Undecided(Session session) -> {
         state.sessions().abort(session, resolve.getSeq(), state.checkpoint().elapsedMillis());
-        listener.decided(resolve.getSession(), resolve.getSeq());
+        listener.decided(session, resolve.getSeq());
         yield () -> StateReplies.resolved(Resolved.newBuilder(), position);
       }
       case RunningOperation _ ->
@@ -259,8 +271,8 @@ final class SessionRules {
     return terms.askedMillis() + (isPrompt ? PROMPT_ERROR_MILLIS : -CLOCK_ERROR_MILLIS);
   }
 
-  private boolean hasExpired(RequestTiming terms) {
-    return state.checkpoint().elapsedMillis() > terms.expiresMillis();
+  private boolean hasExpired(long expiresMillis) {
+    return state.checkpoint().elapsedMillis() > expiresMillis;
   }
 
   boolean isInOrder(Session session, long after, boolean afterApplied) {

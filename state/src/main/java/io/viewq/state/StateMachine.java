@@ -9,6 +9,7 @@ import io.viewq.rows.Store;
 import io.viewq.state.former.OldFormats;
 import io.viewq.state.levels.LevelException;
 import io.viewq.state.sessions.OperationVerdict;
+import io.viewq.state.sessions.Session;
 import io.viewq.state.sessions.SessionTable;
 import io.viewq.state.tasks.Stranded;
 import io.viewq.state.tasks.TaskBoard;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class StateMachine {
   /** Hears, during a change, of all that could end a claim's wait. */
   public interface Listener extends TaskBoard.Listener {
-    void decided(String session, long seq);
+    void decided(Session session, long seq);
 
     /** An operation that took several entries has its result. */
     void ended(String session, long seq, Reply result);
@@ -141,13 +142,19 @@ public final class StateMachine {
     if (message instanceof Ordered.Timer || wallOffsetMillis() == WallClock.NO_OFFSET) {
       board.wallClock().set(message.wallOffsetMillis(), checkpoint.timeMillis());
     }
+    return message instanceof LoggedWrite write
+        ? rules.apply(write, position)
+        : applyOtherThanWrite(message, position);
+  }
+
+  private Outcome applyOtherThanWrite(Ordered message, long position) {
     Reply foreign = zones.refusalFor(zoneOf(message));
     Reply denial = foreign != null ? foreign : denialOf(message);
     if (denial != null) {
       return () -> denial;
     }
     return switch (message) {
-      case Ordered.Operation operation -> rules.apply(operation, position);
+      case LoggedWrite _ -> throw new Invariant.Violation("a write was taken for another message");
       case Ordered.Zones change -> {
         zones.apply(change, position, era(), splitPoint(), this::zonesWithState);
         board.noteSplits(zones.splits());
@@ -181,15 +188,7 @@ public final class StateMachine {
     };
   }
 
-  /** A refusal says that nothing was applied, which is false of a retry whose first copy was. */
   private @Nullable Reply denialOf(Ordered message) {
-    if (message instanceof Ordered.Operation write) {
-      Reply refusal = revocations.refusalOf(write.bearer(), era());
-      return refusal != null
-              && Forecasts.hasBegun(check(write.zone(), write.session(), write.seq()))
-          ? Refusals.OUTCOME_UNKNOWN
-          : refusal;
-    }
     if (message instanceof Ordered.Resume resume) {
       return revocations.refusalOf(resume.request(), era());
     }
@@ -200,7 +199,6 @@ public final class StateMachine {
 
   private static String zoneOf(Ordered message) {
     return switch (message) {
-      case Ordered.Operation write -> write.zone();
       case Ordered.LeaseNotice notice -> notice.zone();
       case Ordered.AboutSession about -> about.request().getZone();
       default -> "";
@@ -442,7 +440,6 @@ public final class StateMachine {
     String cluster = Long.toUnsignedString(config.clusterId(), 36);
     LongFunction<String> namePrefix =
         number -> cluster + "-" + zones.lineage().groupOfSession(number, config.group()) + "-";
-    sessions = new SessionTable(store, namePrefix, config.retryWindowMillis(), sessionsShare());
     board =
         new TaskBoard(
             store,
@@ -454,6 +451,9 @@ public final class StateMachine {
             config.hashSalt(),
             listener);
 
+    sessions =
+        new SessionTable(
+            store, namePrefix, board.names(), config.retryWindowMillis(), sessionsShare());
     revocations = new RevocationTable(store);
     zones.load(store);
     board.noteSplits(zones.splits());

@@ -12,7 +12,7 @@ import io.viewq.protocol.wire.Write;
 import io.viewq.state.sessions.Opened;
 import io.viewq.state.sessions.OperationVerdict;
 import io.viewq.state.sessions.RunningOperation;
-import io.viewq.state.tasks.Instruction.Hold;
+import io.viewq.state.tasks.Hold;
 import io.viewq.state.tasks.RefusalTexts;
 import io.viewq.state.tasks.StoredResult;
 import java.util.List;

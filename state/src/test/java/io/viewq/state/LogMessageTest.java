@@ -7,8 +7,8 @@ import io.viewq.protocol.wire.Request;
 import io.viewq.rows.RowWriter;
 import io.viewq.state.access.RevokedTokens;
 import io.viewq.state.former.OldFormats;
-import io.viewq.state.tasks.Instruction;
 import io.viewq.state.tasks.LogVersion;
+import io.viewq.state.tasks.LoggedClaim;
 import io.viewq.state.tasks.RequeuesDue;
 import io.viewq.state.tasks.UnusedIdsHint;
 import io.viewq.state.zones.ZoneSet;
@@ -43,11 +43,18 @@ class LogMessageTest {
                     new LogMessage(LogMessage.Kind.PROBE, 3, terms, -2, claim)
                         .encode(LogVersion.V7, UnusedIdsHint.UNKNOWN, new RowWriter())))
         .isEqualTo(hex);
-    Instruction take = new Instruction.Take(List.of("pick"), 1, Instruction.QUEUES_LEASE, false);
-    assertThat(LogMessage.decode(ByteBuffer.wrap(HexFormat.of().parseHex("ff" + hex)).position(1)))
-        .isEqualTo(
-            new Ordered.Operation(
-                LogVersion.V7, 3, terms, true, -2, "freezer", "", "s", 1, 0, false, null, take));
+    ByteBuffer logged = ByteBuffer.wrap(HexFormat.of().parseHex("ff" + hex)).position(1);
+    LoggedWrite write = (LoggedWrite) new LogReader().read(logged);
+    assertThat(List.of(write.version(), write.tag(), write.isProbe(), write.fingerprint()))
+        .containsExactly(LogVersion.V7, 3L, true, -2L);
+    assertThat(List.of(write.expiresMillis(), write.follows(), write.wallOffsetMillis()))
+        .containsExactly(5L, 6L, -7L);
+    assertThat(List.of(write.zone().text(), write.session(), write.seq(), write.after()))
+        .containsExactly("freezer", "s", 1L, 0L);
+    assertThat(List.of(write.afterApplied(), write.hasOwner(), write.hasBearer()))
+        .containsOnly(false);
+    assertThat(write.askedMillis()).isEqualTo(4);
+assertThat(((LoggedClaim) write.command()).queues()).containsExactly("pick");
   }
 
   static List<Request> requests() {
@@ -66,7 +73,7 @@ class LogMessageTest {
     for (int i = 0; i < attempts; i++) {
       byte[] bytes = Arrays.copyOf(valid, i % 2 == 0 ? valid.length : random.nextInt(2, 40));
       bytes[random.nextInt(1, bytes.length)] = (byte) random.nextInt();
-      skipped += LogMessage.decode(ByteBuffer.wrap(bytes)) == null ? 1 : 0;
+      skipped += new LogReader().read(ByteBuffer.wrap(bytes)) == null ? 1 : 0;
     }
     assertThat(skipped).isStrictlyBetween(attempts / 10, attempts);
   }
@@ -114,10 +121,10 @@ class LogMessageTest {
     ByteBuffer atLevel1 = ByteBuffer.wrap(message.clone()).put(0, (byte) 6);
 
     assertThat(OldFormats.isOutdated(atLevel1)).isFalse();
-    assertThat(LogMessage.isInKnownFormat(atLevel1)).isTrue();
-    assertThat(LogMessage.decode(atLevel1))
+    assertThat(LogReader.isInKnownFormat(atLevel1)).isTrue();
+    assertThat(new LogReader().read(atLevel1))
         .usingRecursiveComparison()
-        .isEqualTo(LogMessage.decode(ByteBuffer.wrap(message)));
+        .isEqualTo(new LogReader().read(ByteBuffer.wrap(message)));
   }
 
   @Test
@@ -128,7 +135,7 @@ class LogMessageTest {
     bytes[0] = 99;
 
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> LogMessage.decode(ByteBuffer.wrap(bytes)))
+        .isThrownBy(() -> new LogReader().read(ByteBuffer.wrap(bytes)))
         .withMessageContaining("version 99");
   }
 }

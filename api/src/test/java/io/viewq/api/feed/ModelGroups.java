@@ -9,12 +9,14 @@ import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.rows.Key;
 import io.viewq.rows.MemoryStore;
+import io.viewq.rows.Name;
 import io.viewq.rows.RowCache;
+import io.viewq.state.events.EventDetails;
 import io.viewq.state.events.EventLog;
 import io.viewq.state.events.EventReads;
+import io.viewq.state.events.EventSubject;
 import io.viewq.state.events.Place;
 import io.viewq.state.events.Scope;
-import io.viewq.state.events.StoredEvent;
 import io.viewq.state.zones.SplitCounters;
 import io.viewq.state.zones.SplitHistory;
 import io.viewq.state.zones.ZoneHandover;
@@ -67,25 +69,19 @@ final class ModelGroups {
       log.noteEra(event.cluster(), event.era());
       Key task = Key.of(2, event.zone(), event.id());
       log.add(
-          new StoredEvent(
-              Event.Kind.ENQUEUED,
-              event.atMillis(),
-              history.size(),
-              0,
-              event.zone(),
-              "q",
-              task,
-              0,
-              null,
-              null,
-              null,
-              null,
-              null,
-              null,
-              0),
+          new NewTask(task, Name.of(event.zone()), Name.of("q"), 0, null, null, null, 0),
+          Event.Kind.ENQUEUED,
+          event.atMillis(),
+          history.size(),
+          null,
+          EventDetails.NONE,
           event.atMillis() - originMillis);
     }
   }
+
+  private record NewTask(
+      Key key, Name zone, Name queue, int attempt, Name holder, Name lock, Name tag, long lastEvent)
+      implements EventSubject {}
 
   private final long cluster;
   private final TreeMap<Integer, Group> groups = new TreeMap<>();

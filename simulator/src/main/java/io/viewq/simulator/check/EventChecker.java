@@ -16,7 +16,7 @@ import io.viewq.protocol.wire.Write;
 import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.observe.Observation;
 import io.viewq.simulator.observe.Observation.Answered;
-import io.viewq.state.tasks.Instruction.Hold;
+import io.viewq.state.tasks.Hold;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

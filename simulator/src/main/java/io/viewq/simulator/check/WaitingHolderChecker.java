@@ -12,7 +12,7 @@ import io.viewq.simulator.observe.Observation.Started;
 import io.viewq.simulator.observe.Observation.Stopped;
 import io.viewq.simulator.observe.Operation;
 import io.viewq.simulator.observe.ReplicaId;
-import io.viewq.state.tasks.Instruction.Hold;
+import io.viewq.state.tasks.Hold;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

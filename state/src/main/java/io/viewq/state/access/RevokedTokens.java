@@ -93,9 +93,15 @@ public final class RevokedTokens {
   }
 
   public boolean includes(Bearer bearer) {
-    return hasToken(bearer.getToken())
-        || (hasScopes() && supersedes(new Revocation(bearer.getToken(), bearer.getScope())))
-        || includesName(bearer.getName(), bearer.getIssuedSecond());
+    return includes(
+        bearer.getToken(), bearer.getScope(), bearer.getName(), bearer.getIssuedSecond());
+  }
+
+  /** Takes the fields of a {@link Bearer}. */
+  public boolean includes(long token, long scope, long name, long issuedSecond) {
+    return hasToken(token)
+        || (hasScopes() && supersedes(new Revocation(token, scope)))
+        || includesName(name, issuedSecond);
   }
 
   /** Whether a revocation of that name covers a token of that date. */

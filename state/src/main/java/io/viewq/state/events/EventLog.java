@@ -2,9 +2,11 @@ package io.viewq.state.events;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.viewq.group.Invariant;
+import io.viewq.protocol.wire.Event;
 import io.viewq.rows.Changes;
 import io.viewq.rows.EncodedRows;
 import io.viewq.rows.Key;
+import io.viewq.rows.Name;
 import io.viewq.rows.RowCache;
 import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
@@ -12,6 +14,7 @@ import io.viewq.rows.Rows;
 import io.viewq.rows.Table;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A group's events, numbered in their order. Each full {@link Block} is written once, and one range
@@ -49,7 +52,7 @@ public final class EventLog {
   private final long keepMillis;
   private final EventRanges stretches = new EventRanges();
   private final Deque<Span> spans = new ArrayDeque<>();
-  private final Block.Writer open = new Block.Writer();
+  private final BlockWriter open = new BlockWriter();
   private long mark = EventRanges.markOf(0, 0);
   private long end = FIRST;
   private long digestOfFullBlocks;
@@ -81,15 +84,27 @@ public final class EventLog {
     mark = EventRanges.markOf(clusterId, era);
   }
 
-  /** Appends an event, and returns its number. */
-  public long add(StoredEvent change, long nowMillis) {
+  /**
+   * Appends an event, and returns its number.
+   *
+   * @param atMillis by the group's wall clock
+   * @param by the worker whose write caused it, if any
+   */
+  public long add(
+      EventSubject task,
+      Event.Kind kind,
+      long atMillis,
+      long position,
+      @Nullable Name by,
+      EventDetails details,
+      long nowMillis) {
     long number = end++;
     stretches.note(mark, number);
     if (spans.isEmpty() || nowMillis > spans.getLast().fromMillis + keepMillis / SPANS_PER_WINDOW) {
       spans.addLast(new Span(number, nowMillis, nowMillis));
     }
     spans.getLast().toMillis = nowMillis;
-    open.add(number, change);
+    open.add(number, task, kind, atMillis, position, by, details);
     if (end % Block.SLOTS == 0 || open.isLarge()) {
       byte[] block = open.encode();
       open.clear();
@@ -170,11 +185,11 @@ public final class EventLog {
   /**
    * Reads the block of a number from {@link #first} to {@link #end}, and leaves the cache as it is.
    */
-  Block.Reader blockOf(long number) {
+  BlockReader blockOf(long number) {
     long block = number / Block.SLOTS;
     return block == end / Block.SLOTS
         ? open.read(block)
-        : Block.Reader.of(block, new RowReader(Invariant.present(blocks.peek(keyOf(block)))));
+        : BlockReader.of(block, new RowReader(Invariant.present(blocks.peek(keyOf(block)))));
   }
 
   private byte[] encodeHead() {
@@ -191,9 +206,7 @@ public final class EventLog {
     digestOfFullBlocks = in.fixed();
     spans.addAll(in.list(_ -> new Span(in.unsigned(), in.unsigned(), in.unsigned())));
     stretches.read(in);
-    for (Block.Reader block = Block.Reader.of(end / Block.SLOTS, in); block.next(); ) {
-      open.add(block.number(), block.change());
-    }
+    open.resume(in);
   }
 
   private Key keyOf(long block) {

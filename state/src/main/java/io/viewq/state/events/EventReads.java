@@ -15,7 +15,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a task's history, or one page of a feed. The work of each is bounded. */
-public record EventReads(EventLog log, StoredEvent.LargeResults largeResults) {
+public record EventReads(EventLog log, LargeResults largeResults) {
   /** A page ends after this many blocks, which take a few milliseconds, whatever it has found. */
   static final int BLOCKS_PER_PAGE = 128;
 
@@ -26,13 +26,13 @@ public record EventReads(EventLog log, StoredEvent.LargeResults largeResults) {
   public History history(long last) {
     List<Event> events = new ArrayList<>();
     for (long number = last; number >= log.first() && events.size() < Limits.HISTORY_EVENTS; ) {
-      Block.Reader block = log.blockOf(number);
+      BlockReader block = log.blockOf(number);
       while (block.number() < number) {
         Invariant.check(block.next(), "a task's event is not in its block");
       }
-      StoredEvent change = block.change();
-      events.add(change.message(largeResults));
-      number = change.previous();
+
+      events.add(block.message(largeResults));
+      number = block.previous();
     }
     return History.newBuilder().addAllEvents(events.reversed()).build();
   }
@@ -142,7 +142,7 @@ public record EventReads(EventLog log, StoredEvent.LargeResults largeResults) {
     int bytes = 0;
     long next = from;
     for (int blocks = 0; next < log.end() && blocks < BLOCKS_PER_PAGE; blocks++) {
-      for (Block.Reader block = log.blockOf(next); block.next(); ) {
+      for (BlockReader block = log.blockOf(next); block.next(); ) {
         if (block.number() < from
             || !scope.has(block.zone())
             || splits.wasSplitOff(block.zone(), block.number())) {
@@ -150,7 +150,7 @@ public record EventReads(EventLog log, StoredEvent.LargeResults largeResults) {
         } else if (page.getEventsCount() == limit || bytes >= PAGE_BYTES) {
           return block.number();
         }
-        Event event = block.change().message(largeResults);
+        Event event = block.message(largeResults);
         page.addEvents(event);
         bytes += event.getSerializedSize();
       }

@@ -1,5 +1,6 @@
 package io.viewq.state.events;
 
+import io.viewq.rows.Name;
 import java.util.Arrays;
 
 /**
@@ -8,22 +9,20 @@ import java.util.Arrays;
  * little.
  */
 final class NamePlaces {
-  static final int NEW = 0;
 
   private static final int FIRST_CELLS = 16;
   private static final int PLACE_BITS = 12;
   private static final int PLACE = (1 << PLACE_BITS) - 1;
-  private static final int GOLDEN_RATIO = 0x9E3779B9;
 
   /** At most half are in use. Each of those has a name's place, and above that part of its hash. */
   private int[] cells = new int[FIRST_CELLS];
 
-  private String[] names = new String[FIRST_CELLS / 2];
+  private Name[] names = new Name[FIRST_CELLS / 2];
   private int size;
 
-  /** Returns the name's place, or gives it the next and returns {@link #NEW}. */
-  int findOrAdd(String name) {
-    int hash = (name.hashCode() * GOLDEN_RATIO) & ~PLACE;
+  /** Returns the name's place, or gives it the next and returns {@link Block#NEW_NAME}. */
+  int findOrAdd(Name name) {
+    int hash = name.hashCode() & ~PLACE;
     for (int cell = firstCell(hash); cells[cell] != 0; cell = nextCell(cell)) {
       int place = cells[cell] ^ hash;
       if ((place & ~PLACE) == 0 && name.equals(names[place - 1])) {
@@ -38,12 +37,12 @@ final class NamePlaces {
     }
     names[size++] = name;
     put(hash | size);
-    return NEW;
+    return Block.NEW_NAME;
   }
 
   void clear() {
     Arrays.fill(cells, 0);
-    names = new String[names.length];
+    Arrays.fill(names, 0, size, null);
     size = 0;
   }
 

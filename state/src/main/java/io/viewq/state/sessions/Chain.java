@@ -36,7 +36,8 @@ final class Chain {
 
   /** Writes the list of what the next result must point at, newest first. */
   void writeNextLinks(long seq, long millis, RowWriter out) {
-    newest().writeBefore(seq, millis, out.unsigned(isMilestoneNext() ? 3 : 1));
+    out.unsigned(isMilestoneNext() ? 3 : 1);
+    newest().writeBefore(seq, millis, out);
     if (isMilestoneNext()) {
       milestones.newest().writeBefore(seq, millis, out);
       milestones.nextJump().writeBefore(seq, millis, out);

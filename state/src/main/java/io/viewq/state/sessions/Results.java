@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * newest expired result, and a search runs into it if and only if it seeks a SEQ at or below it.
  */
 final class Results {
-  /** An operation with its encoded result. */
-  record Applied(long fingerprint, RowWriter result) {}
-
   private final RetryWindow window;
   private final ResultLog log;
   private final RecentIndex stragglers;
@@ -51,14 +48,15 @@ final class Results {
   }
 
   /** Remembers a free SEQ's result, or that it was aborted if there is none. */
-  void add(Session session, long seq, @Nullable Applied applied, long nowMillis) {
+  void add(
+      Session session, long seq, long fingerprint, @Nullable RowWriter result, long nowMillis) {
     Chain chain = session.chain;
     if (seq > session.highestSeq()) {
       chain.writeNextLinks(seq, nowMillis, out);
-      chain.add(seq, nowMillis, append(applied, nowMillis));
+      chain.add(seq, nowMillis, append(fingerprint, result, nowMillis));
     } else {
       out.unsigned(0); // It has no links.
-      long address = append(applied, nowMillis);
+      long address = append(fingerprint, result, nowMillis);
       stragglers.put(name(session, seq), new RecentIndex.Entry(nowMillis, address));
       session.highestStraggler = Math.max(session.highestStraggler, seq);
     }
@@ -89,14 +87,14 @@ final class Results {
    * decision for each retry and each {@code resolve}, and a run of those would stall the group if
    * each read megabytes.
    */
-  private long append(@Nullable Applied applied, long nowMillis) {
-    if (applied != null) {
-      boolean isLarge = applied.result().size() > ResultLog.BLOCK_BYTES;
-      out.fixed(applied.fingerprint()).flag(isLarge);
+  private long append(long fingerprint, @Nullable RowWriter result, long nowMillis) {
+    if (result != null) {
+      boolean isLarge = result.size() > ResultLog.BLOCK_BYTES;
+      out.fixed(fingerprint).flag(isLarge);
       if (isLarge) {
-        out.unsigned(log.append(applied.result(), nowMillis));
+        out.unsigned(log.append(result, nowMillis));
       } else {
-        out.take(applied.result());
+        out.take(result);
       }
     }
     return log.append(out, nowMillis);

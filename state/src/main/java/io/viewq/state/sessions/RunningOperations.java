@@ -32,6 +32,15 @@ final class RunningOperations {
     hasChanged = true;
   }
 
+  @Nullable RunningOperation find(Session session, long seq) {
+    for (int i = 0; i < all.size(); i++) {
+      if (all.get(i).seq() == seq) {
+        return find(session.name(), seq);
+      }
+    }
+    return null;
+  }
+
   @Nullable RunningOperation find(String session, long seq) {
     for (int i = 0; i < all.size(); i++) {
       if (all.get(i).seq() == seq && all.get(i).session().equals(session)) {

@@ -1,17 +1,20 @@
 package io.viewq.state.sessions;
 
 import io.viewq.rows.Key;
+import io.viewq.rows.Name;
 import io.viewq.rows.RowCodec;
 import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
+import io.viewq.rows.SharedNames;
+import io.viewq.rows.Slot;
 
 /** A session's row: all that an operation with a new highest SEQ reads. */
-public final class Session {
-  static final RowCodec<Session> CODEC = new Codec();
+public final class Session extends Slot {
+  // Its name is its prefix and then its number.
+  final Name prefix;
+  final long number;
+  final int nameLength;
 
-  final Key key;
-
-  private final String worker;
   final Chain chain;
 
   boolean superseded;
@@ -22,36 +25,63 @@ public final class Session {
   /** The highest SEQ that was decided after a higher one, or 0. */
   long highestStraggler;
 
-  Session(Key key, String worker, Chain chain) {
-    this.key = key;
+  private final Name zone;
+  private final Name worker;
+  private final CachedSessions cached;
 
-    this.worker = worker;
+  private Session(Key key, Name worker, Chain chain, Codec codec) {
+    super(key);
+    Key.Reader fields = key.fields();
+    this.zone = codec.names().of(fields.text());
+    String name = fields.text();
+    this.number = SessionNames.numberIn(name);
+this.nameLength = name.length();
+this.prefix = codec.names().of(name.substring(0, nameLength - Long.toString(number).length()));
+this.worker = worker;
     this.chain = chain;
+    this.cached = codec.cached();
   }
 
-  public String worker() {
+  public Name zone() {
+    return zone;
+  }
+
+  public Name worker() {
     return worker;
   }
 
-  String zone() {
-    return key.fields().text();
-  }
+  public long number() { return number; }
 
-  String name() {
-    return key.fields().skipText().text();
+public String name() {
+    return key.secondText();
   }
 
   long highestSeq() {
     return chain.highestSeq();
   }
 
-  private static final class Codec implements RowCodec<Session> {
+  @Override
+  protected void enteredCache() {
+    cached.add(this);
+  }
+
+  @Override
+  protected void leftCache() {
+    cached.remove(this);
+  }
+
+  /** Makes and stores the sessions of one cache. */
+  record Codec(SharedNames names, CachedSessions cached) implements RowCodec<Session> {
     /** With a name of the usual length, and the milestones of some thousands of results. */
     private static final int HEAP_BYTES = 512;
 
+    Session create(Key key, String worker) {
+      return new Session(key, Name.of(worker), new Chain(), this);
+    }
+
     @Override
     public void write(Session session, RowWriter out) {
-      session.chain.write(out.text(session.worker));
+      session.chain.write(out.name(session.worker));
       out.flag(session.superseded)
           .unsigned(session.activeMillis)
           .unsigned(session.highestStraggler);
@@ -59,7 +89,7 @@ public final class Session {
 
     @Override
     public Session read(Key key, RowReader in) {
-      Session session = new Session(key, in.text(), Chain.read(in));
+      Session session = new Session(key, in.name(), Chain.read(in), this);
       session.superseded = in.flag();
       session.activeMillis = in.unsigned();
       session.highestStraggler = in.unsigned();

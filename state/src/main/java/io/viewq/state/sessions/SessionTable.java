@@ -7,6 +7,7 @@ import io.viewq.rows.Key;
 import io.viewq.rows.RowCache;
 import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
+import io.viewq.rows.SharedNames;
 import io.viewq.rows.Store;
 import io.viewq.rows.Table;
 import java.util.function.LongFunction;
@@ -45,19 +46,26 @@ public final class SessionTable {
    * @throws IllegalStateException if the store has another format or retry window
    */
   public SessionTable(Store store, String namePrefix, long retryWindowMillis, long cacheBytes) {
-    this(store, _ -> namePrefix, retryWindowMillis, cacheBytes);
+    this(store, _ -> namePrefix, new SharedNames(), retryWindowMillis, cacheBytes);
   }
 
-  /** The same, with a prefix for each session's number, since some may be from before a split. */
+  /**
+   * The same, with a prefix for each session's number, since some may be from before a split, and
+   * with the names that the tasks use for zones.
+   */
   public SessionTable(
-      Store store, LongFunction<String> namePrefix, long retryWindowMillis, long cacheBytes) {
+      Store store,
+      LongFunction<String> namePrefix,
+      SharedNames names,
+      long retryWindowMillis,
+      long cacheBytes) {
     this.store = store;
     this.window = RetryWindow.promising(retryWindowMillis);
     checkFormat(store, window);
     this.cache = new RowCache(store, cacheBytes - resultsShare(cacheBytes));
     this.log = new ResultLog(store, window, resultsShare(cacheBytes));
     this.results = new Results(window, log, cache);
-    this.sessions = new Sessions(namePrefix, window, cache);
+    this.sessions = new Sessions(namePrefix, names, window, cache);
     this.running = new RunningOperations(store);
     this.writtenBackMillis = store.checkpoint().elapsedMillis();
     byte[] first = store.get(Table.ROWS, FIRST_OF_ERA.bytes());
@@ -94,27 +102,42 @@ public final class SessionTable {
     return sessions.replacesAnother(zone, request, nowMillis);
   }
 
-  /**
-   * Judges an operation ID, and changes nothing. The order matters: a result is replayed even from
-   * below the floor or in a superseded session, and {@code SUPERSEDED} promises that the operation
-   * was never applied, which cannot be known below the floor.
-   */
+  /** Judges an operation ID, and changes nothing. */
   public OperationVerdict check(String zone, String sessionName, long seq, long nowMillis) {
     cache.trim();
     Session session = sessions.find(zone, sessionName, nowMillis);
     if (session == null) {
       return OperationVerdict.Barred.SESSION_EXPIRED;
     }
-    OperationVerdict decided = running.find(sessionName, seq);
+    OperationVerdict settled = settled(session, seq, nowMillis);
+    return settled != null ? settled : new OperationVerdict.Undecided(session);
+  }
+
+  /**
+   * Returns the session whose zone and name are in those parts of the array, unless it is unknown
+   * or has expired. It is valid until the table's next look-up by name.
+   */
+  public @Nullable Session find(
+      byte[] names, int zoneAt, int zoneLength, int nameAt, int nameLength, long nowMillis) {
+    cache.trim();
+    return sessions.find(names, zoneAt, zoneLength, nameAt, nameLength, nowMillis);
+  }
+
+  /**
+   * Returns why a SEQ of the session may not be applied, or null if it is undecided. The order
+   * matters: a result is replayed even from below the floor or in a superseded session, and {@code
+   * SUPERSEDED} promises that the operation was never applied, which cannot be known below the
+   * floor.
+   */
+  public @Nullable OperationVerdict settled(Session session, long seq, long nowMillis) {
+    OperationVerdict decided = running.find(session, seq);
     decided = decided != null ? decided : results.find(session, seq, nowMillis);
     if (decided != null) {
       return decided;
-    } else if (firstOfEra != 0 && Sessions.numberIn(sessionName) < firstOfEra) {
+    } else if (session.number < firstOfEra) {
       return OperationVerdict.Barred.SESSION_EXPIRED;
     }
-    return session.superseded
-        ? OperationVerdict.Barred.SUPERSEDED
-        : new OperationVerdict.Undecided(session);
+    return session.superseded ? OperationVerdict.Barred.SUPERSEDED : null;
   }
 
   /**
@@ -130,7 +153,7 @@ public final class SessionTable {
   public @Nullable String workerOf(String zone, String sessionName, long nowMillis) {
     cache.trim();
     Session session = sessions.find(zone, sessionName, nowMillis);
-    return session == null ? null : session.worker();
+    return session == null ? null : session.worker().text();
   }
 
   /** Whether the session's worker has opened a newer one. */
@@ -155,6 +178,10 @@ public final class SessionTable {
   /** Whether the SEQ has been applied or aborted, or has expired. */
   public boolean isDecided(Session session, long seq, long nowMillis) {
     return seq == session.highestSeq() || results.find(session, seq, nowMillis) != null;
+  }
+
+  public boolean isRunning(Session session, long seq) {
+    return running.find(session, seq) != null;
   }
 
   public boolean isRunning(String session, long seq) {
@@ -189,13 +216,13 @@ public final class SessionTable {
    */
   public void remember(
       Session session, long seq, long fingerprint, RowWriter result, long nowMillis) {
-    results.add(session, seq, new Results.Applied(fingerprint, result), nowMillis);
+    results.add(session, seq, fingerprint, result, nowMillis);
     sessions.markActive(session, nowMillis);
   }
 
   /** Rules out an operation that {@link #check} has just found undecided. */
   public void abort(Session session, long seq, long nowMillis) {
-    results.add(session, seq, null, nowMillis);
+    results.add(session, seq, /* fingerprint= */ 0, /* result= */ null, nowMillis);
     sessions.markActive(session, nowMillis);
   }
 

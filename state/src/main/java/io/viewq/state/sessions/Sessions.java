@@ -4,12 +4,13 @@ import io.viewq.protocol.wire.OpenSession;
 import io.viewq.rows.Changes;
 import io.viewq.rows.Cursor;
 import io.viewq.rows.Key;
-import io.viewq.rows.KeyMaker;
+import io.viewq.rows.Name;
 import io.viewq.rows.RowCache;
 import io.viewq.rows.RowCodec;
 import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
 import io.viewq.rows.Rows;
+import io.viewq.rows.SharedNames;
 import io.viewq.rows.Store;
 import io.viewq.rows.Table;
 import java.time.Duration;
@@ -33,7 +34,8 @@ final class Sessions {
 
   private final LongFunction<String> namePrefix;
   private final long lifetimeMillis;
-  private final KeyMaker keys = new KeyMaker(KeyTags.SESSION);
+  private final CachedSessions byNumber = new CachedSessions();
+  private final Session.Codec codec;
   private final Rows<Session> byName;
   private final Rows<String> newestOfWorker;
   private final RecentIndex openKeys;
@@ -46,13 +48,12 @@ final class Sessions {
   private Key sweepFrom = FIRST;
   private int openedSinceSweep;
 
-  Sessions(LongFunction<String> namePrefix, RetryWindow window, RowCache cache) {
+  Sessions(LongFunction<String> namePrefix, SharedNames names, RetryWindow window, RowCache cache) {
+    this.codec = new Session.Codec(names, byNumber);
     this.namePrefix = namePrefix;
     this.lifetimeMillis = Math.max(IDLE_MILLIS, window.lengthMillis());
     this.byName =
-        cache
-            .rows(Table.ROWS, Session.CODEC)
-            .carriedUnder(Key.tagged(KeyTags.CARRIED_SESSIONS).build());
+        cache.rows(Table.ROWS, codec).carriedUnder(Key.tagged(KeyTags.CARRIED_SESSIONS).build());
     this.newestOfWorker = cache.rows(Table.ROWS, new NameCodec());
     this.openKeys = new RecentIndex(KeyTags.OPEN_KEY, window, cache);
     RetryWindow lifetime = new RetryWindow(lifetimeMillis);
@@ -72,15 +73,7 @@ final class Sessions {
   long generationOf(String zone, String worker, long nowMillis) {
     String newest = newestOfWorker.peek(Key.of(KeyTags.WORKER, zone, worker));
     // Replicas sweep an expired session's rows at different times, so their presence says nothing.
-    return newest == null || find(zone, newest, nowMillis) == null ? 0 : numberIn(newest);
-  }
-
-  static long numberIn(String name) {
-    int start = name.length();
-    while (start > 0 && Character.isDigit(name.charAt(start - 1))) {
-      start--;
-    }
-    return Long.parseLong(name, start, name.length(), 10);
+    return newest == null || find(zone, newest, nowMillis) == null ? 0 : SessionNames.numberIn(newest);
   }
 
   /** See {@link SessionTable#replacesAnother}. */
@@ -114,15 +107,29 @@ final class Sessions {
       (isLasting ? lastingOpenKeys : openKeys).put(keyName(zone, request), opening);
     }
     String name = namePrefix.apply(number) + number;
-    Session session = new Session(key(zone, name), workerOf(request, name), new Chain());
+    Session session = codec.create(key(zone, name), workerOf(request, name));
     markActive(session, nowMillis);
     openedSinceSweep++;
-    return new Opened(name, session.worker(), false, supersedeEarlier(session));
+    return new Opened(name, session.worker().text(), false, supersedeEarlier(session));
   }
 
   /** Returns the zone's session of that name, unless it has expired. */
   @Nullable Session find(String zone, String name, long nowMillis) {
-    Session session = byName.get(keys.of(zone, name));
+    return unlessExpired(byName.get(key(zone, name)), nowMillis);
+  }
+
+  /** The same, with both names in one array. */
+  @Nullable Session find(
+      byte[] names, int zoneAt, int zoneLength, int nameAt, int nameLength, long nowMillis) {
+    Session session = byNumber.find(names, nameAt, nameLength);
+    if (session == null || !session.zone().is(names, zoneAt, zoneLength)) {
+      Name zone = Name.of(names, zoneAt, zoneLength);
+      session = byName.get(Key.of(KeyTags.SESSION, zone, names, nameAt, nameLength));
+    }
+    return unlessExpired(session, nowMillis);
+  }
+
+  private @Nullable Session unlessExpired(@Nullable Session session, long nowMillis) {
     return session != null && !hasExpired(session, nowMillis) ? session : null;
   }
 
@@ -140,7 +147,7 @@ final class Sessions {
   /** Saves a session's changes, and starts its lifetime anew. */
   void markActive(Session session, long nowMillis) {
     session.activeMillis = nowMillis;
-    byName.put(session.key, session);
+    byName.changed(session);
   }
 
   /**
@@ -189,10 +196,11 @@ final class Sessions {
     Key worker = workerKey(session);
     String earlierName = newestOfWorker.peek(worker);
     newestOfWorker.put(worker, session.name());
-    Session earlier = earlierName == null ? null : byName.get(key(session.zone(), earlierName));
+    Session earlier =
+        earlierName == null ? null : byName.get(key(session.zone().text(), earlierName));
     if (earlier != null) {
       earlier.superseded = true;
-      byName.put(earlier.key, earlier);
+      byName.changed(earlier);
     }
     return earlierName;
   }

@@ -46,20 +46,15 @@ final class AwaitedIds {
   }
 
   /** Returns a verdict for each task, or none if no task has an {@code after}. */
-  static List<Verdict> of(Instruction.Add enqueue, Tables tables, String zone, long nowMillis)
+  static List<Verdict> of(LoggedEnqueue enqueue, Tables tables, String zone, long nowMillis)
       throws Refusal {
-    for (Instruction.Add.Entry task : enqueue.tasks()) {
-      if (!task.after().isEmpty()) {
-        return new AwaitedIds(tables, zone, nowMillis).judge(enqueue);
-      }
-    }
-    return List.of();
+    return enqueue.hasSteps() ? new AwaitedIds(tables, zone, nowMillis).judge(enqueue) : List.of();
   }
 
-  private List<Verdict> judge(Instruction.Add enqueue) throws Refusal {
-    List<Verdict> verdicts = new ArrayList<>(enqueue.tasks().size());
-    for (Instruction.Add.Entry task : enqueue.tasks()) {
-      String id = task.id();
+  private List<Verdict> judge(LoggedEnqueue enqueue) throws Refusal {
+    List<Verdict> verdicts = new ArrayList<>(enqueue.taskCount());
+    for (LoggedTask task = enqueue.tasks(); task.next(); ) {
+      String id = task.hasId() ? task.id() : null;
       boolean isCreated = id == null || isFree(id, enqueue);
       Verdict verdict = isCreated ? judge(task.after()) : Verdict.FREE;
       if (isCreated && id != null) {
@@ -71,7 +66,7 @@ final class AwaitedIds {
     return verdicts;
   }
 
-  private boolean isFree(String id, Instruction.Add enqueue) {
+  private boolean isFree(String id, LoggedEnqueue enqueue) {
     tables.room().make();
     Step known = steps.get(id);
     return known != null

@@ -6,6 +6,7 @@ import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.Write;
+import io.viewq.rows.Name;
 import io.viewq.rows.RowWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -191,7 +192,7 @@ record BulkChanges(Tables tables, Lifecycle lifecycle, long nowMillis) {
   }
 
   private void change(BulkOperation operation, Task task) {
-    String before = tables.events().actAs(operation.worker);
+    Name before = tables.events().actAs(Name.of(operation.worker));
     switch (operation.command.getCommandCase()) {
       case UPDATE -> update(operation, task);
       case RELEASE -> release(operation, task);

@@ -24,10 +24,8 @@ import io.viewq.rows.Key;
 import io.viewq.rows.Name;
 import io.viewq.state.tasks.Lifecycle.Attempt;
 import io.viewq.state.tasks.RecalledOffers.Cleared;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -42,14 +40,14 @@ record Command(
     ResultWriter result) {
 
   /** Writes the result. Returns false, having changed no task, if the command must be deferred. */
-  boolean apply(Instruction instruction) throws Refusal {
-    return switch (instruction) {
-      case Instruction.Add add ->
-          new Enqueuing(tables, lifecycle, zone, add, nowMillis, result).apply();
-      case Instruction.Take take -> claim(claimOf(take));
-      case Instruction.Finish finish -> complete(finish);
-      case Instruction.FinishMany many -> complete(many);
-      case Instruction.Other(Write write) ->
+  boolean apply(LoggedCommand command) throws Refusal {
+    return switch (command) {
+      case LoggedEnqueue enqueue ->
+          new Enqueuing(tables, lifecycle, zone, enqueue, nowMillis, result).apply();
+      case LoggedClaim claim -> claim(claimOf(claim));
+      case LoggedCompletion one -> complete(one);
+      case LoggedCommand.Completions many -> complete(many);
+      case LoggedCommand.Other(Write write) ->
           Requests.whereOf(write).isPresent()
               ? new BulkChanges(tables, lifecycle, nowMillis)
                   .begin(zone.text(), worker.text(), write, result)
@@ -70,17 +68,13 @@ record Command(
       case CONFIGURE ->
           result.other(Reply.newBuilder().setConfigured(configure(write.getConfigure())).build());
       case ENQUEUE, CLAIM, COMPLETE, COMMAND_NOT_SET ->
-          throw new Invariant.Violation("an instruction has the wrong command");
+          throw new Invariant.Violation("a command is in the wrong form");
     }
     return true;
   }
 
-  private QueueClaim claimOf(Instruction.Take take) {
-    List<Key> queues = new ArrayList<>(take.queues().size());
-    for (String name : take.queues()) {
-      queues.add(tables.queues().keyOf(zone, name));
-    }
-    return new QueueClaim(queues, take.max(), take.leaseMillis(), take.isByPriority());
+  private QueueClaim claimOf(LoggedClaim claim) {
+    return claim.in(zone, tables.queues());
   }
 
   private boolean claim(QueueClaim claim) {
@@ -127,7 +121,7 @@ record Command(
   }
 
   private ByteString take(Task task, QueueClaim claim, Grants grants) {
-    boolean hasLease = claim.leaseMillis() != Instruction.QUEUES_LEASE;
+    boolean hasLease = claim.leaseMillis() != Instructions.QUEUES_LEASE;
     return take(
         task,
         hasLease ? claim.leaseMillis() : tables.queues().of(task).settings.getLeaseMs(),
@@ -166,18 +160,20 @@ record Command(
     return payload;
   }
 
-  private boolean complete(Instruction.Finish complete) throws Refusal {
-    Cleared next = complete.next() == null ? null : new Cleared(claimOf(complete.next()), Map.of());
-    if (next != null) {
-      Task held = heldWith(complete.task(), complete.token());
+  private boolean complete(LoggedCompletion complete) throws Refusal {
+    Key key = complete.keyIn(zone, tables.live());
+    LoggedClaim asked = complete.next();
+    Cleared next = null;
+    if (asked != null) {
+      Task held = heldWith(key, complete.token());
       Name lock = held.lock;
       // Once the task is completed, it is too late to defer.
-      next = rehearse(next.claim(), List.of(held.key), lock == null ? Set.of() : Set.of(lock));
+      next = rehearse(claimOf(asked), List.of(held.key), lock == null ? Set.of() : Set.of(lock));
       if (next == null) {
         return false;
       }
     }
-    Task task = heldWith(complete.task(), complete.token());
+    Task task = heldWith(key, complete.token());
 
     lifecycle.complete(task, complete.result(), nowMillis);
     lifecycle.dependants().settleAfterCommand(nowMillis); // So `next` can take the following step.
@@ -191,7 +187,7 @@ record Command(
     return true;
   }
 
-  private boolean complete(Instruction.FinishMany many) throws Refusal {
+  private boolean complete(LoggedCommand.Completions many) throws Refusal {
     Set<Name> locks = new LinkedHashSet<>();
     for (Completion each : many.tasks()) {
       Optional.ofNullable(heldWith(each).lock).ifPresent(locks::add);
@@ -337,14 +333,17 @@ record Command(
   }
 
   private Task heldWith(String id, long token) throws Refusal {
-    Key key = tables.live().keyOf(zone, id);
+    return heldWith(tables.live().keyOf(zone, id), token);
+  }
+
+  private Task heldWith(Key key, long token) throws Refusal {
     Task task = tables.live().findHeld(key, token);
     if (task != null) {
       if (lifecycle.catchUp(task, nowMillis) && task.isHeld()) {
         return task;
       }
     } else if (tables.live().find(key) == null && !tables.runs().has(key)) {
-      finished(id); // A task that is not remembered either is refused as unknown.
+      finished(key.secondText()); // A task that is not remembered either is refused as unknown.
     }
     throw Refusal.staleToken();
   }

@@ -3,12 +3,12 @@ package io.viewq.state.tasks;
 import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Key;
+import io.viewq.rows.Name;
 import io.viewq.state.tasks.Prerequisites.Awaited;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Links each blocked task to those that it waits for, and passes their outcomes on to it.
@@ -84,7 +84,12 @@ final class Dependants {
               ? tables.earlierSteps().handOver(task, nowMillis)
               : null;
       noted.add(
-          new Cascade(task.zone.text(), task.dependants, cancelledId, tables.events().by(), alarm));
+          new Cascade(
+              task.zone.text(),
+              task.dependants,
+              cancelledId,
+              Name.textOf(tables.events().by()),
+              alarm));
     }
     tables.earlierSteps().noteEnd(task);
   }
@@ -127,7 +132,7 @@ final class Dependants {
 
   /** Returns whether the steps were enough for all its dependants, which come oldest first. */
   private boolean passOn(Cascade cascade, long nowMillis) {
-    @Nullable String actor = tables.events().actAs(cascade.by());
+    Name actor = tables.events().actAs(Name.ofOptional(cascade.by()));
     Key index = Keys.dependants(cascade.dependants());
     IndexEntry link = tables.indexes().first(index);
     for (; link != null && tables.budget().takeStep(); link = tables.indexes().first(index)) {

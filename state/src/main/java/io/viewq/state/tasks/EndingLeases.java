@@ -1,6 +1,5 @@
 package io.viewq.state.tasks;
 
-import io.viewq.state.tasks.Instruction.Hold;
 import java.util.List;
 
 /**

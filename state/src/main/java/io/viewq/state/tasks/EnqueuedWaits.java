@@ -17,8 +17,8 @@ record EnqueuedWaits(long delayMillis, List<String> after, boolean areAllKnown) 
   static final EnqueuedWaits UNKNOWN = new EnqueuedWaits(0, List.of(), false);
 
   /** Returns null in place of {@link #NONE}, which takes no room in a row. */
-  static @Nullable EnqueuedWaits of(Instruction.Add.Entry given) {
-    return given.delayMillis() == 0 && given.after().isEmpty()
+  static @Nullable EnqueuedWaits of(LoggedTask given) {
+    return given.delayMillis() == 0 && !given.hasAfter()
         ? null
         : new EnqueuedWaits(given.delayMillis(), given.after(), true);
   }

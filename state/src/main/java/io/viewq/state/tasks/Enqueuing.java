@@ -1,5 +1,6 @@
 package io.viewq.state.tasks;
 
+import com.google.protobuf.ByteString;
 import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.Enqueued;
 import io.viewq.protocol.wire.Label;
@@ -7,17 +8,17 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Key;
 import io.viewq.rows.Name;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /** One {@code enqueue}, as it is applied. */
 record Enqueuing(
     Tables tables,
     Lifecycle lifecycle,
     Name zone,
-    Instruction.Add enqueue,
+    LoggedEnqueue enqueue,
     long nowMillis,
     ResultWriter result) {
   /** An enqueue of this many tasks is taken for a load, which devices will not keep up with. */
@@ -50,10 +51,10 @@ record Enqueuing(
     if (!enqueue.reopensCancelled() || !lifecycle.dependants().haveOutcomesToCome(zone.text())) {
       return false;
     }
-    for (Instruction.Add.Entry given : enqueue.tasks()) {
+    for (LoggedTask given = enqueue.tasks(); given.next(); ) {
       tables.room().make();
       tables.budget().spendOnTask();
-      Task task = given.id() == null ? null : tables.live().peek(Keys.task(zone, given.id()));
+      Task task = given.hasId() ? tables.live().peek(given.keyIn(zone)) : null;
       if (task != null
           && task.state == TaskState.BLOCKED
           && !tables.states().isCancelledByRecall(task)) {
@@ -70,26 +71,30 @@ record Enqueuing(
     Set<Integer> ownIds = label == null ? Set.of() : Set.copyOf(label.getOwnIdsList());
     int labelled = 0;
     TaskQueue queue = null;
-    result.beginEnqueued(enqueue.tasks().size());
-    for (int i = 0; i < enqueue.tasks().size(); i++) {
-      Instruction.Add.Entry given = enqueue.tasks().get(i);
+    result.beginEnqueued(enqueue.taskCount());
+    for (LoggedTask given = enqueue.tasks(); given.next(); ) {
       tables.room().make(); // The queue is kept only for its names.
-      String id =
-          given.id() != null
-              ? given.id()
-              : TaskIds.madeUp(tables, zone.text(), reserved, nowMillis);
-      Key key = Keys.task(zone, id);
+      Key key =
+          given.hasId()
+              ? given.keyIn(zone)
+              : Keys.task(zone, TaskIds.madeUp(tables, zone.text(), reserved, nowMillis));
       tables.budget().spendOnTask();
-      IdUse use = given.id() == null ? null : IdUse.ofGiven(key, enqueue, tables, nowMillis);
+      IdUse use = given.hasId() ? IdUse.ofGiven(key, enqueue, tables, nowMillis) : null;
       boolean isCreated = use == null || !answerIfTaken(key, use, given);
       // A reopened task was counted when its id was new.
-      if (label != null && use != null && use.state() == null && !ownIds.contains(i)) {
+      if (label != null && use != null && use.state() == null && !ownIds.contains(given.index())) {
         labelled++;
       }
       if (isCreated) {
         result.created(key);
-        queue = queue != null ? queue : tables.queues().findOrCreate(zone, enqueue.queue());
-        create(new Task(key, queue), given, plan.isEmpty() ? AwaitedIds.Verdict.FREE : plan.get(i));
+        queue =
+            queue != null
+                ? queue
+                : tables.queues().findOrCreate(enqueue.queueIn(zone, tables.queues()));
+        create(
+            new Task(key, queue),
+            given,
+            plan.isEmpty() ? AwaitedIds.Verdict.FREE : plan.get(given.index()));
       }
     }
     if (label != null) {
@@ -106,14 +111,20 @@ record Enqueuing(
 
   /** Returns the request's own ids that look made up. No other task of it may get one of them. */
   private Set<String> reservedIds() {
-    return enqueue.tasks().stream()
-        .map(Instruction.Add.Entry::id)
-        .filter(id -> id != null && TaskIds.looksMadeUp(id))
-        .collect(Collectors.toSet());
+    if (!enqueue.hasImitatedIds()) {
+      return Set.of();
+    }
+    Set<String> ids = new HashSet<>();
+    for (LoggedTask given = enqueue.tasks(); given.next(); ) {
+      if (given.looksMadeUp()) {
+        ids.add(given.id());
+      }
+    }
+    return ids;
   }
 
   /** Returns whether the id is taken, and has then written the answer for its task. */
-  private boolean answerIfTaken(Key key, IdUse use, Instruction.Add.Entry given) {
+  private boolean answerIfTaken(Key key, IdUse use, LoggedTask given) {
     if (!version().isAtLeast(LogVersion.V8)) {
       return answerAtLevel2(key, use, given);
     } else if (use.live() != null && use.state() == TaskState.CANCELLED) {
@@ -129,15 +140,16 @@ record Enqueuing(
   }
 
   /** It compares only the lock and the payload, and only of an unfinished task. */
-  private boolean answerAtLevel2(Key key, IdUse use, Instruction.Add.Entry given) {
+  private boolean answerAtLevel2(Key key, IdUse use, LoggedTask given) {
     Task live = use.live();
     if (live != null && use.state() == TaskState.CANCELLED) {
       lifecycle.catchUp(Linked.row(tables.find(key), key), nowMillis);
     } else if (live != null) {
-      tables.budget().spendOnBytes(PayloadComparison.usualBytes(given.payload()));
+      ByteString payload = given.payload();
+      tables.budget().spendOnBytes(PayloadComparison.usualBytes(payload));
       boolean isAlike =
-          Objects.equals(Name.textOf(live.lock), given.lock())
-              && new PayloadComparison(tables).isLike(live, given.payload());
+          Objects.equals(live.lock, given.lock())
+              && new PayloadComparison(tables).isLike(live, payload);
       return answerAsTaken(key, use, !isAlike);
     }
     return !use.isFreeFor(enqueue) && answerAsTaken(key, use, /* isConflict= */ false);
@@ -148,12 +160,11 @@ record Enqueuing(
     return true;
   }
 
-  private void create(Task task, Instruction.Add.Entry given, AwaitedIds.Verdict after) {
-    if (given.id() != null) {
-      TaskIds.noteSupplied(tables.ledger(), given.id());
-    }
+  private void create(Task task, LoggedTask given, AwaitedIds.Verdict after) {
+    ByteString payload = given.payload();
+    tables.ledger().idImitated |= given.looksMadeUp();
     task.priority = given.priority();
-    task.lock = Name.ofOptional(given.lock());
+    task.lock = given.lock();
     task.replyTo = given.replyTo();
     task.tag = given.tag();
     if (version().isAtLeast(LogVersion.V8)) {
@@ -162,14 +173,14 @@ record Enqueuing(
         tables.earlierSteps().watchNew(task, after.completedDueMillis(), nowMillis);
       }
     } else {
-      task.payloadHash = PayloadComparison.hashToStore(given.payload());
+      task.payloadHash = PayloadComparison.hashToStore(payload);
     }
     Lifecycle.Arrival arrival =
         new Lifecycle.Arrival(
-            given.payload(),
+            payload,
             given.delayMillis(),
             given.isLockUnused() ? enqueue.freeAtTicket() : 0,
-            enqueue.tasks().size() >= BULK_TASKS);
+            enqueue.taskCount() >= BULK_TASKS);
     if (after.isFree()) {
       lifecycle.create(task, arrival, nowMillis);
     } else {

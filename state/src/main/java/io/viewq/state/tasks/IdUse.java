@@ -20,7 +20,7 @@ record IdUse(@Nullable TaskState state, @Nullable Task live, @Nullable FinishedT
   }
 
   /** The same for the id of one of the enqueue's tasks, which its sender may have looked up. */
-  static IdUse ofGiven(Key key, Instruction.Add enqueue, Tables tables, long nowMillis) {
+  static IdUse ofGiven(Key key, LoggedEnqueue enqueue, Tables tables, long nowMillis) {
     return tables.recentKeys().isNoneSince(enqueue.freeAtTicket(), key)
         ? NONE
         : since(tables.recentKeys().trusted(enqueue.freeAtTicket()), key, tables, nowMillis);
@@ -43,11 +43,11 @@ record IdUse(@Nullable TaskState state, @Nullable Task live, @Nullable FinishedT
   }
 
   /** Whether the enqueue creates a task with this id. */
-  boolean isFreeFor(Instruction.Add enqueue) {
+  boolean isFreeFor(LoggedEnqueue enqueue) {
     return isFreeFor(enqueue, state);
   }
 
-  static boolean isFreeFor(Instruction.Add enqueue, @Nullable TaskState state) {
+  static boolean isFreeFor(LoggedEnqueue enqueue, @Nullable TaskState state) {
     return state == null || (state == TaskState.CANCELLED && enqueue.reopensCancelled());
   }
 }

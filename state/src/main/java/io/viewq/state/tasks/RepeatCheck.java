@@ -3,7 +3,6 @@ package io.viewq.state.tasks;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
 import io.viewq.protocol.wire.TaskState;
-import io.viewq.rows.Name;
 import io.viewq.state.validation.JsonText;
 import java.util.HashSet;
 import java.util.List;
@@ -45,7 +44,7 @@ public record RepeatCheck(Tables tables, long nowMillis) {
   }
 
   /** Gives a new task what a repeat will be compared with. */
-  static void record(Instruction.Add.Entry given, Task task) {
+  static void record(LoggedTask given, Task task) {
     task.digest = given.digest();
     task.waits = EnqueuedWaits.of(given);
   }
@@ -65,17 +64,17 @@ public record RepeatCheck(Tables tables, long nowMillis) {
   }
 
   /** Takes the task that has the id, finished or not. Any row may leave the cache. */
-  boolean differs(Task stored, String queue, Instruction.Add.Entry given) {
+  boolean differs(Task stored, String queue, LoggedTask given) {
     tables.budget().spendOnBytes(LOOK_UP_BYTES);
     return !(queue.equals(stored.queue.text()) || queue.equals(stored.firstQueue))
-        || !Objects.equals(Name.textOf(stored.lock), given.lock())
+        || !Objects.equals(stored.lock, given.lock())
         || !Objects.equals(stored.tag, given.tag())
         || hasOtherContents(stored, given)
         || leavesOutAwaited(stored, given.after())
         || waitsForMore(stored, given);
   }
 
-  private boolean hasOtherContents(Task stored, Instruction.Add.Entry given) {
+  private boolean hasOtherContents(Task stored, LoggedTask given) {
     if (stored.digest != NO_DIGEST) {
       return stored.digest != given.digest();
     }
@@ -99,7 +98,7 @@ public record RepeatCheck(Tables tables, long nowMillis) {
     return !new HashSet<>(after).containsAll(stored.prerequisites.ids());
   }
 
-  private boolean waitsForMore(Task stored, Instruction.Add.Entry given) {
+  private boolean waitsForMore(Task stored, LoggedTask given) {
     EnqueuedWaits waits = stored.waits != null ? stored.waits : EnqueuedWaits.NONE;
     if (stored.digest == NO_DIGEST || !waits.areAllKnown()) {
       return stored.state != TaskState.CANCELLED && hasPassedOver(stored, given.after());

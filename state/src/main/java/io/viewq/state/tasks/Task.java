@@ -7,10 +7,11 @@ import io.viewq.rows.Key;
 import io.viewq.rows.Name;
 import io.viewq.rows.RowCodec;
 import io.viewq.rows.Slot;
+import io.viewq.state.events.EventSubject;
 import org.jspecify.annotations.Nullable;
 
 /** An unfinished task's row. Once the task is on the board, only {@link Lifecycle} changes it. */
-final class Task extends Slot {
+final class Task extends Slot implements EventSubject {
   static final RowCodec<Task> CODEC = new TaskCodec();
 
   Name zone;
@@ -123,6 +124,46 @@ final class Task extends Slot {
 
   String id() {
     return key.fields().skipText().text();
+  }
+
+  @Override
+  public Key key() {
+    return key;
+  }
+
+  @Override
+  public Name zone() {
+    return zone;
+  }
+
+  @Override
+  public Name queue() {
+    return queue;
+  }
+
+  @Override
+  public int attempt() {
+    return attempt;
+  }
+
+  @Override
+  public @Nullable Name holder() {
+    return holder;
+  }
+
+  @Override
+  public @Nullable Name lock() {
+    return lock;
+  }
+
+  @Override
+  public @Nullable Name tag() {
+    return Name.ofOptional(tag);
+  }
+
+  @Override
+  public long lastEvent() {
+    return lastEvent;
   }
 
   Key queueKey() {

@@ -17,7 +17,6 @@ import io.viewq.rows.RowCache;
 import io.viewq.rows.SharedNames;
 import io.viewq.rows.Store;
 import io.viewq.rows.UndoLog;
-import io.viewq.state.tasks.Instruction.Hold;
 import io.viewq.state.zones.SplitHistory;
 import io.viewq.state.zones.ZoneSet;
 import java.util.List;
@@ -112,20 +111,20 @@ public final class TaskBoard {
    *     the command has no more to do.
    */
   public boolean apply(
-      String zone,
-      String worker,
-      Instruction instruction,
+      Name zone,
+      Name worker,
+      LoggedCommand command,
       LogVersion version,
       long nowMillis,
       ResultWriter result) {
     beginOperation(zone, version, worker);
-    Command command =
-        new Command(tables, lifecycle, names().of(zone), Name.of(worker), nowMillis, result);
     try {
-      boolean isApplied = tables.budget().hasRoom() && command.apply(instruction);
+      boolean isApplied =
+          tables.budget().hasRoom()
+              && new Command(tables, lifecycle, zone, worker, nowMillis, result).apply(command);
       lifecycle.dependants().settleAfterCommand(nowMillis);
       if (!isApplied) {
-        keepLeaseOfDeferred(zone, instruction.holds(), nowMillis);
+        keepLeaseOfDeferred(zone.text(), command.holds(), nowMillis);
       }
       return isApplied;
     } catch (Refusal refusal) {
@@ -137,13 +136,13 @@ public final class TaskBoard {
 
   /** Must hear of each new session, but not of a repeated opening. */
   public void noteOpening(String zone, String worker, LogVersion version) {
-    beginOperation(zone, version, worker);
+    beginOperation(names().of(zone), version, Name.of(worker));
     Resumption.begin(tables, zone, worker);
   }
 
   /** Keeps the lease of a holder whose command must wait its turn, as if it had been deferred. */
   public void putOff(String zone, List<Hold> holds, LogVersion version, long nowMillis) {
-    beginOperation(zone, version, null);
+    beginOperation(names().of(zone), version, null);
     keepLeaseOfDeferred(zone, holds, nowMillis);
   }
 
@@ -202,9 +201,17 @@ public final class TaskBoard {
 
   /** Returns the worker that holds the task, or null unless it is held with this token. */
   public @Nullable String holderWith(String zone, String task, long token) {
+    return Name.textOf(holderWith(tables.live().keyOf(names().of(zone), task), token));
+  }
+
+  public @Nullable Name holderWith(Name zone, LoggedCompletion completion) {
+    return holderWith(completion.keyIn(zone, tables.live()), completion.token());
+  }
+
+  private @Nullable Name holderWith(Key task, long token) {
     cache.trim();
-    Task found = tables.live().findHeld(tables.live().keyOf(names().of(zone), task), token);
-    return found == null ? null : Name.textOf(found.holder);
+    Task found = tables.live().findHeld(task, token);
+    return found == null ? null : found.holder;
   }
 
   /**
@@ -374,7 +381,7 @@ public final class TaskBoard {
       RequeuesDue requeuesDue,
       int mostRequeues,
       boolean mayPurge) {
-    beginOperation("", version, null); // Timers belong to no zone.
+    beginOperation(Name.EMPTY, version, null); // Timers belong to no zone.
     return timers.run(nowMillis, leasesDueByMillis, requeuesDue, mostRequeues, mayPurge);
   }
 
@@ -550,10 +557,10 @@ public final class TaskBoard {
     return tables;
   }
 
-  private void beginOperation(String zone, LogVersion version, @Nullable String worker) {
+  private void beginOperation(Name zone, LogVersion version, @Nullable Name worker) {
     tables.events().actAs(worker);
     tables.room().make();
-    tables.budget().beginOperation(names().of(zone), version);
+    tables.budget().beginOperation(zone, version);
     tables.ledger().noteOperation();
     IdleQueueSearch.beginIfDue(tables);
   }

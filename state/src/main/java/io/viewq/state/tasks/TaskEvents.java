@@ -3,8 +3,8 @@ package io.viewq.state.tasks;
 import com.google.protobuf.ByteString;
 import io.viewq.protocol.wire.Event;
 import io.viewq.rows.Name;
+import io.viewq.state.events.EventDetails;
 import io.viewq.state.events.EventLog;
-import io.viewq.state.events.StoredEvent;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each change of a task its event, and the task its times. */
@@ -17,7 +17,7 @@ final class TaskEvents {
   // These are about the present message.
 
   private long position;
-  private @Nullable String by;
+  private @Nullable Name by;
 
   TaskEvents(EventLog log, Ledger ledger, FinishedTasks finished, TaskBoard.Listener listener) {
     this.log = log;
@@ -35,13 +35,13 @@ final class TaskEvents {
   }
 
   /** Puts the following events down to that worker, or to none, and returns the one before. */
-  @Nullable String actAs(@Nullable String worker) {
-    String before = by;
+  @Nullable Name actAs(@Nullable Name worker) {
+    Name before = by;
     by = worker;
     return before;
   }
 
-  @Nullable String by() {
+  @Nullable Name by() {
     return by;
   }
 
@@ -60,24 +60,13 @@ final class TaskEvents {
     long atMillis = ledger.wallClock.at(nowMillis);
     stamp(task, kind, atMillis);
     long resultPlace = finished.placeOfLarge(result, nowMillis);
-    StoredEvent change =
-        new StoredEvent(
-            kind,
-            atMillis,
-            position,
-            task.lastEvent,
-            task.zone.text(),
-            task.queue.text(),
-            task.key,
-            task.attempt,
-            Name.textOf(task.holder),
-            kind == Event.Kind.OVERDUE ? null : by,
-            Name.textOf(task.lock),
-            task.tag,
-            reason,
-            resultPlace == 0 ? result : null,
-            resultPlace);
-    task.lastEvent = log.add(change, ledger.keepingClockAt(nowMillis));
+    EventDetails details =
+        reason == null && result == null
+            ? EventDetails.NONE
+            : new EventDetails(reason, resultPlace == 0 ? result : null, resultPlace);
+    Name cause = kind == Event.Kind.OVERDUE ? null : by;
+    task.lastEvent =
+        log.add(task, kind, atMillis, position, cause, details, ledger.keepingClockAt(nowMillis));
     listener.hasNewEvent(task.zone.text());
   }
 

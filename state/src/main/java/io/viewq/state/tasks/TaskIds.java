@@ -1,11 +1,15 @@
 package io.viewq.state.tasks;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
 import java.util.Set;
 import java.util.function.Predicate;
 
 /** Makes up ids for tasks that come without one. A ticket in each keeps them apart. */
 final class TaskIds {
   private static final String MADE_UP = "vq-";
+  private static final byte[] MADE_UP_BYTES = MADE_UP.getBytes(UTF_8);
 
   /** A client may name a task with a control character in its id, but not create one. */
   private static final char RESERVED = '\u0001';
@@ -49,12 +53,11 @@ final class TaskIds {
     return isFree.test(timed) ? timed : id + RESERVED;
   }
 
-  /** Must hear of each id that a client gives to a new task. */
-  static void noteSupplied(Ledger ledger, String id) {
-    ledger.idImitated |= looksMadeUp(id);
-  }
-
-  static boolean looksMadeUp(String id) {
-    return id.startsWith(MADE_UP);
+  /** Whether that part of the array spells an id like those of {@link #madeUp}. */
+  static boolean looksMadeUp(byte[] id, int from, int length) {
+    int prefix = MADE_UP_BYTES.length;
+    return length >= prefix
+        && id[from] == MADE_UP_BYTES[0]
+        && Arrays.equals(id, from, from + prefix, MADE_UP_BYTES, 0, prefix);
   }
 }

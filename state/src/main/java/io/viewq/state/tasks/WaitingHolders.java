@@ -3,7 +3,6 @@ package io.viewq.state.tasks;
 import io.viewq.protocol.wire.OnOverdue;
 import io.viewq.rows.Key;
 import io.viewq.rows.Name;
-import io.viewq.state.tasks.Instruction.Hold;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -13,7 +13,7 @@ import io.viewq.state.Ordered;
 import io.viewq.state.access.Revocation;
 import io.viewq.state.access.RevokedTokens;
 import io.viewq.state.tasks.Dice;
-import io.viewq.state.tasks.Instruction;
+import io.viewq.state.tasks.Hold;
 import io.viewq.state.tasks.LogVersion;
 import io.viewq.state.tasks.RequeuesDue;
 import io.viewq.state.tasks.WallClock;
@@ -138,7 +138,7 @@ final class ControlLog {
   }
 
   byte[] leaseNotice(String zone, ClaimedTask held) {
-    Instruction.Hold hold = new Instruction.Hold(held.getId(), held.getToken());
+    Hold hold = new Hold(held.getId(), held.getToken());
     return LogMessage.encode(new Ordered.LeaseNotice(VERSION, TAG, zone, hold));
   }
 

@@ -13,10 +13,12 @@ import io.viewq.rows.Store;
 import io.viewq.rows.Table;
 import io.viewq.state.DispatchConfig;
 import io.viewq.state.LogMessage;
+import io.viewq.state.LogReader;
 import io.viewq.state.Ordered;
 import io.viewq.state.Outcome;
 import io.viewq.state.RequestTiming;
 import io.viewq.state.StateMachine;
+import io.viewq.state.sessions.Session;
 import io.viewq.state.tasks.EntryLimits;
 import io.viewq.state.tasks.LogVersion;
 import io.viewq.state.validation.InvalidRequestException;
@@ -94,7 +96,7 @@ final class CurrentMachine implements Machine, StateMachine.Listener, ZoneSource
     long position = state.checkpoint().position() - messages.size();
     for (byte[] bytes : messages) {
       position++;
-      Ordered message = LogMessage.decode(ByteBuffer.wrap(bytes));
+      Ordered message = new LogReader().read(ByteBuffer.wrap(bytes));
       effects
           .answers()
           .add(
@@ -181,7 +183,7 @@ final class CurrentMachine implements Machine, StateMachine.Listener, ZoneSource
   public void owned(long position, ZoneSet share) {}
 
   @Override
-  public void decided(String session, long seq) {}
+  public void decided(Session session, long seq) {}
 
   @Override
   public void superseded(String session) {}

@@ -19,6 +19,7 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.Write;
+import io.viewq.rows.Name;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -145,13 +146,16 @@ class StepsTest {
   void aCompletionUnblocksNoTaskThatARunningRecallCovers() {
     ClaimedTask first = enqueueMany(false);
     board.board.beginEntry();
-    Instruction recall =
-        new Instruction.Other(
+    LoggedCommand recall =
+        new LoggedCommand.Other(
             Write.newBuilder()
                 .setCancel(Cancel.newBuilder().setWhere(Where.newBuilder().setQueue("pack")))
                 .build());
     ResultWriter result = new ResultWriter().begin(1);
-    assertThat(board.board.apply(board.zone, "office", recall, board.version, 0, result)).isTrue();
+    assertThat(
+            board.board.apply(
+                Name.of(board.zone), Name.of("office"), recall, board.version, 0, result))
+        .isTrue();
     assertThat(result.runningNumber()).isPositive();
     assertThat(board.queue("pack").getBlocked()).isZero();
     board.enqueue("ship", task("late").addAfter(String.valueOf(MANY)));

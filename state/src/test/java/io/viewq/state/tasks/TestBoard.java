@@ -35,6 +35,7 @@ import io.viewq.protocol.wire.TaskPage;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
 import io.viewq.rows.CountingStore;
+import io.viewq.rows.Name;
 import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
 import io.viewq.state.DispatchConfig;
@@ -207,9 +208,9 @@ final class TestBoard {
 
   /** Returns null if the command is deferred. */
   Reply applyInThisEntry(byte[] sent) {
-    Instruction instruction = Instructions.read(new RowReader(sent));
+    LoggedCommand command = new CommandReader(new RowReader(sent)).read();
     ResultWriter result = new ResultWriter().begin(position + 1);
-    if (!board.apply(zone, worker, instruction, version, nowMillis, result)) {
+    if (!board.apply(Name.of(zone), Name.of(worker), command, version, nowMillis, result)) {
       return null;
     } else if (result.runningNumber() != 0) {
       lastBegun = result.runningNumber();

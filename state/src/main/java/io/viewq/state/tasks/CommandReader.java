@@ -1,0 +1,79 @@
+package io.viewq.state.tasks;
+
+import io.viewq.protocol.wire.Completion;
+import io.viewq.protocol.wire.Write;
+import io.viewq.rows.RowReader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one {@link LoggedCommand} after another into the same few objects. It goes through all of a
+ * command at once, so that a malformed one is found before it has changed anything.
+ */
+public final class CommandReader {
+  private final RowReader in;
+
+  // Each is null until it is needed.
+  private @Nullable LoggedEnqueue enqueue;
+  private @Nullable LoggedClaim claim;
+  private @Nullable LoggedCompletion completion;
+
+  /** The commands share that reader, and move it as they are asked for their fields. */
+  public CommandReader(RowReader in) {
+    this.in = in;
+  }
+
+  /**
+   * Reads the command at the reader's offset. Fails as {@link RowReader} does if it is malformed.
+   */
+  public LoggedCommand read() {
+    return switch (in.unsignedInt()) {
+      case Instructions.ADD -> readEnqueue();
+      case Instructions.TAKE -> readClaim();
+      case Instructions.FINISH -> readCompletion();
+      case Instructions.FINISH_MANY ->
+          new LoggedCommand.Completions(
+              in.list(_ -> in.message(Completion.parser())), readNextClaim());
+      case Instructions.OTHER -> readOther();
+      default -> throw RowReader.malformed("a command is of an unknown kind");
+    };
+  }
+
+  /** Reads only the kind, and returns whether the command is a {@link LoggedCommand.Other}. */
+  public boolean isOther() {
+    return in.unsignedInt() == Instructions.OTHER;
+  }
+
+  @Nullable LoggedClaim readNextClaim() {
+    return in.flag() ? readClaim() : null;
+  }
+
+  private LoggedEnqueue readEnqueue() {
+    if (enqueue == null) {
+      enqueue = new LoggedEnqueue(in);
+    }
+    return enqueue.read();
+  }
+
+  private LoggedClaim readClaim() {
+    if (claim == null) {
+      claim = new LoggedClaim(in);
+    }
+    return claim.read();
+  }
+
+  private LoggedCompletion readCompletion() {
+    if (completion == null) {
+      completion = new LoggedCompletion(in);
+    }
+    return completion.read(this);
+  }
+
+  private LoggedCommand readOther() {
+    Write write = in.message(Write.parser());
+    return switch (write.getCommandCase()) {
+      case ENQUEUE, CLAIM, COMPLETE, COMMAND_NOT_SET ->
+          throw RowReader.malformed("a command is in the wrong form");
+      default -> new LoggedCommand.Other(write);
+    };
+  }
+}
