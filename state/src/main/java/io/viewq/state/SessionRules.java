@@ -40,7 +40,6 @@ final class SessionRules {
   private final StateMachine state;
   private final StateReplies replies;
   private final StateMachine.Listener listener;
-  private final ResultWriter result = new ResultWriter();
 
   SessionRules(StateMachine state, StateReplies replies, StateMachine.Listener listener) {
     this.state = state;
@@ -128,38 +127,32 @@ final class SessionRules {
       board.putOff(write.zone().text(), write.command().holds(), write.version(), nowMillis);
       return isInOrder || followsRunning ? new Outcome.Deferred() : () -> Refusals.OUT_OF_ORDER;
     }
-    result.begin(position);
+    ResultWriter result = board.result().begin(position);
     if (!board.apply(
-        session.zone(), session.worker(), write.command(), write.version(), nowMillis, result)) {
+        session.zone(), session.worker(), write.command(), write.version(), nowMillis)) {
       return new Outcome.Deferred();
     } else if (result.runningNumber() != 0) {
-      return leaveRunning(session, write);
+      return leaveRunning(session, write, result.runningNumber());
     }
-    return write.isProbe() && result.isEmptyClaim() ? Outcome.NONE : remember(session, write);
+    return write.isProbe() && result.isEmptyClaim()
+        ? Outcome.NONE
+        : remember(session, write, result.bytes());
   }
 
-  private Outcome leaveRunning(Session session, LoggedWrite write) {
+  private Outcome leaveRunning(Session session, LoggedWrite write, long number) {
     RunningOperation operation =
         new RunningOperation(
-            result.runningNumber(),
-            write.zone().text(),
-            session.name(),
-            write.seq(),
-            write.fingerprint());
+            number, write.zone().text(), session.name(), write.seq(), write.fingerprint());
     state.sessions().begin(session, operation, state.checkpoint().elapsedMillis());
     return new Outcome.Running(session.name(), write.seq(), /* isFirst= */ true);
   }
 
-  private Outcome remember(Session session, LoggedWrite write) {
-    Outcome applied = new Outcome.Applied(result.bytes());
+  private Outcome remember(Session session, LoggedWrite write, RowWriter result) {
+    Outcome applied = new Outcome.Applied(result);
     state
         .sessions()
         .remember(
-            session,
-            write.seq(),
-            write.fingerprint(),
-            result.bytes(),
-            state.checkpoint().elapsedMillis());
+            session, write.seq(), write.fingerprint(), result, state.checkpoint().elapsedMillis());
     listener.decided(session, write.seq());
     state.spillResults();
     return applied;
@@ -171,7 +164,7 @@ final class SessionRules {
     if (ended == null) {
       return;
     }
-    RowWriter stored = result.begin(position).other(ended.result()).bytes();
+    RowWriter stored = state.board().result().begin(position).other(ended.result()).bytes();
     Reply reply = new Outcome.Applied(stored).reply();
     RunningOperation operation =
         state.sessions().end(ended.number(), stored, state.checkpoint().elapsedMillis());

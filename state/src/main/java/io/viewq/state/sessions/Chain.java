@@ -37,10 +37,9 @@ final class Chain {
   /** Writes the list of what the next result must point at, newest first. */
   void writeNextLinks(long seq, long millis, RowWriter out) {
     out.unsigned(isMilestoneNext() ? 3 : 1);
-    newest().writeBefore(seq, millis, out);
+    ChainLink.writeBefore(seq - newestSeq, millis - newestMillis, newestAddress, out);
     if (isMilestoneNext()) {
-      milestones.newest().writeBefore(seq, millis, out);
-      milestones.nextJump().writeBefore(seq, millis, out);
+      milestones.writeNextLinks(seq, millis, out);
     }
   }
 
@@ -55,19 +54,20 @@ final class Chain {
 
   /** Returns the best place to start searching for a SEQ that is not above the highest. */
   ChainLink oldestAtOrAbove(long seq) {
-    return milestones.newest().seq() < seq ? newest() : milestones.oldestAtOrAbove(seq);
+    return milestones.newestSeq() < seq ? newest() : milestones.oldestAtOrAbove(seq);
   }
 
   void write(RowWriter out) {
     milestones.write(out);
-    newest().write(out.unsigned(sinceMilestone));
+    out.unsigned(sinceMilestone).unsigned(newestSeq).unsigned(newestMillis).unsigned(newestAddress);
+    out.unsigned(0); // The format has room for a rank.
   }
 
   static Chain read(RowReader in) {
     Chain chain = new Chain(Milestones.read(in));
     chain.sinceMilestone = in.upTo(RESULTS_PER_MILESTONE - 1);
-    ChainLink newest = ChainLink.read(in);
-    chain.setNewest(newest.seq(), newest.millis(), newest.address());
+    chain.setNewest(in.unsigned(), in.unsigned(), in.unsigned());
+    var _ = in.unsignedInt();
     return chain;
   }
 
@@ -76,7 +76,7 @@ final class Chain {
   }
 
   private ChainLink newest() {
-    return new ChainLink(newestSeq, newestMillis, newestAddress, 0);
+    return new ChainLink(newestSeq, newestMillis, newestAddress);
   }
 
   private void setNewest(long seq, long millis, long address) {

@@ -13,6 +13,13 @@ import java.util.Arrays;
  * milestone, so that adding one never reads an old one.
  */
 final class Milestones {
+  private static final int SEQ = 0;
+  private static final int MILLIS = 1;
+  private static final int ADDRESS = 2;
+
+  /** A milestone's jump leads 2^rank - 1 milestones back. */
+  private static final int RANK = 3;
+
   private static final int FIELDS = 4;
 
   /**
@@ -23,32 +30,39 @@ final class Milestones {
 
   private int links;
 
-  ChainLink newest() {
-    return fromEnd(0);
+  /** Returns the SEQ of the newest, or 0. */
+  long newestSeq() {
+    return field(0, SEQ);
   }
 
-  /** Returns where the next milestone must jump to. */
-  ChainLink nextJump() {
-    return fromEnd(nextSpansTwo() ? 2 : 0);
+  /** Writes the links of the next milestone: to the newest, and to where it must jump. */
+  void writeNextLinks(long seq, long millis, RowWriter out) {
+    writeLink(0, seq, millis, out);
+    writeLink(nextSpansTwo() ? 2 : 0, seq, millis, out);
   }
 
-  /** Adds a milestone that points at {@link #newest} and {@link #nextJump}. */
+  private void writeLink(int back, long seq, long millis, RowWriter out) {
+    ChainLink.writeBefore(
+        seq - field(back, SEQ), millis - field(back, MILLIS), field(back, ADDRESS), out);
+  }
+
+  /** Adds a milestone that has the links of {@link #writeNextLinks}. */
   void add(long seq, long millis, long address) {
     int rank = 1;
     if (nextSpansTwo()) {
-      rank += newest().rank();
+      rank += (int) field(0, RANK);
       links -= 2;
     }
-    push(new ChainLink(seq, millis, address, rank));
+    push(seq, millis, address, rank);
   }
 
   /** Returns the best place to start searching for a SEQ that is not above the newest. */
   ChainLink oldestAtOrAbove(long seq) {
     int back = 0;
-    while (fromEnd(back + 1).seq() >= seq) {
+    while (field(back + 1, SEQ) >= seq) {
       back++;
     }
-    return fromEnd(back);
+    return new ChainLink(field(back, SEQ), field(back, MILLIS), field(back, ADDRESS));
   }
 
   void write(RowWriter out) {
@@ -61,31 +75,28 @@ final class Milestones {
   static Milestones read(RowReader in) {
     Milestones milestones = new Milestones();
     for (int left = in.unsignedInt(); left > 0; left--) {
-      milestones.push(ChainLink.read(in));
+      milestones.push(in.unsigned(), in.unsigned(), in.unsigned(), in.unsignedInt());
     }
     return milestones;
   }
 
   private boolean nextSpansTwo() {
-    return links >= 2 && fromEnd(0).rank() == fromEnd(1).rank();
+    return links >= 2 && field(0, RANK) == field(1, RANK);
   }
 
-  private ChainLink fromEnd(int back) {
-    if (back >= links) {
-      return ChainLink.NONE;
-    }
-    int at = (links - 1 - back) * FIELDS;
-    return new ChainLink(path[at], path[at + 1], path[at + 2], (int) path[at + 3]);
+  /** Before the first link all fields are 0, so its SEQ is below every operation's. */
+  private long field(int back, int field) {
+    return back >= links ? 0 : path[(links - 1 - back) * FIELDS + field];
   }
 
-  private void push(ChainLink link) {
+  private void push(long seq, long millis, long address, int rank) {
     int at = links++ * FIELDS;
     if (at == path.length) {
       path = Arrays.copyOf(path, at + 2 * FIELDS);
     }
-    path[at] = link.seq();
-    path[at + 1] = link.millis();
-    path[at + 2] = link.address();
-    path[at + 3] = link.rank();
+    path[at + SEQ] = seq;
+    path[at + MILLIS] = millis;
+    path[at + ADDRESS] = address;
+    path[at + RANK] = rank;
   }
 }

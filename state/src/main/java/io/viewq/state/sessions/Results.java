@@ -43,7 +43,7 @@ final class Results {
     RecentIndex.Entry straggler =
         seq <= session.highestStraggler ? stragglers.get(name(session, seq), nowMillis) : null;
     return straggler != null
-        ? read(new ChainLink(seq, straggler.millis(), straggler.value(), 0)).verdict()
+        ? read(new ChainLink(seq, straggler.millis(), straggler.value())).verdict()
         : search(session.chain, seq, nowMillis);
   }
 

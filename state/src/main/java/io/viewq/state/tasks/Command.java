@@ -30,20 +30,35 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One worker's write, with the rules of each verb. Every check comes before the first change. */
-record Command(
-    Tables tables,
-    Lifecycle lifecycle,
-    Name zone,
-    Name worker,
-    long nowMillis,
-    ResultWriter result) {
+/**
+ * Applies one worker's write after another, with the rules of each verb. Every check comes before
+ * the first change.
+ */
+final class Command {
+  private final Tables tables;
+  private final Lifecycle lifecycle;
+  private final ResultWriter result;
+  private final Enqueuing enqueuing;
+
+  // These are about the present write.
+  private Name zone = Name.EMPTY;
+  private Name worker = Name.EMPTY;
+  private long nowMillis;
+
+  Command(Tables tables, Lifecycle lifecycle, ResultWriter result) {
+    this.tables = tables;
+    this.lifecycle = lifecycle;
+    this.result = result;
+    this.enqueuing = new Enqueuing(tables, lifecycle, result);
+  }
 
   /** Writes the result. Returns false, having changed no task, if the command must be deferred. */
-  boolean apply(LoggedCommand command) throws Refusal {
+  boolean apply(Name zone, Name worker, LoggedCommand command, long nowMillis) throws Refusal {
+    this.zone = zone;
+    this.worker = worker;
+    this.nowMillis = nowMillis;
     return switch (command) {
-      case LoggedEnqueue enqueue ->
-          new Enqueuing(tables, lifecycle, zone, enqueue, nowMillis, result).apply();
+      case LoggedEnqueue enqueue -> enqueuing.apply(zone, enqueue, nowMillis);
       case LoggedClaim claim -> claim(claimOf(claim));
       case LoggedCompletion one -> complete(one);
       case LoggedCommand.Completions many -> complete(many);

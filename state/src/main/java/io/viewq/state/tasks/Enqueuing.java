@@ -13,31 +13,41 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 
-/** One {@code enqueue}, as it is applied. */
-record Enqueuing(
-    Tables tables,
-    Lifecycle lifecycle,
-    Name zone,
-    LoggedEnqueue enqueue,
-    long nowMillis,
-    ResultWriter result) {
+/** Applies one {@code enqueue} after another. */
+final class Enqueuing {
   /** An enqueue of this many tasks is taken for a load, which devices will not keep up with. */
   private static final int BULK_TASKS = 500;
 
+  private final Tables tables;
+  private final Lifecycle lifecycle;
+  private final ResultWriter result;
+
+  // These are about the present enqueue.
+  private Name zone = Name.EMPTY;
+  private long nowMillis;
+
+  Enqueuing(Tables tables, Lifecycle lifecycle, ResultWriter result) {
+    this.tables = tables;
+    this.lifecycle = lifecycle;
+    this.result = result;
+  }
+
   /** Writes the result. Returns false, having changed no task, if it must be deferred. */
-  boolean apply() throws Refusal {
-    if (hasLabelChanged()) {
+  boolean apply(Name zone, LoggedEnqueue enqueue, long nowMillis) throws Refusal {
+    this.zone = zone;
+    this.nowMillis = nowMillis;
+    if (hasLabelChanged(enqueue)) {
       result.other(
           Reply.newBuilder().setEnqueued(Enqueued.newBuilder().setLabelChanged(true)).build());
-    } else if (mayReopenBlocked()) {
+    } else if (mayReopenBlocked(enqueue)) {
       return false;
     } else {
-      addTasks();
+      addTasks(enqueue);
     }
     return true;
   }
 
-  private boolean hasLabelChanged() {
+  private boolean hasLabelChanged(LoggedEnqueue enqueue) {
     Label label = enqueue.label();
     if (label == null) {
       return false;
@@ -47,7 +57,7 @@ record Enqueuing(
   }
 
   /** It would be told that a task exists which is about to be cancelled, and so lose that work. */
-  private boolean mayReopenBlocked() {
+  private boolean mayReopenBlocked(LoggedEnqueue enqueue) {
     if (!enqueue.reopensCancelled() || !lifecycle.dependants().haveOutcomesToCome(zone.text())) {
       return false;
     }
@@ -64,9 +74,9 @@ record Enqueuing(
     return false;
   }
 
-  private void addTasks() throws Refusal {
+  private void addTasks(LoggedEnqueue enqueue) throws Refusal {
     List<AwaitedIds.Verdict> plan = AwaitedIds.of(enqueue, tables, zone.text(), nowMillis);
-    Set<String> reserved = reservedIds();
+    Set<String> reserved = reservedIds(enqueue);
     Label label = enqueue.label();
     Set<Integer> ownIds = label == null ? Set.of() : Set.copyOf(label.getOwnIdsList());
     int labelled = 0;
@@ -80,7 +90,7 @@ record Enqueuing(
               : Keys.task(zone, TaskIds.madeUp(tables, zone.text(), reserved, nowMillis));
       tables.budget().spendOnTask();
       IdUse use = given.hasId() ? IdUse.ofGiven(key, enqueue, tables, nowMillis) : null;
-      boolean isCreated = use == null || !answerIfTaken(key, use, given);
+      boolean isCreated = use == null || !answerIfTaken(enqueue, key, use, given);
       // A reopened task was counted when its id was new.
       if (label != null && use != null && use.state() == null && !ownIds.contains(given.index())) {
         labelled++;
@@ -92,17 +102,18 @@ record Enqueuing(
                 ? queue
                 : tables.queues().findOrCreate(enqueue.queueIn(zone, tables.queues()));
         create(
+            enqueue,
             new Task(key, queue),
             given,
             plan.isEmpty() ? AwaitedIds.Verdict.FREE : plan.get(given.index()));
       }
     }
     if (label != null) {
-      count(label, labelled);
+      count(enqueue, label, labelled);
     }
   }
 
-  private void count(Label label, int tasks) {
+  private void count(LoggedEnqueue enqueue, Label label, int tasks) {
     TaskQueue queue = tables.queues().peek(zone.text(), enqueue.queue());
     if (queue != null) {
       tables.queues().labels.add(queue, label, tasks);
@@ -110,7 +121,7 @@ record Enqueuing(
   }
 
   /** Returns the request's own ids that look made up. No other task of it may get one of them. */
-  private Set<String> reservedIds() {
+  private Set<String> reservedIds(LoggedEnqueue enqueue) {
     if (!enqueue.hasImitatedIds()) {
       return Set.of();
     }
@@ -124,9 +135,9 @@ record Enqueuing(
   }
 
   /** Returns whether the id is taken, and has then written the answer for its task. */
-  private boolean answerIfTaken(Key key, IdUse use, LoggedTask given) {
+  private boolean answerIfTaken(LoggedEnqueue enqueue, Key key, IdUse use, LoggedTask given) {
     if (!version().isAtLeast(LogVersion.V8)) {
-      return answerAtLevel2(key, use, given);
+      return answerAtLevel2(enqueue, key, use, given);
     } else if (use.live() != null && use.state() == TaskState.CANCELLED) {
       lifecycle.catchUp(Linked.row(tables.find(key), key), nowMillis);
       use = IdUse.of(key, tables, nowMillis);
@@ -140,7 +151,7 @@ record Enqueuing(
   }
 
   /** It compares only the lock and the payload, and only of an unfinished task. */
-  private boolean answerAtLevel2(Key key, IdUse use, LoggedTask given) {
+  private boolean answerAtLevel2(LoggedEnqueue enqueue, Key key, IdUse use, LoggedTask given) {
     Task live = use.live();
     if (live != null && use.state() == TaskState.CANCELLED) {
       lifecycle.catchUp(Linked.row(tables.find(key), key), nowMillis);
@@ -160,7 +171,8 @@ record Enqueuing(
     return true;
   }
 
-  private void create(Task task, LoggedTask given, AwaitedIds.Verdict after) {
+  private void create(
+      LoggedEnqueue enqueue, Task task, LoggedTask given, AwaitedIds.Verdict after) {
     ByteString payload = given.payload();
     tables.ledger().idImitated |= given.looksMadeUp();
     task.priority = given.priority();

@@ -60,6 +60,8 @@ public final class TaskBoard {
   private final TaskIndexing indexing;
 
   private final Lifecycle lifecycle;
+  private final ResultWriter result = new ResultWriter();
+  private final Command commands;
   private final BoardReads reads;
   private final Timers timers;
   private final WaitingHolders waitingHolders;
@@ -87,6 +89,7 @@ public final class TaskBoard {
     indexing = new TaskIndexing(tables);
 
     lifecycle = new Lifecycle(tables, indexing);
+    commands = new Command(tables, lifecycle, result);
     reads = new BoardReads(tables);
     timers = new Timers(tables, lifecycle);
     waitingHolders = new WaitingHolders(tables, lifecycle);
@@ -103,25 +106,20 @@ public final class TaskBoard {
   }
 
   /**
-   * Applies a valid command and writes its result or refusal. A claim that finds nothing changes no
-   * task, and leaves {@link #claimable} at 0 for its queues unless a recall is running.
+   * Applies a valid command and goes on with the {@link #result} that has been begun. A claim that
+   * finds nothing changes no task, and leaves {@link #claimable} at 0 for its queues unless a
+   * recall is running.
    *
    * @return false if the command has more to do than this entry has room for. No task has changed
    *     then, but that a lease may last longer and a recall may have gone on, and a later copy of
    *     the command has no more to do.
    */
   public boolean apply(
-      Name zone,
-      Name worker,
-      LoggedCommand command,
-      LogVersion version,
-      long nowMillis,
-      ResultWriter result) {
+      Name zone, Name worker, LoggedCommand command, LogVersion version, long nowMillis) {
     beginOperation(zone, version, worker);
     try {
       boolean isApplied =
-          tables.budget().hasRoom()
-              && new Command(tables, lifecycle, zone, worker, nowMillis, result).apply(command);
+          tables.budget().hasRoom() && commands.apply(zone, worker, command, nowMillis);
       lifecycle.dependants().settleAfterCommand(nowMillis);
       if (!isApplied) {
         keepLeaseOfDeferred(zone.text(), command.holds(), nowMillis);
@@ -132,6 +130,11 @@ public final class TaskBoard {
       result.other(refusal.reply().build());
       return true;
     }
+  }
+
+  /** Returns the writer of all results. */
+  public ResultWriter result() {
+    return result;
   }
 
   /** Must hear of each new session, but not of a repeated opening. */

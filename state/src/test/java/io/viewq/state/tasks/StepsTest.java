@@ -151,10 +151,8 @@ class StepsTest {
             Write.newBuilder()
                 .setCancel(Cancel.newBuilder().setWhere(Where.newBuilder().setQueue("pack")))
                 .build());
-    ResultWriter result = new ResultWriter().begin(1);
-    assertThat(
-            board.board.apply(
-                Name.of(board.zone), Name.of("office"), recall, board.version, 0, result))
+    ResultWriter result = board.board.result().begin(1);
+    assertThat(board.board.apply(Name.of(board.zone), Name.of("office"), recall, board.version, 0))
         .isTrue();
     assertThat(result.runningNumber()).isPositive();
     assertThat(board.queue("pack").getBlocked()).isZero();

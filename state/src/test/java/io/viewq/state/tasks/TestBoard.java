@@ -209,8 +209,8 @@ final class TestBoard {
   /** Returns null if the command is deferred. */
   Reply applyInThisEntry(byte[] sent) {
     LoggedCommand command = new CommandReader(new RowReader(sent)).read();
-    ResultWriter result = new ResultWriter().begin(position + 1);
-    if (!board.apply(Name.of(zone), Name.of(worker), command, version, nowMillis, result)) {
+    ResultWriter result = board.result().begin(position + 1);
+    if (!board.apply(Name.of(zone), Name.of(worker), command, version, nowMillis)) {
       return null;
     } else if (result.runningNumber() != 0) {
       lastBegun = result.runningNumber();
