@@ -11,9 +11,9 @@ import io.viewq.state.LoggedWrite;
 import io.viewq.state.Ordered;
 import io.viewq.state.StateMachine;
 import io.viewq.state.StateReplies;
+import io.viewq.state.tasks.LoggedEnqueue;
 import io.viewq.state.tasks.StoredResult;
 import io.viewq.state.validation.ValidRequest;
-import io.viewq.state.tasks.LoggedEnqueue;
 import java.util.BitSet;
 import java.util.List;
 

@@ -1,13 +1,12 @@
 package io.viewq.service;
 
-import io.viewq.state.tasks.LoggedClaim;
-import io.viewq.state.LoggedWrite;
 import io.viewq.group.Checkpoint;
 import io.viewq.group.Clock;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
 import io.viewq.state.LogMessage.Kind;
+import io.viewq.state.LoggedWrite;
 import io.viewq.state.Ordered;
 import io.viewq.state.Outcome;
 import io.viewq.state.Refusals;
@@ -15,7 +14,7 @@ import io.viewq.state.RequestTiming;
 import io.viewq.state.StateMachine;
 import io.viewq.state.StateReplies;
 import io.viewq.state.sessions.OperationVerdict;
-
+import io.viewq.state.tasks.LoggedClaim;
 import io.viewq.state.tasks.StoredResult;
 import io.viewq.state.validation.ValidRequest;
 import java.util.ArrayDeque;
@@ -176,8 +175,7 @@ final class OrderedCalls {
         && probe.isProbe()
         && probe.command() instanceof LoggedClaim take) {
       var place =
-          new OtherWaiters.Place(
-              probe.askedMillis(), OperationId.of(probe.session(), probe.seq()));
+          new OtherWaiters.Place(probe.askedMillis(), OperationId.of(probe.session(), probe.seq()));
       List<QueueName> queues =
           take.queues().stream().map(queue -> new QueueName(probe.zone().text(), queue)).toList();
       waiters.noteOthersProbe(

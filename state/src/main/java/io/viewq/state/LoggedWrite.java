@@ -28,7 +28,7 @@ public final class LoggedWrite implements Ordered {
   private long tag;
   private boolean isProbe;
   private long askedMillis;
-private long expiresMillis;
+  private long expiresMillis;
   private long follows;
   private long wallOffsetMillis;
   private long fingerprint;
@@ -110,9 +110,11 @@ private long expiresMillis;
   }
 
   /** See {@link RequestTiming}. */
-public long askedMillis() { return askedMillis; }
+  public long askedMillis() {
+    return askedMillis;
+  }
 
-/** See {@link RequestTiming}. */
+  /** See {@link RequestTiming}. */
   public long expiresMillis() {
     return expiresMillis;
   }

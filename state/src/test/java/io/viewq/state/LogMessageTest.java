@@ -54,7 +54,7 @@ class LogMessageTest {
     assertThat(List.of(write.afterApplied(), write.hasOwner(), write.hasBearer()))
         .containsOnly(false);
     assertThat(write.askedMillis()).isEqualTo(4);
-assertThat(((LoggedClaim) write.command()).queues()).containsExactly("pick");
+    assertThat(((LoggedClaim) write.command()).queues()).containsExactly("pick");
   }
 
   static List<Request> requests() {

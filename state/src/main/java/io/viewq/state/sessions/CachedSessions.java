@@ -23,7 +23,7 @@ final class CachedSessions {
   /** Returns the session whose name is in that part of the array, in whichever zone it is. */
   @Nullable Session find(byte[] bytes, int from, int length) {
     long number = SessionNames.numberIn(bytes, from, length);
-int mask = cells.length - 1;
+    int mask = cells.length - 1;
     Session session;
     for (int cell = hashOf(number) & mask;
         (session = cells[cell]) != null;
@@ -87,5 +87,4 @@ int mask = cells.length - 1;
   private int hashOf(long number) {
     return Key.hashOf(seed, number);
   }
-
-  }
+}

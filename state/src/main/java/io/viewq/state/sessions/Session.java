@@ -35,9 +35,9 @@ public final class Session extends Slot {
     this.zone = codec.names().of(fields.text());
     String name = fields.text();
     this.number = SessionNames.numberIn(name);
-this.nameLength = name.length();
-this.prefix = codec.names().of(name.substring(0, nameLength - Long.toString(number).length()));
-this.worker = worker;
+    this.nameLength = name.length();
+    this.prefix = codec.names().of(name.substring(0, nameLength - Long.toString(number).length()));
+    this.worker = worker;
     this.chain = chain;
     this.cached = codec.cached();
   }
@@ -50,9 +50,11 @@ this.worker = worker;
     return worker;
   }
 
-  public long number() { return number; }
+  public long number() {
+    return number;
+  }
 
-public String name() {
+  public String name() {
     return key.secondText();
   }
 

@@ -73,7 +73,9 @@ final class Sessions {
   long generationOf(String zone, String worker, long nowMillis) {
     String newest = newestOfWorker.peek(Key.of(KeyTags.WORKER, zone, worker));
     // Replicas sweep an expired session's rows at different times, so their presence says nothing.
-    return newest == null || find(zone, newest, nowMillis) == null ? 0 : SessionNames.numberIn(newest);
+    return newest == null || find(zone, newest, nowMillis) == null
+        ? 0
+        : SessionNames.numberIn(newest);
   }
 
   /** See {@link SessionTable#replacesAnother}. */

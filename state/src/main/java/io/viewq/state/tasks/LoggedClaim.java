@@ -1,10 +1,10 @@
 package io.viewq.state.tasks;
 
-import java.util.stream.Stream;
 import io.viewq.rows.Key;
 import io.viewq.rows.Name;
 import io.viewq.rows.RowReader;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A {@code claim} on queues, or the one that follows a completion. */
 public final class LoggedClaim implements LoggedCommand {
@@ -31,12 +31,17 @@ public final class LoggedClaim implements LoggedCommand {
     return this;
   }
 
-  public int max() { return max; }
+  public int max() {
+    return max;
+  }
 
-/** Decodes their names. */
-public List<String> queues() { in.seek(queuesAt); return Stream.generate(in::text).limit(queues).toList(); }
+  /** Decodes their names. */
+  public List<String> queues() {
+    in.seek(queuesAt);
+    return Stream.generate(in::text).limit(queues).toList();
+  }
 
-/** Returns it with the keys of its queues. */
+  /** Returns it with the keys of its queues. */
   QueueClaim in(Name zone, Queues table) {
     in.seek(queuesAt);
     if (queues == 1) {

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.SessionOpened;
-import io.viewq.state.LogMessage;
+import io.viewq.state.LogReader;
 import io.viewq.state.Ordered;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -24,7 +24,7 @@ final class SupersededOpenings {
       return former;
     }
     var opening =
-        (Ordered.AboutSession) requireNonNull(LogMessage.decode(ByteBuffer.wrap(message)));
+        (Ordered.AboutSession) requireNonNull(new LogReader().read(ByteBuffer.wrap(message)));
     SessionOpened opened = former.getSessionOpened();
     String session = opened.getSession();
     List<String> worker = List.of(opening.request().getZone(), opened.getWorker());
