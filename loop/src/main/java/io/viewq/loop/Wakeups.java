@@ -17,10 +17,14 @@ public final class Wakeups {
   /** A longer pass wakes them as it goes, so that they work beside it. */
   private static final long LONGEST_NANOS = MICROSECONDS.toNanos(500);
 
+  /** Each reply asks for a wake-up, and reading the clock would cost more than the rest of that. */
+  private static final int REPEATS_PER_READING = 8;
+
   private static final ThreadLocal<@Nullable Wakeups> OWN = new ThreadLocal<>();
 
   private final List<Runnable> owed = new ArrayList<>();
   private long dueNanos;
+  private int repeats;
 
   private Wakeups() {}
 
@@ -61,7 +65,9 @@ public final class Wakeups {
     }
     if (!owed.contains(wakeup)) {
       owed.add(wakeup);
+      flushIfDue();
+    } else if (++repeats % REPEATS_PER_READING == 0) {
+      flushIfDue();
     }
-    flushIfDue();
   }
 }

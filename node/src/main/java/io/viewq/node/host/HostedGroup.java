@@ -69,6 +69,9 @@ public final class HostedGroup {
   private volatile long requeueDelayMillis;
   private volatile @Nullable ApplyFailure failure;
 
+  /** Every request asks. Eras only rise, so a map that has not superseded a view never will. */
+  private volatile @Nullable Topology harmlessMap;
+
   HostedGroup(
       DispatchConfig config,
       GroupConfig replicaConfig,
@@ -195,8 +198,21 @@ public final class HostedGroup {
    * the replica hears only once the map is saved, or one of its {@link #secondOwners}. After the
    * latter, the group must also have begun its {@link Placement#leastEra}.
    */
+  @SuppressWarnings("ReferenceEquality") // A map is immutable.
   boolean isSuperseded() {
     Topology map = maps.get();
+    if (map == harmlessMap) {
+      return false;
+    }
+    boolean hasView = delivered.view().isPresent();
+    boolean isSuperseded = isSupersededBy(map);
+    if (hasView && !isSuperseded) {
+      harmlessMap = map;
+    }
+    return isSuperseded;
+  }
+
+  private boolean isSupersededBy(Topology map) {
     if (!map.hasGroup(number())) {
       return false;
     }
