@@ -8,6 +8,7 @@ RUN mvn --batch-mode --quiet --file /src/pom.xml --projects dist --also-make -Dq
 FROM eclipse-temurin:25-jre
 COPY --from=build /opt/viewq /opt/viewq
 ENV PATH=/opt/viewq/bin:$PATH
+RUN viewq warm-up
 RUN useradd --system --uid 740 viewq && install --directory --mode 700 --owner viewq /var/lib/viewq
 USER viewq
 VOLUME /var/lib/viewq

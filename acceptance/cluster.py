@@ -135,7 +135,7 @@ class Cluster:
         with (self.directory / f"{node}.log").open("ab") as log:
             self._processes[node] = subprocess.Popen(
                 [ROOT / "viewq", "node", self.directory / node],
-                env={**os.environ, "VIEWQ_JAVA_OPTS": "-Xmx512m"},
+                env={**os.environ, "VIEWQ_JAVA_OPTS": "-Xmx512m", "VIEWQ_WARM_UP_AFTER": "never"},
                 stderr=log,
             )
 

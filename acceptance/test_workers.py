@@ -2,14 +2,17 @@
 
 import collections
 import itertools
+import os
 import random
 import shutil
 import signal
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 import unittest
+import unittest.mock
 import uuid
 from collections.abc import Iterable
 from pathlib import Path
@@ -86,6 +89,8 @@ class FloorTest(unittest.TestCase):
     def setUp(self) -> None:
         self.zone = self.enterContext(viewq.Client(self.cluster.nodes)).zone(str(uuid.uuid4()))
         self.office = self.zone.open_session()
+        self.disk = Path(self.enterContext(tempfile.TemporaryDirectory()), "first")
+        self.enterContext(unittest.mock.patch.dict(os.environ, XDG_STATE_HOME=str(self.disk)))
 
     def start(
         self, name: str = "robot", concurrency: int = 1, kind: str = "", heartbeat: str = "quick"
@@ -220,6 +225,38 @@ class PythonWorkerTest(FloorTest):
         brief.kill()
 
         self.assertGreater(self.start().moves_s()[0], lease_ends_s - 0.1)
+
+    def test_it_resumes_at_once_only_where_its_predecessor_has_let_the_lock_go(self) -> None:
+        self.office.configure("q", lease_ms=3_600_000)
+        self.enqueue(a=ENDLESS)
+        robots = [self.start()]
+        robots[-1].await_line("move a")
+        robots[-1].kill()
+        robots.append(self.start())
+        robots[-1].await_line("move a")
+
+        robots[-1].process.send_signal(signal.SIGSTOP)
+        robots.append(self.start())
+        self.assert_waits(robots[-1], resumed=2)
+        robots[-2].kill()
+        eventually(lambda: robots[-1].count("move a") > 50)  # It has renewed, and noted that.
+
+        # This is the first opening since the notes, so only the copying speaks against them.
+        robots[-1].process.send_signal(signal.SIGSTOP)
+        os.environ["XDG_STATE_HOME"] = str(shutil.copytree(self.disk, self.disk.with_name("copy")))
+        robots.append(self.start())
+        self.assert_waits(robots[-1], resumed=3)
+
+        # The process on the copy may begin to move, so the original's notes are out of date.
+        robots[-2].kill()
+        os.environ["XDG_STATE_HOME"] = str(self.disk)
+        self.assert_waits(self.start(), resumed=4)
+        self.assertEqual(collisions(robots), set())
+
+    def assert_waits(self, robot: Robot, resumed: int) -> None:
+        eventually(lambda: self.zone.task("a").resumed == resumed)
+        time.sleep(1.5)
+        self.assertEqual(robot.said, [])
 
     def test_a_worker_that_was_stopped_without_a_network_never_opens_a_session(self) -> None:
         self.enqueue(a=ENDLESS)

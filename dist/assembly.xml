@@ -37,6 +37,7 @@
         <include>find-jdk.sh</include>
         <include>java-options.sh</include>
         <include>launch.sh</include>
+        <include>node-cache.sh</include>
       </includes>
     </fileSet>
     <fileSet>

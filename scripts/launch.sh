@@ -5,6 +5,8 @@
 source "${BASH_SOURCE[0]%/*}/find-jdk.sh"
 # shellcheck source=scripts/java-options.sh
 source "${BASH_SOURCE[0]%/*}/java-options.sh"
+# shellcheck source=scripts/node-cache.sh
+source "${BASH_SOURCE[0]%/*}/node-cache.sh"
 
 # launch LAUNCHER LIB ARGUMENT...: becomes the JVM that runs the jars in LIB.
 launch() {
@@ -21,6 +23,12 @@ launch() {
   export LC_ALL=C.UTF-8
   unset LANGUAGE
   home=$(find_jdk java)
+  if [[ $* == warm-up && $lib != "${VIEWQ_FROZEN_LIB:-}" ]]; then
+    "$launcher" warm-up commands && exec "$launcher" warm-up nodes
+    return
+  fi
+  # Its temporary nodes must not take the real one's ports, log files or heap.
+  if [[ $* == 'warm-up nodes' ]]; then unset "${OPTION_VARIABLES[@]}"; fi
   read_options "${1:-}" || return
   settle_options
 
@@ -29,7 +37,10 @@ launch() {
   local lasting steady node_tuning
   set_lasting_options
   case ${1:-} in
-    node) tuning=("${node_tuning[@]}") ;;
+    node)
+      tuning=("${node_tuning[@]}")
+      use_node_cache "$home" "$lib" || return
+      ;;
     bench | demo | faults) tuning=("${lasting[@]}" -XX:MaxGCPauseMillis=15) ;;
     # A driver's pauses would count as its devices' waits.
     drive) tuning=("${lasting[@]}" "${steady[@]}" -XX:+UseZGC -XX:ErgoHeapSizeLimit=3g -XX:+PerfDisableSharedMem) ;;
@@ -38,12 +49,15 @@ launch() {
       -XX:ErgoHeapSizeLimit=384m -Dviewq.log=warn) ;;
     # The young generation fills whatever it is given. As a share, it fits any -Xmx.
     import) tuning=(-XX:+UseParallelGC -XX:-UsePerfData -XX:ErgoHeapSizeLimit=4g -XX:NewRatio=4) ;;
-    warm-up) tuning=("${brief[@]}" -XX:AOTCacheOutput="$cache.new") ;;
+    warm-up)
+      tuning=("${brief[@]}" -XX:ErgoHeapSizeLimit=384m)
+      if [[ ${2:-commands} == commands ]]; then tuning+=(-XX:AOTCacheOutput="$cache.new" "${PORTABLE_CACHE[@]}"); fi
+      ;;
     *)
       tuning=("${brief[@]}")
       # The JVM passes over a cache that another JDK made. That is not worth a complaint.
       if is_newer "$cache" "$lib"/*.jar && ! is_given "$SHARING_OPTIONS"; then
-        tuning+=(-XX:AOTCache="$cache" -Xlog:disable)
+        tuning+=(-XX:AOTCache="$cache" "${PORTABLE_CACHE[@]}" -Xlog:disable)
       fi
       ;;
   esac
@@ -87,11 +101,11 @@ launch() {
     --sun-misc-unsafe-memory-access=allow -Djava.library.path="$lib/native" "${tuning[@]}" "${words[@]}"
     "${overrides[@]}" -Dpicocli.disable.closures=true -Dviewq.launcher="$launcher" -Dviewq.typed="$0"
     -cp "${path#:}" io.viewq.cli.Viewq "$@")
-  if [[ $* == warm-up ]]; then
-    warm_up "$cache" "${java[@]}"
-  else
-    exec "${java[@]}"
-  fi
+  case $* in
+    warm-up | 'warm-up commands') warm_up "$cache" "${java[@]}" ;;
+    'warm-up nodes') make_node_cache "$home" "$lib" "${java[@]}" ;;
+    *) exec "${java[@]}" ;;
+  esac
 }
 
 # Sets lasting, steady and node_tuning: the JVM's options for processes that run for long.

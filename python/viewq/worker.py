@@ -1,10 +1,12 @@
 """A device's whole life, around one function that carries out a task."""
 
 import inspect
+import os
 import threading
 import time
 from collections.abc import Callable, Sequence
 
+from viewq.device_lock import DeviceLock
 from viewq.job import Job
 from viewq.outcome import PLAIN_HANDLER
 from viewq.records import Claim, Order
@@ -33,6 +35,8 @@ class Worker:
         heartbeat_s: float = 2.0,
         max_resumes: int = 3,
         on_completed: Callable[[Claim], object] = lambda _: None,
+        lock_directory: str | os.PathLike[str] | None = "",
+        serial: str = "",
     ) -> None:
         """Starts nothing yet.
 
@@ -43,10 +47,14 @@ class Worker:
             handler: carries out one task, on a thread of its own.
             concurrency: how many handlers run at once.
             order: with "priority", it claims the most urgent task of all the queues.
-            lease_ms: of each claim and renewal, which a reboot waits out. By default the queue's.
+            lease_ms: of each claim and renewal. By default the queue's.
             heartbeat_s: the longest time between renewals, which bring word of a cancel or a loss.
             max_resumes: a task that is still held after more restarts is requeued.
             on_completed: hears that the cluster has confirmed a completion. It must be quick.
+            lock_directory: for the file whose lock lets it resume at once after its program's
+                restart. By default ~/.local/state/viewq. With None it always waits out a lease.
+            serial: lets it resume at once after the device's reboot too. Read it from the hardware:
+                if a copied disk brings it to a second device, both may move for one task.
         """
         names = (queues,) if isinstance(queues, str) else tuple(queues)
         if not name or not names:
@@ -68,7 +76,7 @@ class Worker:
             max_resumes,
             on_completed,
         )
-        self._loop = WorkerLoop(zone, plan)
+        self._loop = WorkerLoop(zone, plan, DeviceLock(lock_directory, serial, zone.name, name))
         self._name = name
         self._has_started = False
 

@@ -14,6 +14,7 @@ from typing import TypeVar
 
 from viewq import background, clock
 from viewq.cancelling import Scope
+from viewq.device_lock import DeviceLock
 from viewq.errors import AccessError, OutcomeUnknownError, TaskError, ViewqError
 from viewq.job import Job, Tenure
 from viewq.outcome import LOG, UNWANTED, Completion, Return, outcome_of, refused
@@ -65,6 +66,7 @@ class _Held(Tenure):
         # Any other process that had the task. By the monotonic clock, which never jumps ahead.
         self.others_halt_by = -math.inf
         self.most_passed_on_ms = math.inf  # Of that wait, by its renewals.
+        self.alone_with: Claim | None = None  # As of when that was last shown.
         self.is_running = False
         self.calls = 0
         self.full_report: Scope | None = None  # While it is the only report under way.
@@ -97,7 +99,7 @@ class _Holdings:
 class WorkerLoop:
     """Calls and handlers run on other threads, which post what follows from their ends."""
 
-    def __init__(self, zone: Zone, plan: Plan) -> None:
+    def __init__(self, zone: Zone, plan: Plan, device_lock: DeviceLock) -> None:
         self.returned: Inbox[Exception | None] = Inbox()
         self.failure: Exception | None = None
         self.has_ended = False
@@ -105,6 +107,8 @@ class WorkerLoop:
         self._mistake: Exception | None = None  # Unlike a failure, it lets tasks be given back.
         self._zone = zone
         self._plan = plan
+        self._device_lock = device_lock
+        self._is_record_due = False
         self._posted: Inbox[Callable[[], None]] = Inbox()
         self._session: Session | None = None
         # All tries to open a session share a key, or each would count as a restart of the worker.
@@ -145,6 +149,8 @@ class WorkerLoop:
             self._fail(failure)
         if self._token_read is not None:
             self._token_read.cancel()
+        if not any(held.is_running for held in self._held):
+            self._device_lock.release(keeps_notes=self.has_left_tasks or bool(self._held))
         self.has_ended = True
         self.returned.put(self.failure or self._mistake)
 
@@ -168,6 +174,7 @@ class WorkerLoop:
     def _step(self, now: float) -> bool:
         """Begins all that is due, and returns whether the worker goes on."""
         self._held = [held for held in self._held if held.is_running or "lost" not in held.told]
+        self._consult_device_lock()
         self._is_unsure |= self._may_inherit and not (self._held or self._is_stopping)
         self._start_due_check(now)
         if self._claim is not None and (self._is_stopping or self._is_unsure):
@@ -190,6 +197,23 @@ class WorkerLoop:
         if self._claim is None and now >= self._claim_at and (room := self._room()) > 0:
             self._start_claim(session, room, now)
         return not self._is_stopping or self._calls > 0 or any(it.is_running for it in self._held)
+
+    def _consult_device_lock(self) -> None:
+        for held in self._held:
+            if held.wait_s() and self._device_lock.proves_alone_with(held.task):
+                held.others_halt_by = -math.inf
+                LOG.info("Task %r waits no longer: its process is gone.", held.task.id)
+        if self._is_record_due:
+            own = [held.alone_with for held in self._held if held.alone_with]
+            self._is_record_due = not self._device_lock.record(own)
+
+    def _note_alone(self, held: _Held, confirmed: Claim) -> None:
+        """Takes the claim as it was known before a call that has since succeeded.
+
+        A later read's count of openings could include another process's.
+        """
+        if not held.wait_s() and confirmed is not held.alone_with:
+            held.alone_with, self._is_record_due = confirmed, True
 
     def _find_out(self, session: Session | None, now: float) -> None:
         """The read waits only for calls that can claim, since a full disk may refuse a report."""
@@ -247,7 +271,8 @@ class WorkerLoop:
         wait_ms = min(1000 * held.wait_s(), held.most_passed_on_ms)
         lease_ms = int(max(held.lease_ms, wait_ms))
         renew = functools.partial(session.extend, held.task, lease_ms=lease_ms)
-        self._call(renew, lambda change: self._take_renewal(held, change, now), held, is_light=True)
+        take = functools.partial(self._take_renewal, held, held.task, now)
+        self._call(renew, take, held, is_light=True)
 
     def _may_start(self, held: _Held, now: float) -> bool:
         """The handler of a lost task may still be at the pallet that this one is for."""
@@ -298,9 +323,11 @@ class WorkerLoop:
             self._has_claimed = True
             self._held.append(held := _Held(task, task.lease_ms, is_begun=False))
             self._note_lease(held, asked_at)
+            self._note_alone(held, task)
 
-    def _take_renewal(self, held: _Held, change: Change, asked_at: float) -> None:
+    def _take_renewal(self, held: _Held, renewed: Claim, asked_at: float, change: Change) -> None:
         self._note_lease(held, asked_at)
+        self._note_alone(held, renewed)
         if change.cancel_requested:
             held.tell("cancelled")
 

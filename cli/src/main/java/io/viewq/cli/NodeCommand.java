@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.viewq.admin.CommandException;
 import io.viewq.admin.ExitCode;
 import io.viewq.admin.FileErrors;
+import io.viewq.cli.warmup.BackgroundWarmUp;
 import io.viewq.cluster.config.ConfigException;
 import io.viewq.cluster.config.NodeConfig;
 import io.viewq.cluster.config.NodeFile;
@@ -62,6 +63,7 @@ final class NodeCommand implements Callable<Integer> {
             },
             "stop");
     Runtime.getRuntime().addShutdownHook(stopper);
+    BackgroundWarmUp.beginIfAsked();
     Thread.sleep(Long.MAX_VALUE);
     return ExitCode.OK.number();
   }

@@ -46,7 +46,8 @@ public final class FrozenRelease {
     Stream<String> options =
         Stream.of(Files.readString(Path.of("/proc/self/cmdline")).split("\0"))
             .skip(1)
-            .takeWhile(word -> !word.equals("-cp"));
+            .takeWhile(word -> !word.equals("-cp"))
+            .filter(word -> !word.startsWith("-XX:AOTCache=")); // It has this release's classes.
     List<String> command = command(options.toList(), "", "io.viewq.cli.Viewq", arguments);
     closeFilesOnExec();
     try (Arena arena = Arena.ofConfined()) {

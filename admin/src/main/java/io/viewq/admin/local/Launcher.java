@@ -72,6 +72,11 @@ public record Launcher(List<String> command, Map<String, String> environment) {
     return new Launcher(command, changed);
   }
 
+  /** The same for one option, which may have spaces and quotation marks. */
+  public Launcher withJavaOption(String option) {
+    return withJavaOptions("'" + option.replace("'", "'\"'\"'") + "'");
+  }
+
   /** Has this build write a cluster like that one, under an id of its own. */
   void init(Path directory, ClusterConfig like) throws IOException {
     Process init =

@@ -86,7 +86,10 @@ public final class LocalNode {
               .formatted(name(), address().port(), address().peerPort()));
     }
     Redirect output = Redirect.appendTo(log().toFile());
-    child = new Child(launcher.viewq("node", home.toString()).redirectOutput(output));
+    ProcessBuilder command = launcher.viewq("node", home.toString()).redirectOutput(output);
+    // A warm-up would disturb what is being tried or measured on this machine.
+    command.environment().put("VIEWQ_WARM_UP_AFTER", "never");
+    child = new Child(command);
   }
 
   /** Sends SIGKILL and waits for the process to end. */

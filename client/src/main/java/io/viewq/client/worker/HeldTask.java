@@ -19,6 +19,9 @@ final class HeldTask {
   /** By {@link LeaseClock#awake}, when any other process that had the task must have halted. */
   long othersHaltBy;
 
+  /** The claim as of when this process was last shown to be alone with it. */
+  @Nullable ClaimedTask aloneWith;
+
   /** How much of that wait its renewals pass on. */
   long mostPassedOnMillis = LeaseClock.NEVER;
 

@@ -3,7 +3,9 @@ package io.viewq.client.worker;
 import io.viewq.client.Zone;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimedTask;
+import java.nio.file.Path;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A worker's settings, as they were when it was built. */
 final class Plan {
@@ -14,6 +16,8 @@ final class Plan {
   final int concurrency;
   final long heartbeatMillis;
   final int maxResumes;
+  final @Nullable Path lockDirectory;
+  final String serial;
   final Consumer<ClaimedTask> onCompleted;
 
   Plan(Worker.Builder builder) {
@@ -24,6 +28,8 @@ final class Plan {
     concurrency = builder.concurrency;
     heartbeatMillis = builder.heartbeatMillis;
     maxResumes = builder.maxResumes;
+    lockDirectory = builder.lockDirectory;
+    serial = builder.serial;
     onCompleted = builder.onCompleted;
   }
 }

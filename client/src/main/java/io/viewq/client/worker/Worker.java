@@ -7,6 +7,7 @@ import io.viewq.client.Zone;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimOrder;
 import io.viewq.protocol.wire.ClaimedTask;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -92,6 +93,8 @@ public final class Worker {
     int concurrency = 1;
     long heartbeatMillis = 2_000;
     int maxResumes = 3;
+    @Nullable Path lockDirectory = DeviceLock.defaultDirectory();
+    String serial = "";
     Consumer<ClaimedTask> onCompleted = task -> {};
 
     private Builder(Zone zone, String name, List<String> queues, Handler handler) {
@@ -117,8 +120,8 @@ public final class Worker {
     }
 
     /**
-     * Sets the lease of each claim and renewal, which a reboot waits out. The default is the
-     * queue's.
+     * Sets the lease of each claim and renewal, which a successor without proof waits out. The
+     * default is the queue's.
      */
     public Builder lease(Duration lease) {
       long millis = LeaseClock.millisOf(lease);
@@ -139,6 +142,24 @@ public final class Worker {
     public Builder maxResumes(int restarts) {
       require(restarts >= 0, "maxResumes must be at least 0");
       maxResumes = restarts;
+      return this;
+    }
+
+    /**
+     * Sets where the worker keeps the file whose lock lets it resume at once after its program's
+     * restart. The default is {@code ~/.local/state/viewq}. With null it always waits out a lease.
+     */
+    public Builder lockDirectory(@Nullable Path directory) {
+      lockDirectory = directory;
+      return this;
+    }
+
+    /**
+     * Lets the worker resume at once after the device's reboot too. Read the number from the
+     * hardware: if a copied disk brings it to a second device, both may move for one task.
+     */
+    public Builder serial(String ofHardware) {
+      serial = ofHardware;
       return this;
     }
 

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CancellationException;
@@ -77,6 +78,8 @@ final class WorkerLoop {
   private final ExecutorService threads = Executors.newCachedThreadPool(WorkerLoop::daemon);
   private final Set<Thread> handlers = ConcurrentHashMap.newKeySet();
   private final List<HeldTask> held = new ArrayList<>();
+  private final DeviceLock deviceLock;
+  private boolean isRecordDue;
   private @Nullable Session session;
   private @Nullable DecidedOperation<?> claim;
   private @Nullable CompletableFuture<?> openingUnderWay;
@@ -110,6 +113,9 @@ final class WorkerLoop {
   WorkerLoop(Plan plan) {
     this.plan = plan;
     this.opening = plan.zone.openSession(plan.name);
+    List<String> names = Arrays.asList(plan.zone.name(), plan.name);
+    this.deviceLock =
+        new DeviceLock(plan.lockDirectory, DeviceLock.BOOT_ID, plan.serial, names, threads);
   }
 
   void stop(long graceMillis) {
@@ -132,6 +138,9 @@ final class WorkerLoop {
     }
     if (tokenRead != null) {
       tokenRead.cancel(/* mayInterruptIfRunning= */ false);
+    }
+    if (running() == 0) {
+      deviceLock.release(/* keepsNotes= */ hasLeftTasks || !held.isEmpty());
     }
     threads.shutdown();
     hasEnded = true;
@@ -162,6 +171,7 @@ final class WorkerLoop {
   /** Begins all that is due, and returns whether the worker goes on. */
   private boolean step(long now) {
     held.removeIf(task -> task.isLost() && !task.isRunning);
+    consultDeviceLock();
     isUnsure |= mayInherit && held.isEmpty() && !isStopping;
     if (now >= checkAt && !isStopping && !isUnsure) {
       if (held.isEmpty() && claim == null) {
@@ -200,6 +210,31 @@ final class WorkerLoop {
       startClaim(open, now);
     }
     return !isStopping || calls > 0 || running() > 0;
+  }
+
+  private void consultDeviceLock() {
+    for (HeldTask task : held) {
+      if (waitFor(task) > 0 && deviceLock.provesAloneWith(task.task)) {
+        task.othersHaltBy = 0;
+        Outcome.LOG.info("Task " + task.task.getId() + " waits no longer: its process is gone.");
+      }
+    }
+    if (isRecordDue) {
+      List<ClaimedTask> own = new ArrayList<>();
+      held.stream().map(task -> task.aloneWith).filter(Objects::nonNull).forEach(own::add);
+      isRecordDue = !deviceLock.record(own);
+    }
+  }
+
+  /**
+   * Takes the claim as it was known before a call that has since succeeded. A later read's count of
+   * openings could include another process's.
+   */
+  private void noteAlone(HeldTask task, ClaimedTask confirmed) {
+    if (waitFor(task) == 0 && !confirmed.equals(task.aloneWith)) {
+      task.aloneWith = confirmed;
+      isRecordDue = true;
+    }
   }
 
   /** The read waits only for calls that can claim, since a full disk may refuse a report. */
@@ -346,6 +381,7 @@ final class WorkerLoop {
     for (ClaimedTask each : claimed) {
       HeldTask task = new HeldTask(each, each.getLeaseMs());
       task.noteLease(askedAt, clock.now() + plan.heartbeatMillis);
+      noteAlone(task, each);
       held.add(task);
       hasClaimed = true;
     }
@@ -356,6 +392,7 @@ final class WorkerLoop {
       return;
     }
     task.renewAt = now + RETRY_MILLIS;
+    ClaimedTask renewed = task.task;
     Extend.Builder extend =
         Extend.newBuilder().setTask(task.task.getId()).setToken(task.task.getToken());
     // A shorter lease than the one that it waits out would let a third process start too soon.
@@ -368,6 +405,7 @@ final class WorkerLoop {
             task.tell(StopReason.CANCELLED);
           }
           task.noteLease(now, clock.now() + plan.heartbeatMillis);
+          noteAlone(task, renewed);
         });
   }
 

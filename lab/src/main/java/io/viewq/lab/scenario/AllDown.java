@@ -6,6 +6,7 @@ import io.viewq.lab.stage.Outage;
 import io.viewq.lab.stage.Script;
 import io.viewq.lab.stage.Stage;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -27,8 +28,17 @@ enum AllDown implements Script {
 
   @Override
   public void play(Stage stage) throws IOException, InterruptedException {
-    stage.startFleet();
     List<LocalNode> nodes = stage.cluster().nodes();
+    // Nodes in service do this by themselves after a minute. An earlier release has no such cache.
+    Process warmUp =
+        nodes
+            .getFirst()
+            .launcher()
+            .viewq("warm-up", "nodes")
+            .redirectOutput(Redirect.DISCARD)
+            .start();
+    stage.gauge("nodes have a warm-up's cache").count(warmUp.waitFor() == 0 ? 1 : 0);
+    stage.startFleet();
     stage.trials(
         trial -> {
           Outage outage = new Outage(stage, stage.fleet(), worstMillis, worstMillis);

@@ -1,0 +1,229 @@
+package io.viewq.client.worker;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.viewq.protocol.wire.ClaimedTask;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.nio.file.Paths;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Proves that the process which last had a task is gone, so that its lease need not be waited out.
+ *
+ * <p>A worker holds a lock on a file, and notes there each task for which no other process can be
+ * moving, with the number of sessions opened since its claim. Whoever gets that lock next, and
+ * finds the number higher by only its own opening, is alone with the task. Each note is a digest
+ * that also covers the kernel's boot and the file's inode, so a copy of the file proves nothing,
+ * and neither does a torn one.
+ *
+ * <p>It is for one thread, touches no file before the worker has a task, and fails only by giving
+ * no proof.
+ */
+final class DeviceLock {
+  static final Path BOOT_ID = Paths.get("/proc/sys/kernel/random/boot_id");
+
+  // A process loses its lock when it closes any descriptor of the file. So it opens none of a file
+  // that it has locked, and never closes one that it has opened all the same, as by another path.
+  private static final Set<Path> OPEN = ConcurrentHashMap.newKeySet();
+  private static final Set<RandomAccessFile> NEVER_CLOSED = ConcurrentHashMap.newKeySet();
+
+  private final Path bootId;
+  private final String serial;
+  private final String names;
+  private final Executor background;
+  private final AtomicBoolean isSyncQueued = new AtomicBoolean();
+
+  // Null if there is to be no lock.
+  private @Nullable Path path;
+  // Unlike a channel, an interrupt does not close it.
+  private @Nullable RandomAccessFile locked;
+  private String boot = "";
+  private String inode = "";
+  private String earlierBoot = "";
+  private Set<String> earlierNotes = Collections.emptySet();
+
+  DeviceLock(
+      @Nullable Path directory,
+      Path bootId,
+      String serial,
+      List<String> names,
+      Executor background) {
+    this.bootId = bootId;
+    this.serial = serial;
+    this.names = digest(names.toArray());
+    this.background = background;
+    // Python's locks are of another kind, which does not exclude this one.
+    this.path =
+        directory == null
+            ? null
+            : directory.resolve("java-" + this.names + ".lock").toAbsolutePath();
+  }
+
+  /** Returns the user's directory for such files, or null if there is none. */
+  static @Nullable Path defaultDirectory() {
+    String state = System.getenv("XDG_STATE_HOME");
+    try {
+      Path parent =
+          state == null || state.isEmpty()
+              ? Paths.get(System.getProperty("user.home", ""), ".local", "state")
+              : Paths.get(state);
+      return parent.isAbsolute() ? parent.resolve("viewq") : null;
+    } catch (InvalidPathException e) {
+      return null;
+    }
+  }
+
+  boolean provesAloneWith(ClaimedTask task) {
+    if (!task.hasEnqueuedAtMs() || acquire() == null) {
+      return false;
+    }
+    // On the same hardware, nothing outlives a boot. Within one, only the lock tells.
+    String place = earlierBoot.equals(boot) ? inode : serial;
+    return earlierNotes.contains(note(earlierBoot, place, task, task.getResumed() - 1));
+  }
+
+  /** Returns false if it should be tried again, since another process has the lock. */
+  boolean record(List<ClaimedTask> tasks) {
+    List<ClaimedTask> dated = new ArrayList<>(tasks);
+    // Without the time, another cluster could have a task with the same id and token.
+    dated.removeIf(task -> !task.hasEnqueuedAtMs());
+    RandomAccessFile file = dated.isEmpty() ? null : acquire();
+    if (file == null) {
+      return dated.isEmpty() || path == null;
+    }
+    StringBuilder text = new StringBuilder(boot);
+    for (ClaimedTask task : dated) {
+      text.append('\n').append(note(boot, inode, task, task.getResumed()));
+      if (!serial.isEmpty()) {
+        text.append('\n').append(note(boot, serial, task, task.getResumed()));
+      }
+    }
+    try {
+      file.seek(0);
+      file.write(text.toString().getBytes(ISO_8859_1));
+      file.setLength(text.length());
+    } catch (IOException e) {
+      // Earlier notes stay true.
+    }
+    if (!serial.isEmpty() && !isSyncQueued.getAndSet(true)) {
+      background.execute(() -> sync(file));
+    }
+    return true;
+  }
+
+  /** Call it only when no handler runs. */
+  void release(boolean keepsNotes) {
+    if (locked != null && path != null) {
+      try (RandomAccessFile unused = locked) {
+        if (!keepsNotes) {
+          Files.delete(path);
+        }
+      } catch (IOException e) {
+        // The notes stay, and are true.
+      }
+      OPEN.remove(path);
+    }
+    locked = null;
+    path = null;
+  }
+
+  private String note(String ofBoot, String place, ClaimedTask task, int resumed) {
+    return digest(
+        ofBoot, place, names, task.getId(), task.getEnqueuedAtMs(), task.getToken(), resumed);
+  }
+
+  private @Nullable RandomAccessFile acquire() {
+    Path wanted = path;
+    if (locked == null && wanted != null && OPEN.add(wanted)) {
+      try {
+        locked = lock(wanted);
+      } catch (IOException | OverlappingFileLockException | SecurityException e) {
+        path = null;
+        Outcome.LOG.info("After a restart, this worker will wait out its leases: " + e);
+      }
+      if (locked == null) {
+        OPEN.remove(wanted);
+      }
+    }
+    return locked;
+  }
+
+  /** Returns null if another process has the lock. */
+  private @Nullable RandomAccessFile lock(Path wanted) throws IOException {
+    boot = new String(Files.readAllBytes(bootId), ISO_8859_1).trim();
+    Files.createDirectories(Objects.requireNonNull(wanted.getParent()));
+    wanted.toFile().createNewFile();
+    inode = inodeOf(wanted);
+    RandomAccessFile file = new RandomAccessFile(wanted.toFile(), "rw");
+    boolean staysOpen = false;
+    try {
+      if (file.getChannel().tryLock() != null && inode.equals(inodeOf(wanted))) {
+        byte[] text = new byte[(int) Math.min(file.length(), 1 << 24)];
+        file.readFully(text);
+        List<String> lines = Arrays.asList(new String(text, ISO_8859_1).split("\n", -1));
+        earlierBoot = lines.get(0);
+        earlierNotes = new HashSet<>(lines);
+        staysOpen = true;
+      }
+      return staysOpen ? file : null;
+    } catch (OverlappingFileLockException e) {
+      staysOpen = NEVER_CLOSED.add(file);
+      throw e;
+    } finally {
+      if (!staysOpen) {
+        file.close();
+      }
+    }
+  }
+
+  private static String inodeOf(Path file) throws IOException {
+    Object key = Files.readAttributes(file, BasicFileAttributes.class).fileKey();
+    if (key == null) {
+      throw new IOException(file + " has no inode");
+    }
+    return "inode " + key;
+  }
+
+  /** The notes must outlive a power cut, and a slow disk must not hold up a renewal. */
+  private synchronized void sync(RandomAccessFile file) {
+    isSyncQueued.set(false);
+    try {
+      file.getFD().sync();
+    } catch (IOException e) {
+      // A note that is lost costs only the wait.
+    }
+  }
+
+  private static String digest(Object... parts) {
+    try {
+      MessageDigest sha = MessageDigest.getInstance("SHA-256");
+      for (Object part : parts) {
+        String text = part.toString();
+        sha.update((text.length() + ":" + text).getBytes(UTF_8));
+      }
+      return Base64.getUrlEncoder().encodeToString(Arrays.copyOf(sha.digest(), 18));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every Java has SHA-256", e);
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package io.viewq.client.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.protocol.wire.ClaimedTask;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DeviceLockTest {
+  private static final ClaimedTask CLAIMED =
+      ClaimedTask.newBuilder().setId("a").setToken(5).setEnqueuedAtMs(9).build();
+  private static final ClaimedTask RESUMED = CLAIMED.toBuilder().setResumed(1).build();
+
+  @TempDir private Path scratch;
+
+  @Test
+  void aNoteCountsOnceItsLockIsFreeAndOnlyForTheNextOpening() throws IOException {
+    DeviceLock first = start("disk", "boot 1", "");
+    assertThat(first.record(List.of(CLAIMED))).isTrue();
+    DeviceLock second = start("disk", "boot 1", "");
+    assertThat(second.provesAloneWith(RESUMED)).isFalse();
+    assertThat(second.record(List.of(RESUMED))).isFalse();
+
+    first.release(/* keepsNotes= */ true);
+
+    assertThat(second.provesAloneWith(RESUMED)).isTrue();
+    assertThat(
+            Stream.of(
+                RESUMED.toBuilder().setResumed(2),
+                RESUMED.toBuilder().setToken(6),
+                RESUMED.toBuilder().setId("b"),
+                RESUMED.toBuilder().setEnqueuedAtMs(10)))
+        .noneMatch(other -> second.provesAloneWith(other.build()));
+    second.release(/* keepsNotes= */ false);
+    assertThat(scratch.resolve("disk")).isEmptyDirectory();
+  }
+
+  @Test
+  void aRebootNeedsTheSameSerial() throws IOException {
+    leaveNote("");
+    assertThat(proves("disk", "boot 2", "")).isFalse();
+
+    leaveNote("robot 1");
+    assertThat(proves("disk", "boot 2", "")).isFalse();
+    assertThat(proves("disk", "boot 2", "robot 2")).isFalse();
+    assertThat(proves("disk", "boot 2", "robot 1")).isTrue();
+  }
+
+  @Test
+  void aCopyOnTheSameRunningSystemIsNoProof() throws IOException {
+    leaveNote("robot 1");
+    try (Stream<Path> files = Files.list(scratch.resolve("disk"))) {
+      Path file = files.findFirst().orElseThrow();
+      Files.copy(file, Files.createDirectory(scratch.resolve("copy")).resolve(file.getFileName()));
+    }
+
+    assertThat(proves("copy", "boot 1", "robot 1")).isFalse();
+    assertThat(proves("disk", "boot 1", "robot 1")).isTrue();
+  }
+
+  @Test
+  void aDirectoryThatCannotBeMadeCostsOnlyTheProof() throws IOException {
+    Files.createFile(scratch.resolve("disk"));
+    leaveNote("");
+
+    assertThat(proves("disk", "boot 1", "")).isFalse();
+  }
+
+  private void leaveNote(String serial) throws IOException {
+    DeviceLock lock = start("disk", "boot 1", serial);
+    assertThat(lock.record(List.of(CLAIMED))).isTrue();
+    lock.release(/* keepsNotes= */ true);
+  }
+
+  private boolean proves(String directory, String boot, String serial) throws IOException {
+    DeviceLock lock = start(directory, boot, serial);
+    boolean isProved = lock.provesAloneWith(RESUMED);
+    lock.release(/* keepsNotes= */ true);
+    return isProved;
+  }
+
+  private DeviceLock start(String directory, String boot, String serial) throws IOException {
+    Path bootId = Files.writeString(scratch.resolve("boot_id"), boot);
+    return new DeviceLock(
+        scratch.resolve(directory), bootId, serial, List.of("dock", "robot"), Runnable::run);
+  }
+}

@@ -1,0 +1,90 @@
+"""What proves that a worker's predecessor is gone, and what does not."""
+
+import dataclasses
+import multiprocessing
+import shutil
+import tempfile
+import time
+import unittest
+import unittest.mock
+from datetime import datetime, timezone
+from pathlib import Path
+
+import viewq
+from viewq.device_lock import DeviceLock
+
+CLAIMED = viewq.Claim("a", "q", 0, 0, 1, 5, 9, enqueued_at=datetime.fromtimestamp(9, timezone.utc))
+RESUMED = dataclasses.replace(CLAIMED, resumed=1)
+
+
+class DeviceLockTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.scratch = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.enterContext(unittest.mock.patch("viewq.device_lock.BOOT_ID", self.scratch / "boot"))
+
+    def start(self, directory: str = "disk", boot: str = "1", serial: str = "") -> DeviceLock:
+        (self.scratch / "boot").write_text(boot)
+        return DeviceLock(self.scratch / directory, serial, "dock", "robot")
+
+    def leave_note(self, serial: str = "") -> None:
+        lock = self.start(serial=serial)
+        self.assertTrue(lock.record([CLAIMED]))
+        lock.release(keeps_notes=True)
+
+    def proves(self, directory: str = "disk", boot: str = "1", serial: str = "") -> bool:
+        lock = self.start(directory, boot, serial)
+        is_proved = lock.proves_alone_with(RESUMED)
+        lock.release(keeps_notes=True)
+        return is_proved
+
+    def test_a_note_counts_once_its_lock_is_free_and_only_for_the_next_opening(self) -> None:
+        first, second = self.start(), self.start()
+        first.record([CLAIMED])
+        self.assertFalse(second.proves_alone_with(RESUMED))
+        self.assertFalse(second.record([RESUMED]))
+
+        first.release(keeps_notes=True)
+
+        self.assertTrue(second.proves_alone_with(RESUMED))
+        for other in (
+            dataclasses.replace(RESUMED, resumed=2),
+            dataclasses.replace(RESUMED, token=6),
+            dataclasses.replace(RESUMED, id="b"),
+            dataclasses.replace(RESUMED, enqueued_at=datetime.now(timezone.utc)),
+        ):
+            self.assertFalse(second.proves_alone_with(other))
+        second.release(keeps_notes=False)
+        self.assertEqual(list((self.scratch / "disk").iterdir()), [])
+
+    def test_a_child_that_may_have_the_job_keeps_the_lock(self) -> None:
+        parent = self.start()
+        parent.record([CLAIMED])
+        child = multiprocessing.get_context("fork").Process(target=time.sleep, args=[600])
+        child.start()
+        self.addCleanup(child.kill)
+        parent.release(keeps_notes=True)
+        self.assertFalse(self.proves())
+
+        child.kill()
+        child.join()
+        self.assertTrue(self.proves())
+
+    def test_a_reboot_needs_the_same_serial(self) -> None:
+        self.leave_note()
+        self.assertFalse(self.proves(boot="2"))
+
+        self.leave_note("robot 1")
+        proofs = [self.proves(boot="2", serial=serial) for serial in ("", "robot 2", "robot 1")]
+        self.assertEqual(proofs, [False, False, True])
+
+    def test_a_copy_on_the_same_running_system_is_no_proof(self) -> None:
+        self.leave_note("robot 1")
+        shutil.copytree(self.scratch / "disk", self.scratch / "copy")
+
+        proofs = [self.proves(directory, serial="robot 1") for directory in ("copy", "disk")]
+        self.assertEqual(proofs, [False, True])
+
+    def test_a_directory_that_cannot_be_made_costs_only_the_proof(self) -> None:
+        (self.scratch / "disk").touch()
+        self.leave_note()
+        self.assertFalse(self.proves())
