@@ -25,7 +25,7 @@ class NodeCacheTest(unittest.TestCase):
 
     def start(self, until: str = " view ", *wrapper: str, **settings: str) -> bool:
         """Runs a node until its log has those words, and returns whether it has used a cache."""
-        command = [*wrapper, self.scratch / "bin/viewq", "node", self.scratch / "site/n1"]
+        command = [*wrapper, f"{self.scratch}/bin/viewq", "node", f"{self.scratch}/site/n1"]
         own = {"VIEWQ_JAVA_OPTS": "-Xmx256m", "CACHE_DIRECTORY": str(self.scratch / "spare")}
         own["PATH"] = f"{self.scratch}/bin:{os.environ['PATH']}"
         ends = until, "warm-up failed"
