@@ -23,6 +23,7 @@ class AlertsTest(unittest.TestCase):
                 viewq(*line.split(), "--worker", "robot", *access)
             eventually(lambda: "crash_looping_tasks{" in cluster.text("/metrics"))
             samples = re.findall(r"^(\w+)(\{.*\})? ", cluster.text("/metrics"), re.MULTILINE)
+        samples += self.samples_of_a_standby()
         exported = {name: set(re.findall(r'(\w+)="', labels)) for name, labels in samples}
         exported["up"] = set()
         exported.update({rule["record"]: {"site"} for rule in RULES if "record" in rule})
@@ -38,6 +39,12 @@ class AlertsTest(unittest.TestCase):
                 used = re.findall(r"\w+", grouped) + re.findall(r'(\w+)[=!][~=]?"', rule["expr"])
                 offered = ADDED_BY_PROMETHEUS.union(*(exported[name] for name in metrics))
                 self.assertLessEqual(set(used), offered)
+
+    def samples_of_a_standby(self) -> list[tuple[str, str]]:
+        with Cluster(2, "--sites", "e,w", "--replicas", "1", "--site-groups", "1") as cluster:
+            viewq("standby", "add", "w", "--at", "e", "--mbit", "1", "--cluster", cluster.directory)
+            eventually(lambda: "viewq_standby_lag_seconds{" in cluster.text("/metrics"))
+            return re.findall(r"^(viewq_standby\w+)(\{.*\})? ", cluster.text("/metrics"), re.M)
 
     def test_rules_name_only_outcomes_and_verbs_that_exist(self) -> None:
         source = ROOT / "api/src/main/java/io/viewq/api/connection/Verb.java"

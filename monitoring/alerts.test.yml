@@ -569,3 +569,29 @@ tests:
             exp_annotations:
               summary: "Zones at a were recovered or restored, and give out no task until 'viewq resume'."
       - { alertname: ViewqQuarantined, eval_time: 8m }
+
+  - name: one keeper of a standby stops, and later the other falls behind and is lost
+    interval: 1m
+    input_series:
+      - { series: 'viewq_standby_keepers{job="viewq", instance="n1", site="a"}', values: 2x40 }
+      - { series: 'viewq_standby_lag_seconds{job="viewq", instance="n4", site="a"}', values: 0+60x40 }
+      - { series: 'viewq_standby_lag_seconds{job="viewq", instance="n5", site="a"}', values: 0x9 90x9 0x4 stale }
+      - { series: 'viewq_standby_missing_groups{job="viewq", instance="n4", site="a"}', values: 0x40 }
+      - { series: 'viewq_standby_missing_groups{job="viewq", instance="n5", site="a"}', values: 0x24 stale }
+      - { series: 'viewq_standby_stopped_groups{job="viewq", instance="n4", site="a"}', values: 8x40 }
+    alert_rule_test:
+      - alertname: ViewqStandbyKeeperStopped
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: { job: viewq, instance: n4, site: a, severity: warning }
+            exp_annotations:
+              summary: "n4 takes nothing more for the standby of a."
+      - { alertname: ViewqStandbyBehind, eval_time: 14m }
+      - alertname: ViewqStandbyBehind
+        eval_time: 16m
+        exp_alerts: &behind
+          - exp_labels: { job: viewq, site: a, severity: warning }
+            exp_annotations:
+              summary: "The standby of a is over a minute behind, or cannot be scraped."
+      - { alertname: ViewqStandbyBehind, eval_time: 22m }
+      - { alertname: ViewqStandbyBehind, eval_time: 32m, exp_alerts: *behind }

@@ -103,6 +103,24 @@ groups:
         annotations:
           summary: "No node of {{ $labels.site }} can be scraped. It may be cut off and working, or down."
 
+      - alert: ViewqStandbyBehind
+        # A keeper that has only just begun has a short lag, and nothing to show for it.
+        expr: |
+          group by (job, site) (viewq_standby_keepers)
+          unless on (job, site)
+          (viewq_standby_lag_seconds <= 60 and viewq_standby_missing_groups == 0)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The standby of {{ $labels.site }} is over a minute behind, or cannot be scraped."
+
+      - alert: ViewqStandbyKeeperStopped
+        expr: viewq_standby_stopped_groups > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} takes nothing more for the standby of {{ $labels.site }}."
+
       - alert: ViewqNodeNotReady
         expr: viewq_ready == 0
         for: 15m

@@ -16,6 +16,7 @@ interface Overview {
   groups: GroupHealth[];
   directory: GroupHealth;
   sites?: Site[];
+  standbys?: StandbyHealth[];
   events: ViewEvent[];
 }
 
@@ -23,6 +24,18 @@ interface Site {
   site: string;
   nodes: string[];
   groups: number[];
+}
+
+type StandbyState = "unknown" | "stopped" | "copying" | "behind" | "current";
+
+interface StandbyHealth {
+  site: string;
+  host: string;
+  state: StandbyState;
+  lag_ms?: number;
+  groups: number;
+  whole_groups: number;
+  keepers: { node: string; state: StandbyState; problem: string }[];
 }
 
 interface Rates {

@@ -12,6 +12,7 @@ import { showRates } from "./rates.js";
 import { enableRelease } from "./release.js";
 import { enableSearch } from "./search.js";
 import { isSignedOut, signIn } from "./sign-in.js";
+import { showStandbys } from "./standbys.js";
 import { showTimeline } from "./timeline.js";
 import { showVerdict, verdictOn } from "./verdict.js";
 import { refreshWork } from "./work.js";
@@ -92,5 +93,6 @@ function showCluster(overview) {
   showRates(overview);
   showNodes(overview);
   showGroups(overview.groups, overview.sites ?? []);
+  showStandbys(overview.standbys ?? []);
   showTimeline(overview.events);
 }

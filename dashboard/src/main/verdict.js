@@ -3,6 +3,7 @@
 import { el, show } from "./dom.js";
 import { counted, number } from "./format.js";
 import { conditionOfGroup, conditionOfNode, RANK, siteOfGroup } from "./health.js";
+import { troublesOfStandbys } from "./standbys.js";
 
 /** @typedef {{tone: import("./dom.js").Tone, headline: string, detail: string, advice?: string}} Verdict */
 
@@ -12,12 +13,13 @@ const QUARANTINE_ADVICE =
   "Stop the robots, check the floor against the held tasks, and then run viewq resume.";
 
 /** @param {Overview} overview @returns {Verdict} */
-export function verdictOn({ groups, directory, nodes, sites = [] }) {
+export function verdictOn({ groups, directory, nodes, sites = [], standbys = [] }) {
   const ofNodes = troublesOf(nodes);
   const troubles = [
     ...troubleOfSites(groups, sites),
     ...(ofNodes.length > 0 ? ofNodes : troubleOfLinks(groups)),
     ...troubleOfDirectory(directory),
+    ...troublesOfStandbys(standbys).slice(0, MAX_NAMED),
   ];
   const { tone, headline } = verdictOnGroups(groups);
   const ready = nodes.filter((node) => node.vitals?.ready).length;

@@ -1033,6 +1033,23 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/Overview" } } }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/standbys:
+    get:
+      tags: [Inspection]
+      operationId: getStandbys
+      summary: Ask the nodes that keep copies of other sites how far behind they are
+      responses:
+        "200":
+          description: One entry for each site that has a standby.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [standbys]
+                properties:
+                  standbys: { $ref: "#/components/schemas/Standbys" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/node:
     get:
       tags: [Inspection]
@@ -1245,6 +1262,12 @@ paths:
                 sites:
                   description: Says that the caller will also copy the groups of sites and of splits. A cluster with any requires it.
                   type: [boolean, "null"]
+                copy:
+                  description: Freeze a standby's copy instead, once it has all that the site had acknowledged.
+                  type: [boolean, "null"]
+                stale:
+                  description: With `copy`, take it as it is.
+                  type: [boolean, "null"]
             example: {}
       responses:
         "200":
@@ -1265,6 +1288,7 @@ paths:
                   level: { type: integer, format: int32, description: "The group's, or 0 for the first." }
                   checksum: { type: integer, format: int64, description: "CRC-32C of the numbers above, each as 8 big-endian bytes, but without `splits` or `level` if that is 0." }
                   next: { type: string, description: The first chunk's cursor. }
+                  age_ms: { type: integer, format: int64, description: "With `stale`, how long ago the copy last had all that was acknowledged. Otherwise 0." }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/node/chunks/{cursor}:
@@ -1332,6 +1356,8 @@ paths:
         | `move_zones` | `zones: [NAME]`, `site?`. Refused if a disk lacks room for the copy or, without `force`, if a node that needs one is silent |
         | `split` | `group`; `earlier?`, how often it has been halved before; `salt?`, which picks the half; `acknowledge?`, which marks it until an `acknowledge_split`. Likewise |
         | `acknowledge_split` | `child` |
+        | `add_standby` | `site`, `host`, `mbit`, `replicas?` |
+        | `remove_standby` | `site`. It deletes the copies even if they are the site's last |
         | `revoke` | `tokens: [ID]` |
         | `remind` | `map`, an older one with nodes, sites, splits or revocations that a recovery has lost |
         | `adopt` | `map`. Likewise, even if recovered groups must give up zones that they have served since |
@@ -1963,6 +1989,7 @@ components:
                   added: { type: integer, format: int64, description: "The version that added it, if any did." }
                   kept_zones: { type: object, description: The group of each zone that stayed outside. }
                   last_number: { type: integer, format: int64, description: Its positions and claim tokens begin above this. }
+                  standby: { type: object, description: "Its `host`, `mbit` and `nodes`. While copies move, also the `former` nodes and the `awaited` ones." }
             planned_sites:
               description: Those that have been added, and have no groups yet.
               type: array
@@ -2011,6 +2038,31 @@ components:
                   founded: { type: boolean, description: Whether it has ever served. }
                   grant: { type: object, description: The last era that the directory has granted it for a recovery or restore. }
             revoked: { type: array, items: { type: string } }
+    Standbys:
+      type: array
+      items:
+        type: object
+        required: [site, host, mbit, state, groups, whole_groups, keepers]
+        properties:
+          site: { type: string }
+          host: { type: string, description: The site that keeps the copies. }
+          mbit: { type: integer, format: int32 }
+          state: { type: string, description: "`current`, `behind`, `copying`, `stopped`, or `unknown` if no keeper has answered." }
+          lag_ms: { type: integer, format: int64, description: "Since it last held all that the site had acknowledged, or else was begun." }
+          groups: { type: integer, format: int32, description: How many it is to have. }
+          whole_groups: { type: integer, format: int32, description: How many it has. }
+          keepers:
+            description: The nodes that have the copies, the least lagging first.
+            type: array
+            items:
+              type: object
+              required: [node, state, problem]
+              properties:
+                node: { type: string }
+                state: { type: string }
+                lag_ms: { type: integer, format: int64 }
+                problem: { type: string, description: "Why it did not answer or is stopped, or empty." }
+
     Overview:
       allOf: [$ref: "#/components/schemas/Speaker"]
       required: [nodes, groups, directory, events]
@@ -2024,6 +2076,7 @@ components:
           $ref: "#/components/schemas/GroupHealth"
           description: The group that keeps the cluster's map.
         sites: { $ref: "#/components/schemas/Sites" }
+        standbys: { $ref: "#/components/schemas/Standbys" }
         events:
           description: View changes with one reason within 5 seconds; the last 100, newest first.
           type: array

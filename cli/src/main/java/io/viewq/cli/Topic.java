@@ -8,6 +8,7 @@ import io.viewq.cli.cluster.ClusterCommand;
 import io.viewq.cli.cluster.RenewCommand;
 import io.viewq.cli.cluster.RevokeCommand;
 import io.viewq.cli.cluster.SplitCommands;
+import io.viewq.cli.cluster.StandbyCommands;
 import io.viewq.cli.operate.CanStopCommand;
 import io.viewq.cli.operate.RecoverCommand;
 import io.viewq.cli.operate.StatusCommand;
@@ -47,6 +48,7 @@ enum Topic {
       CanStopCommand.class,
       ClusterCommand.class,
       SplitCommands.ZoneCommand.class,
+      StandbyCommands.class,
       BackupCommand.class,
       RestoreCommand.class,
       ResumeCommand.class,

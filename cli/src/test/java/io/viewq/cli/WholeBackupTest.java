@@ -121,7 +121,12 @@ class WholeBackupTest extends InProcessClusterScenario {
 
   private void backUpByOldMap() throws Exception {
     new BackupWriter(
-            backup, "", cluster.operator(), Instant.now(), new PrintWriter(Writer.nullWriter()))
+            backup,
+            "",
+            cluster.operator(),
+            Instant.now(),
+            new PrintWriter(Writer.nullWriter()),
+            List.of())
         .write(oldMap);
   }
 

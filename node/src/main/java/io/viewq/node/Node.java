@@ -248,6 +248,7 @@ public final class Node implements AutoCloseable {
     String listenHost = config.local(address.port()).getHostString();
     PrometheusRegistry metrics = NodeMetrics.of(host, router, storage, directory);
     NodeMetrics.addSetAside(metrics, setAside);
+    StandbyMetrics.addTo(metrics, host.copies().work(), directory::map);
     directory.every(SetAsideWatch.PERIOD_MILLIS, setAside::check);
     if (revocations != null) {
       GroupProbe probe = newScout();

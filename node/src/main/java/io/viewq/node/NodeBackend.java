@@ -2,7 +2,10 @@ package io.viewq.node;
 
 import io.viewq.api.backend.Administration;
 import io.viewq.api.backend.Backend;
+import io.viewq.api.backend.Backend.ReplicaState;
+import io.viewq.api.backend.CopyState;
 import io.viewq.api.backend.DiskUse;
+import io.viewq.api.backend.FrozenCopy;
 import io.viewq.api.backend.NodeVersion;
 import io.viewq.api.backend.RecoveryOrder;
 import io.viewq.api.backend.RecoveryResult;
@@ -24,6 +27,7 @@ import io.viewq.loop.Scheduler;
 import io.viewq.loop.SharedBudget;
 import io.viewq.loop.SystemClock;
 import io.viewq.node.directory.Directory;
+import io.viewq.node.host.CopyFreezer;
 import io.viewq.node.host.CurrentSnapshot;
 import io.viewq.node.host.Host;
 import io.viewq.node.host.HostContext;
@@ -300,6 +304,21 @@ final class NodeBackend implements Backend {
         ? CompletableFuture.failedFuture(
             new IllegalStateException("This node has no replica of that group."))
         : CurrentSnapshot.of(hosted, bearer);
+  }
+
+  @Override
+  public List<CopyState> copies() {
+    return host.copies().work().copies();
+  }
+
+  @Override
+  public CompletableFuture<FrozenCopy> backUpCopy(int group, boolean mustBeCurrent) {
+    if (host.isFenced()) {
+      return CompletableFuture.failedFuture(new IllegalStateException("This node is fenced."));
+    }
+    return mustBeCurrent
+        ? CopyFreezer.whenCurrent(node, host.copies(), group, router::submit)
+        : CopyFreezer.asItIs(node, host.copies(), group);
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.viewq.admin.text.Terminal;
 import io.viewq.cluster.backup.BackupPoint;
 import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.cluster.config.Durations;
+import io.viewq.cluster.config.FirstSites;
 import io.viewq.node.backup.BackupSource;
 import io.viewq.node.backup.Parallel;
 import io.viewq.state.levels.Program;
@@ -21,8 +22,10 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
@@ -40,6 +43,7 @@ public record Backup(Path directory, Sums sums, Manifest manifest, Duration keep
    *
    * @param site the only one that was asked for, or empty
    * @param missing what it lacks of that which was asked for
+   * @param olderSites see {@link Manifest#olderSites}
    */
   public record Summary(
       String clusterId,
@@ -48,18 +52,37 @@ public record Backup(Path directory, Sums sums, Manifest manifest, Duration keep
       long bytes,
       String initOptions,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) String site,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Gap> missing) {
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Gap> missing,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Instant> olderSites) {
     public String inWords() {
       return Terminal.escape(
           String.format(
               Locale.ROOT,
-              "%scluster %s as of %s, %d groups, %,.1f MiB%s",
+              "%scluster %s as of %s, %d groups, %,.1f MiB%s%s",
               site.isEmpty() ? "" : "only the site " + site + " of ",
               clusterId,
               takenAt,
               groups,
               bytes / 1_048_576.0,
-              missing.isEmpty() ? "" : ", WITHOUT " + Gap.describe(missing)));
+              missing.isEmpty() ? "" : ", WITHOUT " + Gap.describe(missing),
+              olderSites.isEmpty() ? "" : ", BUT " + describe(olderSites) + ", from a standby"));
+    }
+
+    /** Returns the sites that were older than that when the backup began. */
+    public Map<String, Instant> sitesOlderThan(Duration age) {
+      Map<String, Instant> old = new TreeMap<>(olderSites);
+      old.values().removeIf(date -> Duration.between(date, takenAt).compareTo(age) <= 0);
+      return old;
+    }
+
+    public static String describe(Map<String, Instant> dates) {
+      return dates.entrySet().stream()
+          .map(
+              it ->
+                  (it.getKey().equals(FirstSites.NO_SITE) ? "some shared zones" : it.getKey())
+                      + " as of "
+                      + it.getValue())
+          .collect(joining(" and "));
     }
   }
 
@@ -171,7 +194,8 @@ public record Backup(Path directory, Sums sums, Manifest manifest, Duration keep
         sums.bytes(),
         initOptions(),
         manifest.site(),
-        manifest.gapsIn(manifest.site()));
+        manifest.gapsIn(manifest.site()),
+        manifest.olderSites());
   }
 
   public String initOptions() {

@@ -12,6 +12,7 @@ import io.viewq.admin.connect.Credentials;
 import io.viewq.admin.connect.DirectoryClient;
 import io.viewq.admin.text.SignalNotice;
 import io.viewq.admin.text.Terminal;
+import io.viewq.api.backend.StandbyHealth;
 import io.viewq.cluster.backup.BackupPoint;
 import io.viewq.protocol.Placements;
 import io.viewq.protocol.wire.ClusterMap;
@@ -35,9 +36,15 @@ import java.util.concurrent.ConcurrentHashMap;
  *
  * @param site the only one to copy, or empty for the whole cluster
  * @param err hears why a group or a site is missing
+ * @param standbys those that it may read from
  */
 public record BackupWriter(
-    Path target, String site, Credentials credentials, Instant began, PrintWriter err) {
+    Path target,
+    String site,
+    Credentials credentials,
+    Instant began,
+    PrintWriter err,
+    List<StandbyHealth> standbys) {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
   /** Begins with the groups of that map. */
@@ -59,7 +66,8 @@ public record BackupWriter(
     }
     ClusterMap unsplit = sources.map().toBuilder().clearSplitGroups().build();
     long keepEventsMillis = keepEventsMillis(sources);
-    Download download = new Download(sources, credentials);
+    StandbySources copies = new StandbySources(standbys);
+    Download download = new Download(sources, copies, credentials);
     try (Draft draft = new Draft(target);
         var _ = new SignalNotice(err, "no backup was written; delete " + draft.directory())) {
       // A group that changes sites meanwhile must not be missed by both of them unnoticed.
@@ -93,8 +101,12 @@ public record BackupWriter(
           gaps.add(new Gap(other, List.of()));
         }
       }
+      Map<String, Instant> dates =
+          copies.datesOfSites(began, contents, sources.map(), sources::siteOf);
+      dates.keySet().removeIf(name -> !isWanted(name));
       draft.publish(
-          Manifest.of(unsplit, began, contents, sitesWithoutGroups, keepEventsMillis, site, gaps));
+          Manifest.of(
+              unsplit, began, contents, sitesWithoutGroups, keepEventsMillis, site, gaps, dates));
       return Optional.empty();
     }
   }

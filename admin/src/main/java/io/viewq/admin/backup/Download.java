@@ -29,7 +29,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -54,22 +56,69 @@ final class Download implements Contents.Children {
   }
 
   private final Sources sources;
+  private final StandbySources standbys;
   private final Credentials credentials;
   private final Duration silence;
   private final Set<String> cededSites = new ConcurrentSkipListSet<>();
 
-  Download(Sources sources, Credentials credentials) {
-    this(sources, credentials, SILENCE);
+  Download(Sources sources, StandbySources standbys, Credentials credentials) {
+    this(sources, standbys, credentials, SILENCE);
   }
 
   Download(Sources sources, Credentials credentials, Duration silence) {
+    this(sources, new StandbySources(List.of()), credentials, silence);
+  }
+
+  private Download(
+      Sources sources, StandbySources standbys, Credentials credentials, Duration silence) {
+    this.standbys = standbys;
     this.sources = sources;
     this.credentials = credentials;
     this.silence = silence;
   }
 
-  /** Leaves no file of a group that it cannot copy. */
+  /**
+   * A standby that is current spares the site's uplink, and one that is behind is the last resort.
+   * It leaves no file of a group that it cannot copy.
+   */
   BackupPoint copy(int group, Path directory) throws IOException, InterruptedException, Unreached {
+    Optional<BackupPoint> current =
+        copyFromStandby(group, directory, /* mustBeCurrent= */ true, _ -> {});
+    if (current.isPresent()) {
+      return current.get();
+    }
+    try {
+      return copyFromReplica(group, directory);
+    } catch (Unreached e) {
+      StringJoiner problems = new StringJoiner(" ").add(String.valueOf(e.getMessage()));
+      return copyFromStandby(group, directory, /* mustBeCurrent= */ false, problems::add)
+          .orElseThrow(() -> new Unreached(problems.toString().strip()));
+    }
+  }
+
+  private Optional<BackupPoint> copyFromStandby(
+      int group, Path directory, boolean mustBeCurrent, Consumer<String> problems)
+      throws IOException, InterruptedException {
+    String ask = "{\"sites\": true, \"copy\": true, \"stale\": %b}".formatted(!mustBeCurrent);
+    for (NodeAddress node :
+        standbys.keepersOf(sources.siteOf(group), sources.map(), mustBeCurrent)) {
+      try {
+        return Optional.of(copy(group, Sources.addressOf(node), ask, directory));
+      } catch (NodeFailure e) {
+        Files.deleteIfExists(directory.resolve(GroupFile.nameOf(group)));
+        problems.accept("n" + node.getNumber() + ", of its standby: " + e.getMessage());
+        if (e.isAbsence() && mustBeCurrent) {
+          standbys.noteSilence(node);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private BackupPoint copyFromReplica(int group, Path directory)
+      throws IOException, InterruptedException, Unreached {
+    // The nodes of earlier releases, which have no sites, would refuse the field.
+    String ask = sources.map().getRevision() == 0 ? "{}" : "{\"sites\": true}";
     List<NodeAddress> failed = List.of();
     Instant deadline = Instant.MAX;
     while (true) {
@@ -81,7 +130,7 @@ final class Download implements Contents.Children {
       List<NodeAddress> absent = new ArrayList<>();
       for (NodeAddress node : nodes) {
         try {
-          return copy(group, Sources.addressOf(node), directory);
+          return copy(group, Sources.addressOf(node), ask, directory);
         } catch (NodeFailure e) {
           Files.deleteIfExists(directory.resolve(GroupFile.nameOf(group)));
           sources.noteFailure(node);
@@ -214,12 +263,11 @@ final class Download implements Contents.Children {
     return new DirectoryClient(sources.addresses(), credentials, PATIENCE);
   }
 
-  private BackupPoint copy(int group, Address node, Path directory)
+  private BackupPoint copy(int group, Address node, String ask, Path directory)
       throws IOException, InterruptedException, NodeFailure {
     try (GroupFile file = new GroupFile(directory, group);
         SourceConnection source = new SourceConnection(node, credentials, silence)) {
-      // The nodes of earlier releases, which have no sites, would refuse the field.
-      String ask = sources.map().getRevision() == 0 ? "{}" : "{\"sites\": true}";
+      Instant askedAt = Instant.now();
       JsonNode begun =
           Json.MAPPER.readTree(
               source
@@ -244,6 +292,9 @@ final class Download implements Contents.Children {
         file.add(chunk.body());
         if (chunk.body().length == 0) {
           check.end();
+          if (begun.path("age_ms").asLong(0) > 0) {
+            standbys.noteDate(group, askedAt.minusMillis(begun.path("age_ms").asLong()));
+          }
           return frozen;
         }
         check.add(chunk.body());

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -45,6 +46,8 @@ import tools.jackson.databind.JsonNode;
  *     added. 0.3.0 did not list them
  * @param site the only one that was asked for, or empty
  * @param missing all that it lacks, whether that was asked for or not
+ * @param olderSites in place of {@code takenAt}, the date of each site that has come from a standby
+ *     that was behind. A dash stands for the shared groups
  */
 public record Manifest(
     int version,
@@ -64,7 +67,9 @@ public record Manifest(
         List<String> sitesWithoutGroups,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) String site,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Gap> missing) {
+        List<Gap> missing,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<String, Instant> olderSites) {
   static final String FILE = "manifest.json";
 
   /** Earlier releases can read it. */
@@ -87,7 +92,8 @@ public record Manifest(
       List<String> sitesWithoutGroups,
       long keepEventsMs,
       String site,
-      List<Gap> missing) {
+      List<Gap> missing,
+      Map<String, Instant> olderSites) {
     int version;
     if (!missing.isEmpty() || map.getSitesList().stream().anyMatch(it -> it.getNodesCount() == 0)) {
       version = VERSION_WITH_GAPS;
@@ -110,7 +116,8 @@ public record Manifest(
         contents.splits(),
         sitesWithoutGroups,
         site,
-        missing);
+        missing,
+        olderSites);
   }
 
   /**

@@ -414,6 +414,21 @@ public final class Nodes implements AutoCloseable {
         .map(stamp -> Long.valueOf(stamp.substring(prefix.length())));
   }
 
+  /** Like {@link #askContact}, but returns nothing if the node's release lacks the page. */
+  <T> Optional<T> askContactIfKnown(String path, Class<T> page, Duration timeout) {
+    try {
+      return Optional.of(
+          fetch(credentials.request(reached.contact(), path).timeout(timeout), page).join());
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof NoSuchPage) {
+        return Optional.empty();
+      }
+      throw new CommandException(
+          ExitCode.UNAVAILABLE,
+          "%s did not answer %s (%s)".formatted(reached.contact(), path, describe(e)));
+    }
+  }
+
   /** Asks the node that the command has reached for a page that any node can give. */
   <T> T askContact(String path, Class<T> page, Duration timeout) {
     return askAt(List.of(reached.contact()), path, page, timeout).getFirst();

@@ -90,7 +90,8 @@ class DownloadTest {
         "/", call -> answerOnceAs("n" + (connections.getAndIncrement() % 2 + 1), call));
     ClusterMap map = startAs(1, balancer);
 
-    Download download = new Download(new Sources(map, _ -> map), Credentials.NONE);
+    Download download =
+        new Download(new Sources(map, _ -> map), new StandbySources(List.of()), Credentials.NONE);
     assertThat(download.copy(0, directory)).isEqualTo(FROZEN);
   }
 

@@ -161,6 +161,20 @@ public interface Backend {
    */
   CompletableFuture<Snapshot> backUp(int group, Optional<Bearer> bearer);
 
+  /** Returns the copies that this node keeps for other sites' standbys. */
+  default List<CopyState> copies() {
+    return List.of();
+  }
+
+  /**
+   * Freezes one of those. It fails with a message for the operator if there is no whole one.
+   *
+   * @param mustBeCurrent whether it must have all that was acknowledged before this call
+   */
+  default CompletableFuture<FrozenCopy> backUpCopy(int group, boolean mustBeCurrent) {
+    return CompletableFuture.failedFuture(new IllegalStateException("This node keeps no copies."));
+  }
+
   /** Counts the splits that this node's replica of the group, and its ancestors, have applied. */
   default int splitsOf(int group) {
     return 0;

@@ -26,7 +26,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -49,10 +48,31 @@ final class BackupPages {
 
   private static final String BYTES = "Content-Type: application/octet-stream\r\n";
 
-  private static final Shape<AtomicBoolean> READER =
-      Shape.<AtomicBoolean>empty().optional("sites", (knows, json) -> knows.set(json.bool()));
+  private static final Shape<Asked> READER =
+      Shape.<Asked>empty()
+          .optional("sites", (asked, json) -> asked.knowsSites = json.bool())
+          .optional("copy", (asked, json) -> asked.wantsCopy = json.bool())
+          .optional("stale", (asked, json) -> asked.takesStale = json.bool());
 
-  private record Parked(int group, Snapshot snapshot, long sinceMillis, boolean isUnread) {}
+  private static final class Asked {
+    boolean knowsSites;
+    boolean wantsCopy;
+    boolean takesStale;
+  }
+
+  /** What is to be frozen. */
+  enum Source {
+    REPLICA,
+    CURRENT_COPY,
+    ANY_COPY
+  }
+
+  /** Says whether a reader's token is still good: the group, or for a copy the directory. */
+  private interface Judge {
+    CompletableFuture<?> check(Bearer bearer);
+  }
+
+  private record Parked(Judge judge, Snapshot snapshot, long sinceMillis, boolean isUnread) {}
 
   private final Backend backend;
   private final Clock clock;
@@ -71,13 +91,16 @@ final class BackupPages {
   }
 
   /** A release that knows no sites would copy the shared groups, and call that a whole backup. */
-  void requireFitReader(byte[] body) throws InvalidRequestException {
-    boolean knowsSites = JsonBody.read(body, READER, new AtomicBoolean()).get();
+  Source readRequest(byte[] body) throws InvalidRequestException {
+    Asked asked = JsonBody.read(body, READER, new Asked());
     ClusterMap map = backend.clusterMap();
-    if (!knowsSites && map.getSitesCount() + map.getSplitGroupsCount() > 0) {
+    if (!asked.knowsSites && map.getSitesCount() + map.getSplitGroupsCount() > 0) {
       throw InvalidRequestException.invalid(
           "This cluster has sites or moved zones, whose groups a viewq before 0.3.0 would leave out. Back it up with a later one.");
     }
+    return !asked.wantsCopy
+        ? Source.REPLICA
+        : asked.takesStale ? Source.ANY_COPY : Source.CURRENT_COPY;
   }
 
   /**
@@ -87,7 +110,8 @@ final class BackupPages {
    * @param isOwnCommand whether the reader is {@code viewq backup} of 0.5.0 or later, to which such
    *     leftovers give way
    */
-  CompletableFuture<Response> begin(String group, Optional<Bearer> bearer, boolean isOwnCommand) {
+  CompletableFuture<Response> begin(
+      String group, Source source, Optional<Bearer> bearer, boolean isOwnCommand) {
     if (!group.matches("[0-9]{1,9}")) {
       return completedFuture(Errors.notFound("A group is a number. GET /v1/cluster lists them."));
     }
@@ -101,11 +125,34 @@ final class BackupPages {
       return completedFuture(Errors.of(ErrorCode.OVERLOADED, whyNoRoom(isOwnCommand)));
     }
     int number = Integer.parseInt(group);
+    if (source != Source.REPLICA) {
+      return beginAtCopy(number, source == Source.CURRENT_COPY, bearer);
+    }
     int splits = backend.splitsOf(number);
     return inTime(backend.backUp(number, bearer), Snapshot::close)
         .handle(
             (snapshot, failure) ->
                 failure == null ? begun(number, snapshot, splits) : failed(failure));
+  }
+
+  private CompletableFuture<Response> beginAtCopy(
+      int group, boolean mustBeCurrent, Optional<Bearer> bearer) {
+    // The group itself may be lost, and its copy may be from before a revocation.
+    Judge judge = token -> TokenCheck.atDirectory(token, backend, patience);
+    CompletableFuture<?> judged =
+        bearer.isEmpty() ? completedFuture(null) : judge.check(bearer.get());
+    return inTime(
+            judged.thenCompose(_ -> backend.backUpCopy(group, mustBeCurrent)),
+            late -> late.snapshot().close())
+        .handle(
+            (copy, failure) ->
+                failure != null
+                    ? failed(failure)
+                    : describe(
+                        BackupPoint.at(
+                            group, copy.snapshot().checkpoint(), copy.splits(), copy.level()),
+                        park(judge, copy.snapshot(), /* isUnread= */ true),
+                        copy.ageMillis()));
   }
 
   /**
@@ -121,9 +168,7 @@ final class BackupPages {
     Snapshot snapshot = parked.snapshot();
     CompletableFuture<Optional<byte[]>> next = snapshot.next();
     if (bearer.isPresent()) {
-      next =
-          next.thenCombine(
-              TokenCheck.at(parked.group(), bearer.get(), backend, patience), (chunk, _) -> chunk);
+      next = next.thenCombine(parked.judge().check(bearer.get()), (chunk, _) -> chunk);
     }
     return inTime(next, _ -> {})
         .handle(
@@ -137,7 +182,7 @@ final class BackupPages {
                 return new Response(HttpResponseStatus.OK, BYTES, new byte[0]);
               }
               return new Response(HttpResponseStatus.OK, BYTES, chunk.get())
-                  .with("Viewq-Next", park(parked.group(), snapshot, /* isUnread= */ false));
+                  .with("Viewq-Next", park(parked.judge(), snapshot, /* isUnread= */ false));
             });
   }
 
@@ -160,24 +205,29 @@ final class BackupPages {
     }
     BackupPoint frozen =
         BackupPoint.at(group, snapshot.checkpoint(), splits, backend.levelOf(group));
-    String next = park(group, snapshot, /* isUnread= */ true);
+    Judge judge = token -> TokenCheck.at(group, token, backend, patience);
+    return describe(frozen, park(judge, snapshot, /* isUnread= */ true), /* ageMillis= */ 0);
+  }
+
+  private static Response describe(BackupPoint frozen, String next, long ageMillis) {
     return Response.ok(
         json ->
-            json.put("group", group)
+            json.put("group", frozen.group())
                 .put("index", frozen.index())
                 .put("position", frozen.position())
                 .put("time_millis", frozen.timeMillis())
                 .put("digest", frozen.digest())
                 .put("era", frozen.era())
-                .put("splits", splits)
+                .put("splits", frozen.splits())
                 .put("level", frozen.level())
                 .put("checksum", frozen.checksum())
-                .put("next", next));
+                .put("next", next)
+                .put("age_ms", ageMillis));
   }
 
-  private String park(int group, Snapshot snapshot, boolean isUnread) {
+  private String park(Judge judge, Snapshot snapshot, boolean isUnread) {
     String cursor = HexFormat.of().toHexDigits(random.nextLong());
-    waiting.put(cursor, new Parked(group, snapshot, clock.monotonicMillis(), isUnread));
+    waiting.put(cursor, new Parked(judge, snapshot, clock.monotonicMillis(), isUnread));
     CompletableFuture.delayedExecutor(LIFE.toSeconds(), SECONDS).execute(() -> expire(cursor));
     return cursor;
   }

@@ -210,13 +210,14 @@ public final class HttpApi {
           (received, target) -> {
             gate.requireRevocations();
             target.allowOnly(List.of());
-            backups.requireFitReader(received.body());
+            BackupPages.Source source = backups.readRequest(received.body());
             return new HttpRoute.Pending(
                 actions.bounded(
                     received,
                     () ->
                         backups.begin(
                             path.getLast(),
+                            source,
                             gate.bearer(),
                             received.head().headers().get("User-Agent", "").startsWith("viewq/"))));
           });
@@ -238,6 +239,7 @@ public final class HttpApi {
       case "v1/node/doubt" ->
           new Endpoint(Permission.READ, HttpMethod.GET, (_, target) -> doubts.poll(target));
       case "v1/overview" -> monitoring(name, () -> pages.overview(token));
+      case "v1/standbys" -> monitoring(name, () -> pages.standbys(token));
       case "v1/node/report" -> monitoring(name, pages::report);
       case "v1/node" -> monitoring(name, pages::node);
       case "v1/node/disk" -> monitoring(name, pages::disk);

@@ -233,6 +233,10 @@ final class NodePages {
     return inTime(surveyor.overview(token), Response::encoded);
   }
 
+  CompletableFuture<Response> standbys(String token) {
+    return inTime(surveyor.standbys(token), Response::encoded);
+  }
+
   static Response bearer(TokenGrant grant, long latestIssueSecond) {
     List<String> allowed =
         Stream.of(Permission.values())

@@ -3,15 +3,22 @@ package io.viewq.api.http;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.viewq.api.backend.Backend;
+import io.viewq.cluster.security.RevocationText;
+import io.viewq.cluster.topology.MapChange;
+import io.viewq.cluster.topology.Proposal;
+import io.viewq.cluster.topology.ProposalResult;
+import io.viewq.cluster.topology.Topology;
 import io.viewq.protocol.Requests;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.service.Caller;
+import io.viewq.state.access.RevokedTokens;
 import io.viewq.state.validation.InvalidRequestException;
 import io.viewq.state.validation.ValidRequest;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +47,37 @@ final class TokenCheck implements Caller {
             backend, ValidRequest.ofNode(Requests.smallestReadOf(group).setBearer(bearer).build()));
     check.send();
     return check.taken.orTimeout(patience.toMillis(), MILLISECONDS);
+  }
+
+  /** The same, but the directory judges. */
+  static CompletableFuture<@Nullable Void> atDirectory(
+      Bearer bearer, Backend backend, Duration patience) {
+    CompletableFuture<@Nullable Void> taken = new CompletableFuture<>();
+    askDirectory(bearer, backend, taken);
+    return taken.orTimeout(patience.toMillis(), MILLISECONDS);
+  }
+
+  /** It answers a change that changes nothing with its present map. */
+  private static void askDirectory(
+      Bearer bearer, Backend backend, CompletableFuture<@Nullable Void> taken) {
+    var _ =
+        backend
+            .administration()
+            .propose(Proposal.of(new MapChange.Undrain(List.of())).asDryRun())
+            .whenCompleteAsync(
+                (verdict, _) -> {
+                  if (!(verdict instanceof ProposalResult.Accepted(Topology map))) {
+                    if (!taken.isDone()) {
+                      SOON.execute(() -> askDirectory(bearer, backend, taken));
+                    }
+                  } else if (RevocationText.readAll(map.revoked()).includes(bearer)) {
+                    taken.completeExceptionally(
+                        new InvalidRequestException(
+                            ErrorCode.UNAUTHENTICATED, RevokedTokens.MESSAGE));
+                  } else {
+                    taken.complete(null);
+                  }
+                });
   }
 
   private void send() {

@@ -1,5 +1,7 @@
 package io.viewq.api.survey;
 
+import io.viewq.api.backend.StandbyHealth;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a survey knows of one node. */
@@ -11,6 +13,14 @@ sealed interface Finding {
 
   /** A report, and the rates since the one before it if the same process made that. */
   record Reported(SurveyReport report, @Nullable Traffic rates) implements Finding {}
+
+  default StandbyHealth.Word asKeeper() {
+    return switch (this) {
+      case Unasked _ -> new StandbyHealth.Word(List.of(), "not asked yet");
+      case Failed(String problem) -> new StandbyHealth.Word(List.of(), problem);
+      case Reported(SurveyReport report, _) -> new StandbyHealth.Word(report.copies(), "");
+    };
+  }
 
   default Finding followedBy(SurveyReport next) {
     return new Reported(

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toMap;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.viewq.api.backend.NodeVersion;
 import io.viewq.api.backend.SiteSummary;
+import io.viewq.api.backend.StandbyHealth;
 import io.viewq.cluster.config.Address;
 import io.viewq.cluster.topology.Links;
 import io.viewq.group.NodeId;
@@ -26,6 +27,7 @@ record Overview(
     List<GroupHealth> groups,
     GroupHealth directory,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<SiteSummary> sites,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<StandbyHealth> standbys,
     List<Timeline.Event> events) {
 
   /** Requests and refusals a second, and how long the requests took. */
@@ -82,6 +84,7 @@ record Overview(
             findings,
             links),
         SiteSummary.allIn(map),
+        roles.standbys().apply(node -> findings.apply(node.toString()).asKeeper()),
         Timeline.of(reported.stream().flatMap(found -> found.report().changes().stream()), groups));
   }
 

@@ -74,7 +74,8 @@ final class Reporter {
             .sorted(comparingLong(SurveyReport.Change::atMs).reversed())
             .limit(MAX_CHANGES)
             .toList(),
-        backend.version());
+        backend.version(),
+        backend.copies());
   }
 
   private long gauge(String name) {

@@ -1,5 +1,6 @@
 package io.viewq.api.survey;
 
+import io.viewq.api.backend.StandbyHealth;
 import io.viewq.cluster.topology.Member;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
@@ -7,14 +8,23 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
  * What the cluster's map says of its nodes, beyond what clients are told.
  *
  * @param directory the nodes that have its replicas
  * @param unusual the states of the nodes that are not simply active
+ * @param standbys judges those by what their keepers say
  */
-record Roles(List<NodeId> directory, Map<NodeId, String> unusual) {
+record Roles(
+    List<NodeId> directory,
+    Map<NodeId, String> unusual,
+    Function<Function<NodeId, StandbyHealth.Word>, List<StandbyHealth>> standbys) {
+  Roles(List<NodeId> directory, Map<NodeId, String> unusual) {
+    this(directory, unusual, _ -> List.of());
+  }
+
   static Roles of(Topology topology) {
     Map<NodeId, String> unusual = new HashMap<>();
     for (Member member : topology.nodes()) {
@@ -24,7 +34,8 @@ record Roles(List<NodeId> directory, Map<NodeId, String> unusual) {
         unusual.put(member.node(), member.state().name().toLowerCase(Locale.ROOT));
       }
     }
-    return new Roles(topology.directoryReplicas(), unusual);
+    return new Roles(
+        topology.directoryReplicas(), unusual, words -> StandbyHealth.allIn(topology, words));
   }
 
   String stateOf(int node) {

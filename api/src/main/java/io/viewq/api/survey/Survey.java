@@ -2,10 +2,15 @@ package io.viewq.api.survey;
 
 import static java.util.stream.Collectors.toSet;
 
+import io.viewq.api.backend.StandbyHealth;
+import io.viewq.cluster.topology.Standbys;
+import io.viewq.cluster.topology.Topology;
+import io.viewq.group.NodeId;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.NodeAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
@@ -53,6 +58,23 @@ final class Survey {
     return latest.copy();
   }
 
+  /** Returns the body of {@code GET /v1/standbys}. It asks only their keepers, and all at once. */
+  CompletableFuture<byte[]> standbys(ClusterMap map, Topology topology, String token) {
+    Set<NodeId> keepers = Standbys.keepers(topology).collect(toSet());
+    Map<String, Finding> found = new ConcurrentHashMap<>();
+    return CompletableFuture.allOf(
+            map.getNodesList().stream()
+                .filter(node -> keepers.contains(new NodeId(node.getNumber())))
+                .map(node -> ask(map, node, token, found))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApplyAsync(
+            _ ->
+                StandbyHealth.allIn(
+                    topology,
+                    node -> found.getOrDefault(node.toString(), new Finding.Unasked()).asKeeper()))
+        .thenApply(standbys -> Json.MAPPER.writeValueAsBytes(Map.of("standbys", standbys)));
+  }
+
   private CompletableFuture<Void> round(ClusterMap map, String token) {
     List<NodeAddress> nodes = map.getNodesList();
     int first = nextTurn;
@@ -60,11 +82,12 @@ final class Survey {
     nextTurn = (first + count) % nodes.size();
     return CompletableFuture.allOf(
         IntStream.range(first, first + count)
-            .mapToObj(turn -> ask(map, nodes.get(turn % nodes.size()), token))
+            .mapToObj(turn -> ask(map, nodes.get(turn % nodes.size()), token, findings))
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  private CompletableFuture<Void> ask(ClusterMap map, NodeAddress node, String token) {
+  private CompletableFuture<Void> ask(
+      ClusterMap map, NodeAddress node, String token, Map<String, Finding> into) {
     String name = Overview.nameOf(node.getNumber());
     return asker
         .ask(node, token)
@@ -73,7 +96,7 @@ final class Survey {
                 failure == null
                     ? findingIn(report, map, name)
                     : new Finding.Failed(String.valueOf(failure.getMessage())))
-        .thenAccept(finding -> findings.put(name, finding));
+        .thenAccept(finding -> into.put(name, finding));
   }
 
   private Finding findingIn(SurveyReport report, ClusterMap map, String name) {

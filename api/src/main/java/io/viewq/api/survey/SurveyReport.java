@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import io.viewq.api.backend.CopyState;
 import io.viewq.api.backend.NodeVersion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param replicas with the directory's, whose number follows the last group's
  * @param changes the newest view changes that it has seen since it started
  * @param program absent from releases before 0.3.0
+ * @param copies those that it keeps for standbys
  */
 record SurveyReport(
     String clusterId,
@@ -27,10 +29,12 @@ record SurveyReport(
     List<String> suspected,
     List<Replica> replicas,
     List<Change> changes,
-    @Nullable NodeVersion program) {
+    @Nullable NodeVersion program,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<CopyState> copies) {
 
   SurveyReport {
     suspected = requireNonNullElse(suspected, List.of()); // Earlier releases do not say.
+    copies = requireNonNullElse(copies, List.of());
   }
 
   record Vitals(

@@ -63,6 +63,13 @@ public final class Surveyor implements AutoCloseable {
     return CompletableFuture.completedFuture(token).thenComposeAsync(this::join);
   }
 
+  /** Returns the standbys' condition as JSON, asking their keepers with a token that may. */
+  public CompletableFuture<byte[]> standbys(String token) {
+    return CompletableFuture.completedFuture(token)
+        .thenComposeAsync(
+            it -> survey.standbys(backend.clusterMap(), backend.administration().map().map(), it));
+  }
+
   /** Returns the disks of those of the nodes that answer, asking with a token that may. */
   public CompletableFuture<Map<NodeId, DiskUse>> disksOf(Set<NodeId> nodes, String token) {
     ClusterMap map = backend.clusterMap();

@@ -73,7 +73,13 @@ class BackupPagesTest {
     for (int i = 2; i < 16; i++) {
       begin();
     }
-    assertThat(pages.begin("0", Optional.empty(), false).join().status().code()).isEqualTo(429);
+    assertThat(
+            pages
+                .begin("0", BackupPages.Source.REPLICA, Optional.empty(), false)
+                .join()
+                .status()
+                .code())
+        .isEqualTo(429);
 
     nowMillis.addAndGet(60_000);
     begin();
@@ -93,12 +99,27 @@ class BackupPagesTest {
     for (int i = 1; i < 16; i++) {
       begin();
     }
-    assertThat(pages.begin("0", Optional.empty(), true).join().status().code()).isEqualTo(429);
+    assertThat(
+            pages
+                .begin("0", BackupPages.Source.REPLICA, Optional.empty(), true)
+                .join()
+                .status()
+                .code())
+        .isEqualTo(429);
     nowMillis.addAndGet(3_000);
 
-    assertThat(new String(pages.begin("0", Optional.empty(), false).join().body(), UTF_8))
+    assertThat(
+            new String(
+                pages.begin("0", BackupPages.Source.REPLICA, Optional.empty(), false).join().body(),
+                UTF_8))
         .contains("Use the release that the nodes run, viewq " + Program.CURRENT.version());
-    assertThat(pages.begin("0", Optional.empty(), true).join().status().code()).isEqualTo(200);
+    assertThat(
+            pages
+                .begin("0", BackupPages.Source.REPLICA, Optional.empty(), true)
+                .join()
+                .status()
+                .code())
+        .isEqualTo(200);
     assertThat(pages.read(inUse, Optional.empty()).join().status().code()).isEqualTo(200);
   }
 
@@ -106,9 +127,15 @@ class BackupPagesTest {
   void aGroupThatSplitsAsItIsFrozenMustBeAskedAgain() {
     whileFreezing = () -> splits.set(1);
 
-    assertThat(pages.begin("0", Optional.empty(), false).join().status().code()).isEqualTo(503);
+    assertThat(
+            pages
+                .begin("0", BackupPages.Source.REPLICA, Optional.empty(), false)
+                .join()
+                .status()
+                .code())
+        .isEqualTo(503);
 
-    Response again = pages.begin("0", Optional.empty(), false).join();
+    Response again = pages.begin("0", BackupPages.Source.REPLICA, Optional.empty(), false).join();
     assertThat(JsonMapper.shared().readTree(again.body()).required("splits").asInt()).isOne();
   }
 
@@ -126,7 +153,12 @@ class BackupPagesTest {
   @Test
   void aReaderThatKnowsNoLevelsFindsTheChecksumWrongAboveTheFirst() {
     JsonNode begun =
-        JsonMapper.shared().readTree(pages.begin("0", Optional.empty(), false).join().body());
+        JsonMapper.shared()
+            .readTree(
+                pages
+                    .begin("0", BackupPages.Source.REPLICA, Optional.empty(), false)
+                    .join()
+                    .body());
 
     assertThat(begun.required("checksum").asLong())
         .isEqualTo(BackupPoint.at(0, Checkpoint.ORIGIN, 0, 2).checksum())
@@ -139,7 +171,7 @@ class BackupPagesTest {
   }
 
   private String begin() {
-    Response begun = pages.begin("0", Optional.empty(), false).join();
+    Response begun = pages.begin("0", BackupPages.Source.REPLICA, Optional.empty(), false).join();
     assertThat(begun.status().code()).isEqualTo(200);
     return JsonMapper.shared().readTree(begun.body()).required("next").asString();
   }

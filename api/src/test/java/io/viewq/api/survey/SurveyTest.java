@@ -202,7 +202,8 @@ class SurveyTest {
                             group, replicasAreReady, 1, "n1", "a majority", false))
                 .toList(),
             List.of(),
-            /* program= */ null));
+            /* program= */ null,
+            /* copies= */ List.of()));
   }
 
   private static ClusterMap ring(int nodes, int groups) {

@@ -8,10 +8,14 @@ import io.viewq.admin.backup.BackupWriter;
 import io.viewq.admin.backup.Gap;
 import io.viewq.admin.backup.SourceConnection;
 import io.viewq.admin.connect.Reached;
+import io.viewq.admin.nodes.Nodes;
+import io.viewq.admin.nodes.StandbyPage;
+import io.viewq.api.backend.StandbyHealth;
 import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.NotEmpty;
 import io.viewq.cli.text.Output;
 import io.viewq.cluster.config.Address;
+import io.viewq.cluster.config.Durations;
 import io.viewq.group.NodeId;
 import io.viewq.protocol.Placements;
 import io.viewq.protocol.wire.ClusterMap;
@@ -24,6 +28,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -40,6 +45,7 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class BackupCommand implements Callable<Integer> {
   private static final Duration PROBE_PATIENCE = Duration.ofSeconds(2);
+  private static final Duration DEFAULT_MAX_AGE = Duration.ofMinutes(10);
 
   @Spec private CommandSpec spec;
 
@@ -58,6 +64,18 @@ public final class BackupCommand implements Callable<Integer> {
       description =
           "Only that site's zones. It needs no other site, so it works while that is cut off.")
   private Optional<String> site;
+
+  @Option(
+      names = "--max-age",
+      paramLabel = "DURATION",
+      description =
+          "Exit with 4 if a site that is out of reach has a standby that is further behind. The backup is still written. Default: 10m.")
+  private Optional<Duration> maxAge;
+
+  @Option(
+      names = "--no-standby",
+      description = "Read every group from its own site, as for a backup that is kept there.")
+  private boolean avoidsStandbys;
 
   @Mixin private WaivedSites waived;
   @Mixin private ClusterOptions cluster;
@@ -78,6 +96,10 @@ public final class BackupCommand implements Callable<Integer> {
   }
 
   private void check() throws IOException, InterruptedException {
+    if (maxAge.isPresent() || avoidsStandbys) {
+      throw CommandException.usage(
+          "--max-age and --no-standby are for a new backup, not for --check");
+    }
     Backup backup = Backup.open(target).check(waived.names());
     backup.requireWhole(
         site.orElse(backup.manifest().site()), waived.names(), ExitCode.UNAVAILABLE);
@@ -104,7 +126,12 @@ public final class BackupCommand implements Callable<Integer> {
     Instant began = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     Reached reached = cluster.reach(output);
     new BackupWriter(
-            target, site.orElse(""), reached.credentials(), began, spec.commandLine().getErr())
+            target,
+            site.orElse(""),
+            reached.credentials(),
+            began,
+            spec.commandLine().getErr(),
+            standbysOf(reached))
         .write(sourcesIn(reached));
     Backup.Summary written = Backup.open(target).summary();
     output.print(written, out -> out.printf("Wrote %s: %s.%n", target, written.inWords()));
@@ -113,6 +140,24 @@ public final class BackupCommand implements Callable<Integer> {
           ExitCode.UNAVAILABLE,
           "the backup is not whole: it lacks %s. Keep an earlier backup of that, and see 'viewq status'"
               .formatted(Gap.describe(written.missing())));
+    }
+    Duration limit = maxAge.orElse(DEFAULT_MAX_AGE);
+    Map<String, Instant> old = written.sitesOlderThan(limit);
+    if (!old.isEmpty()) {
+      throw new CommandException(
+          ExitCode.UNAVAILABLE,
+          "the backup is written, but has %s, which is more than %s old. That site gave nothing, and its standby is behind; see 'viewq status'"
+              .formatted(Backup.Summary.describe(old), Durations.format(limit)));
+    }
+  }
+
+  /** One address that stands for all nodes cannot choose a keeper. */
+  private List<StandbyHealth> standbysOf(Reached reached) {
+    if (avoidsStandbys || reached.tunnel().isPresent()) {
+      return List.of();
+    }
+    try (Nodes nodes = Nodes.of(reached)) {
+      return StandbyPage.askFor(nodes, output::warn);
     }
   }
 

@@ -1,10 +1,14 @@
 package io.viewq.cli.operate;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.viewq.admin.ExitCode;
 import io.viewq.admin.nodes.ForgottenNodes;
 import io.viewq.admin.nodes.Health;
 import io.viewq.admin.nodes.HiddenNodes;
 import io.viewq.admin.nodes.Nodes;
+import io.viewq.admin.nodes.StandbyPage;
+import io.viewq.api.backend.StandbyHealth;
 import io.viewq.cli.ClusterOptions;
 import io.viewq.cli.text.Output;
 import io.viewq.cluster.config.Address;
@@ -23,6 +27,11 @@ import picocli.CommandLine.Option;
 @SuppressWarnings("NullAway.Init") // Picocli sets the fields.
 public final class StatusCommand implements Callable<Integer> {
 
+  /** What {@code --json} prints. */
+  private record Result(
+      @JsonUnwrapped Health health,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<StandbyHealth> standbys) {}
+
   @Mixin private ClusterOptions cluster;
 
   @Option(names = "--groups", description = "List every group, with its sequencer.")
@@ -38,7 +47,8 @@ public final class StatusCommand implements Callable<Integer> {
       hidden.ifPresent(it -> output.warn(it.describe() + ". That report is shown."));
       Health health =
           hidden.map(it -> it.overview().asHealth()).orElseGet(() -> completed(surveyed, nodes));
-      output.print(health, out -> print(out, health));
+      Result result = new Result(health, StandbyPage.askFor(nodes, output::warn));
+      output.print(result, out -> print(out, result));
       nodes.taskFilesAt(surveyed.running()).forEach(this::warnOfTasks);
       ForgottenNodes.find(nodes, addressesThatAnswer(surveyed)).describe().forEach(output::warn);
       return (health.waiting().isEmpty() ? ExitCode.OK : ExitCode.UNAVAILABLE).number();
@@ -67,7 +77,8 @@ public final class StatusCommand implements Callable<Integer> {
     return usable.withLowDisks(nodes.withLowDisks(usable.running())).withoutCutOff();
   }
 
-  private void print(PrintWriter out, Health health) {
+  private void print(PrintWriter out, Result result) {
+    Health health = result.health();
     HealthText.summary(out, health);
     out.println();
     HealthText.nodes(out, health);
@@ -76,6 +87,10 @@ public final class StatusCommand implements Callable<Integer> {
       HealthText.eachGroup(out, health);
     } else {
       HealthText.likeGroups(out, health, health.groups(), health.directory());
+    }
+    if (!result.standbys().isEmpty()) {
+      out.println();
+      StandbyText.print(out, result.standbys());
     }
   }
 }

@@ -155,7 +155,7 @@ public final class Standbys {
   }
 
   /** Returns the nodes that keep any copies. */
-  static Stream<NodeId> keepers(Topology map) {
+  public static Stream<NodeId> keepers(Topology map) {
     return sitesOf(map).stream().flatMap(site -> requireNonNull(site.standby()).keepers().stream());
   }
 

@@ -1,0 +1,78 @@
+package io.viewq.node;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
+
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.viewq.api.backend.CopyState;
+import io.viewq.cluster.topology.Standbys;
+import io.viewq.cluster.topology.Topology;
+import io.viewq.node.standby.StandbyWork;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+
+/** A node's metrics of standbys. Their label {@code site} names the site that is copied. */
+final class StandbyMetrics {
+  private StandbyMetrics() {}
+
+  static void addTo(PrometheusRegistry registry, StandbyWork work, Supplier<Topology> maps) {
+    bySite(
+        registry,
+        "viewq_standby_keepers",
+        "The nodes that are to keep copies of that site's groups, by the cluster's map.",
+        () ->
+            Standbys.sitesOf(maps.get()).stream()
+                .collect(
+                    toMap(
+                        it -> it.name(),
+                        it -> (double) requireNonNull(it.standby()).nodes().size())));
+    bySite(
+        registry,
+        "viewq_standby_lag_seconds",
+        "Since this node's copies of that site last held all that it had acknowledged, or else were begun.",
+        () -> over(work, copy -> copy.lagMillis() / 1e3, Math::max));
+    bySite(
+        registry,
+        "viewq_standby_missing_groups",
+        "That site's groups of which this node has no whole copy yet.",
+        () -> over(work, copy -> copy.isWhole() ? 0 : 1, Double::sum));
+    bySite(
+        registry,
+        "viewq_standby_stopped_groups",
+        "This node's copies of that site that cannot get on. 'viewq status' says why.",
+        () -> over(work, copy -> copy.obstacle().isEmpty() ? 0 : 1, Double::sum));
+    CounterWithCallback.builder()
+        .name("viewq_standby_received_bytes_total")
+        .help("What this node has pulled across that site's uplink, compressed.")
+        .labelNames("site")
+        .callback(
+            sample ->
+                work.receivedBytes()
+                    .forEach((site, bytes) -> sample.call(bytes.doubleValue(), site)))
+        .register(registry);
+    GaugeWithCallback.builder()
+        .name("viewq_standby_spool_bytes")
+        .help("What spool/ holds for a standby that is behind.")
+        .callback(sample -> sample.call((double) work.spoolBytes()))
+        .register(registry);
+  }
+
+  private static Map<String, Double> over(
+      StandbyWork work, ToDoubleFunction<CopyState> value, BinaryOperator<Double> merge) {
+    return work.copies().stream().collect(toMap(CopyState::site, value::applyAsDouble, merge));
+  }
+
+  private static void bySite(
+      PrometheusRegistry registry, String name, String help, Supplier<Map<String, Double>> values) {
+    GaugeWithCallback.builder()
+        .name(name)
+        .help(help)
+        .labelNames("site")
+        .callback(sample -> values.get().forEach((site, value) -> sample.call(value, site)))
+        .register(registry);
+  }
+}
