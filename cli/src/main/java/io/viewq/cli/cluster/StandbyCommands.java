@@ -39,7 +39,7 @@ public final class StandbyCommands {
       boolean changed,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Settings standby) {}
 
-  private record Settings(String host, int mbit, List<String> keepers) {
+  record Settings(String host, int mbit, List<String> keepers) {
     static @Nullable Settings in(Topology map, String site) {
       return Standbys.of(map, site)
           .map(
