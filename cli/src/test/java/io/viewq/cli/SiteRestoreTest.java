@@ -86,6 +86,21 @@ class SiteRestoreTest extends InProcessClusterScenario {
   }
 
   @Test
+  void aMoveFromBeforeTheBackupIsNotMadeAgain() throws Exception {
+    String beforeMove = cursorOf("wh01-");
+    succeed(cluster.viewq("zone move wh01-c --site=wh02"));
+    List.of("wh01-a", "wh01-c").forEach(cluster::enqueue);
+    succeed(cluster.viewq("backup --site=wh01 " + backup));
+    cluster.crash(2);
+
+    restoreSite();
+
+    assertThat(eventsAfter("wh01-", beforeMove).get("events")).hasSize(2);
+    assertThat(cluster.get(4, "/v1/node/set-aside").get("groups")).isEmpty();
+    assertThat(cluster.get(4, "/v1/node/set-aside").get("under_way")).isEmpty();
+  }
+
+  @Test
   void aZoneThatHadMovedInIsRestoredAndALaterOneNeedsConsent() throws Exception {
     List.of("office", "yard").forEach(cluster::enqueue);
     succeed(cluster.viewq("zone move office --site=wh01"));

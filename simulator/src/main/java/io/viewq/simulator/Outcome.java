@@ -13,6 +13,7 @@ import io.viewq.simulator.core.Dice;
 import io.viewq.simulator.core.Trace;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.directory.DirectoryRun;
+import io.viewq.simulator.directory.SiteLossRun;
 import io.viewq.simulator.faults.Nemesis;
 import java.util.SortedMap;
 import java.util.stream.Stream;
@@ -39,6 +40,9 @@ public record Outcome(
   /** The seeds from this one on run the real directory, and lose it. */
   public static final long FIRST_SEED_WITH_DIRECTORY = 3_000_000_000L;
 
+  /** The seeds from this one on also run it, and lose a site instead. */
+  public static final long FIRST_SEED_WITH_SITE_LOSS = 3_500_000_000L;
+
   /** The seeds from this one on give sites standbys. */
   public static final long FIRST_SEED_WITH_STANDBYS = 4_000_000_000L;
 
@@ -49,7 +53,9 @@ public record Outcome(
     World world = new World(seed, printing);
     Throwable failure = null;
     try {
-      if (seed >= FIRST_SEED_WITH_DIRECTORY && seed < FIRST_SEED_WITH_STANDBYS) {
+      if (seed >= FIRST_SEED_WITH_SITE_LOSS && seed < FIRST_SEED_WITH_STANDBYS) {
+        new SiteLossRun(world).run();
+      } else if (seed >= FIRST_SEED_WITH_DIRECTORY && seed < FIRST_SEED_WITH_SITE_LOSS) {
         new DirectoryRun(world).run();
       } else {
         run(world, seed);

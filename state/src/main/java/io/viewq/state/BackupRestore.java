@@ -2,6 +2,7 @@ package io.viewq.state;
 
 import io.viewq.group.Checkpoint;
 import io.viewq.rows.Store;
+import io.viewq.rows.Table;
 import io.viewq.state.sessions.SessionTable;
 import io.viewq.state.tasks.EntryLimits;
 import io.viewq.state.tasks.TaskBoard;
@@ -26,6 +27,11 @@ public final class BackupRestore {
   public static void revive(
       Store store, Checkpoint seed, ZoneSet founded, int splitsMade, long keepFinishedMillis) {
     OwnedZones zones = zonesIn(store, founded);
+    // The new cluster has another key, so the revocations go. The zones and the level come back.
+    store.write(
+        seed,
+        rows ->
+            rows.deleteRange(Table.ROWS, RevocationTable.ROW.bytes(), new byte[] {(byte) 0xFF}));
     TaskBoard board = reviveTasks(store, seed, keepFinishedMillis);
     zones.revive(founded, splitsMade, board.eventsEnd());
     store.write(seed, zones::writeBack);

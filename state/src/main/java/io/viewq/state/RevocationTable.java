@@ -27,7 +27,7 @@ public final class RevocationTable {
   public static final long NO_ERA = -1;
 
   /** Its tag is clear of those of tasks and of sessions. */
-  private static final Key ROW = Key.tagged(0xF0).build();
+  static final Key ROW = Key.tagged(0xF0).build();
 
   private RevokedTokens revoked = RevokedTokens.NONE;
   private long completeEra = NO_ERA;

@@ -78,6 +78,8 @@ final class GroupMoves {
     List<Integer> idle =
         IntStream.range(0, groups.size())
             .filter(number -> groups.get(number).founded() && !splitting.contains(number))
+            // A newcomer's copy from before a reseating would keep the backup out of the recovery.
+            .filter(number -> !groups.get(number).owesEra())
             .filter(number -> groups.get(number).assignment().isSettled())
             .boxed()
             .sorted(

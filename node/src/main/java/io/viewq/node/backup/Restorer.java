@@ -20,6 +20,7 @@ import io.viewq.storage.StorageConfig;
 import io.viewq.storage.identity.Owner;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 
@@ -103,12 +104,23 @@ public final class Restorer {
   }
 
   private Checkpoint restore(int group, Store store) throws IOException {
-    ZoneSet zones = ZoneSets.first(map, group);
     BackupPoint frozen = backup.frozen(group);
     Restore rows = store.restore(frozen.checkpoint());
     backup.read(frozen.group(), chunk -> rows.write(chunk).join());
     rows.commit().join();
-    Checkpoint seed = frozen.seed(backup.takenAt()).checkpointFor(map.replicasOf(group));
+    return revive(store, group, frozen, backup.takenAt(), map, cluster);
+  }
+
+  /** Takes a store that holds a backup's rows to the point from which the group goes on. */
+  public static Checkpoint revive(
+      Store store,
+      int group,
+      BackupPoint frozen,
+      Instant takenAt,
+      Topology map,
+      ClusterConfig cluster) {
+    ZoneSet zones = ZoneSets.first(map, group);
+    Checkpoint seed = frozen.seed(takenAt).checkpointFor(map.replicasOf(group));
     long keepMillis = cluster.keepFinished().toMillis();
     if (map.isPublished()) {
       BackupRestore.reviveInOwnCluster(store, seed, zones, ZoneSets.wanted(map, group), keepMillis);

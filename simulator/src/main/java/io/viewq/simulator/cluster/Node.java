@@ -479,6 +479,13 @@ public final class Node {
     map = image.map;
   }
 
+  /** Gives a machine that has never run those stores, by group, as {@code viewq restore} does. */
+  public void fill(List<MemoryStore> restored) {
+    start(); // It makes the directory and its identity.
+    crash();
+    stores.putBack(restored);
+  }
+
   /** Kills the process and damages its disk. */
   public void flipBit() {
     diskToDamage().flipBit();

@@ -133,11 +133,16 @@ final class DirectoryStory {
 
   /** Mends the cuts. From soon after, nothing excuses a second owner. */
   void reunite() {
+    reunite(operator::stopNodesThatRefuseAll);
+  }
+
+  /** The same, where {@code stopRemoved} ends the nodes that no map will reach. */
+  void reunite(Runnable stopRemoved) {
     lastOfEachSide.addAll(owners.suspend());
     machines.reunite();
 
     machines.runFor(CONTACT_MILLIS);
-    operator.stopNodesThatRefuseAll();
+    stopRemoved.run();
     owners.allowSidesToDiffer(false);
     owners.resume();
     machines.runFor(10_000);

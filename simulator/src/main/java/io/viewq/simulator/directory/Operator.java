@@ -176,13 +176,38 @@ final class Operator {
     if (!waiting.isEmpty() && map.level() < EraGrant.LEVEL) {
       upgrade();
     }
-    for (int group : waiting) {
-      machines.world.trace().print("all", () -> "OPERATOR recovers group " + group);
-      if (machines.poll(RECOVERY_MILLIS, () -> recover(group))) {
-        machines.world.trace().reach("group recovered");
-      }
-    }
+    waiting.forEach(this::recoverGroup);
     resume();
+  }
+
+  /** Returns whether the group serves afterwards. It stays quarantined. */
+  boolean recoverGroup(int group) {
+    machines.world.trace().print("all", () -> "OPERATOR recovers group " + group);
+    boolean serves = machines.poll(RECOVERY_MILLIS, () -> recover(group));
+    if (serves) {
+      machines.world.trace().reach("group recovered");
+    }
+    return serves;
+  }
+
+  /** Returns the site's new machines, which have their files and have yet to start. */
+  List<Node> replaceSite(String site, int count) {
+    List<Node> heirs = machines.unused().stream().limit(count).toList();
+    Optional<Topology> made =
+        change(
+            new MapChange.ReplaceSite(
+                site,
+                map().stayingAt(site),
+                heirs.stream().map(it -> new MapChange.Newcomer(it.address(), "")).toList()));
+    if (made.isEmpty()) {
+      return List.of();
+    }
+    MapPage page = MapPage.of(cluster, made.get());
+    heirs.forEach(
+        it ->
+            it.install(
+                new NodeFiles(page.configAt(it.address(), Founders.of(cluster)), made, Set.of())));
+    return heirs;
   }
 
   /** Returns the nodes that know something which the directory lacks, with what they say. */
@@ -326,7 +351,7 @@ final class Operator {
     return replicas.stream().anyMatch(it -> it.status().serving());
   }
 
-  private List<ReplicaState> replicasOf(int group) {
+  List<ReplicaState> replicasOf(int group) {
     return seatsInReach(group).stream()
         .flatMap(node -> machines.answer(node.replicas()).orElse(List.of()).stream())
         .filter(replica -> replica.group() == group)
@@ -348,7 +373,7 @@ final class Operator {
     return isIn(map, node.machine());
   }
 
-  private static boolean isIn(Topology map, Node machine) {
+  static boolean isIn(Topology map, Node machine) {
     return map.find(machine.name())
         .filter(it -> it.address().equals(machine.address()))
         .isPresent();

@@ -15,5 +15,8 @@ final class KeyTags {
   static final int RUNNING = 0x8C;
   static final int CARRIED_SESSIONS = 0x8D;
 
+  /** Those from here on belong to the group's zones, revocations and level. */
+  static final int END = 0xF0;
+
   private KeyTags() {}
 }

@@ -310,10 +310,11 @@ public final class SessionTable {
     writtenBackMillis = nowMillis;
   }
 
-  /** Deletes all that any session table has stored, and nothing of the tasks. */
+  /** Deletes all that any session table has stored, and nothing else. */
   public static void dropAll(Changes changes) {
     for (Table table : Table.values()) {
-      changes.deleteRange(table, new byte[] {(byte) KeyTags.FORMAT}, new byte[] {(byte) 0xFF});
+      changes.deleteRange(
+          table, new byte[] {(byte) KeyTags.FORMAT}, new byte[] {(byte) KeyTags.END});
     }
   }
 
