@@ -10,8 +10,8 @@ import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gets the era for this replica's next flush from its host. An era is kept in memory only, and is
- * given up with the first view that follows. So no era begins twice, with two histories.
+ * Gets the era for this replica's next flush from its host. An era is kept in memory only, and
+ * serves for one flush. So no era begins twice, with two histories.
  */
 final class NextEra {
   private static final long ASK_AGAIN_MILLIS = 500;
@@ -33,11 +33,12 @@ final class NextEra {
    */
   @Nullable Era eraFor(Cut cut, Epoch newest) {
     Epoch logged = cut.log().end().epoch();
-    // A flush that failed has left promises in its era, and may be tried again there.
+    // The promises of a flush that failed may have carried an ordinary one into its era, unseen
+    // from here. And one that has waited for its flush may have been overtaken by a later grant.
+    long least = Math.max(local.location().leastEra(), cut.lineup().era() + 1);
     if (era != null
-        && era.number() >= newest.era()
-        && era.number() > logged.era()
-        && era.number() >= local.location().leastEra()) {
+        && era.number() > Math.max(newest.era(), logged.era())
+        && era.number() >= least) {
       return era;
     }
     era = null;
@@ -45,9 +46,7 @@ final class NextEra {
       Epoch highest = logged.isAfter(newest) ? logged : newest;
       ask(
           new Era.Request(
-              Math.max(
-                  highest.nextEra(local.environment().clock().wallMillis()),
-                  local.location().leastEra()),
+              Math.max(highest.nextEra(local.environment().clock().wallMillis()), least),
               cut.lineup().era(),
               local.environment().random().nextLong(),
               cut.cause() == Cause.RECOVERED));

@@ -4,6 +4,7 @@ import static io.viewq.simulator.script.Scenario.A;
 import static io.viewq.simulator.script.Scenario.B;
 import static io.viewq.simulator.script.Scenario.C;
 import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -205,6 +206,39 @@ final class EraScenariosTest extends SplitStory {
 
     assertThat(story.quarantineOf(0, A)).isEmpty();
     succeed(robot, C, Verbs.claim("kept", ofHours(1)));
+    story.finish();
+  }
+
+  @Test
+  void anEraInWhichOthersMayHaveServedSinceAFailedFlushIsNotBegun() {
+    leaveCBehind();
+    story.dismissCheckers();
+    story.node(A).switchPath();
+    story.node(B).switchPath();
+    story.start(A, B, C);
+    story.runFor(ofSeconds(3));
+    Interception wedges = story.intercept(packet -> packet.message() instanceof Message.Wedge);
+    story.node(C).recover(0, Consent.TO_NEWEST_LOG);
+    story.runUntil("the era is granted", () -> grantedEra() > 0);
+    story.runFor(ofMillis(100));
+    // The real disks hear of C's promise, and go on in its era. C hears nothing of that.
+    Interception toC = story.intercept(packet -> packet.to().equals(C));
+    story.crash(A, B);
+    story.runFor(ofSeconds(20));
+    story.node(A).switchPath();
+    story.node(B).switchPath();
+    story.start(A, B);
+    story.runFor(ofSeconds(5));
+    wedges.lift();
+    story.runUntil("A and B serve", () -> story.isReady(A) && story.isReady(B));
+    long served = story.node(A).delivered(0).view().orElseThrow().epoch().era();
+    assertThat(served).isEqualTo(grantedEra());
+
+    story.crash(A, B);
+    toC.lift();
+    recoverFromC();
+
+    assertThat(firstViews()).singleElement().matches(view -> view.epoch().era() > served);
     story.finish();
   }
 

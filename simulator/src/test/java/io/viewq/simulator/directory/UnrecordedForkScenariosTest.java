@@ -1,0 +1,106 @@
+package io.viewq.simulator.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.viewq.simulator.cluster.Node;
+import io.viewq.simulator.cluster.NodeFiles;
+import io.viewq.simulator.core.Trace;
+import io.viewq.simulator.core.World;
+import io.viewq.simulator.directory.DirectoryStory.OldCopies;
+import io.viewq.simulator.directory.SingleOwnerChecker.Written;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Node 6 forks a split's child while its map lags. Every node that knew of the split then goes back
+ * to an old disk, so no map can tell the recovered directory, which gives the number out again.
+ */
+final class UnrecordedForkScenariosTest {
+  private static final int SETTLE_MILLIS = 60_000;
+  private static final int CHILD = 3;
+
+  private final DirectoryStory story =
+      new DirectoryStory(
+          new World(1, Trace.Printing.NONE), 3, List.of("", DirectoryStory.FIRST_SITE), 3);
+  private final Machines machines = story.machines;
+  private final Operator operator = story.operator;
+
+  @ParameterizedTest
+  @CsvSource({"false, dock", "false, east-dock", "true, dock", "true, east-dock"})
+  void theOldChildNeverPassesForTheNewOne(boolean knowsOfTheCopying, String movedLater) {
+    loseTheSplit(knowsOfTheCopying);
+    Written task = awaitTaskIn(movedLater);
+
+    assertThat(operator.move(movedLater, DirectoryStory.FIRST_SITE)).isTrue();
+
+    assertThat(operator.awaitSettled(SETTLE_MILLIS)).isTrue();
+    machines.runFor(10_000);
+    assertThat(operator.map().zones().groupOf(movedLater)).isEqualTo(CHILD);
+    assertThat(operator.replicasOf(CHILD)).hasSize(3).allMatch(it -> it.status().ready());
+    assertThat(story.isServed(task)).isTrue();
+    story.finish();
+  }
+
+  private void loseTheSplit(boolean knowsOfTheCopying) {
+    machines.runFor(5_000);
+    OldCopies old = story.copy();
+    List<Node> others = List.of(machine(4), machine(5));
+    List<Node.Image> disks = others.stream().map(Node::image).toList();
+    List<NodeFiles> files = others.stream().map(Node::files).toList();
+    Node lagging = machine(6);
+    if (knowsOfTheCopying) {
+      machines.world.scheduler().afterMillis(1, () -> cutOnceItKnows(lagging));
+    } else {
+      lagging.setCutFromRegistry(true);
+    }
+    machines.await(
+        "the child serves",
+        SETTLE_MILLIS,
+        () -> operator.move("east-dock", "") && operator.map().showsFounded(CHILD));
+    machines.runFor(5_000);
+    assertThat(lagging.running().orElseThrow().map().decidedSplits()).isEmpty();
+    assertThat(lagging.image().stores().get(CHILD).checkpoint().index()).isPositive();
+
+    lagging.crash();
+    story.forget(old, Set.of());
+    for (int i = 0; i < others.size(); i++) {
+      others.get(i).install(files.get(i));
+      others.get(i).rollBack(disks.get(i));
+      others.get(i).reboot();
+      others.get(i).start();
+    }
+    var _ = story.owners.suspend();
+    machines.reunite();
+    machines.runFor(15_000);
+    story.recoverGroups();
+    lagging.setCutFromRegistry(false);
+    lagging.start();
+    machines.runFor(20_000);
+  }
+
+  private void cutOnceItKnows(Node machine) {
+    if (machine.running().orElseThrow().map().hasGroup(CHILD)) {
+      machines.world.scheduler().afterMillis(60, () -> machine.setCutFromRegistry(true));
+    } else {
+      machines.world.scheduler().afterMillis(1, () -> cutOnceItKnows(machine));
+    }
+  }
+
+  private Written awaitTaskIn(String zone) {
+    story.owners.resume();
+    machines.await(
+        "a task is acknowledged",
+        SETTLE_MILLIS,
+        () -> story.owners.lastTasks().stream().anyMatch(task -> task.zone().equals(zone)));
+    return story.owners.lastTasks().stream()
+        .filter(task -> task.zone().equals(zone))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private Node machine(int number) {
+    return machines.installed().get(number - 1);
+  }
+}
