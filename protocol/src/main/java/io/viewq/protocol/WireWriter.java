@@ -22,8 +22,17 @@ public final class WireWriter {
   /** A tag and a number. */
   private static final int MOST_HEAD_BYTES = 15;
 
-  private byte[] bytes = new byte[FIRST_BYTES];
+  private byte[] bytes;
   private int size;
+
+  public WireWriter() {
+    this(FIRST_BYTES);
+  }
+
+  /** Begins with room for about that much. */
+  public WireWriter(int capacity) {
+    bytes = new byte[capacity + MOST_HEAD_BYTES];
+  }
 
   /** Writes an integer, an enum or a bool. */
   public WireWriter number(int field, long value) {
@@ -95,6 +104,16 @@ public final class WireWriter {
 
   public int size() {
     return size;
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOf(bytes, size);
+  }
+
+  /** Takes back what has been written since it had that size. */
+  public WireWriter truncate(int earlierSize) {
+    size = earlierSize;
+    return this;
   }
 
   public WireWriter clear() {

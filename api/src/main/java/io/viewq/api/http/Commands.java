@@ -2,7 +2,9 @@ package io.viewq.api.http;
 
 import static io.viewq.state.validation.InvalidRequestException.invalid;
 
+import com.google.protobuf.CodedOutputStream;
 import io.viewq.protocol.Limits;
+import io.viewq.protocol.WireWriter;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Claim;
 import io.viewq.protocol.wire.ClaimOrder;
@@ -25,13 +27,17 @@ import io.viewq.protocol.wire.Where;
 import io.viewq.protocol.wire.Write;
 import io.viewq.state.validation.Fields;
 import io.viewq.state.validation.InvalidRequestException;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The JSON form of each command. The rules for the values are validation's, and come later. */
+/**
+ * The JSON form of each command. A write's goes straight into the frame that the native port would
+ * get. The rules for the values are validation's, and come later.
+ */
 final class Commands {
-  /** Reads one verb's body into a write. */
+  /** Reads one verb's body, and appends it to the fields of a {@code Write}. */
   interface Decoder {
-    Write.Builder decode(byte[] body, Write.Builder write) throws InvalidRequestException;
+    void decode(byte[] body, WireWriter write) throws InvalidRequestException;
   }
 
   static final String VERBS =
@@ -55,210 +61,284 @@ final class Commands {
           .required("era", (to, json) -> to.setEra(json.int64()))
           .optional("zone_prefix", (to, json) -> to.setZonePrefix(json.string()));
 
-  static final Shape<NewTask.Builder> NEW_TASK =
-      Shape.<NewTask.Builder>empty()
-          .optional("id", (to, json) -> to.setId(json.string()))
-          .required("payload", (to, json) -> to.setPayload(json.verbatim()))
-          .optional("priority", (to, json) -> to.setPriority(json.int64()))
-          .optional("delay_ms", (to, json) -> to.setDelayMs(json.int64()))
+  static final Shape<WireWriter> NEW_TASK =
+      Shape.<WireWriter>empty()
+          .optional("id", text(NewTask.ID_FIELD_NUMBER))
+          .required("payload", verbatim(NewTask.PAYLOAD_FIELD_NUMBER))
+          .optional("priority", sint64(NewTask.PRIORITY_FIELD_NUMBER))
+          .optional("delay_ms", int64(NewTask.DELAY_MS_FIELD_NUMBER))
           .optional("after", Commands::readAfter)
-          .optional("lock", (to, json) -> to.setLock(json.string()))
-          .optional("reply_to", (to, json) -> to.setReplyTo(json.string()))
-          .optional("tag", (to, json) -> to.setTag(json.string()));
+          .optional("lock", text(NewTask.LOCK_FIELD_NUMBER))
+          .optional("reply_to", text(NewTask.REPLY_TO_FIELD_NUMBER))
+          .optional("tag", text(NewTask.TAG_FIELD_NUMBER));
 
-  private static final Shape<Enqueue.Builder> ENQUEUE =
-      Shape.<Enqueue.Builder>empty()
-          .required("queue", (to, json) -> to.setQueue(json.string()))
-          .required("tasks", Commands::readTasks)
-          .optional("reopen_cancelled", (to, json) -> to.setReopenCancelled(json.bool()));
+  private static final Shape<WireWriter> ENQUEUE =
+      Shape.<WireWriter>empty()
+          .required("queue", text(Enqueue.QUEUE_FIELD_NUMBER))
+          .required("tasks", (to, json) -> readEach(to, json, Enqueue.TASKS_FIELD_NUMBER, NEW_TASK))
+          .optional("reopen_cancelled", bool(Enqueue.REOPEN_CANCELLED_FIELD_NUMBER));
 
-  private static final Shape<Claim.Builder> NEXT =
-      Shape.<Claim.Builder>empty()
+  private static final Shape<WireWriter> NEXT =
+      Shape.<WireWriter>empty()
           .required("queues", Commands::readQueues)
           .optional("order", Commands::readOrder)
-          .optional("max", (to, json) -> to.setMax(json.int32()))
-          .optional("lease_ms", (to, json) -> to.setLeaseMs(json.int64()));
+          .optional("max", int32(Claim.MAX_FIELD_NUMBER))
+          .optional("lease_ms", int64(Claim.LEASE_MS_FIELD_NUMBER));
 
   private static final Shape<EitherClaim> CLAIM =
       Shape.<EitherClaim>empty()
-          .optional("queues", (to, json) -> readQueues(to.claim, json))
-          .optional("order", (to, json) -> readOrder(to.claim, json))
-          .optional("max", (to, json) -> to.claim.setMax(json.int32()))
-          .optional("lease_ms", (to, json) -> to.claim.setLeaseMs(json.int64()))
+          .optional("queues", (to, json) -> readQueues(to.out, json))
+          .optional("order", (to, json) -> readOrder(to.out, json))
+          .optional("max", (to, json) -> to.out.number(Claim.MAX_FIELD_NUMBER, json.int32()))
+          .optional("lease_ms", (to, json) -> to.leaseMillis = json.int64())
           .optional("wait_ms", (to, json) -> to.waitMillis = json.int32())
           .optional("task", (to, json) -> to.task = json.string());
 
-  private static final Shape<Completion.Builder> COMPLETION =
-      Shape.<Completion.Builder>empty()
-          .required("task", (to, json) -> to.setTask(json.string()))
-          .required("token", (to, json) -> to.setToken(json.int64()))
-          .optionalJson("result", (to, json) -> to.setResult(json.verbatim()));
+  private static final Shape<WireWriter> COMPLETION =
+      Shape.<WireWriter>empty()
+          .required("task", text(Completion.TASK_FIELD_NUMBER))
+          .required("token", int64(Completion.TOKEN_FIELD_NUMBER))
+          .optionalJson("result", verbatim(Completion.RESULT_FIELD_NUMBER));
 
   private static final Shape<EitherComplete> COMPLETE =
       Shape.<EitherComplete>empty()
-          .optional("task", (to, json) -> to.complete.setTask(taskId(json)))
-          .optional("token", (to, json) -> to.token = json.int64())
-          .optionalJson("result", (to, json) -> to.complete.setResult(json.verbatim()))
-          .optional("tasks", (to, json) -> readCompletions(to.complete, json))
+          .optional("task", EitherComplete::readTask)
+          .optional("token", EitherComplete::readToken)
+          .optionalJson(
+              "result", (to, json) -> to.out.text(Complete.RESULT_FIELD_NUMBER, json.verbatim()))
+          .optional("tasks", EitherComplete::readTasks)
           .optional(
-              "next", (to, json) -> to.complete.setNext(json.object(NEXT, Claim.newBuilder())));
+              "next", (to, json) -> readObject(to.out, json, Complete.NEXT_FIELD_NUMBER, NEXT));
 
-  private static final Shape<Where.Builder> WHERE =
-      Shape.<Where.Builder>empty()
-          .optional("tag", (to, json) -> to.setTag(json.string()))
-          .optional("queue", (to, json) -> to.setQueue(json.string()))
-          .optional("arrivals", (to, json) -> to.setArrivals(json.int64()))
-          .optional("deaths", (to, json) -> to.setDeaths(json.int64()));
+  private static final Shape<WireWriter> WHERE =
+      Shape.<WireWriter>empty()
+          .optional("tag", text(Where.TAG_FIELD_NUMBER))
+          .optional("queue", text(Where.QUEUE_FIELD_NUMBER))
+          .optional("arrivals", int64(Where.ARRIVALS_FIELD_NUMBER))
+          .optional("deaths", int64(Where.DEATHS_FIELD_NUMBER));
 
-  private static final Shape<Requeue.Builder> REQUEUE =
-      Shape.<Requeue.Builder>empty()
-          .required("task", (to, json) -> to.setTask(json.string()))
-          .required("token", (to, json) -> to.setToken(json.int64()))
-          .optional("delay_ms", (to, json) -> to.setDelayMs(json.int64()))
-          .optional("priority", (to, json) -> to.setPriority(json.int64()))
-          .optional("reason", (to, json) -> to.setReason(json.string()))
-          .optional("dead", (to, json) -> to.setDead(json.bool()))
-          .optional("count_attempt", (to, json) -> to.setCountAttempt(json.bool()));
+  private static final Shape<WireWriter> REQUEUE =
+      Shape.<WireWriter>empty()
+          .required("task", text(Requeue.TASK_FIELD_NUMBER))
+          .required("token", int64(Requeue.TOKEN_FIELD_NUMBER))
+          .optional("delay_ms", int64(Requeue.DELAY_MS_FIELD_NUMBER))
+          .optional("priority", sint64(Requeue.PRIORITY_FIELD_NUMBER))
+          .optional("reason", text(Requeue.REASON_FIELD_NUMBER))
+          .optional("dead", bool(Requeue.DEAD_FIELD_NUMBER))
+          .optional("count_attempt", bool(Requeue.COUNT_ATTEMPT_FIELD_NUMBER));
 
-  private static final Shape<Extend.Builder> EXTEND =
-      Shape.<Extend.Builder>empty()
-          .required("task", (to, json) -> to.setTask(json.string()))
-          .required("token", (to, json) -> to.setToken(json.int64()))
-          .optional("lease_ms", (to, json) -> to.setLeaseMs(json.int64()));
+  private static final Shape<WireWriter> EXTEND =
+      Shape.<WireWriter>empty()
+          .required("task", text(Extend.TASK_FIELD_NUMBER))
+          .required("token", int64(Extend.TOKEN_FIELD_NUMBER))
+          .optional("lease_ms", int64(Extend.LEASE_MS_FIELD_NUMBER));
 
-  private static final Shape<Cancel.Builder> CANCEL =
-      Shape.<Cancel.Builder>empty()
-          .optional("task", (to, json) -> to.setTask(taskId(json)))
-          .optional("where", (to, json) -> to.setWhere(json.object(WHERE, Where.newBuilder())));
+  private static final Shape<WireWriter> CANCEL =
+      Shape.<WireWriter>empty()
+          .optional("task", taskId(Cancel.TASK_FIELD_NUMBER))
+          .optional("where", object(Cancel.WHERE_FIELD_NUMBER, WHERE));
 
-  private static final Shape<Expected.Builder> EXPECTED =
-      Shape.<Expected.Builder>empty()
-          .optional("state", (to, json) -> to.setState(ZoneRoutes.state(json.string())))
-          .optional("holder", (to, json) -> to.setHolder(json.string()))
-          .optional("attempt", (to, json) -> to.setAttempt(json.int32()))
-          .optional("cancel_requested", (to, json) -> to.setCancelRequested(json.bool()))
-          .optional("episode", (to, json) -> to.setEpisode(json.int64()));
+  private static final Shape<WireWriter> EXPECTED =
+      Shape.<WireWriter>empty()
+          .optional("state", state(Expected.STATE_FIELD_NUMBER))
+          .optional("holder", text(Expected.HOLDER_FIELD_NUMBER))
+          .optional("attempt", int32(Expected.ATTEMPT_FIELD_NUMBER))
+          .optional("cancel_requested", bool(Expected.CANCEL_REQUESTED_FIELD_NUMBER))
+          .optional("episode", int64(Expected.EPISODE_FIELD_NUMBER));
 
-  private static final Shape<Release.Builder> RELEASE =
-      Shape.<Release.Builder>empty()
-          .optional("task", (to, json) -> to.setTask(taskId(json)))
-          .optional("where", (to, json) -> to.setWhere(json.object(WHERE, Where.newBuilder())))
-          .optional("state", (to, json) -> to.setState(ZoneRoutes.state(json.string())))
-          .optional("reason", (to, json) -> to.setReason(json.string()))
+  private static final Shape<WireWriter> RELEASE =
+      Shape.<WireWriter>empty()
+          .optional("task", taskId(Release.TASK_FIELD_NUMBER))
+          .optional("where", object(Release.WHERE_FIELD_NUMBER, WHERE))
+          .optional("state", state(Release.STATE_FIELD_NUMBER))
+          .optional("reason", text(Release.REASON_FIELD_NUMBER))
+          .optional("expect", object(Release.EXPECT_FIELD_NUMBER, EXPECTED));
+
+  private static final Shape<WireWriter> UPDATE =
+      Shape.<WireWriter>empty()
+          .optional("task", taskId(Update.TASK_FIELD_NUMBER))
+          .optional("where", object(Update.WHERE_FIELD_NUMBER, WHERE))
+          .optional("priority", sint64(Update.PRIORITY_FIELD_NUMBER))
+          .optional("queue", text(Update.QUEUE_FIELD_NUMBER));
+
+  private static final Shape<WireWriter> CONFIGURE =
+      Shape.<WireWriter>empty()
+          .required("queue", text(Configure.QUEUE_FIELD_NUMBER))
+          .optional("paused", bool(Configure.PAUSED_FIELD_NUMBER))
+          .optional("lease_ms", int64(Configure.LEASE_MS_FIELD_NUMBER))
+          .optional("max_attempts", int32(Configure.MAX_ATTEMPTS_FIELD_NUMBER))
+          .optional("backoff_ms", int64(Configure.BACKOFF_MS_FIELD_NUMBER))
+          .optional("max_backoff_ms", int64(Configure.MAX_BACKOFF_MS_FIELD_NUMBER))
           .optional(
-              "expect", (to, json) -> to.setExpect(json.object(EXPECTED, Expected.newBuilder())));
-
-  private static final Shape<Update.Builder> UPDATE =
-      Shape.<Update.Builder>empty()
-          .optional("task", (to, json) -> to.setTask(taskId(json)))
-          .optional("where", (to, json) -> to.setWhere(json.object(WHERE, Where.newBuilder())))
-          .optional("priority", (to, json) -> to.setPriority(json.int64()))
-          .optional("queue", (to, json) -> to.setQueue(json.string()));
-
-  private static final Shape<Configure.Builder> CONFIGURE =
-      Shape.<Configure.Builder>empty()
-          .required("queue", (to, json) -> to.setQueue(json.string()))
-          .optional("paused", (to, json) -> to.setPaused(json.bool()))
-          .optional("lease_ms", (to, json) -> to.setLeaseMs(json.int64()))
-          .optional("max_attempts", (to, json) -> to.setMaxAttempts(json.int32()))
-          .optional("backoff_ms", (to, json) -> to.setBackoffMs(json.int64()))
-          .optional("max_backoff_ms", (to, json) -> to.setMaxBackoffMs(json.int64()))
-          .optional("on_overdue", (to, json) -> to.setOnOverdueValue(onOverdue(json.string())));
+              "on_overdue",
+              (to, json) -> to.number(Configure.ON_OVERDUE_FIELD_NUMBER, onOverdue(json.string())));
 
   /** The body of {@code claim}, which is one of two commands. */
   private static final class EitherClaim {
-    final Claim.Builder claim = Claim.newBuilder();
+    final WireWriter out;
+    @Nullable Long leaseMillis;
     int waitMillis;
     @Nullable String task;
 
-    Write.Builder addTo(Write.Builder write) throws InvalidRequestException {
-      write.setWaitMs(waitMillis);
-      if (task == null) {
-        return write.setClaim(claim);
+    EitherClaim(WireWriter out) {
+      this.out = out;
+    }
+
+    void read(byte[] body) throws InvalidRequestException {
+      int before = out.size();
+      int start = out.begin(Write.CLAIM_FIELD_NUMBER);
+      JsonBody.read(body, CLAIM, this);
+      if (task != null) {
+        if (out.size() > start) {
+          throw invalid(
+              "A claim of one `task` takes neither `queues`, `max` nor `order`. Leave them out.");
+        }
+        start = out.truncate(before).begin(Write.CLAIM_TASK_FIELD_NUMBER);
+        out.text(ClaimTask.TASK_FIELD_NUMBER, task);
       }
-      if (claim.getQueuesCount() > 0 || claim.hasMax() || claim.getOrder() != ClaimOrder.QUEUES) {
-        throw invalid(
-            "A claim of one `task` takes neither `queues`, `max` nor `order`. Leave them out.");
+      if (leaseMillis != null) {
+        out.number(
+            task == null ? Claim.LEASE_MS_FIELD_NUMBER : ClaimTask.LEASE_MS_FIELD_NUMBER,
+            leaseMillis);
       }
-      ClaimTask.Builder scanned = ClaimTask.newBuilder().setTask(task);
-      if (claim.hasLeaseMs()) {
-        scanned.setLeaseMs(claim.getLeaseMs());
-      }
-      return write.setClaimTask(scanned);
+      out.end(start);
+      out.numberUnlessZero(Write.WAIT_MS_FIELD_NUMBER, waitMillis);
     }
   }
 
   /** The body of {@code complete}, for one task or for many. */
   private static final class EitherComplete {
-    final Complete.Builder complete = Complete.newBuilder();
-    @Nullable Long token;
+    final WireWriter out;
+    boolean hasTask;
+    boolean hasToken;
+    boolean hasTasks;
 
-    Write.Builder addTo(Write.Builder write) throws InvalidRequestException {
-      if (token == null && !complete.getTask().isEmpty() && complete.getTasksCount() == 0) {
+    EitherComplete(WireWriter out) {
+      this.out = out;
+    }
+
+    void read(byte[] body) throws InvalidRequestException {
+      int start = out.begin(Write.COMPLETE_FIELD_NUMBER);
+      JsonBody.read(body, COMPLETE, this);
+      if (hasTask && !hasToken && !hasTasks) {
         throw invalid("`token` is missing. Add it.");
       }
       // Later checks cannot tell a token of 0 from none.
-      if (token != null && complete.getTasksCount() > 0) {
+      if (hasToken && hasTasks) {
         throw Fields.outsideTasks();
       }
-      return write.setComplete(token == null ? complete : complete.setToken(token));
+      out.end(start);
+    }
+
+    void readTask(JsonBody json) throws InvalidRequestException {
+      hasTask = true;
+      out.text(Complete.TASK_FIELD_NUMBER, readTaskId(json));
+    }
+
+    void readToken(JsonBody json) throws InvalidRequestException {
+      hasToken = true;
+      out.number(Complete.TOKEN_FIELD_NUMBER, json.int64());
+    }
+
+    void readTasks(JsonBody json) throws InvalidRequestException {
+      hasTasks = true;
+      Fields.count(
+          "tasks",
+          readEach(out, json, Complete.TASKS_FIELD_NUMBER, COMPLETION),
+          Limits.TASKS_PER_REQUEST);
     }
   }
+
+  private static final Map<String, Decoder> DECODERS =
+      Map.of(
+          "enqueue", command(Write.ENQUEUE_FIELD_NUMBER, ENQUEUE),
+          "claim", (body, to) -> new EitherClaim(to).read(body),
+          "complete", (body, to) -> new EitherComplete(to).read(body),
+          "requeue", command(Write.REQUEUE_FIELD_NUMBER, REQUEUE),
+          "extend", command(Write.EXTEND_FIELD_NUMBER, EXTEND),
+          "cancel", command(Write.CANCEL_FIELD_NUMBER, CANCEL),
+          "release", command(Write.RELEASE_FIELD_NUMBER, RELEASE),
+          "update", command(Write.UPDATE_FIELD_NUMBER, UPDATE),
+          "configure", command(Write.CONFIGURE_FIELD_NUMBER, CONFIGURE));
 
   private Commands() {}
 
   /** Returns null if there is no such verb. */
   static @Nullable Decoder decoderOf(String verb) {
-    return switch (verb) {
-      case "enqueue" ->
-          (body, to) -> to.setEnqueue(JsonBody.read(body, ENQUEUE, Enqueue.newBuilder()));
-      case "claim" -> (body, to) -> JsonBody.read(body, CLAIM, new EitherClaim()).addTo(to);
-      case "complete" ->
-          (body, to) -> JsonBody.read(body, COMPLETE, new EitherComplete()).addTo(to);
-      case "requeue" ->
-          (body, to) -> to.setRequeue(JsonBody.read(body, REQUEUE, Requeue.newBuilder()));
-      case "extend" -> (body, to) -> to.setExtend(JsonBody.read(body, EXTEND, Extend.newBuilder()));
-      case "cancel" -> (body, to) -> to.setCancel(JsonBody.read(body, CANCEL, Cancel.newBuilder()));
-      case "release" ->
-          (body, to) -> to.setRelease(JsonBody.read(body, RELEASE, Release.newBuilder()));
-      case "update" -> (body, to) -> to.setUpdate(JsonBody.read(body, UPDATE, Update.newBuilder()));
-      case "configure" ->
-          (body, to) -> to.setConfigure(JsonBody.read(body, CONFIGURE, Configure.newBuilder()));
-      default -> null;
+    return DECODERS.get(verb);
+  }
+
+  private static Decoder command(int field, Shape<WireWriter> shape) {
+    return (body, to) -> {
+      int start = to.begin(field);
+      JsonBody.read(body, shape, to).end(start);
     };
   }
 
-  private static void readTasks(Enqueue.Builder enqueue, JsonBody json)
+  private static Shape.Reader<WireWriter> text(int field) {
+    return (to, json) -> to.text(field, json.string());
+  }
+
+  private static Shape.Reader<WireWriter> verbatim(int field) {
+    return (to, json) -> to.text(field, json.verbatim());
+  }
+
+  private static Shape.Reader<WireWriter> int32(int field) {
+    return (to, json) -> to.number(field, json.int32());
+  }
+
+  private static Shape.Reader<WireWriter> int64(int field) {
+    return (to, json) -> to.number(field, json.int64());
+  }
+
+  private static Shape.Reader<WireWriter> sint64(int field) {
+    return (to, json) -> to.number(field, CodedOutputStream.encodeZigZag64(json.int64()));
+  }
+
+  private static Shape.Reader<WireWriter> bool(int field) {
+    return (to, json) -> to.number(field, json.bool() ? 1 : 0);
+  }
+
+  private static Shape.Reader<WireWriter> state(int field) {
+    return (to, json) -> to.number(field, ZoneRoutes.state(json.string()).getNumber());
+  }
+
+  private static Shape.Reader<WireWriter> taskId(int field) {
+    return (to, json) -> to.text(field, readTaskId(json));
+  }
+
+  private static Shape.Reader<WireWriter> object(int field, Shape<WireWriter> shape) {
+    return (to, json) -> readObject(to, json, field, shape);
+  }
+
+  private static void readObject(WireWriter to, JsonBody json, int field, Shape<WireWriter> shape)
       throws InvalidRequestException {
-    json.array(
-        Limits.TASKS_PER_REQUEST,
-        () -> enqueue.addTasks(json.object(NEW_TASK, NewTask.newBuilder())));
+    int start = to.begin(field);
+    json.object(shape, to).end(start);
+  }
+
+  /** Reads an array of tasks, and returns its length. */
+  private static int readEach(WireWriter to, JsonBody json, int field, Shape<WireWriter> shape)
+      throws InvalidRequestException {
+    return json.array(Limits.TASKS_PER_REQUEST, () -> readObject(to, json, field, shape));
   }
 
   // As with a worker, the native message takes an empty id or list for an absent one.
-  private static String taskId(JsonBody json) throws InvalidRequestException {
+  private static String readTaskId(JsonBody json) throws InvalidRequestException {
     return Fields.taskReference("task", json.string());
   }
 
-  private static void readCompletions(Complete.Builder complete, JsonBody json)
-      throws InvalidRequestException {
-    json.array(
-        Limits.TASKS_PER_REQUEST,
-        () -> complete.addTasks(json.object(COMPLETION, Completion.newBuilder())));
-    Fields.count("tasks", complete.getTasksCount(), Limits.TASKS_PER_REQUEST);
+  static void readAfter(WireWriter task, JsonBody json) throws InvalidRequestException {
+    json.array(Limits.AWAITED_TASKS, () -> task.text(NewTask.AFTER_FIELD_NUMBER, json.string()));
   }
 
-  static void readAfter(NewTask.Builder task, JsonBody json) throws InvalidRequestException {
-    json.array(Limits.AWAITED_TASKS, () -> task.addAfter(json.string()));
+  private static void readQueues(WireWriter claim, JsonBody json) throws InvalidRequestException {
+    json.array(Limits.QUEUES_PER_CLAIM, () -> claim.text(Claim.QUEUES_FIELD_NUMBER, json.string()));
   }
 
-  private static void readQueues(Claim.Builder claim, JsonBody json)
-      throws InvalidRequestException {
-    json.array(Limits.QUEUES_PER_CLAIM, () -> claim.addQueues(json.string()));
-  }
-
-  private static void readOrder(Claim.Builder claim, JsonBody json) throws InvalidRequestException {
-    claim.setOrderValue(
+  private static void readOrder(WireWriter claim, JsonBody json) throws InvalidRequestException {
+    claim.numberUnlessZero(
+        Claim.ORDER_FIELD_NUMBER,
         switch (json.string()) {
           case "queues" -> ClaimOrder.QUEUES_VALUE;
           case "priority" -> ClaimOrder.PRIORITY_VALUE;

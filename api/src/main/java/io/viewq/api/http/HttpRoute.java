@@ -8,6 +8,10 @@ sealed interface HttpRoute {
   /** From the zone's group. The request is not yet validated. */
   record Call(Request request) implements HttpRoute {}
 
+  /** The same for a write, as the frame that the native port would get. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Write(byte[] frame) implements HttpRoute {}
+
   /** From this node, at once. */
   record Done(Response response) implements HttpRoute {}
 

@@ -3,7 +3,6 @@ package io.viewq.api.http;
 import static io.viewq.state.validation.InvalidRequestException.invalid;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.ByteString;
 import io.viewq.protocol.Limits;
 import io.viewq.state.validation.Fields;
 import io.viewq.state.validation.InvalidRequestException;
@@ -30,6 +29,8 @@ final class JsonBody {
   /** The body, its {@code tasks} and a task surround the deepest payload. */
   private static final int ENVELOPE_DEPTH = 3;
 
+  private static final int NO_INDEX = -1;
+
   private static final JsonFactory PARSERS =
       JsonText.parsersFor(Limits.JSON_DEPTH + ENVELOPE_DEPTH);
 
@@ -38,6 +39,9 @@ final class JsonBody {
 
   /** The field that the current value belongs to. */
   private String field = "";
+
+  /** The value's place in that field's array, if it is in one. */
+  private int index = NO_INDEX;
 
   private JsonBody(char[] text, JsonParser parser) {
     this.text = text;
@@ -69,7 +73,11 @@ final class JsonBody {
 
   String string() throws InvalidRequestException {
     expect(parser.hasToken(JsonToken.VALUE_STRING), "a string");
-    return Fields.whole(field, parser.getString());
+    String value = parser.getString();
+    if (!Fields.isWhole(value)) {
+      throw Fields.halfOfPairIn(field);
+    }
+    return value;
   }
 
   boolean bool() throws InvalidRequestException {
@@ -105,7 +113,7 @@ final class JsonBody {
   }
 
   /** Returns the current value's text exactly as it was sent. */
-  ByteString verbatim() {
+  String verbatim() {
     int start = (int) parser.currentTokenLocation().getCharOffset();
     // Jackson reads a string several times as fast as it skips one.
     parser.finishToken();
@@ -113,43 +121,55 @@ final class JsonBody {
       depth += depthChange(parser.nextToken());
     }
     int end = (int) parser.currentLocation().getCharOffset();
-    return ByteString.copyFromUtf8(new String(text, start, end - start));
+    return new String(text, start, end - start);
   }
 
   <T> T object(Shape<T> shape, T target) throws InvalidRequestException {
-    String path = field;
+    String name = field;
+    int place = index;
     expect(parser.hasToken(JsonToken.START_OBJECT), "an object");
     try {
       members(shape, target);
       return target;
     } catch (InvalidRequestException e) {
-      throw e.within(path);
+      throw e.within(path(name, place));
     }
   }
 
-  /** Stops at {@code maxElements}, before a flood of tiny elements can fill the heap. */
-  void array(int maxElements, Element element) throws InvalidRequestException {
+  /**
+   * Returns the array's length. It stops at {@code maxElements}, before a flood of tiny elements
+   * can fill the heap.
+   */
+  int array(int maxElements, Element element) throws InvalidRequestException {
     String name = field;
     expect(parser.hasToken(JsonToken.START_ARRAY), "an array");
-    for (int i = 0; parser.nextToken() != JsonToken.END_ARRAY; i++) {
-      if (i == maxElements) {
+    int count = 0;
+    for (; parser.nextToken() != JsonToken.END_ARRAY; count++) {
+      if (count == maxElements) {
         throw invalid("`" + name + "` has too many entries. Give at most " + maxElements + ".");
       }
-      field = name + "[" + i + "]";
+      field = name;
+      index = count;
       element.read();
     }
+    return count;
+  }
+
+  private static String path(String field, int index) {
+    return index == NO_INDEX ? field : field + "[" + index + "]";
   }
 
   private <T> void members(Shape<T> shape, T target) throws InvalidRequestException {
     int seen = 0;
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-      int index = shape.indexOf(name);
-      if ((seen & (1 << index)) != 0) {
+      int number = shape.indexOf(name);
+      if ((seen & (1 << number)) != 0) {
         throw invalid("`" + name + "` is given twice. Give it once.");
       }
-      seen |= 1 << index;
+      seen |= 1 << number;
       field = name;
-      Shape.Field<T> member = shape.fields().get(index);
+      index = NO_INDEX;
+      Shape.Field<T> member = shape.fields().get(number);
       if (parser.nextToken() != JsonToken.VALUE_NULL || member.need() != Shape.Need.OPTIONAL) {
         member.reader().read(target, this);
       }
@@ -163,12 +183,12 @@ final class JsonBody {
 
   private void expect(boolean holds, String type) throws InvalidRequestException {
     if (!holds) {
-      throw invalid("`" + field + "` must be " + type + ".");
+      throw invalid("`" + path(field, index) + "` must be " + type + ".");
     }
   }
 
   private InvalidRequestException outOfRange() {
-    return invalid("`" + field + "` is far out of range. Give a smaller number.");
+    return invalid("`" + path(field, index) + "` is far out of range. Give a smaller number.");
   }
 
   private static CharBuffer decode(byte[] body) throws InvalidRequestException {

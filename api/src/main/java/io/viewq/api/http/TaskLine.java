@@ -1,5 +1,7 @@
 package io.viewq.api.http;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.viewq.protocol.WireWriter;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.state.validation.InvalidRequestException;
 import java.nio.CharBuffer;
@@ -10,16 +12,17 @@ import org.jspecify.annotations.Nullable;
 public final class TaskLine {
   private static final Shape<TaskLine> SHAPE =
       Commands.NEW_TASK
-          .within(TaskLine::task)
+          .<TaskLine>within(line -> line.fields)
           .reading("priority", (to, json) -> to.priority = json.numeral())
           .reading("delay_ms", (to, json) -> to.delayMs = json.numeral())
           .optional("zone", (to, json) -> to.zone = json.string())
           .optional("queue", (to, json) -> to.queue = json.string())
           .optional("literal", (to, json) -> to.isLiteral = json.bool());
 
-  private static final Shape<NewTask.Builder> ONLY_AFTER =
-      Shape.<NewTask.Builder>empty().required("after", Commands::readAfter);
+  private static final Shape<WireWriter> ONLY_AFTER =
+      Shape.<WireWriter>empty().required("after", Commands::readAfter);
 
+  private final WireWriter fields;
   private final NewTask.Builder task = NewTask.newBuilder();
   private @Nullable String zone;
   private @Nullable String queue;
@@ -27,16 +30,32 @@ public final class TaskLine {
   private @Nullable String delayMs;
   private boolean isLiteral;
 
-  private TaskLine() {}
+  private TaskLine(int bytes) {
+    fields = new WireWriter(bytes);
+  }
 
   public static TaskLine read(String line) throws InvalidRequestException {
-    return JsonBody.read("The line", CharBuffer.wrap(line.toCharArray()), SHAPE, new TaskLine());
+    TaskLine read = new TaskLine(line.length());
+    JsonBody.read("The line", CharBuffer.wrap(line.toCharArray()), SHAPE, read);
+    merge(read.fields, read.task);
+    return read;
   }
 
   /** Reads a JSON array of ids. */
   public static List<String> readAfter(String array) throws InvalidRequestException {
     CharBuffer json = CharBuffer.wrap(("{\"after\":" + array + "}").toCharArray());
-    return JsonBody.read("`after`", json, ONLY_AFTER, NewTask.newBuilder()).getAfterList();
+    return merge(
+            JsonBody.read("`after`", json, ONLY_AFTER, new WireWriter(array.length())),
+            NewTask.newBuilder())
+        .getAfterList();
+  }
+
+  private static NewTask.Builder merge(WireWriter fields, NewTask.Builder task) {
+    try {
+      return task.mergeFrom(fields.array(), 0, fields.size());
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("a task was encoded wrongly", e);
+    }
   }
 
   public NewTask.Builder task() {

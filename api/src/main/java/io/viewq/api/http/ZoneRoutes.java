@@ -3,8 +3,10 @@ package io.viewq.api.http;
 import static io.viewq.state.validation.InvalidRequestException.invalid;
 
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.util.AsciiString;
 import io.viewq.cluster.security.Gate;
 import io.viewq.cluster.security.Permission;
+import io.viewq.protocol.WireWriter;
 import io.viewq.protocol.wire.GetHistory;
 import io.viewq.protocol.wire.GetLock;
 import io.viewq.protocol.wire.GetOperation;
@@ -36,10 +38,12 @@ final class ZoneRoutes {
       List.of("state", "order", "limit", "after");
 
   /** A header and not a parameter, since an earlier release would refuse that. */
-  private static final String EPISODES_HEADER = "Viewq-Episodes";
+  private static final AsciiString EPISODES_HEADER = AsciiString.cached("viewq-episodes");
 
-  private static final String PAYLOADS_HEADER = "Viewq-Payloads";
+  private static final AsciiString PAYLOADS_HEADER = AsciiString.cached("viewq-payloads");
   private static final String REPLACES_HEADER = "Viewq-Replaces";
+
+  private static final int USUAL_ENVELOPE_BYTES = 64;
 
   /** Fills in a request's kind. */
   private interface Kind {
@@ -134,7 +138,10 @@ final class ZoneRoutes {
   private static @Nullable Endpoint findVerb(String zone, String verb) {
     Commands.Decoder command = Commands.decoderOf(verb);
     if (command != null) {
-      return post(zone, (to, received, _) -> to.setWrite(write(command, received)));
+      return new Endpoint(
+          Permission.READ,
+          HttpMethod.POST,
+          (received, target) -> write(zone, command, received, target));
     }
     return switch (verb) {
       case "sessions" -> post(zone, (to, received, _) -> to.setOpenSession(opening(received)));
@@ -146,11 +153,22 @@ final class ZoneRoutes {
     };
   }
 
-  private static Write.Builder write(Commands.Decoder command, Received received)
+  private static HttpRoute write(
+      String zone, Commands.Decoder command, Received received, Target target)
       throws InvalidRequestException {
+    target.allowOnly(List.of());
     OperationId id = OperationId.of(received.head());
-    return command.decode(
-        received.body(), Write.newBuilder().setSession(id.session()).setSeq(id.seq()));
+    WireWriter frame = new WireWriter(received.body().length + USUAL_ENVELOPE_BYTES);
+    int write = frame.text(Request.ZONE_FIELD_NUMBER, zone).begin(Request.WRITE_FIELD_NUMBER);
+    frame.text(Write.SESSION_FIELD_NUMBER, id.session()).number(Write.SEQ_FIELD_NUMBER, id.seq());
+    command.decode(received.body(), frame);
+    frame.end(write);
+    frame.flagIfSet(Request.WITHOUT_PAYLOADS_FIELD_NUMBER, omitsPayloads(received));
+    return new HttpRoute.Write(frame.toByteArray());
+  }
+
+  private static boolean omitsPayloads(Received received) {
+    return received.head().headers().contains(PAYLOADS_HEADER, "omit", /* ignoreCase= */ true);
   }
 
   private static OpenSession.Builder opening(Received received) throws InvalidRequestException {
@@ -275,8 +293,7 @@ final class ZoneRoutes {
           Request.Builder request = Request.newBuilder().setZone(zone);
           request.setWithEpisodes(
               received.head().headers().contains(EPISODES_HEADER, "true", /* ignoreCase= */ true));
-          request.setWithoutPayloads(
-              received.head().headers().contains(PAYLOADS_HEADER, "omit", /* ignoreCase= */ true));
+          request.setWithoutPayloads(omitsPayloads(received));
           return new HttpRoute.Call(kind.addTo(request, received, target).build());
         });
   }

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.viewq.cluster.Mutations;
+import io.viewq.protocol.WireWriter;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
@@ -119,9 +120,12 @@ class HttpFuzzTest {
   }
 
   private static Request enqueue(byte[] body) throws InvalidRequestException {
-    Write.Builder write =
-        Commands.decoderOf("enqueue").decode(body, Write.newBuilder().setSession("s").setSeq(1));
-    return ValidRequest.of(Request.newBuilder().setZone("z").setWrite(write).build()).request();
+    WireWriter frame = new WireWriter().text(Request.ZONE_FIELD_NUMBER, "z");
+    int write = frame.begin(Request.WRITE_FIELD_NUMBER);
+    frame.text(Write.SESSION_FIELD_NUMBER, "s").number(Write.SEQ_FIELD_NUMBER, 1);
+    Commands.decoderOf("enqueue").decode(body, frame);
+    frame.end(write);
+    return ValidRequest.of(frame.toByteArray()).request();
   }
 
   private String value(int depth) {

@@ -261,6 +261,7 @@ class RequestMappingTest {
   private static Request mapped(HttpRequest head, byte[] body) throws InvalidRequestException {
     Target target = Target.parse(head.uri());
     HttpRoute route = ZoneRoutes.find("z", target.path()).route(new Received(head, body), target);
-    return ValidRequest.of(((HttpRoute.Call) route).request()).request();
+    return route instanceof HttpRoute.Write(byte[] frame)
+ ? ValidRequest.of(frame).request() : ValidRequest.of(((HttpRoute.Call) route).request()).request();
   }
 }

@@ -112,7 +112,7 @@ public record TokenGrant(
   }
 
   public ZonePrefix zones() {
-    return site.map(ZonePrefix::ofSite).orElseGet(() -> ZonePrefix.of(zonePrefix));
+    return site.isPresent() ? ZonePrefix.ofSite(site.get()) : ZonePrefix.of(zonePrefix);
   }
 
   /** See {@link QueueRights}. */

@@ -15,7 +15,6 @@ import io.viewq.state.validation.InvalidRequestException;
 import io.viewq.state.validation.ValidRequest;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 
 /** What a relay link carries: a one-byte kind, an id that the asking node chose, and the rest. */
 sealed interface RelayFrame {
@@ -121,7 +120,7 @@ sealed interface RelayFrame {
   static void sendResult(End link, long id, int sequencer, byte[] result) {
     WireWriter out = new WireWriter();
     StoredResult.writeReply(result, out);
-    link.send(head(3, id).putInt(sequencer).flip(), Arrays.copyOf(out.array(), out.size()));
+    link.send(head(3, id).putInt(sequencer).flip(), out.toByteArray());
   }
 
   static RelayFrame decode(ByteBuffer frame) {

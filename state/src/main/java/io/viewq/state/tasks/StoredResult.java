@@ -39,7 +39,7 @@ public final class StoredResult {
   static final int HAS_TAG = 1 << 1;
 
   private final byte[] stored;
-  private RowReader in;
+  private final RowReader in;
   private final WireWriter out;
 
   private StoredResult(byte[] stored, WireWriter out) {
@@ -54,7 +54,7 @@ public final class StoredResult {
 
   /** Returns the reply as objects, and a refusal with its words. For any thread. */
   public static Reply decode(byte[] stored) {
-    WireWriter out = new WireWriter();
+    WireWriter out = new WireWriter(stored.length + stored.length / 2);
     writeReply(stored, out);
     try {
       return RefusalTexts.explained(Reply.parser().parseFrom(out.array(), 0, out.size()));
@@ -110,8 +110,8 @@ public final class StoredResult {
         out.end(completed);
       }
       case OTHER -> {
-        int length = in.unsignedInt() - 1;
-        out.encoded(stored, skip(length), length);
+        int length = in.passText();
+        out.encoded(stored, in.offset() - length, length);
       }
       default -> throw RowReader.malformed("a remembered result is of an unknown kind");
     }
@@ -168,19 +168,9 @@ public final class StoredResult {
 
   /** Copies a text, if it is there. */
   private void copy(int field) {
-    int length = in.unsignedInt() - 1;
+    int length = in.passOptionalText();
     if (length >= 0) {
-      out.bytes(field, stored, skip(length), length);
+      out.bytes(field, stored, in.offset() - length, length);
     }
-  }
-
-  /** Passes over that many bytes, and returns where they begin. */
-  private int skip(int length) {
-    int offset = stored.length - in.remaining();
-    if (length < 0 || length > in.remaining()) {
-      throw RowReader.malformed("a field runs past the end");
-    }
-    in = new RowReader(stored, offset + length, stored.length);
-    return offset;
   }
 }

@@ -27,6 +27,7 @@ public final class Fields {
   // Protobuf Lite keeps the fields that it does not know, but only in a protected member.
   private static final VarHandle UNKNOWN_FIELDS = findUnknownFields();
 
+  private static final int MOST_BYTES_PER_CHAR = 3;
   private static final char REPLACEMENT = 0xFFFD;
 
   private Fields() {}
@@ -40,6 +41,10 @@ public final class Fields {
   public static String name(String field, String name) throws InvalidRequestException {
     if (name.isEmpty()) {
       throw invalid("`" + field + "` is missing or empty. Give a name.");
+    } else if (name.length() <= Limits.NAME_BYTES && isPrintableAscii(name)) {
+      return name;
+    } else if (!isWhole(name)) {
+      throw halfOfPairIn(field);
     }
     sized(field, name, Limits.NAME_BYTES);
     for (int i = 0; i < name.length(); i++) {
@@ -58,18 +63,25 @@ public final class Fields {
   }
 
   /** Half a surrogate pair would be encoded as "?", so that two names would become one. */
-  public static String whole(String field, String text) throws InvalidRequestException {
+  public static boolean isWhole(String text) {
     for (int i = 0; i < text.length(); i++) {
       if (Character.isSurrogate(text.charAt(i))
           && Character.isBmpCodePoint(text.codePointAt(i++))) {
-        throw invalid("`" + field + "` has half of a surrogate pair. Send valid Unicode.");
+        return false;
       }
     }
-    return text;
+    return true;
   }
 
+  public static InvalidRequestException halfOfPairIn(String field) {
+    return invalid("`" + field + "` has half of a surrogate pair. Send valid Unicode.");
+  }
+
+  /** Takes a text that was decoded from UTF-8, or is known to be {@linkplain #isWhole whole}. */
   static String text(String field, String text) throws InvalidRequestException {
-    return sized(field, text, TEXT_BYTES);
+    return text.length() <= TEXT_BYTES / MOST_BYTES_PER_CHAR
+        ? text
+        : sized(field, text, TEXT_BYTES);
   }
 
   static long range(String field, long value, long min, long max) throws InvalidRequestException {
@@ -120,9 +132,18 @@ public final class Fields {
         : null;
   }
 
+  private static boolean isPrintableAscii(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) < ' ' || text.charAt(i) > '~') {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private static String sized(String field, String text, int maxBytes)
       throws InvalidRequestException {
-    int bytes = utf8Length(whole(field, text));
+    int bytes = utf8Length(text);
     if (bytes > maxBytes) {
       throw tooLarge(
           "`" + field + "` takes " + bytes + " bytes of UTF-8. Shorten it to " + maxBytes + ".");

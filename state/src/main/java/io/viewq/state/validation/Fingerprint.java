@@ -28,12 +28,20 @@ final class Fingerprint {
   Fingerprint add(char[] chars, int offset, int length) {
     add(length);
     int end = offset + length;
-    for (int start = offset; start < end; start += CHARS_PER_WORD) {
-      long word = 0;
-      for (int i = start; i < Math.min(start + CHARS_PER_WORD, end); i++) {
-        word = (word << Character.SIZE) | chars[i];
+    int at = offset;
+    for (; at <= end - CHARS_PER_WORD; at += CHARS_PER_WORD) {
+      add(
+          (long) chars[at] << 48
+              | (long) chars[at + 1] << 32
+              | (long) chars[at + 2] << 16
+              | chars[at + 3]);
+    }
+    if (at < end) {
+      long rest = 0;
+      for (; at < end; at++) {
+        rest = rest << Character.SIZE | chars[at];
       }
-      add(word);
+      add(rest);
     }
     return this;
   }
