@@ -262,6 +262,7 @@ class RequestMappingTest {
     Target target = Target.parse(head.uri());
     HttpRoute route = ZoneRoutes.find("z", target.path()).route(new Received(head, body), target);
     return route instanceof HttpRoute.Write(byte[] frame)
- ? ValidRequest.of(frame).request() : ValidRequest.of(((HttpRoute.Call) route).request()).request();
+        ? ValidRequest.of(frame).request()
+        : ValidRequest.of(((HttpRoute.Call) route).request()).request();
   }
 }
