@@ -23,6 +23,7 @@ public final class Key implements Comparable<Key> {
   /** Ends a text. UTF-8 never has it. */
   private static final byte END = (byte) 0xFF;
 
+  private static final long LOW_BITS = 0x0101010101010101L;
   private static final long HIGH_BITS = 0x8080808080808080L;
   private static final int USUAL_BYTES = 16;
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
@@ -37,7 +38,7 @@ public final class Key implements Comparable<Key> {
   /** Saves whoever only weighs the key a cache miss on its array. */
   private final int length;
 
-  /** Null unless that is cached: see {@link Slot#beRememberedBy}. */
+  /** See {@link Slot#beRememberedBy}. */
   @Nullable Slot slot;
 
   private Key(byte[] bytes) {
@@ -283,10 +284,16 @@ public final class Key implements Comparable<Key> {
 
     public Reader skipText() {
       int at = offset;
-      // Passes eight bytes at a time while they are ASCII.
-      while (at + Long.BYTES <= bytes.length && ((long) WORDS.get(bytes, at) & HIGH_BITS) == 0) {
-        at += Long.BYTES;
+      for (; at + Long.BYTES <= bytes.length; at += Long.BYTES) {
+        long word = (long) WORDS.get(bytes, at);
+        // The lowest bit of this is in the first byte that has all its bits.
+        long ends = (~word - LOW_BITS) & word & HIGH_BITS;
+        if (ends != 0) {
+          offset = at + Long.numberOfTrailingZeros(ends) / Byte.SIZE + 1;
+          return this;
+        }
       }
+
       while (bytes[at] != END) {
         at++;
       }

@@ -236,7 +236,7 @@ public final class Rows<V> {
 
   /** Stops remembering that a row does not exist, as that is unlikely to be asked again. */
   public void forgetAbsence(Key key) {
-    Slot slot = find(key);
+    Slot slot = rowCounter.isAllCached() ? rememberedBy(key) : find(key);
     if (slot != null && slot.row() == null && !slot.stored) {
       drop(slot);
     }

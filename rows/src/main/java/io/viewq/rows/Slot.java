@@ -57,14 +57,21 @@ public abstract class Slot {
   /** The same as it leaves, whether it was evicted, deleted or replaced. */
   protected void leftCache() {}
 
-  /** Takes a key that equals its own. */
+  /**
+   * Takes a key that equals its own. Most such keys serve one look-up, and would only be kept from
+   * the collector, so each must come twice.
+   */
   @SuppressWarnings("ReferenceEquality")
   final void beRememberedBy(Key equal) {
-    if (equal != key) {
+    if (equal == key || equal == otherKey) {
+      equal.slot = this;
+    } else if (equal.slot != Box.SOUGHT_ONCE) {
+      equal.slot = Box.SOUGHT_ONCE;
+    } else {
       forget(otherKey);
       otherKey = equal;
+      equal.slot = this;
     }
-    equal.slot = this;
   }
 
   final void leaveCache() {
@@ -108,6 +115,9 @@ public abstract class Slot {
 
   /** The slot of a row that is not its own, or of the absence of a row. */
   static final class Box extends Slot {
+    /** What a key remembers that has found a row once. It is in no cache. */
+    private static final Box SOUGHT_ONCE = new Box(Key.wrap(new byte[0]));
+
     @Nullable Object row;
 
     Box(Key key) {

@@ -50,7 +50,8 @@ final class SegmentRows {
   void find(HashSegment segment, long hash, Entries found) {
     int part = segment.partOf(hash);
     if (part >= segment.writtenParts) {
-      segment.inputs.forEach(input -> find(input, hash, found));
+      find(segment.inputs.getFirst(), hash, found);
+      find(segment.inputs.getLast(), hash, found);
     } else if (BloomFilter.mayHave(filter(segment, part), hash)) {
       new Page(read(key(segment, PAGE, segment.pageOf(hash))))
           .collect(hash, hash + 1, blocks, found);

@@ -9,6 +9,7 @@ import io.viewq.protocol.wire.Write;
 import io.viewq.rows.Name;
 import io.viewq.rows.RowWriter;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Begins {@linkplain BulkOperation bulk operations}, and changes their tasks. */
@@ -149,6 +150,7 @@ record BulkChanges(Tables tables, Lifecycle lifecycle, long nowMillis) {
   /** Returns whether the operation is over. */
   private boolean advance(BulkOperation operation) {
     BulkWalk walk = new BulkWalk(tables, operation);
+    Predicate<Task> isLeaving = it -> operation.isPending(it) && operation.concerns(it.state);
     while (tables.budget().takeStep()) {
       tables.room().make();
       IndexEntry next = walk.next();
@@ -160,8 +162,7 @@ record BulkChanges(Tables tables, Lifecycle lifecycle, long nowMillis) {
         }
         return true;
       }
-      Task task =
-          tables.runs().rowOf(next, it -> operation.isPending(it) && operation.concerns(it.state));
+      Task task = tables.runs().rowOf(next, isLeaving);
       if (operation.isPending(task)) {
         changeInOrder(task);
       }
@@ -181,7 +182,7 @@ record BulkChanges(Tables tables, Lifecycle lifecycle, long nowMillis) {
       if (heldIn != null
           && !task.isHeld()
           && next.isRecall()
-          && next.takesTag(task.tag)
+          && next.takesTagOf(task)
           && next.takesQueue(heldIn)) {
         next.heldTasks--;
       }

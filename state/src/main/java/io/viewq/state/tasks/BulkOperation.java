@@ -42,6 +42,11 @@ final class BulkOperation {
   final @Nullable Key tagKey;
   final @Nullable Key queueKey;
 
+  // The three names as tasks have them.
+  private final Name zoneName;
+  private final @Nullable Name tagName;
+  private final @Nullable Name queueName;
+
   /** The index of the tasks that it {@link #diverts}, but that have come to match only since. */
   final Key spared;
 
@@ -67,7 +72,10 @@ final class BulkOperation {
     Where where = Requests.whereOf(command).orElseThrow();
     this.tag = where.hasTag() ? where.getTag() : null;
     this.queue = where.hasQueue() ? where.getQueue() : null;
-    this.tagKey = tag == null ? null : Keys.tag(Name.of(zone), tag);
+    this.zoneName = Name.of(zone);
+    this.tagName = Name.ofOptional(tag);
+    this.queueName = Name.ofOptional(queue);
+    this.tagKey = tag == null ? null : Keys.tag(zoneName, tag);
     this.queueKey = queue == null ? null : Keys.queue(zone, queue);
     this.spared = Keys.spared(number);
   }
@@ -80,12 +88,18 @@ final class BulkOperation {
     return tag == null || tag.equals(name);
   }
 
+  boolean takesTagOf(Task task) {
+    return tagName == null || tagName.equals(task.tag);
+  }
+
   boolean takesQueue(String name) {
     return queue == null || queue.equals(name);
   }
 
   boolean matches(Task task) {
-    return takesTag(task.tag) && takesQueue(task.queue.text()) && zone.equals(task.zone.text());
+    return takesTagOf(task)
+        && (queueName == null || queueName.equals(task.queue))
+        && zoneName.equals(task.zone);
   }
 
   boolean mayUpdateSomeOf(Where other) {
@@ -102,7 +116,7 @@ final class BulkOperation {
 
   /** Whether the task is of its zone, and has not changed since the operation began. */
   boolean isNewerThan(Task task) {
-    return task.lastEvent < start.event() && zone.equals(task.zone.text());
+    return task.lastEvent < start.event() && zoneName.equals(task.zone);
   }
 
   /** Whether it can change a task whose row has that state. */

@@ -81,8 +81,12 @@ final class BulkOperations {
 
   /** Returns those that the task has yet to meet, oldest first. Not all need match it. */
   List<BulkOperation> newerThan(Task task) {
-    List<BulkOperation> newer = new ArrayList<>(running);
-    newer.removeIf(it -> !it.isNewerThan(task));
+    List<BulkOperation> newer = new ArrayList<>(1);
+    for (int i = 0; i < running.size(); i++) {
+      if (running.get(i).isNewerThan(task)) {
+        newer.add(running.get(i));
+      }
+    }
     return newer;
   }
 

@@ -22,7 +22,7 @@ interface Grants {
       claim.setEnqueuedAtMs(task.enqueuedAtMillis);
     }
     if (task.tag != null) {
-      claim.setTag(task.tag);
+      claim.setTag(task.tag.text());
     }
     return task.lock == null ? claim : claim.setLock(task.lock.text());
   }

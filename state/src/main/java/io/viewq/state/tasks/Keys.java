@@ -46,7 +46,7 @@ final class Keys {
   static final int TASK = 0x10;
   static final int QUEUE = 0x20;
   static final int QUEUES_OF_ZONE = 0x21;
-  private static final int TAG = 0x65;
+  static final int TAG = 0x65;
 
   private Keys() {}
 

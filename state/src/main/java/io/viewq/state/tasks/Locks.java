@@ -8,6 +8,7 @@ import io.viewq.rows.RowCodec;
 import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
 import io.viewq.rows.Rows;
+import io.viewq.rows.Slot;
 import io.viewq.rows.Table;
 import java.util.List;
 import java.util.Set;
@@ -28,11 +29,23 @@ import org.jspecify.annotations.Nullable;
  * Timer messages reopen the rest, and until then each claim reopens those of its own queues.
  */
 final class Locks {
-  /**
-   * Knowing that no lane is parked spares the store a look-up when the lock is freed. Replicas may
-   * differ in whether they know it, as the rows of release 0.1.0 do not say.
-   */
-  private record Holder(Name worker, Key task, boolean mayHaveParked) {}
+  private static final class Holder extends Slot {
+    final Name worker;
+    final Key task;
+
+    /**
+     * Knowing that no lane is parked spares the store a look-up when the lock is freed. Replicas
+     * may differ in whether they know it, as the rows of release 0.1.0 do not say.
+     */
+    boolean mayHaveParked;
+
+    Holder(Key key, Name worker, Key task, boolean mayHaveParked) {
+      super(key);
+      this.worker = worker;
+      this.task = task;
+      this.mayHaveParked = mayHaveParked;
+    }
+  }
 
   private final Rows<Holder> holders;
 
@@ -166,13 +179,13 @@ final class Locks {
 
     @Nullable Name holder() {
       Holder held = holders.get(holder);
-      return held == null ? null : held.worker();
+      return held == null ? null : held.worker;
     }
 
     /** Returns the id of the task with which the lock is held. For reading only. */
     @Nullable String heldTask() {
       Holder held = holders.peek(holder);
-      return held == null ? null : held.task().secondText();
+      return held == null ? null : held.task.secondText();
     }
 
     /** Whether a task holds it or is in one of its lanes. If none, some may be in {@link Runs}. */
@@ -182,7 +195,7 @@ final class Locks {
 
     void take(Name worker, Key task) {
       Invariant.check(holder() == null, "a lock is taken twice");
-      holders.create(holder, new Holder(worker, task, reopening.remove(zone, name)));
+      holders.create(holder, new Holder(holder, worker, task, reopening.remove(zone, name)));
       int most = budget.earnLanesOfLock();
       IndexEntry front = indexes.first(lanes);
       for (int seen = 0; front != null && seen < most; seen++) {
@@ -198,7 +211,7 @@ final class Locks {
     void free(long token) {
       Holder held = Linked.row(holders.get(holder), holder);
       holders.delete(holder);
-      if (!held.mayHaveParked()) {
+      if (!held.mayHaveParked) {
         // Most locks serve one task, and would fill the cache with the absence of their rows.
         holders.forgetAbsence(holder);
         indexes.forgetIfEmpty(lanes);
@@ -385,7 +398,7 @@ final class Locks {
 
     private boolean isParked(TaskQueue queue) {
       Holder held = holders.get(holder);
-      return (held != null ? held.mayHaveParked() : reopening.contains(zone, name))
+      return (held != null ? held.mayHaveParked : reopening.contains(zone, name))
           && isMarkedParked(queue);
     }
 
@@ -400,8 +413,9 @@ final class Locks {
 
     private void markParked(TaskQueue queue) {
       Holder held = Linked.row(holders.get(holder), holder);
-      if (!held.mayHaveParked()) {
-        holders.put(holder, new Holder(held.worker(), held.task(), true));
+      if (!held.mayHaveParked) {
+        held.mayHaveParked = true;
+        holders.changed(held);
       }
       indexes.add(parkedLanes(), Rank.ofTicket(queue.number), queue.key);
     }
@@ -410,19 +424,19 @@ final class Locks {
   private static final class HolderCodec implements RowCodec<Holder> {
     @Override
     public void write(Holder holder, RowWriter out) {
-      holder.task().copySecondText(out.name(holder.worker())).flag(holder.mayHaveParked());
+      holder.task.copySecondText(out.name(holder.worker)).flag(holder.mayHaveParked);
     }
 
     @Override
     public Holder read(Key key, RowReader in) {
       // Release 0.1.0 wrote no flag.
       return new Holder(
-          in.name(), Key.of(Keys.TASK, key.fields().name(), in), !in.hasMore() || in.flag());
+          key, in.name(), Key.of(Keys.TASK, key.fields().name(), in), !in.hasMore() || in.flag());
     }
 
     @Override
     public int heapBytes(Holder holder) {
-      return 128 + holder.worker().length() + holder.task().length();
+      return 128 + holder.worker.length() + holder.task.length();
     }
   }
 }

@@ -131,8 +131,8 @@ final class LoggedTask {
     return in.seek(replyToAt).optionalText();
   }
 
-  @Nullable String tag() {
-    return has(Instructions.HAS_TAG) ? in.seek(tagAt).text() : null;
+  @Nullable Name tag() {
+    return has(Instructions.HAS_TAG) ? in.seek(tagAt).name() : null;
   }
 
   boolean hasAfter() {

@@ -93,7 +93,7 @@ record RecalledOffers(Tables tables, Lifecycle lifecycle, Name zone, long nowMil
         .allMatch(it -> completing.contains(it.id()))) {
       refilled.merge(queueNamed(fate.queue()), task.priority, Math::max);
       for (BulkOperation next : tables.bulk().newerThan(task)) {
-        if (next.command.getUpdate().hasPriority() && next.takesTag(task.tag)) {
+        if (next.command.getUpdate().hasPriority() && next.takesTagOf(task)) {
           refilled.merge(
               queueNamed(fate.queue()), next.command.getUpdate().getPriority(), Math::max);
         }

@@ -149,7 +149,7 @@ public final class ResultWriter implements Grants {
       out.unsigned(task.enqueuedAtMillis);
     }
     if (task.tag != null) {
-      out.text(task.tag);
+      out.name(task.tag);
     }
     grants++;
     isEmptyClaim = false;

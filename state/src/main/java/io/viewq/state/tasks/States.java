@@ -11,6 +11,7 @@ import static io.viewq.protocol.wire.TaskState.READY;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
+import io.viewq.rows.Name;
 import java.util.List;
 
 /**
@@ -39,7 +40,7 @@ record States(Tables tables) {
   /** Returns the task as the next bulk operation finds it. */
   BulkRule presentFate(Task task) {
     return new BulkRule(
-        task.tag,
+        Name.textOf(task.tag),
         task.queue.text(),
         task.state,
         task.cancelRequested,

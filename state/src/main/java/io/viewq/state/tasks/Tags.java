@@ -37,7 +37,7 @@ final class Tags {
     if (task.tag == null) {
       return null;
     }
-    Key key = Keys.tag(task.zone, task.tag);
+    Key key = rows.keyOf(Keys.TAG, task.zone, task.tag.utf8(), 0, task.tag.length());
     Tag tag = rows.get(key);
     if (tag == null) {
       tag = new Tag(key, ledger.nextQueueNumber());

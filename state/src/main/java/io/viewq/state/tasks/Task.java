@@ -33,7 +33,7 @@ final class Task extends Slot implements EventSubject {
   /** Whether that has passed its queue's {@code max_attempts}. */
   boolean isCrashLooping;
 
-  @Nullable String tag;
+  @Nullable Name tag;
 
   /** The number of the index of the tasks that wait for it, or 0 if none ever has. */
   long dependants;
@@ -158,7 +158,7 @@ final class Task extends Slot implements EventSubject {
 
   @Override
   public @Nullable Name tag() {
-    return Name.ofOptional(tag);
+    return tag;
   }
 
   @Override
@@ -245,7 +245,7 @@ final class Task extends Slot implements EventSubject {
       info.setLock(lock.text());
     }
     if (tag != null) {
-      info.setTag(tag);
+      info.setTag(tag.text());
     }
     if (prerequisites != null) {
       prerequisites.tasks().forEach(task -> info.addWaitingFor(task.id()));

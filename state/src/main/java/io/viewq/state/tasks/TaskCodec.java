@@ -118,9 +118,7 @@ final class TaskCodec implements RowCodec<Task> {
     writeUnlessZero(task.payloadNumber, out);
     writeUnlessZero(task.separatePayloadBytes, out);
     writeUnlessZero(task.attempt, out);
-    if (task.holder != null) {
-      out.name(task.holder);
-    }
+    writeIfPresent(task.holder, out);
     writeIfPresent(task.replyTo, out);
     writeIfPresent(task.reason, out);
     if (task.payloadHash != 0) {
@@ -172,7 +170,7 @@ final class TaskCodec implements RowCodec<Task> {
             ? task.enqueuedAtMillis
             : Math.max(task.enqueuedAtMillis, task.claimedAtMillis) + in.signed();
     task.hasOverdueEvent = (bits & HAS_OVERDUE_EVENT) != 0;
-    task.tag = (bits & HAS_TAG) == 0 ? null : in.text();
+    task.tag = (bits & HAS_TAG) == 0 ? null : in.name();
 
     task.uncountedAttempts = (bits & HAS_UNCOUNTED_ATTEMPTS) == 0 ? 0 : in.unsignedInt();
     task.resumed = (bits & HAS_RESUMED) == 0 ? 0 : in.unsignedInt();
@@ -207,7 +205,7 @@ final class TaskCodec implements RowCodec<Task> {
         (task.lock == null ? 0 : LOCK_BYTES + 2 * task.zone.length() + 3 * task.lock.length())
             + heapBytes(task.replyTo)
             + heapBytes(task.reason)
-            + heapBytes(task.tag)
+            + (task.tag == null ? 0 : 48 + task.tag.length())
             + heapBytes(task.firstQueue)
             + (task.waits == null ? 0 : task.waits.heapBytes())
             + (task.stepsAlarm == null ? 0 : 48)
@@ -233,6 +231,12 @@ final class TaskCodec implements RowCodec<Task> {
   private static void writeIfPresent(@Nullable String text, RowWriter out) {
     if (text != null) {
       out.text(text);
+    }
+  }
+
+  private static void writeIfPresent(@Nullable Name name, RowWriter out) {
+    if (name != null) {
+      out.name(name);
     }
   }
 }

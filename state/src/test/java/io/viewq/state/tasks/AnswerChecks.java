@@ -173,7 +173,7 @@ final class AnswerChecks {
   private long countOverdue(Where where) {
     return tasks.values().stream()
         .filter(task -> stateOf(task) == TaskState.OVERDUE)
-        .filter(task -> !where.hasTag() || where.getTag().equals(task.tag))
+        .filter(task -> !where.hasTag() || where.getTag().equals(Name.textOf(task.tag)))
         .filter(task -> !where.hasQueue() || where.getQueue().equals(task.queue.text()))
         .count();
   }

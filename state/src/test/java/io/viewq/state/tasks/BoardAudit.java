@@ -65,7 +65,7 @@ final class BoardAudit {
     all(Keys.queuesOf(zone)).forEach(queue -> checkQueue(tables.queues().peek(queue.target())));
     groupedBy(task -> Name.textOf(task.lock)).forEach(this::checkLock);
     expect(notices.isEmpty(), "a notice is of no lane", notices);
-    groupedBy(task -> task.tag).forEach(this::checkTag);
+    groupedBy(task -> Name.textOf(task.tag)).forEach(this::checkTag);
     checkStepsAlarms();
     for (Task task : tasks.values()) {
       checkLinks(task);

@@ -71,7 +71,7 @@ class TaskRowsFuzzTest {
     task.priority = -1;
     task.lock = Name.of("pallet");
     task.enqueuedAtMillis = 1L << 40;
-    task.tag = "wave";
+    task.tag = Name.of("wave");
     result.begin(9).beginCompletedWithNext();
     result.add(task, TestBoard.json("{}"), 7, 1_000);
     result.add(task, TestBoard.json("{}"), 8, 1_000);
