@@ -24,6 +24,7 @@ final class Admission {
   private final WaitingClaimLimit ownWaits =
       WaitingClaimLimit.givingOneZone(MAX_REQUESTS, MAX_BYTES);
   private final Map<String, Integer> readsByZone = new HashMap<>();
+  private final DueCalls due = new DueCalls();
   private final RequestMemory shared;
 
   // Its views of the node's budgets.
@@ -83,9 +84,15 @@ final class Admission {
     return heapBytes == 0;
   }
 
+  /** Whether a call that is not over may have its deadline by then. */
+  boolean mayHaveAnyDueBy(long millis) {
+    return due.mayHaveAnyBy(millis);
+  }
+
   void admit(Call call) {
     call.admit(this);
     count(call, 1);
+    due.add(call.deadlineMillis());
     if (isLarge(call)) {
       shared.awaitedLarge.incrementAndGet();
     }
@@ -100,6 +107,7 @@ final class Admission {
 
   void release(Call call) {
     count(call, -1);
+    due.remove(call.deadlineMillis());
     releaseTurns.accept(call);
   }
 
@@ -115,7 +123,7 @@ final class Admission {
 
   private void count(Call call, int sign) {
     int heap = sign * call.heapBytes();
-    int size = sign * call.request().size();
+    int size = sign * call.size();
     heapBytes += heap;
     if (call.waits()) {
       ownWaits.add(call.zone(), sign, size);

@@ -58,6 +58,13 @@ public abstract class Call implements Caller {
       AtomicIntegerFieldUpdater.newUpdater(Call.class, "stage");
 
   private final ValidRequest request;
+
+  // The request's own. They spare the landing of a write, long after it was sent, two cache misses.
+  private final int waitMillis;
+  private final boolean isRead;
+  private final boolean isWrite;
+  private final boolean isEnqueue;
+
   private volatile int stage;
 
   // Set by the thread that routes it.
@@ -71,6 +78,9 @@ public abstract class Call implements Caller {
   private int heapBytes;
   private int work;
   private int mostDiskBytes;
+  private int size;
+  private int sessionHash;
+  private int operationHash;
 
   /** For {@link CallStack}: a call that times out unseen is among the arrivals and the answered. */
   @Nullable Call nextArrival;
@@ -90,10 +100,14 @@ public abstract class Call implements Caller {
   long sentMillis;
   long reservedDiskBytes;
   boolean isProbe;
+  boolean isAmongCopies;
   @Nullable List<Call> duplicates;
 
   /** For {@link Waiters}: when it was asked, in the group's elapsed time, as its probes say. */
   long loggedAskedMillis;
+
+  /** For {@link Pipelines}: whether no other write of its session is in flight. */
+  boolean isAlone;
 
   // The rest is for the dispatcher's thread too.
   private @Nullable Admission admission;
@@ -107,6 +121,10 @@ public abstract class Call implements Caller {
 
   protected Call(ValidRequest request) {
     this.request = request;
+    this.waitMillis = request.waitMillis();
+    this.isRead = !request.mayChangeState();
+    this.isWrite = request.isWrite();
+    this.isEnqueue = request.command() == Write.CommandCase.ENQUEUE;
   }
 
   /** Returns the caller itself if that is the request's own call and is new, or else a new call. */
@@ -182,8 +200,10 @@ public abstract class Call implements Caller {
     askedMillis = nowMillis - waitedMillisAt(nowMillis);
     heapBytes = heapBytesOf(request);
     work = request.work();
+    size = request.size();
     mostDiskBytes = DiskGate.mostBytesOf(request);
-    var _ = sessionHash(); // The string keeps it, and the group's thread has less time than this.
+    sessionHash = request.session().hashCode();
+    operationHash = 0x01000193 * sessionHash + Long.hashCode(request.seq());
     STAGE.lazySet(this, OFFERED);
   }
 
@@ -253,20 +273,33 @@ public abstract class Call implements Caller {
   }
 
   final int sessionHash() {
-    return request.session().hashCode();
+    return sessionHash;
+  }
+
+  final int operationHash() {
+    return operationHash;
   }
 
   final boolean isRead() {
-    return !request.mayChangeState();
+    return isRead;
+  }
+
+  final boolean isWrite() {
+    return isWrite;
+  }
+
+  /** Returns about how many bytes its request takes on the wire. */
+  final int size() {
+    return size;
   }
 
   /** Whether it is a claim or a read of events that may stay for as long as it asks to. */
   public final boolean waits() {
-    return request.waitMillis() > 0;
+    return waitMillis > 0;
   }
 
   final boolean isEnqueue() {
-    return request.command() == Write.CommandCase.ENQUEUE;
+    return isEnqueue;
   }
 
   /** Estimates what the call costs its group, in small operations. */
@@ -286,7 +319,7 @@ public abstract class Call implements Caller {
 
   /** Whether it is a write whose every copy in the order costs the group's links dearly. */
   final boolean isLargeWrite() {
-    return request.isWrite() && request.size() > RequestMemory.SMALL_BYTES;
+    return isWrite && size > RequestMemory.SMALL_BYTES;
   }
 
   /** Whether nobody is listening any more. */
@@ -304,18 +337,22 @@ public abstract class Call implements Caller {
   }
 
   final long waitEndMillis() {
-    return offeredMillis + request.waitMillis();
+    return offeredMillis + waitMillis;
   }
 
   final boolean isOverdue(long nowMillis) {
-    return nowMillis >= waitEndMillis() + PATIENCE_MILLIS;
+    return nowMillis >= deadlineMillis();
+  }
+
+  final long deadlineMillis() {
+    return waitEndMillis() + PATIENCE_MILLIS;
   }
 
   /** Returns until when a copy that is sent now may be applied: while its client may be waiting. */
   final long expiryMillis(long nowMillis) {
-    return Math.min(askedMillis + request.waitMillis(), nowMillis)
+    return Math.min(askedMillis + waitMillis, nowMillis)
         + PATIENCE_MILLIS
-        + request.size() / LEAST_BYTES_PER_MILLI;
+        + size / LEAST_BYTES_PER_MILLI;
   }
 
   /** Keeps what a rehearsal found, so that the ids need not be looked up again. */

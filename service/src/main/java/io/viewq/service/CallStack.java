@@ -52,6 +52,7 @@ public final class CallStack {
       Call oldest = null;
       for (Call call = newest.getAndSet(null); call != null; ) {
         Call older = linkOf(call);
+
         link(call, oldest);
         oldest = call;
         call = older;

@@ -76,7 +76,10 @@ public final class Dispatcher implements Application {
 
   // Made once: under the node's compiler flags, making a lambda is a call into the JVM.
   private final Runnable applyFetched;
+  private final Runnable applyWaiting;
   private final Runnable drainService;
+  private final Runnable tickService;
+  private final Runnable tickState = this::tickState;
 
   private @Nullable ZoneSource zoneSource;
   private long reportedPosition;
@@ -124,7 +127,9 @@ public final class Dispatcher implements Application {
     this.deliveries = new FetchingDeliveries(state, this::drainAgain, this::apply);
     this.digestPublisher = new DigestPublisher(state, group, clock);
     this.applyFetched = deliveries::applyFetched;
+    this.applyWaiting = deliveries::applyAll;
     this.drainService = service::drain;
+    this.tickService = service::tick;
     this.reportedPosition = state.checkpoint().position();
     guard.notePosition(reportedPosition);
   }
@@ -151,12 +156,12 @@ public final class Dispatcher implements Application {
   /** Runs the timers. */
   public void tick() {
     applyAll();
-    guard.runEvenIfFailed(service::tick);
-    guard.run(digestPublisher::tick);
-    guard.run(this::countSome);
+    guard.runEvenIfFailed(tickService);
+    guard.run(tickState);
   }
 
-  private void countSome() {
+  private void tickState() {
+    digestPublisher.tick();
     long beganMillis = clock.monotonicMillis();
     if (state.isCounting()
         && !standing.isRestoring()
@@ -395,6 +400,7 @@ public final class Dispatcher implements Application {
     }
     long unwrittenBefore = state.unwrittenTaskBytes();
     List<ByteBuffer> messages = delivery.messages();
+
     boolean hasDeferred = false;
     boolean hasTimer = false;
     for (int i = 0; i < messages.size(); i++) {
@@ -482,7 +488,7 @@ public final class Dispatcher implements Application {
   }
 
   private void applyAll() {
-    guard.run(deliveries::applyAll);
+    guard.run(applyWaiting);
   }
 
   /** For any thread. */

@@ -44,7 +44,7 @@ final class OrderedCalls {
       RefusedHolders refusedHolders) {}
 
   /** A queued call with less time left is refused: sent, it might end with an unknown outcome. */
-  private static final long FLIGHT_ALLOWANCE_MILLIS = 1_000;
+  static final long FLIGHT_ALLOWANCE_MILLIS = 1_000;
 
   /** Once so much has been looked up for one entry, the rest is answered in turns, like reads. */
   private static final long LOOKUP_BYTES_PER_ENTRY = 1 << 20;
@@ -75,7 +75,7 @@ final class OrderedCalls {
 
   private final FairQueue queue = new FairQueue();
   private final DeferredCalls deferred;
-  private final Pipelines pipelines = new Pipelines();
+  private final Pipelines pipelines;
   private final Consumer<Call> sendAgain = this::sendAgain;
   private final Consumer<Call> lose = this::lose;
   private final ToLongBiFunction<String, String> claimable;
@@ -108,6 +108,7 @@ final class OrderedCalls {
     this.claimable = state::claimableAfterRecalls;
 
     this.sentMessages = shared.sentMessages();
+    this.pipelines = new Pipelines(sentMessages::openToCopies);
     this.disk = shared.disk();
     this.timerSender = shared.timerSender();
     this.fetching = shared.fetching();
@@ -136,8 +137,9 @@ final class OrderedCalls {
     return lane != null ? lane : queue.laneOf(call);
   }
 
+  /** Whether any calls can go on only at a tick, even if none is due. */
   boolean hasStalled() {
-    return pipelines.hasStalled();
+    return pipelines.hasStalled() || !expiring.isEmpty();
   }
 
   void beforeAdvancingTo(Checkpoint next) {
@@ -169,17 +171,11 @@ final class OrderedCalls {
 
   /** Takes note of another replica's message, which has just been applied. */
   void deliveredFromOther(Ordered message, Outcome outcome) {
-    boolean foundNothing = Outcome.NONE.equals(outcome);
-    if ((foundNothing || waiters.hasParked())
-        && message instanceof LoggedWrite probe
+    if (message instanceof LoggedWrite probe
         && probe.isProbe()
-        && probe.command() instanceof LoggedClaim take) {
-      var place =
-          new OtherWaiters.Place(probe.askedMillis(), OperationId.of(probe.session(), probe.seq()));
-      List<QueueName> queues =
-          take.queues().stream().map(queue -> new QueueName(probe.zone().text(), queue)).toList();
+        && probe.command() instanceof LoggedClaim claim) {
       waiters.noteOthersProbe(
-          new OtherWaiters.Claim(place, queues, Math.max(1, take.max()), nowMillis), foundNothing);
+          probe, claim, /* foundNothing= */ Outcome.NONE.equals(outcome), nowMillis);
     }
   }
 

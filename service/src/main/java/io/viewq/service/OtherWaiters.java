@@ -66,9 +66,9 @@ final class OtherWaiters {
     return byOperation.isEmpty();
   }
 
-  void noteProbe(Claim claim) {
-    claim.queues().forEach(queue -> probedMillis.putLast(queue, claim.heardMillis()));
-    while (probedMillis.size() > MOST_SHARED_QUEUES) {
+  void noteProbe(QueueName queue, long nowMillis) {
+    probedMillis.putLast(queue, nowMillis);
+    if (probedMillis.size() > MOST_SHARED_QUEUES) {
       probedMillis.pollFirstEntry();
     }
   }
@@ -95,8 +95,12 @@ final class OtherWaiters {
 
   /** Whether claims on any of these queues have lately come to another replica. */
   boolean sharesAny(String zone, List<String> queues) {
-    return !probedMillis.isEmpty()
-        && queues.stream().anyMatch(queue -> probedMillis.containsKey(new QueueName(zone, queue)));
+    for (int i = 0; i < queues.size() && !probedMillis.isEmpty(); i++) {
+      if (probedMillis.containsKey(new QueueName(zone, queues.get(i)))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns those that wait for a queue, the longest first. */

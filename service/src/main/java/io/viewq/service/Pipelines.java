@@ -53,6 +53,12 @@ final class Pipelines {
   private final CallTable aloneInFlight = new CallTable((a, b) -> a.session().equals(b.session()));
 
   private final Set<Pipeline> stalled = new LinkedHashSet<>();
+  private final Consumer<Call> onJoined;
+
+  /** Takes who hears that a call in flight is no longer alone in its session. */
+  Pipelines(Consumer<Call> onJoined) {
+    this.onJoined = onJoined;
+  }
 
   /** Holds the call, and returns true, if an earlier one of its session must be sent first. */
   boolean hold(Call call) {
@@ -71,6 +77,7 @@ final class Pipelines {
       return 0;
     }
     if (pipelineOf(call) == null && aloneInFlight.addIfAbsent(call, call.sessionHash()) == null) {
+      call.isAlone = true;
       return 0;
     }
     Pipeline pipeline = open(call);
@@ -84,12 +91,14 @@ final class Pipelines {
 
   /** Notes that the call is not in flight any more, if it was. */
   void land(Call call) {
+    if (call.isAlone) {
+      endAlone(call);
+      return;
+    }
     Pipeline pipeline = pipelineOf(call);
     if (pipeline != null) {
       pipeline.inFlight.remove(seqOf(call), call);
       forgetIfEmpty(pipeline);
-    } else {
-      aloneInFlight.remove(call, call.sessionHash());
     }
   }
 
@@ -141,10 +150,16 @@ final class Pipelines {
     Pipeline pipeline = bySession.computeIfAbsent(call.session(), Pipeline::new);
     Call first = aloneInFlight.find(call, call.sessionHash());
     if (first != null) {
-      aloneInFlight.remove(first, call.sessionHash());
+      endAlone(first);
+      onJoined.accept(first);
       pipeline.inFlight.put(seqOf(first), first);
     }
     return pipeline;
+  }
+
+  private void endAlone(Call call) {
+    call.isAlone = false;
+    aloneInFlight.remove(call, call.sessionHash());
   }
 
   private void forgetIfEmpty(Pipeline pipeline) {
@@ -158,7 +173,7 @@ final class Pipelines {
   }
 
   private static boolean takesPart(Call call) {
-    return call.request().isWrite() && !call.request().isWaitingClaim();
+    return call.isWrite() && !call.waits();
   }
 
   /** A holder's write keeps its lease only once it has been ordered, if only to be deferred. */

@@ -68,7 +68,8 @@ final class SentMessages {
   void send(LogMessage.Kind kind, Call call, RequestTiming terms, long nowMillis) {
     call.markMulticast(nowMillis);
     call.isProbe = kind == LogMessage.Kind.PROBE;
-    if (call.request().isWrite() && joinsCopy(call, nowMillis)) {
+    // A copy of a large write looks for it before Pipelines has heard of that copy.
+    if (call.isWrite() && (!call.isAlone || call.isLargeWrite()) && joinsCopy(call, nowMillis)) {
       return;
     }
     call.tag = ++sentTag;
@@ -87,16 +88,22 @@ final class SentMessages {
     group.multicast(message.encode(state.level().logVersion(), unusedIds, encoder));
   }
 
+  /** Lets later copies of a write in flight find it. One that is alone in its session has none. */
+  void openToCopies(Call write) {
+    write.isAmongCopies |= copies.addIfAbsent(write, write.operationHash()) == null;
+  }
+
   /** If it does not, later copies may join this one. */
   private boolean joinsCopy(Call write, long nowMillis) {
-    int hash = hashOf(write);
+    int hash = write.operationHash();
     Call earlier = copies.addIfAbsent(write, hash);
     if (earlier == null) {
+      write.isAmongCopies = true;
       return false;
     }
     if (!takesDuplicates(earlier, nowMillis)) {
       copies.remove(earlier, hash);
-      var _ = copies.addIfAbsent(write, hash);
+      openToCopies(write);
       return false;
     }
     if (earlier.duplicates == null) {
@@ -109,7 +116,7 @@ final class SentMessages {
   /** Whether a copy of that write is in flight, and it is too late to share its message. */
   boolean hasLeftWithout(Call call, long nowMillis) {
     call.isProbe = false;
-    Call earlier = copies.find(call, hashOf(call));
+    Call earlier = copies.find(call, call.operationHash());
     return earlier != null && !takesDuplicates(earlier, nowMillis);
   }
 
@@ -254,17 +261,15 @@ final class SentMessages {
     Call sender = inOrder.removeFirst();
     window.giveBack(windowWorkOf(sender));
     diskBytes -= sender.reservedDiskBytes;
-    copies.remove(sender, hashOf(sender));
+    if (sender.isAmongCopies) {
+      sender.isAmongCopies = false;
+      copies.remove(sender, sender.operationHash());
+    }
     return sender;
   }
 
   /** The node's {@link BulkPace} bounds batches. */
   private static int windowWorkOf(Call call) {
     return call.isBatch() ? 0 : call.work();
-  }
-
-  /** The operation ID tells nearly all apart. */
-  private static int hashOf(Call call) {
-    return 0x01000193 * call.sessionHash() + Long.hashCode(call.request().seq());
   }
 }

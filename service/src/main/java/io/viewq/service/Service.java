@@ -219,9 +219,13 @@ final class Service {
     waiters.moveUnparkedTo(pending);
 
     ordered.releaseDeferred(out ? Long.MAX_VALUE : nowMillis);
-    // A caller that is told to go on must not have its copy take effect behind its next request.
-    giveUp(call -> call.isOverdue(nowMillis) || (out && !call.hasLiveCopy(nowMillis)));
-    ordered.expireUnsent(nowMillis, out);
+    if (out
+        || ordered.hasStalled()
+        || admission.mayHaveAnyDueBy(nowMillis + OrderedCalls.FLIGHT_ALLOWANCE_MILLIS)) {
+      // A caller that is told to go on must not have its copy take effect behind its next request.
+      giveUp(call -> call.isOverdue(nowMillis) || (out && !call.hasLiveCopy(nowMillis)));
+      ordered.expireUnsent(nowMillis, out);
+    }
     if (!admission.hasRoomToWait() && nowMillis >= nextPurgeMillis) {
       nextPurgeMillis = nowMillis + PURGE_INTERVAL_MILLIS;
       waiters.endWaitsIf(Call::isAbandoned);

@@ -2,8 +2,10 @@ package io.viewq.service;
 
 import io.viewq.protocol.wire.Reply;
 import io.viewq.service.OtherWaiters.Place;
+import io.viewq.state.LoggedWrite;
 import io.viewq.state.StateMachine;
 import io.viewq.state.sessions.Session;
+import io.viewq.state.tasks.LoggedClaim;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -91,12 +93,11 @@ final class Waiters implements StateMachine.Listener {
 
   /** Unparks claims for the tasks that have turned up, and hands each over to be multicast. */
   void wake(ToLongBiFunction<String, String> claimable, Consumer<Call> probe, long nowMillis) {
-    leftSinceMillis.forEach(
-        (name, millis) -> {
-          if (nowMillis - millis >= LEAVING_MILLIS) {
-            promising.add(name);
-          }
-        });
+    for (Map.Entry<QueueName, Long> left : leftSinceMillis.entrySet()) {
+      if (nowMillis - left.getValue() >= LEAVING_MILLIS) {
+        promising.add(left.getKey());
+      }
+    }
     while (!promising.isEmpty()) {
       QueueName name = promising.removeFirst();
       if (wakeFor(name, claimable.applyAsLong(name.zone(), name.queue()), probe)) {
@@ -138,16 +139,27 @@ final class Waiters implements StateMachine.Listener {
     return others.sharesAny(call.zone(), call.request().claimQueues());
   }
 
-  /** Whether {@link #noteOthersProbe} has any use for a probe that has found a task. */
-  boolean hasParked() {
-    return !waitEnds.isEmpty();
-  }
-
-  void noteOthersProbe(OtherWaiters.Claim claim, boolean foundNothing) {
-    others.noteProbe(claim);
-    if (foundNothing && !byOperation.has(claim.place().id())) {
-      others.add(claim);
-      claim.queues().forEach(this::lookAgain);
+  /** A probe that has found a task matters only if it has passed a claim here. */
+  void noteOthersProbe(LoggedWrite probe, LoggedClaim claim, boolean foundNothing, long nowMillis) {
+    if (!foundNothing && waitEnds.isEmpty()) {
+      return;
+    }
+    List<QueueName> queues = new ArrayList<>();
+    for (String queue : claim.queues()) {
+      QueueName name = new QueueName(probe.zone().text(), queue);
+      if (foundNothing || byQueue.has(name)) {
+        queues.add(name);
+        others.noteProbe(name, nowMillis);
+      }
+    }
+    if (foundNothing) {
+      OperationId id = OperationId.of(probe.session(), probe.seq());
+      if (!byOperation.has(id)) {
+        others.add(
+            new OtherWaiters.Claim(
+                new Place(probe.askedMillis(), id), queues, Math.max(1, claim.max()), nowMillis));
+        queues.forEach(this::lookAgain);
+      }
     }
   }
 
@@ -166,7 +178,9 @@ final class Waiters implements StateMachine.Listener {
 
   /** Ends the waits whose time is up. */
   void expire(long nowMillis) {
-    readers.endWaitsIf(call -> call.waitEndMillis() <= nowMillis);
+    if (readers.hasAny()) {
+      readers.endWaitsIf(call -> call.waitEndMillis() <= nowMillis);
+    }
     while (!waitEnds.isEmpty() && waitEnds.firstKey() <= nowMillis) {
       endWaits(byWaitEnd.get(waitEnds.firstKey()));
     }

@@ -23,7 +23,7 @@ class CallTableTest {
       int hash = session.hashCode() % hashes;
       Call call = Call.of(ValidRequest.of(new Device(session).enqueue("x")), new Client());
       if (step % 20_000 == 10_000) {
-        model.values().forEach(it -> table.remove(it, it.sessionHash() % hashes));
+        model.values().forEach(it -> table.remove(it, it.session().hashCode() % hashes));
         model.clear();
       }
       table.remove(call, hash); // One that is only alike stays.

@@ -157,7 +157,7 @@ public final class Forecasts {
    * Returns the fingerprint to log, which is the former one for a retry from before the upgrade.
    */
   public long fingerprintOf(ValidRequest valid) {
-    return valid.isWrite()
+    return valid.hasRepeatedNames()
             && state.check(valid.zone(), valid.session(), valid.seq())
                 instanceof OperationVerdict.Done done
             && done.fingerprint() != valid.fingerprint()

@@ -19,6 +19,7 @@ import io.viewq.state.validation.ValidRequest;
 import io.viewq.state.zones.SplitCounters;
 import io.viewq.state.zones.ZoneSource;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
@@ -120,9 +121,10 @@ public final class StateMachine {
 
   /** Must follow each entry's messages. See {@link OwnedZones#forkIfDue}. */
   public boolean forkIfDue(ZoneSource source) {
-    zones
-        .takeSurrendered()
-        .ifPresent(lost -> new SurrenderedZones(board, checkpoint, lost).saveTasksTo(source));
+    Optional<OwnedZones.Loss> lost = zones.takeSurrendered();
+    if (lost.isPresent()) {
+      new SurrenderedZones(board, checkpoint, lost.get()).saveTasksTo(source);
+    }
     if (!zones.isForkDue() || !zones.forkIfDue(source, checkpoint, splitPoint())) {
       return false;
     }

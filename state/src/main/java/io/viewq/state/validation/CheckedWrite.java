@@ -30,6 +30,7 @@ final class CheckedWrite {
   QueueSet onlyFrom = QueueSet.getDefaultInstance();
   Write.CommandCase command = Write.CommandCase.COMMAND_NOT_SET;
   long fingerprint;
+  boolean hasRepeatedNames;
   int taskCount;
   int awaitedIds;
   List<UnusedIdsHint.Names> newTasks = List.of();

@@ -49,6 +49,15 @@ final class CommandCheck {
   private final RowWriter out;
   private final RepeatedNames repeats;
 
+  // Not a lambda: under the node's compiler flags, making one is a call into the JVM.
+  private final Runnable onRepeatedName =
+      new Runnable() {
+        @Override
+        public void run() {
+          checked.hasRepeatedNames = true;
+        }
+      };
+
   CommandCheck(CheckedWrite checked, LogDraft.Builder draft, RepeatedNames repeats) {
     this.checked = checked;
     this.draft = draft;
@@ -480,7 +489,12 @@ final class CommandCheck {
   private long json(String label, WireMessage message, int field) throws InvalidRequestException {
     long meaning =
         JsonText.hashOf(
-            label, message.frame(), message.offset(field), message.length(field), repeats);
+            label,
+            message.frame(),
+            message.offset(field),
+            message.length(field),
+            repeats,
+            onRepeatedName);
     fingerprint.add(meaning);
     return meaning;
   }

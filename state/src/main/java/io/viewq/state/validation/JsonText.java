@@ -70,7 +70,7 @@ public final class JsonText {
 
   private static long meaningOf(ByteString payload, RepeatedNames repeats) {
     try {
-      return hashOf("payload", payload.toByteArray(), 0, payload.size(), repeats);
+      return hashOf("payload", payload.toByteArray(), 0, payload.size(), repeats, () -> {});
     } catch (InvalidRequestException e) {
       throw new Invariant.Violation("a payload that was accepted is invalid: " + e.getMessage());
     }
@@ -78,9 +78,11 @@ public final class JsonText {
 
   /**
    * Checks that the bytes are one JSON value. The hash ignores spacing, escapes and the order of
-   * members, but not how a number is written, since its digits are kept.
+   * members, but not how a number is written, since its digits are kept. It runs {@code onRepeat}
+   * if an object repeats a name.
    */
-  static long hashOf(String field, byte[] bytes, int offset, int length, RepeatedNames repeats)
+  static long hashOf(
+      String field, byte[] bytes, int offset, int length, RepeatedNames repeats, Runnable onRepeat)
       throws InvalidRequestException {
     if (length > Limits.PAYLOAD_BYTES) {
       throw tooLarge(
@@ -96,7 +98,7 @@ public final class JsonText {
         throw invalid("`" + field + "` is missing. Give any JSON value, such as null.");
       }
       Fingerprint hash = new Fingerprint();
-      addValue(parser, hash, repeats);
+      addValue(parser, hash, repeats, onRepeat);
       if (parser.nextToken() != null) {
         throw invalid("`" + field + "` has several JSON values. Put them in an array.");
       }
@@ -106,13 +108,14 @@ public final class JsonText {
     }
   }
 
-  private static void addValue(JsonParser parser, Fingerprint hash, RepeatedNames repeats) {
+  private static void addValue(
+      JsonParser parser, Fingerprint hash, RepeatedNames repeats, Runnable onRepeat) {
     switch (parser.currentToken()) {
-      case START_OBJECT -> hash.add('{').add(sumOfMembers(parser, repeats));
+      case START_OBJECT -> hash.add('{').add(sumOfMembers(parser, repeats, onRepeat));
       case START_ARRAY -> {
         hash.add('[');
         while (parser.nextToken() != JsonToken.END_ARRAY) {
-          addValue(parser, hash, repeats);
+          addValue(parser, hash, repeats, onRepeat);
         }
         hash.add(']');
       }
@@ -122,14 +125,17 @@ public final class JsonText {
   }
 
   /** A sum does not depend on order, so the members need no sorting. */
-  private static long sumOfMembers(JsonParser parser, RepeatedNames repeats) {
+  private static long sumOfMembers(JsonParser parser, RepeatedNames repeats, Runnable onRepeat) {
     Map<String, Integer> uses = new HashMap<>();
     long sum = 0;
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       Fingerprint member = new Fingerprint().add(name);
       parser.nextToken();
-      addValue(parser, member, repeats);
+      addValue(parser, member, repeats, onRepeat);
       int use = uses.merge(name, 1, Integer::sum);
+      if (use > 1) {
+        onRepeat.run();
+      }
       sum += (use > 1 && repeats == RepeatedNames.ORDERED ? member.add(use) : member).value();
     }
     return sum;

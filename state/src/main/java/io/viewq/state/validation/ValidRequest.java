@@ -132,6 +132,11 @@ public final class ValidRequest {
     return write.fingerprint;
   }
 
+  /** Whether an object in a write's JSON repeats a name. Only then do its fingerprints differ. */
+  public boolean hasRepeatedNames() {
+    return write.hasRepeatedNames;
+  }
+
   /** Returns the fingerprint that the releases before 0.2.0 gave this write. It is slow. */
   public long formerFingerprint() {
     try {
