@@ -46,6 +46,7 @@ final class Mover {
   private final Map<NodeId, Long> lastNeededMillis = new TreeMap<>();
   private final ArrivalWatch arrivals;
   private final BackupLoans loans;
+private final ForgottenForks forgottenForks;
   private Topology map;
   private long ticks;
   private volatile Optional<String> arrivalObstacle = Optional.empty();
@@ -67,7 +68,8 @@ final class Mover {
     this.arrivals = new ArrivalWatch(node.self(), this::trusts);
     this.map = node.directory().map();
     this.loans = new BackupLoans(node, running, this::startStored);
-    running.splitter().onForked(this::startStored);
+    this.forgottenForks = new ForgottenForks(node, running, this::startStored);
+running.splitter().onForked(this::startStored);
     running.copies().handOverTo(this::startStored, () -> arrivalObstacle.isEmpty());
     follow(map);
   }
@@ -147,7 +149,8 @@ final class Mover {
 
   /** Starts the stored groups and those assigned ones, each parent before its children. */
   private void start(Predicate<Integer> isWanted) {
-    Set<Integer> due = new TreeSet<>(stored);
+    stored.removeIf(group -> forgottenForks.setAsideIfDisplaced(group, map));
+Set<Integer> due = new TreeSet<>(stored);
     due.removeIf(group -> !map.hasGroup(group));
     // Until a split is decided, the map only guesses where its child will be.
     due.removeIf(group -> map.splitOf(group).filter(split -> !split.isDecided()).isPresent());

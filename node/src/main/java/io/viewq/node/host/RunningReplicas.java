@@ -208,7 +208,8 @@ final class RunningReplicas {
     shares = new CacheShares(cacheBytes, CacheShares.positionsOf(states.values()));
   }
 
-  private void delete(int number) {
+  /** Deletes the data of a group that is reserved and does not run, and then releases it. */
+ void delete(int number) {
     var _ =
         node.storage()
             .drop(number)

@@ -1,5 +1,6 @@
 package io.viewq.simulator.directory;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.simulator.cluster.Node;
@@ -21,9 +22,10 @@ final class UnrecordedForkScenariosTest {
   private static final int SETTLE_MILLIS = 60_000;
   private static final int CHILD = 3;
 
-  private final DirectoryStory story =
+  private final List<String> log = new ArrayList<>();
+ private final DirectoryStory story =
       new DirectoryStory(
-          new World(1, Trace.Printing.NONE), 3, List.of("", DirectoryStory.FIRST_SITE), 3);
+          new World(1, new Trace.Printing(0, this::keepIfLogged)), 3, List.of("", DirectoryStory.FIRST_SITE), 3);
   private final Machines machines = story.machines;
   private final Operator operator = story.operator;
 
@@ -40,6 +42,7 @@ final class UnrecordedForkScenariosTest {
     assertThat(operator.map().zones().groupOf(movedLater)).isEqualTo(CHILD);
     assertThat(operator.replicasOf(CHILD)).hasSize(3).allMatch(it -> it.status().ready());
     assertThat(story.isServed(task)).isTrue();
+    assertThat(log).anyMatch(line -> line.contains("a split that the directory has forgotten"));
     story.finish();
   }
 
@@ -103,4 +106,6 @@ final class UnrecordedForkScenariosTest {
   private Node machine(int number) {
     return machines.installed().get(number - 1);
   }
+
+private void keepIfLogged(String line) { if (line.contains("logs:")) { log.add(line); } }
 }

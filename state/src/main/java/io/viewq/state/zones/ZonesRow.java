@@ -1,5 +1,7 @@
 package io.viewq.state.zones;
 
+import io.viewq.rows.Store;
+import io.viewq.rows.Table;
 import io.viewq.rows.Key;
 import io.viewq.rows.RowReader;
 import java.util.List;
@@ -18,5 +20,17 @@ public final class ZonesRow {
         .filter(it -> it.getValue().state() == ZoneHandover.State.MADE)
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+/** Returns the version of the split that made the group with that store, or 0 if none did. */
+  public static long splitThatMade(Store store) {
+    byte[] row = store.get(Table.ROWS, KEY.bytes());
+    return row == null
+        ? 0
+        : ZoneSet.read(new RowReader(row)).splits().stream()
+            .filter(ZoneSplit::isChild)
+            .mapToLong(ZoneSplit::version)
+            .max()
+            .orElse(0);
   }
 }
