@@ -271,6 +271,7 @@ class OpenApiTest(unittest.TestCase):
         self.call("recover", {})
         self.call("recover", {"groups": [shown], "start_empty": False})
         self.call("readBackup", {}, cursor=self.call("beginBackup", {}, group=0)["next"])
+        self.call("noteBackup", {"sites": [{"site": "", "age_ms": 0}]})
         self.call("recoverDirectory", {})
         self.call("foundCluster", {})
         rehearsal = {"change": {"action": "rebalance"}, "dry_run": True, "force": False}

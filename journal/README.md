@@ -191,6 +191,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A backup failed on a slow link](bugs/backup-on-a-slow-link.md)
 - [A backup succeeded, and lacked a whole site](bugs/backup-lacked-a-site.md)
 - [A directory that was recovered at level 1 took forgotten nodes for removed](bugs/recovered-at-the-first-level.md)
+- [A forgotten split's child ran as another group](bugs/forgotten-child-under-a-new-number.md)
 - [A group was founded again, empty](bugs/founding-that-never-reached-the-directory.md)
 - [A move or a new site after a recovery kept a forgotten site out for good](bugs/forgotten-site-kept-out.md)
 - [A node that a restore had left out kept an earlier release's cluster waiting](bugs/left-out-node-vetoed-a-restore.md)
@@ -199,6 +200,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [A recovered directory could lose revocations, and use a version twice](bugs/recovering-the-directory.md)
 - [A recovered directory never learned what it had forgotten](bugs/directory-learns-back.md)
 - [A recovered group could serve before the directory had the operator's maps](bugs/group-recovered-ahead-of-the-files.md)
+- [A recovery began an era in which others had served](bugs/era-begun-twice.md)
 - [A recovery emptied a group that had moved away](bugs/recovery-by-a-map-from-mid-move.md)
 - [A recovery of the directory brought a removed node back](bugs/removed-node-came-back.md)
 - [A recovery passed over the surviving copy](bugs/recovery-passed-over-the-survivor.md)
@@ -220,7 +222,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [Groups that were restored late waited without saying what helps](bugs/late-restore-lost-the-directory.md)
 - [Hosts that restored with different releases got different replicas](bugs/restore-by-two-releases.md)
 - [Importing a second owner's tasks changed their locks](bugs/set-aside-names-were-cleaned.md)
-- [No backup can be made while a site is away](bugs/backup-while-a-site-is-away.md)
+- [No backup could be made while a site is away](bugs/backup-while-a-site-is-away.md)
 - [Putting back an outranked copy needed the consent to lose every task](bugs/putting-back-asked-to-lose-everything.md)
 - [Tokens after a restore](bugs/tokens-after-a-restore.md)
 - [Two nodes that were replaced at their own addresses left groups beyond recovery](bugs/replaced-in-place-beyond-recovery.md)

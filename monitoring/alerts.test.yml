@@ -277,6 +277,24 @@ tests:
               summary: "n1 did not trust its data, and has set it aside."
       - { alertname: ViewqDataSetAside, eval_time: 7m }
 
+  - name: one site's backups stop, and a new node of another has heard of none
+    interval: 5m
+    input_series:
+      - series: 'viewq_last_backup_seconds{job="viewq", instance="n1", site="wh01"}'
+        values: 1x400
+      - series: 'viewq_last_backup_seconds{job="viewq", instance="n4", site="wh02"}'
+        values: 1x300 86400x100
+      - series: 'viewq_last_backup_seconds{job="viewq", instance="n5", site="wh02"}'
+        values: 0x400
+    alert_rule_test:
+      - { alertname: ViewqBackupOld, eval_time: 29h }
+      - alertname: ViewqBackupOld
+        eval_time: 32h
+        exp_alerts:
+          - exp_labels: { job: viewq, site: wh01, severity: warning }
+            exp_annotations:
+              summary: "wh01 has no whole backup of the last day."
+
   - name: one disk fills fast and one slowly
     interval: 1m
     input_series:

@@ -214,6 +214,14 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} ends within 30 days."
 
+      - alert: ViewqBackupOld
+        # A nightly backup has six hours to finish. A cluster that has never had one gives 0.
+        expr: time() - max by (job, site) (viewq_last_backup_seconds) > 24 * 3600
+        for: 6h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ with $labels.site }}{{ . }} has{{ else }}The zones of no site have{{ end }} no whole backup of the last day."
+
       - alert: ViewqDirectoryDown
         expr: |
           sum by (job) (viewq_directory_ready) <= max by (job) (viewq_directory_replicas) / 2

@@ -15,9 +15,9 @@ A replica asks its host for an era just before a flush that needs one, and the h
 | Record the renewed lineup with the grant | A recovery that fails would fence the group's real disks, which until then end the wait with nothing lost. A replica that the lineup leaves out could also drop the log that is to be adopted |
 | Put each era 3,600 above the last | Each failed attempt would put tokens an hour ahead of the clock, and a later restore's tokens would be smaller |
 
-So a grant lives in one process's memory, and serves for one first view. If that process dies, the era stays unused. The last two options are what a promotion needs, since its old side may be running: the asker can name a higher era already, and the request can gain seats.
+So a grant lives in one process's memory, and serves for one flush. If that process dies, the era stays unused. The last two options are what a promotion needs, since its old side may be running: the asker can name a higher era already, and the request can gain seats.
 
-One gap is left. Promises of a failed recovery can carry an ordinary flush into the granted era. If that view's disks are lost too, within the 10 s for which a consent lasts and unseen by the grant's holder, the era is begun twice. The second beginning still quarantines.
+At first a flush that failed could be tried again under the same grant. [That began an era twice](../bugs/era-begun-twice.md), so each flush now has its own.
 
 ## Level 2
 

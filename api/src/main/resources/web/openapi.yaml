@@ -1246,6 +1246,39 @@ paths:
                         reason: { type: string }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/node/backed-up:
+    post:
+      tags: [Inspection]
+      operationId: noteBackup
+      summary: Tell this node of a finished backup, for `viewq_last_backup_seconds`
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [sites]
+              properties:
+                sites:
+                  description: Those that it has whole.
+                  type: array
+                  items:
+                    type: object
+                    additionalProperties: false
+                    required: [site, age_ms]
+                    properties:
+                      site: { type: string, description: Empty for the shared groups. }
+                      age_ms: { type: integer, format: int64, minimum: 0, description: How old its data is. }
+            example: { sites: [{ site: wh07, age_ms: 60000 }] }
+      responses:
+        "200":
+          description: The node has noted it. It passes over a site that it does not know.
+          content:
+            application/json:
+              schema: { type: object }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/node/backup/{group}:
     post:
       tags: [Inspection]

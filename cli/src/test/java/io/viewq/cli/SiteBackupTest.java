@@ -4,11 +4,18 @@ import static io.viewq.cli.CommandTest.run;
 import static io.viewq.cli.InProcessCluster.await;
 import static io.viewq.cli.InProcessCluster.succeed;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.viewq.admin.ExitCode;
 import io.viewq.admin.text.Json;
 import io.viewq.cli.CommandTest.Outcome;
+import io.viewq.cluster.config.Address;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -36,6 +43,12 @@ class SiteBackupTest extends InProcessClusterScenario {
     assertThat(backup).doesNotExist();
     assertThat(succeed(cluster.viewq("backup --site=wh01 " + backup)).out())
         .contains("only the site wh01", "2 groups");
+    assertThat(lastBackupAt(2, "{site=\"wh01\"}"))
+        .isCloseTo((double) Instant.now().getEpochSecond(), within(120.0));
+    await(() -> Files.exists(cluster.data(2).resolve("last-backups")));
+    cluster.crash(2);
+    cluster.start(2);
+    assertThat(lastBackupAt(2, "{site=\"wh01\"}")).as("after a restart").isPositive();
 
     assertThat(succeed(check()).out()).contains("only the site wh01").doesNotContain("viewq init");
     assertThat(check("--site=wh02").exitCode()).isEqualTo(ExitCode.USAGE.number());
@@ -46,8 +59,13 @@ class SiteBackupTest extends InProcessClusterScenario {
   @Test
   void aFullBackupKeepsWhatItReachedAndNeverPassesForWhole() throws Exception {
     cluster.crash(3);
+    assertThat(lastBackupAt(1, "")).isZero();
 
     Outcome taken = cluster.viewq("backup " + backup);
+
+    cluster.start(3);
+    assertThat(lastBackupAt(1, "")).isPositive();
+    assertThat(lastBackupAt(3, "{site=\"wh02\"}")).isZero();
 
     assertThat(taken.exitCode()).isEqualTo(ExitCode.UNAVAILABLE.number());
     assertThat(taken.err()).contains("lacks groups 4-5 of wh02", "n3: It cannot be reached");
@@ -80,5 +98,20 @@ class SiteBackupTest extends InProcessClusterScenario {
   private Outcome check(String... options) {
     return run(
         ("backup --check " + backup + " " + String.join(" ", options)).strip().split(" ", -1));
+  }
+
+  private double lastBackupAt(int node, String labels) throws Exception {
+    String name = "viewq_last_backup_seconds" + labels + " ";
+    HttpRequest request =
+        cluster.operator().request(Address.parse(cluster.address(node)), "/metrics").build();
+    try (HttpClient http = cluster.operator().httpClient()) {
+      return http.send(request, BodyHandlers.ofString())
+          .body()
+          .lines()
+          .filter(line -> line.startsWith(name))
+          .map(line -> Double.valueOf(line.substring(name.length())))
+          .findAny()
+          .orElseThrow();
+    }
   }
 }

@@ -23,6 +23,7 @@ import io.viewq.loop.ReadInterval;
 import io.viewq.loop.SyncPace;
 import io.viewq.loop.SystemClock;
 import io.viewq.loop.Threads;
+import io.viewq.node.backup.LastBackups;
 import io.viewq.node.balance.Balancer;
 import io.viewq.node.directory.Directory;
 import io.viewq.node.directory.FoundingPermit;
@@ -235,7 +236,9 @@ public final class Node implements AutoCloseable {
     RelayCheck relaying =
         new RelayCheck(() -> !cache.get().dataGroupsSeating(config.self()).isEmpty(), newScout());
     directory.every(RelayCheck.PERIOD_MILLIS, relaying::check);
-    backend = new NodeBackend(host, router, context, directory, tokens, relaying, relay);
+    LastBackups backups = new LastBackups(config.self(), cache, clock, storage.lastBackupsFile());
+    directory.every(LastBackups.PERIOD_MILLIS, backups::save);
+    backend = new NodeBackend(host, router, context, directory, tokens, relaying, backups, relay);
 
     closers.push(PeerPort.open(identity, this::acceptorFor, failed)::close);
     ReadInterval interval = new ReadInterval(host::requests, InstantSource.system());
@@ -248,6 +251,7 @@ public final class Node implements AutoCloseable {
     String listenHost = config.local(address.port()).getHostString();
     PrometheusRegistry metrics = NodeMetrics.of(host, router, storage, directory);
     NodeMetrics.addSetAside(metrics, setAside);
+    NodeMetrics.addBackups(metrics, backups);
     StandbyMetrics.addTo(metrics, host.copies().work(), directory::map);
     directory.every(SetAsideWatch.PERIOD_MILLIS, setAside::check);
     if (revocations != null) {

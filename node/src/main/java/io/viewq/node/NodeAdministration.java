@@ -12,6 +12,7 @@ import io.viewq.cluster.topology.ProposalResult;
 import io.viewq.cluster.topology.Topology;
 import io.viewq.cluster.topology.UnheardNodes;
 import io.viewq.group.Checkpoint;
+import io.viewq.node.backup.LastBackups;
 import io.viewq.node.directory.Directory;
 import io.viewq.node.directory.Founders;
 import io.viewq.node.host.Host;
@@ -29,6 +30,7 @@ record NodeAdministration(
     Directory directory,
     Host host,
     Router router,
+    LastBackups backups,
     Consumer<Throwable> failed)
     implements Administration {
   /** Time enough for the answer to reach the operator. */
@@ -171,5 +173,10 @@ record NodeAdministration(
   @Override
   public void permitFounding() {
     directory.permitFounding();
+  }
+
+  @Override
+  public void noteBackup(String site, long ageMillis) {
+    backups.note(site, ageMillis);
   }
 }

@@ -26,6 +26,7 @@ import io.viewq.group.Status;
 import io.viewq.loop.Scheduler;
 import io.viewq.loop.SharedBudget;
 import io.viewq.loop.SystemClock;
+import io.viewq.node.backup.LastBackups;
 import io.viewq.node.directory.Directory;
 import io.viewq.node.host.CopyFreezer;
 import io.viewq.node.host.CurrentSnapshot;
@@ -95,6 +96,7 @@ final class NodeBackend implements Backend {
       Directory directory,
       @Nullable TokenVerifier tokens,
       RelayCheck relaying,
+      LastBackups backups,
       Scheduler relayLoop) {
     NodeConfig config = node.config();
 
@@ -116,7 +118,7 @@ final class NodeBackend implements Backend {
     this.map = new ClientMap(config, directory::map, router::sequencerOf);
     this.recoveries = new Recoveries(host, directory, config.cluster().directory());
     this.administration =
-        new NodeAdministration(config.cluster(), directory, host, router, node.failed());
+        new NodeAdministration(config.cluster(), directory, host, router, backups, node.failed());
   }
 
   @Override

@@ -17,6 +17,7 @@ import io.viewq.cluster.topology.Topology;
 import io.viewq.group.NodeId;
 import io.viewq.group.Status;
 import io.viewq.group.View;
+import io.viewq.node.backup.LastBackups;
 import io.viewq.node.directory.Directory;
 import io.viewq.node.host.Host;
 import io.viewq.node.host.HostedGroup;
@@ -85,6 +86,24 @@ final class NodeMetrics {
             "1 while set-aside/ holds data that the node did not trust, or that a recovery outranked.")
         .callback(sample -> sample.call(flag(setAside.isPresent())))
         .register(registry);
+  }
+
+  static void addBackups(PrometheusRegistry registry, LastBackups backups) {
+    Collector collector =
+        () -> {
+          GaugeSnapshot.Builder gauge =
+              GaugeSnapshot.builder()
+                  .name("viewq_last_backup_seconds")
+                  .help(
+                      "When the last whole backup of a site, or of the shared groups, began, since 1970. It is 0 until this node hears of one.");
+          backups
+              .millisBySite()
+              .forEach(
+                  (site, millis) ->
+                      gauge.dataPoint(SiteSample.of(Labels.EMPTY, site, millis / 1e3)));
+          return gauge.build();
+        };
+    registry.register(collector);
   }
 
   private void addMap() {

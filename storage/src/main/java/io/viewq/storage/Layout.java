@@ -46,6 +46,8 @@ final class Layout {
           WholeFile.ADDRESSES,
           WholeFile.HOLDER_ZONES,
           WholeFile.HOLDER_ZONES + WholeFile.DRAFT_SUFFIX,
+          WholeFile.LAST_BACKUPS,
+          WholeFile.LAST_BACKUPS + WholeFile.DRAFT_SUFFIX,
           WholeFile.RESTORED,
           WholeFile.RESTORED + WholeFile.DRAFT_SUFFIX,
           WholeFile.ADDRESSES + WholeFile.DRAFT_SUFFIX,

@@ -218,6 +218,10 @@ public final class NodeStorage implements NodeDisk, AutoCloseable {
     return WholeFile.removed(disk);
   }
 
+  public WholeFile lastBackupsFile() {
+    return WholeFile.lastBackups(disk);
+  }
+
   public WholeFile holderZonesFile() {
     return WholeFile.holderZones(disk);
   }

@@ -13,6 +13,7 @@ public final class WholeFile {
   static final String DISCARDED = "discarded";
   static final String ADDRESSES = "addresses";
   static final String HOLDER_ZONES = "holder-zones";
+  static final String LAST_BACKUPS = "last-backups";
   static final String RESTORED = "restored";
   static final String REMOVED = "removed";
   static final String DRAFT_SUFFIX = ".new";
@@ -48,6 +49,11 @@ public final class WholeFile {
   /** Returns the file in which a node notes the zones in which its clients have held tasks. */
   public static WholeFile holderZones(Disk disk) {
     return new WholeFile(disk, HOLDER_ZONES);
+  }
+
+  /** Returns the file in which a node notes when its sites were last backed up. */
+  public static WholeFile lastBackups(Disk disk) {
+    return new WholeFile(disk, LAST_BACKUPS);
   }
 
   /** Returns the file that says when a restore made the directory. */

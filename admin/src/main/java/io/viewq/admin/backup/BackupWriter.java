@@ -104,9 +104,11 @@ public record BackupWriter(
       Map<String, Instant> dates =
           copies.datesOfSites(began, contents, sources.map(), sources::siteOf);
       dates.keySet().removeIf(name -> !isWanted(name));
-      draft.publish(
+      Manifest manifest =
           Manifest.of(
-              unsplit, began, contents, sitesWithoutGroups, keepEventsMillis, site, gaps, dates));
+              unsplit, began, contents, sitesWithoutGroups, keepEventsMillis, site, gaps, dates);
+      draft.publish(manifest);
+      new BackupNotice(sources, credentials).send(manifest, siteOfGroup);
       return Optional.empty();
     }
   }

@@ -159,6 +159,13 @@ public record Manifest(
         .or(() -> splitOf(number).flatMap(split -> group(split.parent())));
   }
 
+  /**
+   * Returns the time up to which it has all of that site. An empty name means the shared groups.
+   */
+  Instant dateOf(String name) {
+    return olderSites.getOrDefault(name.isEmpty() ? FirstSites.NO_SITE : name, takenAt);
+  }
+
   /** Returns what it lacks of one site, or of the whole cluster if the name is empty. */
   public List<Gap> gapsIn(String wanted) {
     return missing.stream().filter(gap -> wanted.isEmpty() || gap.site().equals(wanted)).toList();

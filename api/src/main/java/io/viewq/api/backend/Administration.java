@@ -55,4 +55,7 @@ public interface Administration {
    * Takes an operator's word that the cluster has never served. Any sign that it has still wins.
    */
   void permitFounding();
+
+  /** Takes a command's word that it has a whole backup of that site, which began so long ago. */
+  default void noteBackup(String site, long ageMillis) {}
 }

@@ -9,6 +9,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.viewq.api.backend.Backend;
 import io.viewq.cluster.backup.BackupPoint;
+import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.group.Clock;
 import io.viewq.group.Snapshot;
 import io.viewq.protocol.wire.Bearer;
@@ -18,7 +19,9 @@ import io.viewq.state.levels.Program;
 import io.viewq.state.validation.InvalidRequestException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -71,6 +74,25 @@ final class BackupPages {
   private interface Judge {
     CompletableFuture<?> check(Bearer bearer);
   }
+
+  private static final class Finished {
+    String site = "";
+    long ageMillis;
+  }
+
+  private static final Shape<Finished> FINISHED =
+      Shape.<Finished>empty()
+          .required("site", (to, json) -> to.site = json.string())
+          .required("age_ms", (to, json) -> to.ageMillis = json.int64());
+
+  private static final Shape<List<Finished>> ALL_FINISHED =
+      Shape.<List<Finished>>empty()
+          .required(
+              "sites",
+              (to, json) ->
+                  json.array(
+                      ClusterConfig.MAX_GROUPS,
+                      () -> to.add(json.object(FINISHED, new Finished()))));
 
   private record Parked(Judge judge, Snapshot snapshot, long sinceMillis, boolean isUnread) {}
 
@@ -184,6 +206,17 @@ final class BackupPages {
               return new Response(HttpResponseStatus.OK, BYTES, chunk.get())
                   .with("Viewq-Next", park(parked.judge(), snapshot, /* isUnread= */ false));
             });
+  }
+
+  /** Only the reader knows that a backup is whole and on its disk. */
+  Response noteFinished(byte[] body) throws InvalidRequestException {
+    List<Finished> sites = JsonBody.read(body, ALL_FINISHED, new ArrayList<>());
+    if (sites.stream().anyMatch(it -> it.ageMillis < 0)) {
+      throw InvalidRequestException.invalid(
+          "`age_ms` is negative. Give how long ago the backup began.");
+    }
+    sites.forEach(it -> backend.administration().noteBackup(it.site, it.ageMillis));
+    return Response.ok(_ -> {});
   }
 
   /** Fails if the work takes too long, and then gives its result to {@code late}. */

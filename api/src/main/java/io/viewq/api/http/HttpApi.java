@@ -250,6 +250,15 @@ public final class HttpApi {
       case "v1/node/recover" ->
           new Endpoint(Permission.ADMINISTER, HttpMethod.POST, pages::recover);
 
+      case "v1/node/backed-up" ->
+          new Endpoint(
+              Permission.BACK_UP,
+              HttpMethod.POST,
+              (received, target) -> {
+                gate.requireRevocations();
+                target.allowOnly(List.of());
+                return new HttpRoute.Done(backups.noteFinished(received.body()));
+              });
       case "v1/node/forgotten" -> monitoring(name, directory::forgotten);
       case "v1/node/forgotten/discard" -> action(Permission.ADMINISTER, directory::discard);
       case "v1/node/directory" -> monitoring(name, directory::replica);

@@ -46,7 +46,7 @@ final class Mover {
   private final Map<NodeId, Long> lastNeededMillis = new TreeMap<>();
   private final ArrivalWatch arrivals;
   private final BackupLoans loans;
-private final ForgottenForks forgottenForks;
+  private final ForgottenForks forgottenForks;
   private Topology map;
   private long ticks;
   private volatile Optional<String> arrivalObstacle = Optional.empty();
@@ -69,7 +69,7 @@ private final ForgottenForks forgottenForks;
     this.map = node.directory().map();
     this.loans = new BackupLoans(node, running, this::startStored);
     this.forgottenForks = new ForgottenForks(node, running, this::startStored);
-running.splitter().onForked(this::startStored);
+    running.splitter().onForked(this::startStored);
     running.copies().handOverTo(this::startStored, () -> arrivalObstacle.isEmpty());
     follow(map);
   }
@@ -150,7 +150,7 @@ running.splitter().onForked(this::startStored);
   /** Starts the stored groups and those assigned ones, each parent before its children. */
   private void start(Predicate<Integer> isWanted) {
     stored.removeIf(group -> forgottenForks.setAsideIfDisplaced(group, map));
-Set<Integer> due = new TreeSet<>(stored);
+    Set<Integer> due = new TreeSet<>(stored);
     due.removeIf(group -> !map.hasGroup(group));
     // Until a split is decided, the map only guesses where its child will be.
     due.removeIf(group -> map.splitOf(group).filter(split -> !split.isDecided()).isPresent());

@@ -209,7 +209,7 @@ final class RunningReplicas {
   }
 
   /** Deletes the data of a group that is reserved and does not run, and then releases it. */
- void delete(int number) {
+  void delete(int number) {
     var _ =
         node.storage()
             .drop(number)

@@ -1,6 +1,5 @@
 package io.viewq.simulator.directory;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.viewq.simulator.cluster.Node;
@@ -9,6 +8,7 @@ import io.viewq.simulator.core.Trace;
 import io.viewq.simulator.core.World;
 import io.viewq.simulator.directory.DirectoryStory.OldCopies;
 import io.viewq.simulator.directory.SingleOwnerChecker.Written;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,9 +23,12 @@ final class UnrecordedForkScenariosTest {
   private static final int CHILD = 3;
 
   private final List<String> log = new ArrayList<>();
- private final DirectoryStory story =
+  private final DirectoryStory story =
       new DirectoryStory(
-          new World(1, new Trace.Printing(0, this::keepIfLogged)), 3, List.of("", DirectoryStory.FIRST_SITE), 3);
+          new World(1, new Trace.Printing(0, this::keepIfLogged)),
+          3,
+          List.of("", DirectoryStory.FIRST_SITE),
+          3);
   private final Machines machines = story.machines;
   private final Operator operator = story.operator;
 
@@ -107,5 +110,9 @@ final class UnrecordedForkScenariosTest {
     return machines.installed().get(number - 1);
   }
 
-private void keepIfLogged(String line) { if (line.contains("logs:")) { log.add(line); } }
+  private void keepIfLogged(String line) {
+    if (line.contains("logs:")) {
+      log.add(line);
+    }
+  }
 }

@@ -1,9 +1,9 @@
 package io.viewq.state.zones;
 
-import io.viewq.rows.Store;
-import io.viewq.rows.Table;
 import io.viewq.rows.Key;
 import io.viewq.rows.RowReader;
+import io.viewq.rows.Store;
+import io.viewq.rows.Table;
 import java.util.List;
 import java.util.Map;
 
@@ -22,7 +22,7 @@ public final class ZonesRow {
         .toList();
   }
 
-/** Returns the version of the split that made the group with that store, or 0 if none did. */
+  /** Returns the version of the split that made the group with that store, or 0 if none did. */
   public static long splitThatMade(Store store) {
     byte[] row = store.get(Table.ROWS, KEY.bytes());
     return row == null
