@@ -41,17 +41,19 @@ class Module:
 
     def junit(self, reports: Path, *arguments: str) -> list[str]:
         """Returns a command to run in the module's directory."""
-        options = re.sub(
-            r"\$\{(.*?)}",
-            lambda name: self._setting(f"properties/{name[1]}"),
-            self._setting(_SUREFIRE + "argLine"),
-        )
+        options = self._expand(self._setting(_SUREFIRE + "argLine"), {})
         target = self.directory / "target"
         path = f"{target}/test-classes:{target}/classes:{(target / 'test.classpath').read_text()}"
         java = [f"{os.environ['JAVA_HOME']}/bin/java", "-ea", *options.split(), "-cp", path]
         launcher = ["org.junit.platform.console.ConsoleLauncher", "execute", "--disable-banner"]
         reporting = ["--disable-ansi-colors", f"--reports-dir={reports}"]
         return [*java, *launcher, *reporting, *arguments]
+
+    def parameters(self, properties: dict[str, str]) -> list[str]:
+        """Returns the pom's settings for JUnit as options, given properties to override."""
+        text = self._poms[0].findtext(_SUREFIRE + "properties/configurationParameters", "", _POM)
+        lines = self._expand(text, properties).replace(" ", "").split()
+        return [f"--config={line}" for line in lines]
 
     def environment(self) -> dict[str, str]:
         variables = self._poms[0].findall(_SUREFIRE + "environmentVariables/*", _POM)
@@ -63,6 +65,13 @@ class Module:
         command = self.junit(reports, *everything, *dry, *options)
         subprocess.run(command, cwd=self.directory, check=True)
         return java_cases(reports)
+
+    def _expand(self, text: str, properties: dict[str, str]) -> str:
+        return re.sub(
+            r"\$\{(.*?)}",
+            lambda name: properties.get(name[1]) or self._setting(f"properties/{name[1]}"),
+            text,
+        )
 
     def _setting(self, path: str) -> str:
         found = (pom.findtext(path, namespaces=_POM) for pom in self._poms)

@@ -17,7 +17,9 @@ ROOT = Path(__file__).resolve().parent.parent
 
 # Their tests only compute, so `mvn verify` runs them. The others' tests mostly wait for real
 # sockets, disks and processes, and Maven would run them one module after another.
-_COMPUTING_MODULES = ("protocol", "group", "rows", "state", "service", "simulator")
+_VERIFIED_MODULES = ("protocol", "group", "rows", "service")
+# These only compute too, but for minutes in which Maven would lint nothing. Each gets so many JVMs.
+_LONG_MODULES = {"state": 3, "simulator": 1}
 _FIRST = 10_000
 """An expected time that puts a step ahead of the tests."""
 _SHARD_S = 75
@@ -66,8 +68,7 @@ class Lanes:
         copy = self._scratch / "checkout"
         built = shutil.ignore_patterns("target", "node_modules", ".git", ".*_cache", "*.jsa")
         shutil.copytree(ROOT, copy, ignore=built, symlinks=True)
-        modules = [it for it in self._tests if it.name in _COMPUTING_MODULES]
-        threads = max(2, self._cores // 5)
+        modules = [it for it in self._tests if it.name in _VERIFIED_MODULES]
 
         def count(_: str) -> Tally:
             reports = [copy / it.name / "target/surefire-reports" for it in modules]
@@ -81,11 +82,10 @@ class Lanes:
             "-Pslow",
             "-Dtest=" + ",".join(f"io/viewq/{it.name}/**/*Test" for it in modules),
             "-Dsurefire.failIfNoSpecifiedTests=false",
-            f"-Dtest.share={threads / self._cores}",
             # Later modules still get their lint and tests, and `count` fails the step.
             "-Dmaven.test.failure.ignore",
         ]
-        verify = Step("verify", command, copy, threads * 0.7, _FIRST + 1, count=count)
+        verify = Step("verify", command, copy, 2, _FIRST + 1, count=count)
         yield verify
         archive = self._timed("archive", ["scripts/check-archive"], copy)
         yield replace(archive, after=[verify], expected_s=_FIRST)
@@ -99,7 +99,9 @@ class Lanes:
 
     def java(self) -> Iterator[Step]:
         for module, tests in self._tests.items():
-            if module.name not in _COMPUTING_MODULES:
+            if module.name in _LONG_MODULES:
+                yield from self._computations(module, tests)
+            elif module.name not in _VERIFIED_MODULES:
                 for name, methods in by_class(tests).items():
                     yield from self._shards(module, name, methods)
 
@@ -138,6 +140,26 @@ class Lanes:
         with ThreadPoolExecutor(self._cores) as pool:
             found = pool.map(lambda it: it.discover(self._scratch / it.name), modules)
             return dict(zip(modules, found, strict=True))
+
+    def _computations(self, module: Module, tests: list[Test]) -> Iterator[Step]:
+        """Deals whole classes among a few JVMs, which so compile the same code only once."""
+        threads = max(2, self._cores // 4)
+        parameters = module.parameters({"test.share": str(threads / self._cores)})
+        classes = list(by_class(tests).items())
+        parts = _LONG_MODULES[module.name]
+        for part in range(parts):
+            name = f"{module.name}-{part + 1}"
+            reports = self._scratch / name
+            dealt = dict(classes[part::parts])
+            selectors = [f"--select-class=io.viewq.{it}" for it in dealt]
+            yield Step(
+                name,
+                module.junit(reports, "--exclude-tag=manual", *parameters, *selectors),
+                module.directory,
+                threads * 0.7 if parameters else 1,
+                _FIRST,
+                count=partial(_count_shard, reports, [t for it in dealt.values() for t in it]),
+            )
 
     def _shards(self, module: Module, name: str, tests: list[Test]) -> Iterator[Step]:
         guess_s = _UNKNOWN_TEST_S * len(tests)
