@@ -75,7 +75,7 @@ public abstract class Call implements Caller {
   // Set as it is offered.
   private long offeredMillis;
   private long askedMillis;
-  private int heapBytes;
+  private int unsentBytes;
   private int work;
   private int mostDiskBytes;
   private int size;
@@ -198,7 +198,7 @@ public abstract class Call implements Caller {
     Invariant.check(stage == NEW, "a call was offered twice");
     offeredMillis = nowMillis;
     askedMillis = nowMillis - waitedMillisAt(nowMillis);
-    heapBytes = heapBytesOf(request);
+    unsentBytes = unsentBytesOf(request);
     work = request.work();
     size = request.size();
     mostDiskBytes = DiskGate.mostBytesOf(request);
@@ -207,13 +207,19 @@ public abstract class Call implements Caller {
     STAGE.lazySet(this, OFFERED);
   }
 
-  /** Returns about how much heap a request takes while it is under way. */
-  public static int heapBytesOf(ValidRequest request) {
-    return OWN_HEAP_BYTES + request.decodedBytes() + ENCODED_COPIES * request.size();
+  /** Returns about how much heap a request takes until it is sent, and once it is answered. */
+  public static int unsentBytesOf(ValidRequest request) {
+    return OWN_HEAP_BYTES + request.decodedBytes();
   }
 
-  public final int heapBytes() {
-    return heapBytes;
+  /** The same for a call that has been offered. */
+  public final int unsentBytes() {
+    return unsentBytes;
+  }
+
+  /** Returns about how much heap it takes while it is under way. */
+  final int heapBytes() {
+    return unsentBytes + ENCODED_COPIES * size;
   }
 
   protected final void unlist() {

@@ -73,8 +73,8 @@ public final class CallList {
 
   void addOffered(Call call) {
     if (!call.isWatchedHolder) {
-      Lane lane = byWait[Math.ceilDiv(call.request().waitMillis(), LANE_MILLIS)];
-      append(call, lane, call.offeredMillis());
+      int seconds = Math.ceilDiv(call.request().waitMillis(), LANE_MILLIS);
+      append(call, byWait[Math.clamp(seconds, 0, byWait.length - 1)], call.offeredMillis());
     }
   }
 

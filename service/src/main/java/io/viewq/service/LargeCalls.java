@@ -93,7 +93,7 @@ final class LargeCalls {
 
   /** Returns 0 for a small call. */
   private int bytesOf(Call call) {
-    int size = call.request().size() + answerSizes.expectedFor(call.request());
+    int size = call.size() + answerSizes.expectedFor(call.request());
     return size > RequestMemory.SMALL_BYTES ? size : 0;
   }
 }

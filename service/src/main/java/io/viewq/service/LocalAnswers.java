@@ -5,6 +5,7 @@ import io.viewq.protocol.wire.GetQueue;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
+import io.viewq.rows.Name;
 import io.viewq.state.Refusals;
 import io.viewq.state.StateMachine;
 import java.util.function.LongSupplier;
@@ -48,7 +49,7 @@ final class LocalAnswers {
   }
 
   /** Counts any sender's write towards its zone's load, which reads report. */
-  void countWrite(String zone) {
+  void countWrite(Name zone) {
     loads.count(zone, state.checkpoint().timeMillis());
   }
 

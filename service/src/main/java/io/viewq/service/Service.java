@@ -159,7 +159,7 @@ final class Service {
   void observe(Ordered message, Outcome outcome, int messageBytes) {
     ordered.observe(message, outcome, messageBytes);
     if (message instanceof LoggedWrite write) {
-      answers.countWrite(write.zone().text());
+      answers.countWrite(write.zone());
     }
     if (message instanceof Ordered.Zones) {
       zonesChanged();

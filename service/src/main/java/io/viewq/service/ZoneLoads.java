@@ -3,6 +3,7 @@ package io.viewq.service;
 import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.rows.Name;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -17,12 +18,12 @@ final class ZoneLoads {
   /** A busy zone is among the first to be written to in any window. */
   private static final int MAX_ZONES = 256;
 
-  private Map<String, long[]> counts = new HashMap<>();
-  private Map<String, long[]> earlierCounts = Map.of();
+  private Map<Name, long[]> counts = new HashMap<>();
+  private Map<Name, long[]> earlierCounts = Map.of();
   private long window = Long.MIN_VALUE;
   private long firstMillis = Long.MAX_VALUE;
 
-  void count(String zone, long groupMillis) {
+  void count(Name zone, long groupMillis) {
     advanceTo(groupMillis);
     long[] count = counts.get(zone);
     if (count != null) {
@@ -41,13 +42,13 @@ final class ZoneLoads {
     Found.Builder found = reply.getFound().toBuilder().clearQueues();
     for (QueueInfo queue : reply.getFound().getQueuesList()) {
       found.addQueues(
-          queue.toBuilder().setZoneWritesPerSecond(loadOf(queue.getZone(), groupMillis)));
+          queue.toBuilder().setZoneWritesPerSecond(loadOf(Name.of(queue.getZone()), groupMillis)));
     }
     return reply.toBuilder().setFound(found).build();
   }
 
   /** Rounds up, so that only an idle zone has none. */
-  private long loadOf(String zone, long groupMillis) {
+  private long loadOf(Name zone, long groupMillis) {
     long[] none = {0};
     long writes = counts.getOrDefault(zone, none)[0] + earlierCounts.getOrDefault(zone, none)[0];
     long millis = groupMillis - Math.max(firstMillis, (window - 1) * WINDOW_MILLIS);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.viewq.protocol.wire.Found;
 import io.viewq.protocol.wire.QueueInfo;
 import io.viewq.protocol.wire.Reply;
+import io.viewq.rows.Name;
 import org.junit.jupiter.api.Test;
 
 class ZoneLoadsTest {
@@ -25,7 +26,7 @@ class ZoneLoadsTest {
   @Test
   void aBusyZoneIsCountedAmongCountlessOthers() {
     for (long millis = 0; millis < 20_000; millis++) {
-      loads.count(millis % 10 == 9 ? "busy" : "zone" + millis, millis);
+      loads.count(Name.of(millis % 10 == 9 ? "busy" : "zone" + millis), millis);
     }
 
     assertThat(loadOf("busy", 20_000)).isEqualTo(100);
@@ -33,7 +34,7 @@ class ZoneLoadsTest {
 
   private void write(long fromMillis, long toMillis) {
     for (long millis = fromMillis; millis < toMillis; millis += 2) {
-      loads.count("busy", millis);
+      loads.count(Name.of("busy"), millis);
     }
   }
 

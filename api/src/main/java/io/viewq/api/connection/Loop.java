@@ -171,7 +171,7 @@ public final class Loop {
 
   /** Takes an exchange whose request has just been read, and is about to be submitted. */
   public Call begin(Exchange exchange) {
-    takenBytes += Call.heapBytesOf(exchange.request());
+    takenBytes += Call.unsentBytesOf(exchange.request());
     return intake().watch(exchange);
   }
 

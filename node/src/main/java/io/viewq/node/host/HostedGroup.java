@@ -256,7 +256,7 @@ public final class HostedGroup {
   /** Queues a request, or returns false if the apply threads are too far behind. For any thread. */
   public boolean offer(ValidRequest request, Caller caller) {
     requests.increment();
-    if (!waiting.tryTake(Call.heapBytesOf(request))) {
+    if (!waiting.tryTake(Call.unsentBytesOf(request))) {
       return false;
     }
     Call call = Call.of(request, caller);
@@ -320,7 +320,7 @@ public final class HostedGroup {
     long bytes = 0;
     int left = CALLS_PER_TURN;
     for (Call call; left > 0 && (call = arrivals.poll()) != null; left--) {
-      bytes += call.heapBytes();
+      bytes += call.unsentBytes();
       dispatcher.submit(call, nowMillis);
     }
     waiting.giveBack(bytes);

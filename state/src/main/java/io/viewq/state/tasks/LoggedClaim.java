@@ -3,8 +3,8 @@ package io.viewq.state.tasks;
 import io.viewq.rows.Key;
 import io.viewq.rows.Name;
 import io.viewq.rows.RowReader;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** A {@code claim} on queues, or the one that follows a completion. */
 public final class LoggedClaim implements LoggedCommand {
@@ -38,7 +38,11 @@ public final class LoggedClaim implements LoggedCommand {
   /** Decodes their names. */
   public List<String> queues() {
     in.seek(queuesAt);
-    return Stream.generate(in::text).limit(queues).toList();
+    List<String> names = new ArrayList<>(queues);
+    while (names.size() < queues) {
+      names.add(in.text());
+    }
+    return names;
   }
 
   /** Returns it with the keys of its queues. */
