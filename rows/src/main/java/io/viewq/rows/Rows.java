@@ -83,14 +83,36 @@ public final class Rows<V> {
    * key, which remembers the row, and no object is made.
    */
   public Key keyOf(int tag, Name first, byte[] second, int from, int length) {
+    int keyLength = spell(tag, first, second, from, length);
+    byte[] sought = cache.soughtKey;
+    Slot slot = slots.get(sought, keyLength, slots.hashOf(sought, keyLength));
+    return slot != null ? slot.key : Key.wrap(Arrays.copyOf(sought, keyLength));
+  }
+
+  /** Returns what {@link #touch} needs of that key. */
+  public int hashOf(int tag, Name first, byte[] second, int from, int length) {
+    int keyLength = spell(tag, first, second, from, length);
+    return slots.hashOf(cache.soughtKey, keyLength);
+  }
+
+  /**
+   * Brings the cached rows with those hashes into the processor's cache, with loads that do not
+   * wait for each other. It returns a meaningless sum, which the caller must store, or the compiler
+   * drops the loads.
+   */
+  public long touch(int[] hashes, int count) {
+    return slots.touch(hashes, count);
+  }
+
+  /** Spells a key of two texts in {@link RowCache#soughtKey}, and returns its length. */
+  private int spell(int tag, Name first, byte[] second, int from, int length) {
     int keyLength = Key.lengthOf(first.utf8(), length);
     byte[] sought = cache.soughtKey;
     if (sought.length < keyLength) {
       sought = cache.soughtKey = new byte[keyLength];
     }
     System.arraycopy(second, from, sought, Key.frame(sought, tag, first.utf8(), length), length);
-    Slot slot = slots.get(sought, keyLength, slots.hashOf(sought, keyLength));
-    return slot != null ? slot.key : Key.wrap(Arrays.copyOf(sought, keyLength));
+    return keyLength;
   }
 
   /** Returns the row, and caches it, or its absence if that took a look-up. */

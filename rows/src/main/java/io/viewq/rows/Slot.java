@@ -57,6 +57,11 @@ public abstract class Slot {
   /** The same as it leaves, whether it was evicted, deleted or replaced. */
   protected void leftCache() {}
 
+  /** Reads a field in each line of memory that using the row will need: see {@link Rows#touch}. */
+  protected long touch() {
+    return hash;
+  }
+
   /**
    * Takes a key that equals its own. Most such keys serve one look-up, and would only be kept from
    * the collector, so each must come twice.

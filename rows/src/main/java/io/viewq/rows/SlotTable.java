@@ -38,6 +38,28 @@ final class SlotTable {
     return null;
   }
 
+  /** See {@link Rows#touch}. It looks no further than one cell past each hash's first. */
+  long touch(int[] sought, int count) {
+    long sum = 0;
+    int mask = hashes.length - 1;
+    for (int i = 0; i < count; i++) {
+      sum += hashes[sought[i] & mask] + (slots[sought[i] & mask] == null ? 0 : 1);
+    }
+    for (int i = 0; i < count; i++) {
+      int first = sought[i] & mask;
+      Slot slot = slots[hashes[first] == sought[i] ? first : (first + 1) & mask];
+      sum +=
+          slot == null
+              ? 0
+              : slot.keyBytes.length + slot.touch() + hashOf(slot.previous) + hashOf(slot.next);
+    }
+    return sum;
+  }
+
+  private static int hashOf(@Nullable Slot slot) {
+    return slot == null ? 0 : slot.hash;
+  }
+
   /** Puts a slot in the place of one that it has, with the same key. */
   void replace(Slot former, Slot slot) {
     slots[cellOf(former)] = slot;

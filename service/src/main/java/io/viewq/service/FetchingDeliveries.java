@@ -4,9 +4,7 @@ import io.viewq.group.Delivery;
 import io.viewq.protocol.wire.Write;
 import io.viewq.state.LogReader;
 import io.viewq.state.LoggedWrite;
-import io.viewq.state.Ordered;
 import io.viewq.state.StateMachine;
-import io.viewq.state.tasks.LoggedCommand;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -40,17 +38,12 @@ final class FetchingDeliveries {
   void add(Delivery delivery) {
     LogReader reader = new LogReader();
     long addedBytes = delivery.sizeBytes();
-    List<Fetch> fetches = new ArrayList<>();
-    if (bytes + addedBytes > MOST_BYTES) {
+    boolean isTooLarge = bytes + addedBytes > MOST_BYTES;
+    if (isTooLarge) {
       applyAll();
-    } else if (!delivery.local()) { // Its own rows were fetched before it was sent.
-      for (ByteBuffer message : delivery.messages()) {
-        Fetch fetch = reader.hasOtherVerb(message) ? fetchFor(reader.read(message)) : null;
-        if (fetch != null && !fetch.advance()) {
-          fetches.add(fetch);
-        }
-      }
     }
+    // Its own rows were fetched before it was sent.
+    List<Fetch> fetches = prepare(delivery.messages(), reader, !isTooLarge && !delivery.local());
     if (fetches.isEmpty() && waiting.isEmpty()) {
       apply.accept(delivery, reader);
     } else {
@@ -91,13 +84,34 @@ final class FetchingDeliveries {
     first.event().run();
   }
 
-  private @Nullable Fetch fetchFor(@Nullable Ordered message) {
-    if (message instanceof LoggedWrite write
-        && write.command() instanceof LoggedCommand.Other(Write command)
-        && !Fetch.taskNamedBy(command).isEmpty()) {
-      String zone = write.zone().text();
-      return new Fetch(state, () -> state.lookFor(zone, Fetch.taskNamedBy(command)), wake);
+  /** Returns the fetches that have yet to end. */
+  private List<Fetch> prepare(List<ByteBuffer> messages, LogReader reader, boolean mayFetch) {
+    List<Fetch> fetches = new ArrayList<>();
+    boolean looksAhead = messages.size() > 1;
+    for (int i = 0; i < messages.size() && (mayFetch || looksAhead); i++) {
+      LoggedWrite write = reader.readHead(messages.get(i));
+      if (write != null && looksAhead) {
+        state.lookahead().add(write);
+      }
+      Fetch fetch = write != null && mayFetch ? fetchFor(write) : null;
+      if (fetch != null && !fetch.advance()) {
+
+        fetches.add(fetch);
+      }
     }
-    return null;
+    if (looksAhead) {
+      state.lookahead().finish();
+    }
+    return fetches;
+  }
+
+  private @Nullable Fetch fetchFor(LoggedWrite write) {
+    Write command = write.readIfOther();
+    String task = command == null ? "" : Fetch.taskNamedBy(command);
+    if (task.isEmpty()) {
+      return null;
+    }
+    String zone = write.zone().text();
+    return new Fetch(state, () -> state.lookFor(zone, task), wake);
   }
 }

@@ -8,7 +8,6 @@ import io.viewq.state.former.OldFormats;
 import io.viewq.state.levels.LevelException;
 import io.viewq.state.tasks.Hold;
 import io.viewq.state.tasks.LogVersion;
-import io.viewq.state.tasks.LoggedCommand;
 import io.viewq.state.tasks.RequeuesDue;
 import io.viewq.state.tasks.WallClock;
 import io.viewq.state.zones.ZoneSet;
@@ -40,28 +39,28 @@ public final class LogReader {
     try {
       int form = in.unsignedInt();
       long tag = in.unsigned();
-      if (!isWrite(form)) {
-        return readOtherThanWrite(version, form, tag);
-      }
-      write.readHead(version, tag, form == LogMessage.PROBING_OPERATION);
-      return write.readCommand();
+      return isWrite(form)
+          ? readHead(version, form, tag).readCommand()
+          : readOtherThanWrite(version, form, tag);
     } catch (Invariant.Violation _) {
       return null;
     }
   }
 
-  /** Whether it is a write with a {@link LoggedCommand.Other}. This reads no command. */
-  public boolean hasOtherVerb(ByteBuffer message) {
+  /** Returns a write whose command has not been read, or null for any other message. */
+  public @Nullable LoggedWrite readHead(ByteBuffer message) {
     LogVersion version = begin(message);
     try {
-      if (!isWrite(in.unsignedInt())) {
-        return false;
-      }
-      write.readHead(version, in.unsigned(), /* isProbe= */ false);
-      return write.hasOtherVerb();
+      int form = in.unsignedInt();
+      return isWrite(form) ? readHead(version, form, in.unsigned()) : null;
     } catch (Invariant.Violation _) {
-      return false;
+      return null;
     }
+  }
+
+  private LoggedWrite readHead(LogVersion version, int form, long tag) {
+    write.readHead(version, tag, form == LogMessage.PROBING_OPERATION);
+    return write;
   }
 
   private static boolean isWrite(int form) {

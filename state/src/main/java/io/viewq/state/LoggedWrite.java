@@ -3,15 +3,20 @@ package io.viewq.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.viewq.group.Invariant;
+import io.viewq.protocol.wire.Write;
 import io.viewq.rows.Name;
 import io.viewq.rows.RowReader;
+import io.viewq.rows.SharedNames;
 import io.viewq.state.access.RevokedTokens;
 import io.viewq.state.access.WorkerNames;
 import io.viewq.state.sessions.Session;
+import io.viewq.state.sessions.SessionNames;
 import io.viewq.state.sessions.SessionTable;
 import io.viewq.state.tasks.CommandReader;
+import io.viewq.state.tasks.Instructions;
 import io.viewq.state.tasks.LogVersion;
 import io.viewq.state.tasks.LoggedCommand;
+import io.viewq.state.tasks.LoggedCompletion;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +47,7 @@ public final class LoggedWrite implements Ordered {
   private long after;
   private boolean afterApplied;
   private int bearerAt;
+  private int commandAt;
   private @Nullable LoggedCommand command;
 
   /** Is null until it is asked for, or the session has been found. */
@@ -76,6 +82,8 @@ public final class LoggedWrite implements Ordered {
       var _ = readBearer(RevokedTokens.NONE);
     }
     zone = null;
+    command = null;
+    commandAt = in.offset();
   }
 
   /** Must follow {@link #readHead}. */
@@ -84,9 +92,18 @@ public final class LoggedWrite implements Ordered {
     return this;
   }
 
-  /** May follow {@link #readHead} instead. */
-  boolean hasOtherVerb() {
-    return commands.isOther();
+  /** Reads the command only if it is a well-formed one of that kind. */
+  @Nullable LoggedCompletion readIfCompletion() {
+    in.seek(commandAt);
+    return commands.readIf(Instructions.FINISH) instanceof LoggedCompletion one ? one : null;
+  }
+
+  /** The same for a {@link LoggedCommand.Other}. */
+  public @Nullable Write readIfOther() {
+    in.seek(commandAt);
+    return commands.readIf(Instructions.OTHER) instanceof LoggedCommand.Other(Write write)
+        ? write
+        : null;
   }
 
   @Override
@@ -135,8 +152,16 @@ public final class LoggedWrite implements Ordered {
     return zone;
   }
 
+  Name zoneAmong(SharedNames names) {
+    return names.of(in.array(), zoneAt, zoneLength);
+  }
+
   public String session() {
     return new String(in.array(), sessionAt, sessionLength, UTF_8);
+  }
+
+  long sessionNumber() {
+    return SessionNames.numberIn(in.array(), sessionAt, sessionLength);
   }
 
   public long seq() {

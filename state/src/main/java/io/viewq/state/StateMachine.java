@@ -61,6 +61,7 @@ public final class StateMachine {
   private final SessionRules rules;
   private final Forecasts forecasts;
   private final EraRules eras = new EraRules(this);
+  private final Lookahead lookahead = new Lookahead(this);
 
   private long cacheBytes;
   private SessionTable sessions;
@@ -246,6 +247,10 @@ public final class StateMachine {
 
   public StateReplies replies() {
     return replies;
+  }
+
+  public Lookahead lookahead() {
+    return lookahead;
   }
 
   public Forecasts forecasts() {

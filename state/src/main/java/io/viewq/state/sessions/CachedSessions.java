@@ -38,6 +38,20 @@ final class CachedSessions {
     return null;
   }
 
+  /** See {@link SessionTable#touch}. */
+  long touch(long[] numbers, int count) {
+    long sum = 0;
+    int mask = cells.length - 1;
+    for (int i = 0; i < count; i++) {
+      sum += cells[hashOf(numbers[i]) & mask] == null ? 0 : 1;
+    }
+    for (int i = 0; i < count; i++) {
+      Session session = cells[hashOf(numbers[i]) & mask];
+      sum += session == null ? 0 : session.touch();
+    }
+    return sum;
+  }
+
   void add(Session session) {
     if (2 * ++size > cells.length) {
       resize(2 * cells.length);

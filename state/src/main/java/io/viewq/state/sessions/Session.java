@@ -63,6 +63,11 @@ public final class Session extends Slot {
   }
 
   @Override
+  protected long touch() {
+    return super.touch() + number + chain.highestSeq() + worker.length();
+  }
+
+  @Override
   protected void enteredCache() {
     cached.add(this);
   }

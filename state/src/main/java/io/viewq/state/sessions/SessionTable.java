@@ -231,6 +231,11 @@ public final class SessionTable {
     return sessions.zonesInUse(prefix, nowMillis);
   }
 
+  /** See {@link io.viewq.rows.Rows#touch}. It takes the numbers in the sessions' names. */
+  public long touch(long[] numbers, int count) {
+    return sessions.touch(numbers, count);
+  }
+
   /** Returns a running hash of every result that was ever stored. */
   public long digest() {
     return log.digest();

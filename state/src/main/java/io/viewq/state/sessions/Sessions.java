@@ -131,6 +131,10 @@ final class Sessions {
     return unlessExpired(session, nowMillis);
   }
 
+  long touch(long[] numbers, int count) {
+    return byNumber.touch(numbers, count);
+  }
+
   private @Nullable Session unlessExpired(@Nullable Session session, long nowMillis) {
     return session != null && !hasExpired(session, nowMillis) ? session : null;
   }

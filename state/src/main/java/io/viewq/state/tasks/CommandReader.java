@@ -1,5 +1,6 @@
 package io.viewq.state.tasks;
 
+import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.Completion;
 import io.viewq.protocol.wire.Write;
 import io.viewq.rows.RowReader;
@@ -26,7 +27,20 @@ public final class CommandReader {
    * Reads the command at the reader's offset. Fails as {@link RowReader} does if it is malformed.
    */
   public LoggedCommand read() {
-    return switch (in.unsignedInt()) {
+    return read(in.unsignedInt());
+  }
+
+  /** The same, but it returns null unless the command is a well-formed one of that kind. */
+  public @Nullable LoggedCommand readIf(int kind) {
+    try {
+      return in.unsignedInt() == kind ? read(kind) : null;
+    } catch (Invariant.Violation _) {
+      return null;
+    }
+  }
+
+  private LoggedCommand read(int kind) {
+    return switch (kind) {
       case Instructions.ADD -> readEnqueue();
       case Instructions.TAKE -> readClaim();
       case Instructions.FINISH -> readCompletion();
@@ -36,11 +50,6 @@ public final class CommandReader {
       case Instructions.OTHER -> readOther();
       default -> throw RowReader.malformed("a command is of an unknown kind");
     };
-  }
-
-  /** Reads only the kind, and returns whether the command is a {@link LoggedCommand.Other}. */
-  public boolean isOther() {
-    return in.unsignedInt() == Instructions.OTHER;
   }
 
   @Nullable LoggedClaim readNextClaim() {

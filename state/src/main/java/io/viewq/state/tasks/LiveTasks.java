@@ -50,6 +50,14 @@ final class LiveTasks {
     return keyOf(zone, utf8, 0, utf8.length);
   }
 
+  int hashOf(Name zone, byte[] id, int from, int length) {
+    return tasks.hashOf(Keys.TASK, zone, id, from, length);
+  }
+
+  long touch(int[] hashes, int count) {
+    return tasks.touch(hashes, count);
+  }
+
   @Nullable Task find(Key task) {
     return tasks.get(task);
   }

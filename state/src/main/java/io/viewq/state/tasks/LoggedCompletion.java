@@ -15,7 +15,7 @@ public final class LoggedCompletion implements LoggedCommand {
   private int idAt;
   private int idLength;
   private long token;
-  private @Nullable ByteString result;
+  private int resultAt;
   private @Nullable LoggedClaim next;
 
   /** Is null until it is asked for. */
@@ -29,7 +29,8 @@ public final class LoggedCompletion implements LoggedCommand {
     idLength = in.passText();
     idAt = in.offset() - idLength;
     token = in.unsigned();
-    result = in.optionalBytes();
+    resultAt = in.offset();
+    in.passOptionalText();
     next = reader.readNextClaim();
     key = null;
     return this;
@@ -43,12 +44,16 @@ public final class LoggedCompletion implements LoggedCommand {
     return key;
   }
 
+  int hashIn(Name zone, LiveTasks tasks) {
+    return tasks.hashOf(zone, in.array(), idAt, idLength);
+  }
+
   long token() {
     return token;
   }
 
   @Nullable ByteString result() {
-    return result;
+    return in.seek(resultAt).optionalBytes();
   }
 
   @Nullable LoggedClaim next() {

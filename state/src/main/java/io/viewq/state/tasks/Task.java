@@ -166,6 +166,16 @@ final class Task extends Slot implements EventSubject {
     return lastEvent;
   }
 
+  @Override
+  protected long touch() {
+    return super.touch()
+        + key.length()
+        + ticket
+        + lastEvent
+        + (holder == null ? 0 : 1)
+        + (queueKey == null ? 0 : 1);
+  }
+
   Key queueKey() {
     if (queueKey == null) {
       queueKey = Keys.queue(zone, queue);

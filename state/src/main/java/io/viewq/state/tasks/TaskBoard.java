@@ -181,6 +181,16 @@ public final class TaskBoard {
     }
   }
 
+  /** Returns what {@link #touchTasks} needs of the completion's task. */
+  public int hashOf(Name zone, LoggedCompletion completion) {
+    return completion.hashIn(zone, tables.live());
+  }
+
+  /** See {@link io.viewq.rows.Rows#touch}. */
+  public long touchTasks(int[] hashes, int count) {
+    return tables.live().touch(hashes, count);
+  }
+
   /** Answers a valid read, without {@code position}. */
   public Reply.Builder read(Request request, long nowMillis) {
     cache.trim();
