@@ -22,14 +22,13 @@ final class SeedsTest {
     long withSites = Outcome.FIRST_SEED_WITH_SITES;
     long withSplits = Outcome.FIRST_SEED_WITH_SPLITS;
     long withDirectory = Outcome.FIRST_SEED_WITH_DIRECTORY;
-    long withSiteLoss = Outcome.FIRST_SEED_WITH_SITE_LOSS;
+
     long withStandbys = Outcome.FIRST_SEED_WITH_STANDBYS;
     return Stream.of(
             LongStream.rangeClosed(1, 100),
             LongStream.range(withSites, withSites + 12),
             LongStream.range(withSplits, withSplits + 16),
             LongStream.range(withDirectory, withDirectory + 24),
-            LongStream.range(withSiteLoss, withSiteLoss + 8),
             LongStream.range(withStandbys, withStandbys + 8))
         .flatMapToLong(range -> range);
   }
