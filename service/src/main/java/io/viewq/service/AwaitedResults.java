@@ -18,7 +18,7 @@ final class AwaitedResults {
 
   private record Waiting(Call call, boolean isRetry) {}
 
-  private final Map<OperationId, Queue<Waiting>> waiting = new LinkedHashMap<>();
+  private final Map<OperationKey, Queue<Waiting>> waiting = new LinkedHashMap<>();
   private final Consumer<Call> sendAgain;
 
   /** Takes what to do with a call that must get its answer from the order. */
@@ -28,7 +28,7 @@ final class AwaitedResults {
 
   void add(Call call, Outcome.Running running, boolean isRetry) {
     waiting
-        .computeIfAbsent(OperationId.of(running.session(), running.seq()), _ -> new ArrayDeque<>())
+        .computeIfAbsent(OperationKey.of(running.session(), running.seq()), _ -> new ArrayDeque<>())
         .add(new Waiting(call, isRetry));
   }
 
@@ -37,7 +37,7 @@ final class AwaitedResults {
   }
 
   void answer(String session, long seq, Reply result) {
-    Queue<Waiting> calls = waiting.remove(OperationId.of(session, seq));
+    Queue<Waiting> calls = waiting.remove(OperationKey.of(session, seq));
     if (calls == null) {
       return;
     }

@@ -37,7 +37,7 @@ final class OtherWaiters {
    *
    * @param askedMillis as in its last {@link io.viewq.state.RequestTiming}
    */
-  record Place(long askedMillis, OperationId id) {
+  record Place(long askedMillis, OperationKey id) {
     static final Comparator<Place> ORDER =
         comparingLong(Place::askedMillis)
             .thenComparingLong(place -> place.id().session())
@@ -48,7 +48,7 @@ final class OtherWaiters {
   record Claim(Place place, List<QueueName> queues, int appetite, long heardMillis) {}
 
   /** In the order in which they were heard of. */
-  private final SequencedMap<OperationId, Claim> byOperation = new LinkedHashMap<>();
+  private final SequencedMap<OperationKey, Claim> byOperation = new LinkedHashMap<>();
 
   private final Map<QueueName, NavigableSet<Claim>> byQueue = new HashMap<>();
 
@@ -85,7 +85,7 @@ final class OtherWaiters {
     }
   }
 
-  void remove(OperationId id) {
+  void remove(OperationKey id) {
     Claim claim = byOperation.remove(id);
     if (claim != null) {
       unlist(claim);

@@ -44,7 +44,7 @@ final class Waiters implements StateMachine.Listener {
 
   private final Index<QueueName> byQueue = new Index<>(new HashMap<>());
   private final Index<String> bySession = new Index<>(new HashMap<>());
-  private final Index<OperationId> byOperation = new Index<>(new HashMap<>());
+  private final Index<OperationKey> byOperation = new Index<>(new HashMap<>());
   private final NavigableMap<Long, SequencedSet<Call>> waitEnds = new TreeMap<>();
   private final Index<Long> byWaitEnd = new Index<>(waitEnds);
 
@@ -153,7 +153,7 @@ final class Waiters implements StateMachine.Listener {
       }
     }
     if (foundNothing) {
-      OperationId id = OperationId.of(probe.session(), probe.seq());
+      OperationKey id = OperationKey.of(probe.session(), probe.seq());
       if (!byOperation.has(id)) {
         others.add(
             new OtherWaiters.Claim(
@@ -216,7 +216,7 @@ final class Waiters implements StateMachine.Listener {
   @Override
   public void decided(Session session, long seq) {
     if (!waitEnds.isEmpty() || !others.isEmpty()) {
-      OperationId id = new OperationId(session.number(), seq);
+      OperationKey id = new OperationKey(session.number(), seq);
       endWaits(byOperation.get(id));
       others.remove(id);
     }
@@ -291,8 +291,8 @@ final class Waiters implements StateMachine.Listener {
     return call.request().claimMax();
   }
 
-  private static OperationId operationOf(Call call) {
-    return OperationId.of(call.session(), call.request().seq());
+  private static OperationKey operationOf(Call call) {
+    return OperationKey.of(call.session(), call.request().seq());
   }
 
   /** Calls by key, in order. It keeps no key without calls. */
