@@ -3,6 +3,7 @@ package io.viewq.client;
 import io.viewq.client.engine.Engine;
 import io.viewq.client.engine.Exchange;
 import io.viewq.client.engine.Fate;
+import io.viewq.client.io.Frame;
 import io.viewq.protocol.Limits;
 import io.viewq.protocol.Replies;
 import io.viewq.protocol.Requests;
@@ -58,7 +59,11 @@ final class CallFuture<T> extends ResultFuture<T> implements Exchange.Listener {
     this.seeksCursor =
         Requests.lacksCursor(request) && waitMillis > 0 && waitMillis <= Limits.WAIT_MILLIS;
     Request first = seeksCursor ? Requests.withWait(request, 0) : request;
-    this.exchange = new Exchange(resolvesFirst ? Exchange.resolving(request) : first, fate, this);
+    Frame frame =
+        source instanceof NumberedOnce && !resolvesFirst
+            ? ((NumberedOnce) source).encode(first)
+            : new Frame(resolvesFirst ? Exchange.resolving(request) : first);
+    this.exchange = new Exchange(frame, fate, this);
   }
 
   void send() {

@@ -1,7 +1,9 @@
 package io.viewq.client;
 
+import io.viewq.client.io.Frame;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -12,10 +14,12 @@ import org.jspecify.annotations.Nullable;
 final class NumberedOnce implements Supplier<Request> {
   private final Session session;
   private final Write.Builder write;
+  private final Function<Request, Frame> encoder;
   private @Nullable Request request;
   private boolean isShared;
 
-  NumberedOnce(Session session, Write.Builder write) {
+  NumberedOnce(Session session, Write.Builder write, Function<Request, Frame> encoder) {
+    this.encoder = encoder;
     this.session = session;
     this.write = write;
   }
@@ -32,6 +36,11 @@ final class NumberedOnce implements Supplier<Request> {
   /** Takes a new number, unless the application or a second run may rely on the present one. */
   synchronized @Nullable Request renumber() {
     return isShared ? null : takeNumber();
+  }
+
+  /** Takes what {@link #get} has returned. */
+  Frame encode(Request numbered) {
+    return encoder.apply(numbered);
   }
 
   private Request takeNumber() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import io.viewq.client.engine.Engine;
 import io.viewq.client.engine.Exchange;
+import io.viewq.client.io.Frame;
 import io.viewq.protocol.wire.Cancel;
 import io.viewq.protocol.wire.Changed;
 import io.viewq.protocol.wire.Claim;
@@ -264,11 +265,12 @@ public final class Session {
 
   /** Prepares any command, with the whole reply as its result. The session supplies the ID. */
   public Operation<Reply> write(Write write) {
-    return operation(write.toBuilder(), reply -> reply);
+    return new Operation<>(
+        engine, new NumberedOnce(this, write.toBuilder(), Frame::new), reply -> reply);
   }
 
   private <T> Operation<T> operation(Write.Builder write, Function<Reply, T> result) {
-    return new Operation<>(engine, new NumberedOnce(this, write), result);
+    return new Operation<>(engine, new NumberedOnce(this, write, Frame::ofPlainWrite), result);
   }
 
   long nextSeq() {

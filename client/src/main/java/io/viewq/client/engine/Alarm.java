@@ -9,9 +9,11 @@ final class Alarm {
 
   private final EventLoop loop;
   private final Runnable action;
+  private final Runnable ring = this::ring;
   private long dueAt = EventLoop.NEVER;
   private EventLoop.@Nullable Timer timer;
   private long quietUntil;
+  private boolean isRinging;
 
   Alarm(EventLoop loop, Runnable action) {
     this.loop = loop;
@@ -38,7 +40,7 @@ final class Alarm {
     if (time < dueAt) {
       cancel();
       dueAt = time;
-      timer = loop.schedule(time, this::ring);
+      schedule();
     }
   }
 
@@ -46,6 +48,21 @@ final class Alarm {
     timer = null;
     dueAt = EventLoop.NEVER;
     quietUntil = loop.polledAt() + MIN_GAP_MILLIS;
-    action.run();
+    isRinging = true;
+    try {
+      action.run();
+    } finally {
+      isRinging = false;
+      schedule();
+    }
+  }
+
+  /**
+   * The action brings the alarm forward for each of thousands of requests, so this waits for it.
+   */
+  private void schedule() {
+    if (!isRinging && dueAt != EventLoop.NEVER) {
+      timer = loop.schedule(dueAt, ring);
+    }
   }
 }

@@ -420,13 +420,15 @@ final class Courier implements Link.Listener {
     if (router.hasRejectedLink()) {
       failRejected();
     }
-    new ArrayList<>(pending.values()).stream().filter(Exchange::isNeedless).forEach(this::finish);
+    List<Exchange> needless = new ArrayList<>();
     List<Exchange> expired = new ArrayList<>();
     List<Exchange> refused = new ArrayList<>();
     List<Exchange> unnumbered = new ArrayList<>();
     List<Exchange> canvassing = new ArrayList<>();
     for (Exchange exchange : pending.values()) {
-      if (exchange.state == State.CANVASSING) {
+      if (exchange.isNeedless()) {
+        needless.add(exchange);
+      } else if (exchange.state == State.CANVASSING) {
         canvassing.add(exchange);
       } else if (loop.polledAt() >= exchange.deadline) {
         expired.add(exchange);
@@ -441,6 +443,7 @@ final class Courier implements Link.Listener {
         }
       }
     }
+    needless.forEach(this::finish);
     refused.forEach(this::reviewRefused);
     unnumbered.forEach(this::reviewExpired);
     canvassing.forEach(each -> reviewCanvass(each, Objects.requireNonNull(each.canvass)));

@@ -112,9 +112,12 @@ public final class Exchange {
   boolean followsGap;
 
   public Exchange(Request request, Fate fate, Listener listener) {
-    this.request = request;
+    this(new Frame(request), fate, listener);
+  }
+
+  public Exchange(Frame frame, Fate fate, Listener listener) {
+    this.request = frame.request();
     this.fate = fate;
-    Frame frame = new Frame(request);
     this.encoded = frame;
     this.defect = defectOf(frame);
     this.listener = listener;
@@ -122,7 +125,7 @@ public final class Exchange {
 
   private static @Nullable Reply defectOf(Frame frame) {
     // A node may answer such a frame by closing the connection, and it would be resent for ever.
-    if (frame.request().getSerializedSize() > Limits.REQUEST_BYTES) {
+    if (frame.requestBytes() > Limits.REQUEST_BYTES) {
       return Replies.failure(
           ErrorCode.TOO_LARGE,
           "A request may have " + Limits.REQUEST_BYTES + " bytes at most. Split it up.");

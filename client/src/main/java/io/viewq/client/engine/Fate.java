@@ -87,9 +87,12 @@ public final class Fate {
     if (reply.getFailure().getCode() == ErrorCode.OVERLOADED) {
       wasTurnedAway = true;
     }
-    if (unanswered.removeIf(copy -> copy.id == reply.getId())) {
-      hasCopyInDoubt |=
-          !reply.hasFailure() || reply.getFailure().getCode() == ErrorCode.OUTCOME_UNKNOWN;
+    for (int i = unanswered.size() - 1; i >= 0; i--) {
+      if (unanswered.get(i).id == reply.getId()) {
+        unanswered.remove(i);
+        hasCopyInDoubt |=
+            !reply.hasFailure() || reply.getFailure().getCode() == ErrorCode.OUTCOME_UNKNOWN;
+      }
     }
   }
 

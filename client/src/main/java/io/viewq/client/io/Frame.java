@@ -1,9 +1,18 @@
 package io.viewq.client.io;
 
+import static com.google.protobuf.CodedOutputStream.computeMessageSize;
+import static com.google.protobuf.CodedOutputStream.computeStringSize;
+import static com.google.protobuf.CodedOutputStream.computeUInt32Size;
+import static com.google.protobuf.CodedOutputStream.computeUInt64Size;
+
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.WireFormat;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Write;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 
 /**
  * An encoded request. Encoding is half of the work of sending one, so its caller's thread does
@@ -23,6 +32,70 @@ public final class Frame {
     this.request = request;
     this.fields = fields;
     this.id = id;
+  }
+
+  /**
+   * Encodes a request that has only a zone and a write, which has only its operation ID, a wait and
+   * a command. Protobuf would visit each of the forty fields that those two messages may have,
+   * twice, which takes three times as long. It still encodes the command.
+   */
+  public static Frame ofPlainWrite(Request request) {
+    Write write = request.getWrite();
+    MessageLite command = commandOf(write);
+    int field = write.getCommandCase().getNumber();
+    int waitMillis = write.getWaitMs();
+    int writeBytes =
+        computeStringSize(Write.SESSION_FIELD_NUMBER, write.getSession())
+            + computeUInt64Size(Write.SEQ_FIELD_NUMBER, write.getSeq())
+            + (waitMillis == 0 ? 0 : computeUInt32Size(Write.WAIT_MS_FIELD_NUMBER, waitMillis))
+            + computeMessageSize(field, command);
+    byte[] fields =
+        new byte
+            [computeStringSize(Request.ZONE_FIELD_NUMBER, request.getZone())
+                + computeUInt32Size(Request.WRITE_FIELD_NUMBER, writeBytes)
+                + writeBytes];
+    CodedOutputStream out = CodedOutputStream.newInstance(fields);
+    try {
+      out.writeString(Request.ZONE_FIELD_NUMBER, request.getZone());
+      out.writeTag(Request.WRITE_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+      out.writeUInt32NoTag(writeBytes);
+      out.writeString(Write.SESSION_FIELD_NUMBER, write.getSession());
+      out.writeUInt64(Write.SEQ_FIELD_NUMBER, write.getSeq());
+      if (waitMillis != 0) {
+        out.writeUInt32(Write.WAIT_MS_FIELD_NUMBER, waitMillis);
+      }
+      out.writeMessage(field, command);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new Frame(request, fields, 0);
+  }
+
+  private static MessageLite commandOf(Write write) {
+    switch (write.getCommandCase()) {
+      case ENQUEUE:
+        return write.getEnqueue();
+      case CLAIM:
+        return write.getClaim();
+      case CLAIM_TASK:
+        return write.getClaimTask();
+      case COMPLETE:
+        return write.getComplete();
+      case REQUEUE:
+        return write.getRequeue();
+      case EXTEND:
+        return write.getExtend();
+      case CANCEL:
+        return write.getCancel();
+      case RELEASE:
+        return write.getRelease();
+      case UPDATE:
+        return write.getUpdate();
+      case CONFIGURE:
+        return write.getConfigure();
+      default:
+        throw new IllegalArgumentException("the write has no command");
+    }
   }
 
   public Frame withId(long id) {
@@ -59,6 +132,11 @@ public final class Frame {
     }
   }
 
+  /** Returns the size of the request without its id. */
+  public int requestBytes() {
+    return fields.length;
+  }
+
   public int size() {
     return Integer.BYTES + messageSize();
   }
@@ -71,6 +149,6 @@ public final class Frame {
   }
 
   private int messageSize() {
-    return CodedOutputStream.computeUInt64Size(Request.ID_FIELD_NUMBER, id) + fields.length;
+    return computeUInt64Size(Request.ID_FIELD_NUMBER, id) + fields.length;
   }
 }

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.viewq.protocol.Framing;
 import io.viewq.protocol.wire.Request;
+import io.viewq.protocol.wire.Write;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -74,6 +76,36 @@ class FramesTest {
       Arrays.fill(scratch, (byte) 0);
     }
     assertThat(socket.arrived).isEqualTo(sent);
+  }
+
+  @Test
+  void aPlainWriteIsEncodedAsProtobufWouldWhateverItsCommand() throws IOException {
+    FrameWriter writer = new FrameWriter();
+    List<Request> sent = new ArrayList<>();
+    for (Write.CommandCase command :
+        EnumSet.complementOf(EnumSet.of(Write.CommandCase.COMMAND_NOT_SET))) {
+      // The first field of every command is a text.
+      byte[] write = {(byte) (command.getNumber() << 3 | 2), 3, 1 << 3 | 2, 1, 'x'};
+      int count = sent.size();
+      Request request =
+          Request.newBuilder()
+              .setZone("é".repeat(1 + 20 * count))
+              .setWrite(
+                  Write.parseFrom(write).toBuilder()
+                      .setSession("s".repeat(1 + 20 * count))
+                      .setSeq(1L << (7 * count))
+                      .setWaitMs(count - 1))
+              .build();
+      Frame frame = Frame.ofPlainWrite(request);
+      assertThat(frame.requestBytes()).isEqualTo(request.getSerializedSize());
+      writer.add(frame);
+      sent.add(request);
+    }
+
+    byte[] scratch = new byte[1_024];
+    while (!writer.writeTo(socket, scratch)) {}
+
+    assertThat(socket.arrived).isEqualTo(sent).hasSize(10);
   }
 
   @Test
