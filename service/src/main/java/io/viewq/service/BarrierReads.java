@@ -48,7 +48,18 @@ final class BarrierReads {
 
   private record Read(long barrier, Call call, Supplier<@Nullable Reply> answer) {}
 
-  private record Line(String zone, Request.KindCase kind) {}
+  private record Line(String zone, Request.KindCase kind) {
+    // Written out, since a record's own are slow under the node's compiler flags.
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Line it && kind == it.kind && zone.equals(it.zone);
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * zone.hashCode() + kind.getNumber();
+    }
+  }
 
   private final Group group;
   private final OwnedZones zones;
