@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What is left of the {@link EntryLimits} in the entry that is being delivered. It counts only what
@@ -25,17 +24,19 @@ final class EntryBudget {
   /** A step of a job changes a task, which costs several times as much as reading one. */
   private static final int WORK_PER_STEP = 4;
 
+  /** So many zones' tallies are kept for later entries, which then need make none. */
+  private static final int KEPT_ZONES = 64;
+
   private static final class Work {
+    long entry;
     long done;
   }
 
   private final EntryLimits limits;
 
-  /** Most entries have one zone, and need no map. */
-  private @Nullable Name firstZone;
+  private Map<Name, Work> workOfZones = new HashMap<>();
+  private long entry;
 
-  private final Work workOfFirstZone = new Work();
-  private @Nullable Map<Name, Work> workOfOtherZones;
   private long workOfEntry;
   private long lanesOfEntry;
   private long lanesOfLocks;
@@ -62,9 +63,10 @@ final class EntryBudget {
   }
 
   void beginEntry() {
-    firstZone = null;
-    workOfFirstZone.done = 0;
-    workOfOtherZones = null;
+    entry++;
+    if (workOfZones.size() > KEPT_ZONES) {
+      workOfZones = new HashMap<>();
+    }
     workOfEntry = 0;
     lanesOfEntry = limits.lanesPerEntry();
     lanesOfLocks = limits.lanesPerEntry();
@@ -177,14 +179,12 @@ final class EntryBudget {
   }
 
   private Work workOf(Name zone) {
-    if (firstZone == null || firstZone.equals(zone)) {
-      firstZone = zone;
-      return workOfFirstZone;
+    Work work = workOfZones.computeIfAbsent(zone, _ -> new Work());
+    if (work.entry != entry) {
+      work.entry = entry;
+      work.done = 0;
     }
-    if (workOfOtherZones == null) {
-      workOfOtherZones = new HashMap<>();
-    }
-    return workOfOtherZones.computeIfAbsent(zone, _ -> new Work());
+    return work;
   }
 
   private void spend(int work) {

@@ -36,9 +36,7 @@ final class IndexPage extends Slot {
 
   private @Nullable Key[] targets;
 
-  /**
-   * Where slot 0 is in the arrays, so that a queue's first entry leaves without moving the rest.
-   */
+  /** Where slot 0 is in the arrays, so that a change moves only the entries on its shorter side. */
   private int start;
 
   private int size;
@@ -157,11 +155,17 @@ final class IndexPage extends Slot {
 
   /** A branch's new slot must then be {@linkplain #summarize summarized}. */
   void insert(int slot, Rank rank, Key target) {
-    if (start + size == targets.length) {
-      makeRoom();
+    if (start > 0 && slot < size / 2) {
+      move(start, start - 1, slot);
+      start--;
+    } else {
+      if (start + size == targets.length) {
+        makeRoom();
+      }
+      move(start + slot, start + slot + 1, size - slot);
     }
+    size++;
     int at = start + slot;
-    move(at, at + 1, size++ - slot);
     numbers[at * fields + QUEUE] = rank.queue();
     numbers[at * fields + VALUE] = rank.value();
     numbers[at * fields + READY] = rank.readyMillis();
@@ -184,9 +188,15 @@ final class IndexPage extends Slot {
 
   void remove(int slot) {
     targetBytes -= KEY_HEAP_BYTES + target(slot).length();
-    move(start, start + 1, slot);
-    targets[start] = null;
-    start = --size == 0 ? 0 : start + 1;
+    size--;
+    if (slot < size - slot) {
+      move(start, start + 1, slot);
+      targets[start++] = null;
+    } else {
+      move(start + slot + 1, start + slot, size - slot);
+      targets[start + size] = null;
+      start = size == 0 ? 0 : start;
+    }
   }
 
   /** Returns a leaf's first slot at or above the rank, or the slot of a branch's child for it. */

@@ -98,8 +98,8 @@ final class Lifecycle {
   }
 
   void claim(Task task, Name worker, long leaseMillis, long nowMillis) {
-    unfile(task);
     indexing.hold(task, worker);
+    formerPlaces.trim(tables.queues().of(task));
     task.attempt++;
     events.record(task, Kind.CLAIMED, nowMillis);
     enter(task, TaskState.CLAIMED, Deadlines.after(nowMillis, leaseMillis), nowMillis);
@@ -344,14 +344,9 @@ final class Lifecycle {
   }
 
   private void leave(Task task) {
-    unfile(task);
-    indexing.letGo(task);
-  }
-
-  /** Takes the task out of its state. */
-  private void unfile(Task task) {
     indexing.unfile(task);
     formerPlaces.trim(tables.queues().of(task));
+    indexing.letGo(task);
   }
 
   /** The only way by which a held, dead or blocked task comes to wait. */

@@ -39,7 +39,7 @@ record LockQueue(Indexes indexes, Key index, TaskQueue queue) {
     }
     long earliestMillis = earliestBefore(Rank.startOfQueue(queue.number + 1));
     IndexEntry task = Linked.row(firstReadyBy(Math.max(millis, earliestMillis)), index);
-    if (task.equals(head)) {
+    if (task.isAt(head)) {
       return new Front(head, null);
     }
     long overtakenMillis = earliestBefore(task.rank().inQueue(queue.number));

@@ -170,6 +170,9 @@ final class Locks {
     final Name name;
     private final Key holder;
 
+    /** Is null until it is needed, which for most locks is never. */
+    private @Nullable Key parkedLanes;
+
     private Lock(Name zone, Name name) {
       this.zone = zone;
       this.name = name;
@@ -193,17 +196,30 @@ final class Locks {
       return !indexes.isEmpty(lanes) || holders.peek(holder) != null;
     }
 
-    void take(Name worker, Key task) {
+    /**
+     * Takes the task's queue, and whether {@link #withdraw} has left its lane there without an
+     * offer. That lane is mostly parked at once, so its next task need never be offered.
+     */
+    void take(Name worker, Key task, TaskQueue home, boolean lacksOffer) {
       Invariant.check(holder() == null, "a lock is taken twice");
       holders.create(holder, new Holder(holder, worker, task, reopening.remove(zone, name)));
       int most = budget.earnLanesOfLock();
+      boolean isOfferOwed = lacksOffer;
       IndexEntry front = indexes.first(lanes);
       for (int seen = 0; front != null && seen < most; seen++) {
-        TaskQueue queue = queues.numbered(zone, front.rank().queue());
-        if (!isParked(queue)) {
+        long number = front.rank().queue();
+        TaskQueue queue = number == home.number ? home : queues.numbered(zone, number);
+        if (isOfferOwed && number == home.number) {
+          budget.spendLane();
+          markParked(queue);
+          isOfferOwed = false;
+        } else if (!isParked(queue)) {
           tidy(queue);
         }
-        front = indexes.ceiling(lanes, Rank.startOfQueue(queue.number + 1));
+        front = indexes.ceiling(lanes, Rank.startOfQueue(number + 1));
+      }
+      if (isOfferOwed && front != null) {
+        show(home);
       }
     }
 
@@ -284,7 +300,11 @@ final class Locks {
       }
     }
 
-    void removeWaiting(TaskQueue queue, IndexEntry task) {
+    /**
+     * Takes a task off its lane. Returns whether the caller must {@link #show} the next, or {@link
+     * #take} the lock.
+     */
+    boolean withdraw(TaskQueue queue, IndexEntry task) {
       LockQueue.Front shown = isParked(queue) ? null : shown(queue);
       lane(queue).remove(task);
       urgency.noteRemoved(lanes, queue, task.rank());
@@ -293,14 +313,15 @@ final class Locks {
         if (lane(queue).isEmpty()) {
           indexes.remove(parkedLanes(), Rank.ofTicket(queue.number));
         }
-      } else if (task.equals(shown.task())) {
+      } else if (task.isAt(shown.task())) {
         offers.withdraw(queue, task.rank());
         withdrawNotice(queue, shown);
-        show(queue);
+        return true;
       } else {
         offers.unblock(queue, task);
         replace(queue, shown);
       }
+      return false;
     }
 
     /**
@@ -352,13 +373,16 @@ final class Locks {
 
     /** Follows a change to the lane that has left the offered task in it. */
     private void replace(TaskQueue queue, LockQueue.Front shown) {
-      if (shown.notice() != null || !shown.equals(lane(queue).front(ledger.delaysEndedMillis))) {
+      LockQueue.Front front =
+          shown.notice() != null ? null : lane(queue).front(ledger.delaysEndedMillis);
+      if (front == null || front.notice() != null || !front.task().isAt(shown.task())) {
         hide(queue, shown);
         show(queue);
       }
     }
 
-    private void show(TaskQueue queue) {
+    /** Offers the front of a lane that has no offer, unless it is empty. */
+    void show(TaskQueue queue) {
       LockQueue.Front front = lane(queue).front(ledger.delaysEndedMillis);
       if (front == null) {
         return;
@@ -385,7 +409,10 @@ final class Locks {
     }
 
     private Key parkedLanes() {
-      return Keys.parkedLanes(zone, name);
+      if (parkedLanes == null) {
+        parkedLanes = Keys.parkedLanes(zone, name);
+      }
+      return parkedLanes;
     }
 
     private LockQueue lane(TaskQueue queue) {

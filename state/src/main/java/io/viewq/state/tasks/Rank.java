@@ -1,7 +1,9 @@
 package io.viewq.state.tasks;
 
+import io.viewq.rows.Key;
 import io.viewq.rows.RowReader;
 import io.viewq.rows.RowWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A place in an index. Ranks sort by their components, in order. In an index in {@link ZoneOrder},
@@ -61,6 +63,17 @@ record Rank(long queue, long value, long readyMillis, long ticket) implements Co
 
   boolean isBefore(Rank other) {
     return compareTo(other) < 0;
+  }
+
+  // The generated one takes many times as long: see journal/decisions/rows-as-objects.md.
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Rank rank && compareTo(rank) == 0;
+  }
+
+  @Override
+  public int hashCode() {
+    return Key.hashOf(queue ^ value, readyMillis ^ ticket);
   }
 
   @Override

@@ -25,7 +25,20 @@ final class RunRows implements HashIndex.Blocks {
   /** A run that has lost all but this part of its tasks by id is written again without them. */
   private static final int SPARSE_SHARE = 4;
 
-  private record QueuePriority(long queue, long priority) {}
+  private record QueuePriority(long queue, long priority) {
+    // As in Rank.
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof QueuePriority that
+          && queue == that.queue
+          && priority == that.priority;
+    }
+
+    @Override
+    public int hashCode() {
+      return Key.hashOf(queue, priority);
+    }
+  }
 
   private static final class Gaps extends Slot {
     long slots;

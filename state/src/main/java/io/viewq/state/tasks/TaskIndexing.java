@@ -1,6 +1,7 @@
 package io.viewq.state.tasks;
 
 import io.viewq.group.Invariant;
+import io.viewq.protocol.wire.TaskState;
 import io.viewq.rows.Key;
 import io.viewq.rows.Name;
 
@@ -121,16 +122,25 @@ final class TaskIndexing {
     addWaiting(queue, task);
   }
 
-  /** Gives an unfiled task, and its lock, to the worker, with a new token. */
+  /** Unfiles a waiting task, and gives it and its lock to the worker, with a new token. */
   void hold(Task task, Name worker) {
+    TaskQueue queue = tables.queues().of(task);
+    leave(queue, task);
+    if (task.state == TaskState.DELAYED) {
+      tables.delays().remove(queue, task);
+    }
+    boolean lacksOffer = withdraw(queue, task);
     task.holder = worker;
     task.ticket = tables.ledger().nextTicket();
     if (task.lock != null) {
-      tables.locks().of(task).take(worker, task.key);
+      tables.locks().of(task).take(worker, task.key, queue, lacksOffer);
     }
   }
 
-  /** Undoes {@link #hold}, if the unfiled task is held. Any other row may leave the cache. */
+  /**
+   * Takes an unfiled task and its lock from their holder, if any. Any other row may leave the
+   * cache.
+   */
   void letGo(Task task) {
     if (task.holder == null) {
       return;
@@ -210,14 +220,22 @@ final class TaskIndexing {
   }
 
   private void removeWaiting(TaskQueue queue, Task task) {
+    if (withdraw(queue, task)) {
+      tables.locks().of(task).show(queue);
+    }
+  }
+
+  /** See {@link Locks.Lock#withdraw}. */
+  private boolean withdraw(TaskQueue queue, Task task) {
     if (task.isUnlisted) {
       task.isUnlisted = false;
       tables.offers().uncount(queue);
     } else if (task.lock == null) {
       tables.offers().withdraw(queue, task.claimRank());
     } else {
-      tables.locks().of(task).removeWaiting(queue, task.offer());
+      return tables.locks().of(task).withdraw(queue, task.offer());
     }
+    return false;
   }
 
   private static Rank byTicket(Task task) {
