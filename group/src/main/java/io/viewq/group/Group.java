@@ -18,6 +18,14 @@ public interface Group {
   void multicast(byte[] message);
 
   /**
+   * Like {@link #multicast}, but this sender's later messages may overtake it, unless they are sent
+   * in the same lane. A large one is first copied to the replicas in slices, and delays no others.
+   */
+  default void multicastInLane(byte[] message, String lane) {
+    multicast(message);
+  }
+
+  /**
    * Asks for {@link Application#barrierPassed} once this replica has delivered all that any replica
    * had delivered before this call. It writes nothing.
    *

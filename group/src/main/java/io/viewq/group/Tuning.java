@@ -26,6 +26,11 @@ public record Tuning(int batchBytes, int windowBytes, int cacheBytes) {
     return batchBytes / 8;
   }
 
+  /** Returns the size of the smallest slices of a large multicast. One that fits goes whole. */
+  public int sliceBytes() {
+    return Math.ceilDiv(batchBytes, 128);
+  }
+
   /** Returns how far the application may fall behind the log before the log waits for it. */
   public long backlogBytes() {
     return 64L * windowBytes;

@@ -41,6 +41,8 @@ final class SentMessages {
   /** The calls for which a message was sent. Each has a list of those that share it. */
   private final ArrayDeque<Call> inOrder = new ArrayDeque<>();
 
+  private final LaneCalls inLanes = new LaneCalls();
+
   /** The newest of the writes that would be answered alike, and so can share one message. */
   private final CallTable copies =
       new CallTable((a, b) -> a.isProbe == b.isProbe && a.request().isCopyOf(b.request()));
@@ -49,6 +51,7 @@ final class SentMessages {
   private final RowWriter encoder = new RowWriter();
   private long diskBytes;
   private long sentTag;
+  private long lastCallMillis;
   private long endedTag;
   private long timerTag;
   private long revocationsTag;
@@ -75,7 +78,7 @@ final class SentMessages {
     call.tag = ++sentTag;
     call.sentMillis = nowMillis;
     call.reservedDiskBytes = disk.reservationFor(call);
-    inOrder.add(call);
+    lastCallMillis = nowMillis;
     window.take(windowWorkOf(call));
     diskBytes += call.reservedDiskBytes;
     LogMessage message =
@@ -85,7 +88,13 @@ final class SentMessages {
     if (unusedIds == null) {
       unusedIds = state.checkNovelty(call.request());
     }
-    group.multicast(message.encode(state.level().logVersion(), unusedIds, encoder));
+    byte[] encoded = message.encode(state.level().logVersion(), unusedIds, encoder);
+    if (inLanes.offer(call)) {
+      group.multicastInLane(encoded, call.session());
+    } else {
+      inOrder.add(call);
+      group.multicast(encoded);
+    }
   }
 
   /** Lets later copies of a write in flight find it. One that is alone in its session has none. */
@@ -184,14 +193,21 @@ final class SentMessages {
   @Nullable Call land(long tag, long nowMillis) {
     loseUpTo(tag - 1, onLost);
     endedTag = Math.max(endedTag, tag);
-    if (!hasFlightUpTo(tag)) {
+    Call sender = hasFlightUpTo(tag) ? inOrder.removeFirst() : inLanes.remove(tag);
+    // Only its expiry shows that one in a lane was lost, and not just overtaken.
+    while (!inLanes.isEmpty()
+        && inLanes.oldest().tag < tag
+        && !inLanes.oldest().hasLiveCopy(nowMillis)) {
+      lose(inLanes.removeOldest(), onLost);
+    }
+    if (sender == null) {
       return null;
     }
-    Call sender = inOrder.getFirst();
     if (tag > resumedTag && !sender.isBatch()) {
       window.observe(sender.work(), nowMillis - sender.sentMillis, nowMillis);
     }
-    return removeFirst();
+    endFlight(sender);
+    return sender;
   }
 
   /** Returns the calls that shared the message of one that has landed, and forgets them. */
@@ -205,7 +221,7 @@ final class SentMessages {
   }
 
   boolean isEmpty() {
-    return inOrder.isEmpty();
+    return inOrder.isEmpty() && inLanes.isEmpty();
   }
 
   /** Returns the most that those in flight can add to a disk. */
@@ -216,7 +232,7 @@ final class SentMessages {
   /** See {@link Window#hasRoom}. */
   boolean hasRoom(int assuredWork) {
     return window.hasRoom(assuredWork)
-        || clock.monotonicMillis() - inOrder.getLast().sentMillis >= PERSIST_MILLIS;
+        || clock.monotonicMillis() - lastCallMillis >= PERSIST_MILLIS;
   }
 
   boolean letsPass(Call call) {
@@ -232,11 +248,19 @@ final class SentMessages {
   /** Gives up every flight, as the group does when it installs a snapshot. */
   void loseAll(Consumer<Call> taker) {
     loseUpTo(sentTag, taker);
+    while (!inLanes.isEmpty()) {
+      lose(inLanes.removeOldest(), taker);
+    }
     endedTag = sentTag;
   }
 
   void forEachCall(Consumer<Call> action) {
-    for (Call sender : inOrder) {
+    forEachCall(inOrder, action);
+    forEachCall(inLanes.calls(), action);
+  }
+
+  private static void forEachCall(Iterable<Call> senders, Consumer<Call> action) {
+    for (Call sender : senders) {
       action.accept(sender);
       if (sender.duplicates != null) {
         sender.duplicates.forEach(action);
@@ -246,26 +270,28 @@ final class SentMessages {
 
   private void loseUpTo(long tag, Consumer<Call> taker) {
     while (hasFlightUpTo(tag)) {
-      Call sender = removeFirst();
-      List<Call> duplicates = takeDuplicates(sender);
-      taker.accept(sender);
-      duplicates.forEach(taker);
+      lose(inOrder.removeFirst(), taker);
     }
+  }
+
+  private void lose(Call sender, Consumer<Call> taker) {
+    endFlight(sender);
+    List<Call> duplicates = takeDuplicates(sender);
+    taker.accept(sender);
+    duplicates.forEach(taker);
   }
 
   private boolean hasFlightUpTo(long tag) {
     return !inOrder.isEmpty() && inOrder.getFirst().tag <= tag;
   }
 
-  private Call removeFirst() {
-    Call sender = inOrder.removeFirst();
+  private void endFlight(Call sender) {
     window.giveBack(windowWorkOf(sender));
     diskBytes -= sender.reservedDiskBytes;
     if (sender.isAmongCopies) {
       sender.isAmongCopies = false;
       copies.remove(sender, sender.operationHash());
     }
-    return sender;
   }
 
   /** The node's {@link BulkPace} bounds batches. */

@@ -92,6 +92,11 @@ public record MemoryPlan(long heapBytes, long storeBytes) {
     return sixtyFourths(1);
   }
 
+  /** Large requests that have come in slices, and have yet to be ordered. */
+  public long preloadBytes() {
+    return sixtyFourths(1);
+  }
+
   /** Entries that wait for the disk. */
   public long unsyncedBytes() {
     return sixtyFourths(1);

@@ -1,5 +1,6 @@
 package io.viewq.group.detector;
 
+import io.viewq.group.detector.LinkMeter.Bulk;
 import io.viewq.group.detector.LinkMeter.Reading;
 
 /** How far one peer's data link lags, and how often it has lately lost packets. */
@@ -15,10 +16,21 @@ final class DataPath {
   /** Holds the round trips negated, so that it gives the least. */
   private final RecentMaximum roundTrips = new RecentMaximum(-LONGEST_LAG_MILLIS);
 
+  /** A peer that pauses lags by as much as it is silent, and by this much more at most. */
+  private static final long PAUSE_MARGIN_MILLIS = 30;
+
+  /** As it wakes, its heartbeats may be so many ticks ahead of its echoes. */
+  private static final int WAKING_TICKS = 2;
+
   private Reading last = Reading.NONE;
   private long lagMillis;
   private long peakMillis;
   private long bulkLagMillis;
+
+  /** The ticks of the present lag that silence does not explain. */
+  private int heardTicks;
+
+  private long slicesAt = Integer.MIN_VALUE;
   private double lossyTicks;
 
   /** Takes a heartbeat's round trip. The least recent one is distance, and not lag. */
@@ -27,7 +39,7 @@ final class DataPath {
   }
 
   /** Takes a tick's reading, and returns the peak of a lag that has just ended, or else 0. */
-  long sample(Reading reading, long now, long stepMillis) {
+  long sample(Reading reading, long silenceMillis, long now, long stepMillis) {
     int packets = reading.packets() - last.packets();
     int repairs = reading.repairs() - last.repairs();
     boolean isLossy = repairs > 0 && packets > 0 && repairs >= packets / LOSSY_ONE_IN;
@@ -36,13 +48,16 @@ final class DataPath {
 
     long waitedMillis = (long) reading.unansweredProbes() * FailureDetector.TICK_MILLIS;
     lagMillis = Math.max(0, waitedMillis + roundTrips.get(now));
-    bulkLagMillis = reading.isAmidBulk() ? lagMillis : Math.min(bulkLagMillis, lagMillis);
+    bulkLagMillis = Math.min(lagMillis, Math.max(bulkLagMillis, reading.bulk().excusedMillis));
+    slicesAt = reading.bulk() == Bulk.SLICES ? now : slicesAt;
     peakMillis = Math.max(peakMillis, lagMillis);
     if (lagMillis > FailureDetector.TICK_MILLIS) {
+      heardTicks += lagMillis - silenceMillis > PAUSE_MARGIN_MILLIS ? 1 : 0;
       return 0;
     }
     long endedMillis = peakMillis > LONGEST_LAG_MILLIS ? 0 : peakMillis;
     peakMillis = 0;
+    heardTicks = 0;
     return endedMillis;
   }
 
@@ -51,9 +66,17 @@ final class DataPath {
     return lagMillis;
   }
 
-  /** Returns the part of it that arose behind large messages, as it would with any sequencer. */
-  long bulkLagMillis() {
-    return bulkLagMillis;
+  /**
+   * Returns the part that counts against the peer. That leaves out a pause, from which it may be
+   * catching up, and what arose behind large messages, as it would with any sequencer.
+   */
+  long unexcusedLagMillis() {
+    return heardTicks > WAKING_TICKS && lagMillis == peakMillis ? lagMillis - bulkLagMillis : 0;
+  }
+
+  /** Returns how much slices may lately have delayed the heartbeats, which share their way. */
+  long sliceDelayMillis(long now) {
+    return now - slicesAt < LONGEST_LAG_MILLIS ? Bulk.SLICES.excusedMillis : 0;
   }
 
   /** Counts ticks and not packets, since one burst that TCP repairs at once harms nobody. */

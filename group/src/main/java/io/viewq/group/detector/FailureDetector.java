@@ -191,6 +191,9 @@ public final class FailureDetector {
     Pace pace = 2 * critics > atSite ? Pace.SLOW : Pace.GOOD;
     if (pace != ownPace) {
       ownPace = pace;
+      if (pace == Pace.SLOW) {
+        paces.noteOwnVerdict();
+      }
       output.paceChanged(self, pace);
     }
   }
@@ -264,7 +267,7 @@ public final class FailureDetector {
               now,
               echoMillis,
               isHeard(),
-              pace == Pace.SLOW,
+              pace.isSlow(),
               told,
               witnessed,
               new LinkReport(paces.nearestMillis()),

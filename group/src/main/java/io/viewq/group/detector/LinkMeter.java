@@ -10,17 +10,39 @@ public interface LinkMeter {
   /** A larger message can make a sound link lag. */
   int BULKY_BYTES = 16 << 10;
 
+  /** What can delay a sound link, and by how much. Another sequencer would do no better. */
+  enum Bulk {
+    NONE(0),
+    /** Their sender keeps the queue far shorter, but not from the first moment. */
+    SLICES(200),
+    /** One of over {@link #BULKY_BYTES} has begun to arrive. */
+    MESSAGE(Integer.MAX_VALUE);
+
+    final int excusedMillis;
+
+    Bulk(int excusedMillis) {
+      this.excusedMillis = excusedMillis;
+    }
+  }
+
   /**
    * A data link as it was when it was last probed.
    *
    * @param unansweredProbes counts ticks and not time, so a pause of this node's own adds nothing
    * @param packets all that the connection has sent and received
    * @param repairs those that TCP has sent again, or has received behind a gap
-   * @param isAmidBulk whether a message of over {@link #BULKY_BYTES} has begun to arrive
+   * @param bulk what large thing is arriving
    */
-  record Reading(int unansweredProbes, int packets, int repairs, boolean isAmidBulk) {
+  record Reading(int unansweredProbes, int packets, int repairs, Bulk bulk) {
     /** Stands for a link that is closed, or that this node does not read. */
-    public static final Reading NONE = new Reading(0, 0, 0, false);
+    public static final Reading NONE = new Reading(0, 0, 0, Bulk.NONE);
+
+    /** Returns it for a link on which slices are arriving. */
+    public Reading withSlices() {
+      return bulk == Bulk.NONE
+          ? new Reading(unansweredProbes, packets, repairs, Bulk.SLICES)
+          : this;
+    }
   }
 
   Reading read(NodeId peer);

@@ -8,6 +8,12 @@ public enum Pace {
   GOOD,
   /** It has been silent for some tens of milliseconds, in which others have spoken. */
   LATE,
-  /** It answers much more slowly than the others, or its links lose far more packets. */
-  SLOW
+  /** For seconds, it has taken much longer to answer than any of the others. */
+  SLOW,
+  /** Its data link lags or loses packets, far more than the others'. Requests wait for that now. */
+  BAD_LINK;
+
+  public boolean isSlow() {
+    return this == SLOW || this == BAD_LINK;
+  }
 }

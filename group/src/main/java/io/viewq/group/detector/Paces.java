@@ -41,6 +41,9 @@ final class Paces {
   /** For how long a delay must be excessive. If slowness follows the role, moves become rare. */
   private final BackOff patience = new BackOff(2_000, 512_000);
 
+  /** Stands for this node in {@link #lastSlow}. */
+  private final PeerHealth self = new PeerHealth();
+
   private @Nullable PeerHealth lastSlow;
   private double nearestMillis;
   private long tickMillis;
@@ -100,7 +103,7 @@ final class Paces {
 
   void judge(List<PeerHealth> trusted) {
     long limitMillis = limitMillis(trusted);
-    paths.judge(trusted, limitMillis, listenedMillis);
+    paths.judge(trusted, listenedMillis);
     nearestMillis = trusted.isEmpty() ? 0 : Double.MAX_VALUE;
     for (PeerHealth peer : trusted) {
       nearestMillis = Math.min(nearestMillis, peer.delayMillis());
@@ -113,12 +116,21 @@ final class Paces {
       }
       long patienceMillis = patience.millis(listenedMillis);
       if (peer.noteExcess(isExcessive(peer, trusted), listenedMillis, stepMillis, patienceMillis)) {
-        if (lastSlow != null && !peer.equals(lastSlow)) {
-          patience.prolong(listenedMillis);
-        }
-        lastSlow = peer;
+        noteVerdictOn(peer);
       }
     }
+  }
+
+  /** Notes that the peers have found this node slow, so that all nodes grow patient together. */
+  void noteOwnVerdict() {
+    noteVerdictOn(self);
+  }
+
+  private void noteVerdictOn(PeerHealth node) {
+    if (lastSlow != null && !node.equals(lastSlow)) {
+      patience.prolong(listenedMillis);
+    }
+    lastSlow = node;
   }
 
   /**
@@ -161,6 +173,7 @@ final class Paces {
     if (peer.isAtAnotherSite() && !isFarFromAll(peer)) {
       return false;
     }
+    double delayMillis = peer.delayMillis() - peer.path().sliceDelayMillis(listenedMillis);
     int compared = 0;
     int quicker = 0;
     for (PeerHealth other : trusted) {
@@ -168,7 +181,7 @@ final class Paces {
         continue;
       }
       compared++;
-      if (peer.delayMillis() > 2 * other.delayMillis() + EXCESS_MILLIS) {
+      if (delayMillis > 2 * other.delayMillis() + EXCESS_MILLIS) {
         quicker++;
       } else if (!other.equals(peer) && !(isFarFromAll(peer) && isFarFromAll(other))) {
         return false;

@@ -13,7 +13,7 @@ final class PathJudge {
   private static final long LEAST_LAG_MILLIS = 60;
   private static final double LEAST_LOSSY_TICKS = 5;
 
-  private final StallHabit lagHabit = new StallHabit(LEAST_LAG_MILLIS / 2);
+  private final StallHabit lagHabit = new StallHabit(LEAST_LAG_MILLIS);
 
   /**
    * After a verdict, no other peer is found slow here for this long. The time grows if the trouble
@@ -30,9 +30,8 @@ final class PathJudge {
     lagHabit.add(millis, now);
   }
 
-  /** Takes a tick, and the silence that is tolerated, since a peer that pauses lags as long. */
-  void judge(List<PeerHealth> trusted, long silenceLimitMillis, long now) {
-    long limitMillis = Math.max(silenceLimitMillis, lagHabit.allowanceMillis(now));
+  void judge(List<PeerHealth> trusted, long now) {
+    long limitMillis = lagHabit.allowanceMillis(now);
     for (PeerHealth peer : trusted) {
       if (peer.isSettled(now) && !peer.isSlow()) {
         limitMillis = Math.max(limitMillis, 2 * peer.longestLagMillis(now));
@@ -56,11 +55,9 @@ final class PathJudge {
         othersLossyTicks = Math.max(othersLossyTicks, other.path().lossyTicks());
       }
     }
-    long lagMillis = peer.path().lagMillis() - peer.path().bulkLagMillis();
-    // A silent peer is late, which ends as soon as it speaks again.
     boolean lags =
-        lagMillis > Math.max(limitMillis, LEAST_LAG_MILLIS + 2 * othersLagMillis)
-            && lagMillis > 2 * peer.silenceMillis();
+        peer.path().unexcusedLagMillis()
+            > Math.max(limitMillis, LEAST_LAG_MILLIS + 2 * othersLagMillis);
     boolean isLossy = peer.path().lossyTicks() > LEAST_LOSSY_TICKS + 3 * othersLossyTicks;
     return hasWitness && (lags || isLossy);
   }
@@ -77,9 +74,9 @@ final class PathJudge {
 
   private void blame(PeerHealth peer, long now) {
     if (peer.isSlow()) {
-      peer.markSlow(now);
+      peer.markBadLink(now);
     } else if (now >= pausedUntil || lastSlow == null || sharesPath(peer, lastSlow)) {
-      peer.markSlow(now);
+      peer.markBadLink(now);
       lastSlow = peer;
       pausedUntil = now + pause.millis(now);
       hasProlongedPause = false;

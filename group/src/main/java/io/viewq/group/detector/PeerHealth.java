@@ -54,6 +54,7 @@ final class PeerHealth {
   private long excessiveAt;
   private long slowAt;
   private boolean isSlow;
+  private boolean hasBadLink;
   private final BackOff recovery = new BackOff(FIRST_RECOVERY_MILLIS, LONGEST_RECOVERY_MILLIS);
   private long recoveryMillis;
   private long recoveredAt;
@@ -136,7 +137,7 @@ final class PeerHealth {
 
   /** Takes a tick's reading, and returns the peak of a lag that has just ended, or else 0. */
   long samplePath(LinkMeter.Reading reading, long now, long stepMillis) {
-    long endedMillis = path.sample(reading, now, stepMillis);
+    long endedMillis = path.sample(reading, silenceMillis, now, stepMillis);
     if (isSettled(now) && !isSlow) {
       lags.add(endedMillis, now);
     }
@@ -192,6 +193,7 @@ final class PeerHealth {
     excessiveAt = isExcessive ? now : excessiveAt;
     if (isSlow && now - excessiveAt >= recoveryMillis) {
       isSlow = false;
+      hasBadLink = false;
       excessMillis = 0;
       recoveredAt = now;
       didLeadingSlowIt = excessiveAt - slowAt < OWN_FAULT_MILLIS;
@@ -206,7 +208,8 @@ final class PeerHealth {
    * Makes it slow at once, or keeps it so. A narrow link looks well while it leads nothing, so only
    * a verdict during the hand-back shows that the last fault has lasted.
    */
-  void markSlow(long now) {
+  void markBadLink(long now) {
+    hasBadLink = true;
     excessiveAt = now;
     if (!isSlow) {
       becomeSlow(didLeadingSlowIt && now - recoveredAt < HAND_BACK_MILLIS, now);
@@ -231,6 +234,9 @@ final class PeerHealth {
   }
 
   Pace pace() {
+    if (hasBadLink) {
+      return Pace.BAD_LINK;
+    }
     return isSlow ? Pace.SLOW : isLate ? Pace.LATE : Pace.GOOD;
   }
 }

@@ -39,6 +39,9 @@ public final class Search {
   /** How long a replica leaves to each one that the group would prefer as its sequencer. */
   private static final long TURN_MILLIS = 50;
 
+  /** Replicas find a sequencer slow after seconds, and so not all within one ordinary turn. */
+  private static final long UNHURRIED_TURN_MILLIS = 300;
+
   /** Before a wider flush the nodes are starting up, and find each other at different times. */
   private static final long WIDE_TURN_MILLIS = 500;
 
@@ -187,8 +190,12 @@ public final class Search {
     return word.insistOn(consent.leastEnd()) && !nextEra.isWithheld();
   }
 
-  /** Probes when that is due, and returns a candidacy if this replica should flush now. */
-  public @Nullable Candidacy step(boolean willing) {
+  /**
+   * Probes when that is due, and returns a candidacy if this replica should flush now.
+   *
+   * @param isStillServed whether the group has a sequencer that is only slow
+   */
+  public @Nullable Candidacy step(boolean willing, boolean isStillServed) {
     long now = local.awake().now();
     if (beganAt == NOT_YET || now >= probeAt) {
       beganAt = Math.min(beganAt, now);
@@ -212,7 +219,7 @@ public final class Search {
           word.prolong();
         }
         boolean eligible = willing && cut.counted().contains(local.self());
-        yield eligible && now - feasibleSince >= delayMillis(cut, reports)
+        yield eligible && now - feasibleSince >= delayMillis(cut, reports, isStillServed)
             ? candidacy(cut, seatedAmong(reports, cut.lineup()), consent)
             : null;
       }
@@ -279,7 +286,8 @@ public final class Search {
             && local.suspicions().isWorthWaitingFor(node));
   }
 
-  private long delayMillis(Cut cut, NavigableMap<NodeId, ReplicaReport> reports) {
+  private long delayMillis(
+      Cut cut, NavigableMap<NodeId, ReplicaReport> reports, boolean isStillServed) {
     Set<NodeId> behind = behindAmong(reports, cut);
     Set<NodeId> laggards =
         reports.keySet().stream()
@@ -294,7 +302,8 @@ public final class Search {
     boolean lags = laggards.contains(local.self()) && !laggards.containsAll(ahead);
     boolean awaitsMore =
         cut.cause() == Cause.COLD_START && !reports.keySet().containsAll(cut.lineup().replicas());
-    long turnMillis = cut.isWide() ? WIDE_TURN_MILLIS : TURN_MILLIS;
+    long turnMillis =
+        cut.isWide() ? WIDE_TURN_MILLIS : isStillServed ? UNHURRIED_TURN_MILLIS : TURN_MILLIS;
     return ahead.size() * turnMillis
         + (lags ? LAG_MILLIS : 0)
         + backoffMillis

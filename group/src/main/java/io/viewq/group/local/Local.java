@@ -6,7 +6,6 @@ import io.viewq.group.Clock;
 import io.viewq.group.GroupConfig;
 import io.viewq.group.NodeId;
 import io.viewq.group.Tuning;
-import io.viewq.group.detector.Pace;
 import io.viewq.group.log.GroupLog;
 import io.viewq.group.message.Flow;
 import io.viewq.group.message.Message;
@@ -69,7 +68,7 @@ public record Local(
 
   /** Whether the node is slower than the others. */
   public boolean isPoorSequencer(NodeId node) {
-    return suspicions.paceOf(node) == Pace.SLOW;
+    return suspicions.paceOf(node).isSlow();
   }
 
   public Flow flowTo(NodeId node) {

@@ -34,6 +34,7 @@ public final class OwnMulticasts {
   private final Local local;
   private final Application application;
   private final Silence sinceProgress;
+  private final Lanes lanes;
   private final Deque<byte[]> unbundled = new ArrayDeque<>();
   private final Deque<Bundle> unstable = new ArrayDeque<>();
 
@@ -52,6 +53,7 @@ public final class OwnMulticasts {
   public OwnMulticasts(Local local, Application application) {
     this.local = local;
     this.application = application;
+    lanes = new Lanes(local, this::add);
     sequencer = local.self();
     sinceProgress = new Silence(local.awake(), () -> local.flowTo(sequencer));
     sender = local.environment().random().nextLong();
@@ -60,6 +62,11 @@ public final class OwnMulticasts {
   public void add(byte[] message) {
     Invariant.check(message.length <= Group.MAX_MESSAGE_BYTES, "a message is too large");
     unbundled.add(message);
+  }
+
+  /** See {@link Group#multicastInLane}. */
+  public void add(byte[] message, String lane) {
+    lanes.add(message, lane);
   }
 
   boolean sent(Bundle bundle) {
@@ -113,6 +120,7 @@ public final class OwnMulticasts {
    * numbering starts again under a new identity.
    */
   public void giveUp() {
+    lanes.clear();
     unbundled.clear();
     unstable.clear();
     unstableBytes = 0;
@@ -131,6 +139,7 @@ public final class OwnMulticasts {
 
   /** Includes the bundles that are in the log, since a later flush may still cut them. */
   private void backdate(long lostMillis) {
+    lanes.replaceAll(message -> application.backdate(ByteBuffer.wrap(message), lostMillis));
     for (int left = unbundled.size(); left > 0; left--) {
       unbundled.add(application.backdate(ByteBuffer.wrap(unbundled.remove()), lostMillis));
     }

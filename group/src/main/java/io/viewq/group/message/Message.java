@@ -127,6 +127,35 @@ public sealed interface Message {
   record Chunk(long transfer, long snapshot, long chunk, byte @Nullable [] bytes)
       implements Message {}
 
+  /** What nodes say about {@link Transport#preload}, from level 3 on. No replica sees these. */
+  sealed interface Preloading extends Message {}
+
+  /**
+   * A part of the multicast with that id.
+   *
+   * @param serial rises with each slice that the sender sends
+   */
+  record Slice(long serial, long id, int totalBytes, int offset, ByteBuffer bytes)
+      implements Preloading {}
+
+  /**
+   * Answers a slice.
+   *
+   * @param heldBytes how much of its multicast is held, or 0 if that cannot be whole
+   * @param readMillis when it was read, by the receiver's monotonic clock
+   * @param lateMillis for how long it may have waited there for the thread
+   */
+  record SliceAck(long serial, long id, int heldBytes, long readMillis, long lateMillis)
+      implements Preloading {}
+
+  /** Tells a node that holds a multicast which others do. */
+  record Preloaded(long id, List<NodeId> others) implements Preloading {}
+
+  /**
+   * An encoded message, from which the multicast with an id has been cut between each two pieces.
+   */
+  record Abridged(List<ByteBuffer> pieces, List<Long> ids) implements Preloading {}
+
   default byte[] encode() {
     return writeTo(new Encoder(0)).toArray();
   }

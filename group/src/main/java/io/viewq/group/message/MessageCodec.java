@@ -9,6 +9,7 @@ import io.viewq.group.log.Bundle;
 import io.viewq.group.log.Entry;
 import io.viewq.group.log.LogOutline;
 import io.viewq.group.log.Mark;
+import io.viewq.group.message.Message.Abridged;
 import io.viewq.group.message.Message.Ack;
 import io.viewq.group.message.Message.Append;
 import io.viewq.group.message.Message.Attestation;
@@ -21,8 +22,11 @@ import io.viewq.group.message.Message.Fetched;
 import io.viewq.group.message.Message.Handover;
 import io.viewq.group.message.Message.Mismatch;
 import io.viewq.group.message.Message.NeedsSnapshot;
+import io.viewq.group.message.Message.Preloaded;
 import io.viewq.group.message.Message.Probe;
 import io.viewq.group.message.Message.Promise;
+import io.viewq.group.message.Message.Slice;
+import io.viewq.group.message.Message.SliceAck;
 import io.viewq.group.message.Message.Submit;
 import io.viewq.group.message.Message.Superseded;
 import io.viewq.group.message.Message.Wedge;
@@ -52,7 +56,11 @@ final class MessageCodec {
     NEEDS_SNAPSHOT,
     CHUNK_REQUEST,
     CHUNK,
-    ATTESTATION
+    ATTESTATION,
+    SLICE,
+    SLICE_ACK,
+    PRELOADED,
+    ABRIDGED
   }
 
   private static final Kind[] KINDS = Kind.values();
@@ -95,6 +103,20 @@ final class MessageCodec {
               .number(m.lastIndex())
               .list(m.donors(), Encoder::node);
       case ChunkRequest m -> out.choice(Kind.CHUNK_REQUEST).number(m.transfer()).number(m.chunk());
+      case Slice m -> {
+        out.choice(Kind.SLICE).number(m.serial()).number(m.id()).number(m.totalBytes());
+        out.number(m.offset()).bytes(m.bytes());
+      }
+      case SliceAck m ->
+          out.choice(Kind.SLICE_ACK)
+              .number(m.serial())
+              .number(m.id())
+              .number(m.heldBytes())
+              .number(m.readMillis())
+              .number(m.lateMillis());
+      case Preloaded m -> out.choice(Kind.PRELOADED).number(m.id()).list(m.others(), Encoder::node);
+      case Abridged m ->
+          out.choice(Kind.ABRIDGED).list(m.pieces(), Encoder::bytes).list(m.ids(), Encoder::number);
       case Chunk(long transfer, long snapshot, long chunk, byte[] bytes) -> {
         out.choice(Kind.CHUNK).number(transfer).number(snapshot).number(chunk).flag(bytes != null);
         if (bytes != null) {
@@ -136,12 +158,42 @@ final class MessageCodec {
               new NeedsSnapshot(in.epoch(), in.natural(), in.list(Decoder::node));
           case CHUNK_REQUEST -> new ChunkRequest(in.number(), in.natural());
           case CHUNK -> chunk(in);
+          case SLICE -> slice(in);
+          case SLICE_ACK ->
+              new SliceAck(
+                  in.natural(), in.number(), in.upTo(Message.MAX_BYTES), in.number(), in.natural());
+          case PRELOADED -> new Preloaded(in.number(), in.list(Decoder::node));
+          case ABRIDGED -> abridged(in);
         });
+  }
+
+  private static Slice slice(Decoder in) {
+    Slice slice =
+        new Slice(
+            in.natural(),
+            in.number(),
+            in.upTo(Message.MAX_BYTES),
+            in.upTo(Message.MAX_BYTES),
+            ownBytes(in));
+    int bytes = slice.bytes().remaining();
+    Decoder.require(
+        bytes > 0 && bytes <= slice.totalBytes() - slice.offset(), "a slice does not fit");
+    return slice;
+  }
+
+  private static Abridged abridged(Decoder in) {
+    Abridged abridged = new Abridged(in.list(MessageCodec::ownBytes), in.list(Decoder::number));
+    Decoder.require(abridged.pieces().size() == abridged.ids().size() + 1, "a piece is missing");
+    return abridged;
+  }
+
+  private static ByteBuffer ownBytes(Decoder in) {
+    return ByteBuffer.wrap(in.bytes());
   }
 
   /** A bundle is checked here, once, so that no replica can fail on it at delivery. */
   private static Bundle submittedBundle(Decoder in) {
-    Bundle bundle = new Bundle(in.node(), in.number(), in.number(), ByteBuffer.wrap(in.bytes()));
+    Bundle bundle = new Bundle(in.node(), in.number(), in.number(), ownBytes(in));
     Decoder.require(!bundle.messages().isEmpty(), "a bundle is empty");
     return bundle;
   }

@@ -1,6 +1,8 @@
 package io.viewq.group.message;
 
 import io.viewq.group.NodeId;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Carries one group's messages between its replicas, through {@link Message#encode}. It may lose,
@@ -18,5 +20,15 @@ public interface Transport {
    */
   default Flow flowTo(NodeId peer) {
     return Flow.CLEAR;
+  }
+
+  /**
+   * Copies a multicast to those peers without filling their links, so that the messages which later
+   * carry it are short. It may do so for only some, or none.
+   *
+   * @param needed how many of them to wait for, however slow they are
+   */
+  default CompletableFuture<Void> preload(byte[] multicast, List<NodeId> peers, int needed) {
+    return CompletableFuture.completedFuture(null);
   }
 }

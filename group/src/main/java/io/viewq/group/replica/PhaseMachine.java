@@ -262,7 +262,7 @@ final class PhaseMachine {
     }
     NodeId sequencer = follower.leader().node();
     Pace pace = local.suspicions().paceOf(sequencer);
-    if (pace == Pace.GOOD || (pace == Pace.SLOW && local.isPoorSequencer(local.self()))) {
+    if (pace == Pace.GOOD || (pace.isSlow() && local.isPoorSequencer(local.self()))) {
       return null;
     }
     // Behind a bad link, the group may only seem idle from here.
@@ -270,6 +270,9 @@ final class PhaseMachine {
         && local.awake().since(requestedAt) > IDLE_MILLIS
         && (pace == Pace.LATE || local.flowTo(sequencer) == Flow.CLEAR)) {
       return null;
+    }
+    if (pace == Pace.BAD_LINK) {
+      return sequencer + " has slow links";
     }
     return sequencer + (pace == Pace.LATE ? " went silent" : " is slower than the others");
   }
@@ -292,7 +295,11 @@ final class PhaseMachine {
       search.end();
       return;
     }
-    Search.Candidacy candidacy = search.step(isWilling());
+    boolean isStillServed =
+        phase.loss() == null
+            && phase instanceof Following(Follower follower)
+            && local.suspicions().paceOf(follower.leader().node()) == Pace.SLOW;
+    Search.Candidacy candidacy = search.step(isWilling(), isStillServed);
     if (candidacy == null) {
       return;
     }

@@ -125,6 +125,12 @@ public final class Replica implements Group {
   }
 
   @Override
+  public void multicastInLane(byte[] message, String lane) {
+    phaseMachine.noteRequest();
+    outbox.add(message, lane);
+  }
+
+  @Override
   public void barrier(long barrier) {
     phaseMachine.noteRequest();
     barriers.request(barrier);

@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class MessageCodecTest {
@@ -66,6 +67,11 @@ final class MessageCodecTest {
           new Message.Append(
               EPOCH, 4, new Mark(EPOCH, 39), ENTRIES, 38, 37, 34, new SequencerTimes(36, 35, -1)),
           ACK,
+          new Message.Slice(3, -7, 10, 8, ByteBuffer.wrap(new byte[] {1, 2})),
+          new Message.SliceAck(3, -7, 10, -5, 4),
+          new Message.Preloaded(-7, List.of(NODE)),
+          new Message.Abridged(
+              List.of(ByteBuffer.allocate(0), ByteBuffer.allocate(2)), List.of(-7L)),
           new Message.Mismatch(ACK, LOG, 17),
           new Message.BarrierRequest(-3),
           new Message.BarrierReply(-3, 41),
@@ -91,7 +97,11 @@ final class MessageCodecTest {
   @Test
   void everyKindComesBackAsItWasSent() {
     assertThat(SAMPLES.stream().<Class<?>>map(Message::getClass))
-        .contains(Message.class.getPermittedSubclasses());
+        .contains(
+            Stream.of(Message.class, Message.Preloading.class)
+                .flatMap(it -> Stream.of(it.getPermittedSubclasses()))
+                .filter(Class::isRecord)
+                .toArray(Class<?>[]::new));
     for (Message sent : SAMPLES) {
       assertThat(decode(sent.encode()))
           .usingRecursiveComparison()

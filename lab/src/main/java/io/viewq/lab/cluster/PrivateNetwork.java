@@ -111,15 +111,33 @@ public final class PrivateNetwork {
             .formatted(node.host()));
   }
 
+  /** Gives all that each node sends to the others one queue, with that rate. */
+  public void limitUplinks(List<Address> nodes, long bytesPerSecond)
+      throws IOException, InterruptedException {
+    shell("tc qdisc add dev lo root handle 1: htb");
+    mendingScripts.add("tc qdisc del dev lo root");
+    for (int i = 0; i < nodes.size(); i++) {
+      limit(i + 1, bytesPerSecond);
+      shell(
+          "tc filter add dev lo parent 1: protocol ip u32 match ip src %s/32 match ip dst %s flowid 1:%d"
+              .formatted(nodes.get(i).host(), NODES, i + 1));
+    }
+  }
+
   public long countedBytes() throws IOException, InterruptedException {
     String figures = shell("tc -s class show dev lo");
     return Long.parseLong(SENT_BYTES.matcher(figures).results().findFirst().orElseThrow().group(1));
   }
 
   public void limitCounted(long bytesPerSecond) throws IOException, InterruptedException {
+    limit(1, bytesPerSecond);
+  }
+
+  private static void limit(int queue, long bytesPerSecond)
+      throws IOException, InterruptedException {
     shell(
-        "tc class replace dev lo parent 1: classid 1:1 htb rate %dbps burst 64k cburst 64k quantum 65536"
-            .formatted(bytesPerSecond));
+        "tc class replace dev lo parent 1: classid 1:%d htb rate %dbps burst 64k cburst 64k quantum 65536"
+            .formatted(queue, bytesPerSecond));
   }
 
   /** Ends all losses, delays and limits. */

@@ -76,7 +76,7 @@ enum Restarts implements Script {
    * also cancels and updates tasks that have since been claimed or finished, and the fleet checks
    * those refusals.
    */
-  private static boolean countsErrors(String series) {
+  static boolean countsErrors(String series) {
     boolean isPartOfTheLoad =
         series.contains("outcome=\"task_unavailable\"")
             && (series.contains("verb=\"cancel\"") || series.contains("verb=\"update\""));

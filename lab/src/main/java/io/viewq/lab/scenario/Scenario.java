@@ -34,6 +34,7 @@ public enum Scenario {
   DISTANT(SlowSequencer.DISTANCE, 10, "20s"),
   LOSSY(SlowSequencer.LOSS, 10, "20s"),
   SLOW_LINK(SlowSequencer.LINK, 10, "20s"),
+  THIN_LINKS(new ThinLinks(), 3, "20s"),
   STAMPEDE_SPREAD(Stampede.SPREAD, 3, "2s"),
   STAMPEDE_ONE_NODE(Stampede.ONE_NODE, 10, "2s"),
   STAMPEDE_STANDBY(Stampede.STANDBY, 10, "2s"),
@@ -115,6 +116,7 @@ public enum Scenario {
   /** Whether it meddles with packets. */
   public boolean needsPrivateNetwork() {
     return this == STEADY_APART
+        || this == THIN_LINKS
         || (script instanceof SlowSequencer slow && slow.needsPrivateNetwork());
   }
 

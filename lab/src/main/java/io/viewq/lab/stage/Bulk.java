@@ -32,8 +32,13 @@ public final class Bulk {
 
   public Bulk(ViewqClient client, String zone, Workload workload)
       throws IOException, InterruptedException {
+    this(client, zone, workload.payloadBytes());
+  }
+
+  public Bulk(ViewqClient client, String zone, int payloadBytes)
+      throws IOException, InterruptedException {
     session = Stage.await("a session", client.zone(zone).openSession().start());
-    payloadBytes = workload.payloadBytes();
+    this.payloadBytes = payloadBytes;
   }
 
   public static ByteString payload(int bytes) {

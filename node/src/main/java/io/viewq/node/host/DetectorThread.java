@@ -6,7 +6,6 @@ import io.viewq.group.NodeId;
 import io.viewq.group.detector.FailureDetector;
 import io.viewq.group.detector.Health;
 import io.viewq.group.detector.Heartbeat;
-import io.viewq.group.detector.LinkMeter;
 import io.viewq.group.detector.Milestone;
 import io.viewq.group.detector.Pace;
 import io.viewq.group.detector.StallWatch;
@@ -57,8 +56,7 @@ final class DetectorThread {
     this.detector =
         new FailureDetector(
             node.self(), atStart, node.log()::syncs, List.of(), node.clock(), new Output());
-    LinkMeter meter = node.peers().meter();
-    detector.setLinkMeter(peer -> ordering.isProbing() ? meter.read(peer) : LinkMeter.Reading.NONE);
+    detector.setLinkMeter(ordering::readingOf);
     detector.setWaitReports(applying.holders());
     loop.every(FailureDetector.TICK_MILLIS, this::tick);
   }

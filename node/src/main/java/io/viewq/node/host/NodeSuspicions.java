@@ -106,7 +106,7 @@ public final class NodeSuspicions {
 
   /** Whether a neighbour, or this node, answers much more slowly than the others. */
   public boolean isSlow(NodeId node) {
-    return subject(node).pace == Pace.SLOW;
+    return subject(node).pace.isSlow();
   }
 
   /** Counts the times that a trusted node has come under suspicion. */
@@ -191,7 +191,11 @@ public final class NodeSuspicions {
     if (pace == Pace.SLOW) {
       LOG.warn(
           "{} answers much more slowly than the others, and should lead no group", describe(node));
-    } else if (subject.pace == Pace.SLOW) {
+    } else if (pace == Pace.BAD_LINK) {
+      LOG.warn(
+          "{} has a much slower or lossier link than the others, and should lead no group",
+          describe(node));
+    } else if (subject.pace.isSlow()) {
       LOG.info("{} is no longer slow", describe(node));
     } else if (pace == Pace.LATE) {
       LOG.info("doubting {}: it is silent while others speak", describe(node));

@@ -3,8 +3,10 @@ package io.viewq.node.host;
 import io.viewq.group.Clock;
 import io.viewq.group.NodeId;
 import io.viewq.group.TransferSlots;
+import io.viewq.group.detector.LinkMeter;
 import io.viewq.group.message.Message;
 import io.viewq.group.message.Transport;
+import io.viewq.group.preload.Preloads;
 import io.viewq.group.replica.Replica;
 import io.viewq.loop.Agenda;
 import io.viewq.loop.QuickTimers;
@@ -34,6 +36,8 @@ final class OrderingThread {
   private final QuickTimers timers;
   private final Clock clock;
   private final Peers.Data links;
+  private final LinkMeter meter;
+  private final Preloads preloads;
   private final NodeSuspicions suspicions;
   private final int directory;
   private final TransferSlots transferSlots;
@@ -53,6 +57,16 @@ final class OrderingThread {
     this.transferSlots = new TransferSlots(node.tuning().transferSlots());
     this.suspicions = new NodeSuspicions(node.self(), loop, this::tellGroups);
     this.links = node.peers().openData(new DataListener());
+    this.meter = node.peers().meter();
+    this.preloads =
+        new Preloads(
+            node.self(),
+            node.process(),
+            node.tuning().replicas(),
+            clock,
+            links::transport,
+            peer -> links.levelOf(peer) >= Preloads.LEVEL,
+            node.tuning().memory().preloadBytes());
     loop.afterWork(
         () -> {
           node.log().commit();
@@ -76,6 +90,7 @@ final class OrderingThread {
       mayRest = mayRest && host.peek().mayRest();
     }
     nextTick.run();
+    preloads.tick(mayRest ? RESTING_MILLIS : Replica.TICK_MILLIS);
     isProbing = !mayRest;
     if (mayRest) {
       timers.beginRest();
@@ -111,9 +126,10 @@ final class OrderingThread {
     return Math.min(node.tuning().unsyncedBytes(), Math.max(LEAST_UNSYNCED_BYTES, fittingBytes));
   }
 
-  /** Whether the links' readings are current, which they are not in a rest. For any thread. */
-  boolean isProbing() {
-    return isProbing;
+  /** Returns a data link's reading, unless a rest has left it outdated. For any thread. */
+  LinkMeter.Reading readingOf(NodeId peer) {
+    LinkMeter.Reading reading = isProbing ? meter.read(peer) : LinkMeter.Reading.NONE;
+    return preloads.isSendingSlices(peer) ? reading.withSlices() : reading;
   }
 
   /** For any thread. */
@@ -163,7 +179,7 @@ final class OrderingThread {
   }
 
   Transport transport(int group) {
-    return links.transport(group);
+    return preloads.transport(group);
   }
 
   private void tellGroups(Consumer<Replica> event) {
@@ -182,21 +198,24 @@ final class OrderingThread {
         lastPass = loop.progress();
         suspicions.noteData(from, clock.monotonicMillis());
       }
+      Message forReplica = preloads.receive(from, group, message);
       ReplicaHost host = byGroup.get(group);
       // Without one, the group is new or moving, and one of the two nodes has yet to hear of it.
-      if (host != null) {
-        host.touch().receive(from, message);
+      if (host != null && forReplica != null) {
+        host.touch().receive(from, forReplica);
       }
     }
 
     @Override
     public void connected(NodeId peer) {
+      preloads.linkChanged(peer);
       tellGroups(replica -> replica.reconnected(peer));
       suspicions.linkOpened(peer);
     }
 
     @Override
     public void disconnected(NodeId peer) {
+      preloads.linkChanged(peer);
       suspicions.linkClosed(peer);
     }
 

@@ -52,6 +52,12 @@ final class ToReplica implements Group {
   }
 
   @Override
+  public void multicastInLane(byte[] message, String lane) {
+    calls.add(to -> to.multicastInLane(message, lane));
+    isAwaited = true;
+  }
+
+  @Override
   public void barrier(long barrier) {
     calls.add(to -> to.barrier(barrier));
     isAwaited = true;

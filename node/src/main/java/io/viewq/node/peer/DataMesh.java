@@ -46,6 +46,12 @@ final class DataMesh implements Peers.Data {
   }
 
   @Override
+  public int levelOf(NodeId peer) {
+    PeerLink link = mesh.linkTo(peer);
+    return link == null ? 0 : link.level();
+  }
+
+  @Override
   public Transport transport(int group) {
     return new Transport() {
       @Override

@@ -13,6 +13,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.viewq.cluster.security.Tls;
 import io.viewq.group.NodeId;
+import io.viewq.group.detector.LinkMeter.Bulk;
 import io.viewq.group.detector.LinkMeter.Reading;
 import io.viewq.group.message.Flow;
 import io.viewq.loop.Agenda;
@@ -175,7 +176,8 @@ public final class PeerLink {
   /** Takes a data link's {@link #reading}, and sends the next probe. */
   void probe() {
     if (channel.isActive() && channel.config().isAutoRead()) {
-      reading = TcpOptions.read(channel, (int) (calls - echoes), isAmidBulk);
+      reading =
+          TcpOptions.read(channel, (int) (calls - echoes), isAmidBulk ? Bulk.MESSAGE : Bulk.NONE);
       call();
     } else {
       reading = Reading.NONE;
@@ -247,6 +249,11 @@ public final class PeerLink {
    */
   void setReading(boolean isReading) {
     channel.config().setAutoRead(isReading);
+  }
+
+  /** Returns the highest level whose formats both ends know. */
+  int level() {
+    return Math.min(theirs.program().highestLevel(), identity.config().program().highestLevel());
   }
 
   long peerProcess() {

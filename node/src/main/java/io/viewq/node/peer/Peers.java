@@ -23,6 +23,9 @@ public interface Peers {
     /** Probes each link, for the {@link LinkMeter}. */
     void probe();
 
+    /** Returns the highest level that both ends of a link know, or 0 if there is no link. */
+    int levelOf(NodeId peer);
+
     /** Returns a group's way to its other replicas. What finds no open link is lost. */
     Transport transport(int group);
   }

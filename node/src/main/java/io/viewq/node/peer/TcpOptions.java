@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.RawUnixChannelOption;
+import io.viewq.group.detector.LinkMeter.Bulk;
 import io.viewq.group.detector.LinkMeter.Reading;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -31,12 +32,12 @@ final class TcpOptions {
   private TcpOptions() {}
 
   /** Reads an open socket's counters. They wrap around, which their differences survive. */
-  static Reading read(Channel channel, int unansweredProbes, boolean isAmidBulk) {
+  static Reading read(Channel channel, int unansweredProbes, Bulk bulk) {
     ByteBuffer info = channel.config().getOption(INFO).order(ByteOrder.nativeOrder());
     return new Reading(
         unansweredProbes,
         info.getInt(DATA_SEGS_IN) + info.getInt(DATA_SEGS_OUT),
         info.getInt(TOTAL_RETRANS) + info.getInt(RCV_OOOPACK),
-        isAmidBulk);
+        bulk);
   }
 }

@@ -8,6 +8,7 @@ import io.viewq.simulator.observe.Observation.Delivered;
 import io.viewq.simulator.observe.Observation.Installed;
 import io.viewq.simulator.observe.Observation.Installing;
 import io.viewq.simulator.observe.Observation.Multicast;
+import io.viewq.simulator.observe.Observation.PutInLane;
 import io.viewq.simulator.observe.Observation.Started;
 import io.viewq.simulator.observe.Observation.Stopped;
 import io.viewq.simulator.observe.ReplicaId;
@@ -18,7 +19,8 @@ import java.util.Map;
 
 /**
  * A sender's messages are delivered at most once, in the order sent and without gaps, and all of
- * them if it lives. Only installing a snapshot lets it give some up.
+ * them if it lives. Only installing a snapshot lets it give some up. One in a lane may be
+ * overtaken, but not from that lane.
  */
 final class SenderOrderChecker extends Checker {
   /** The longest that a message may still be on its way when a recovered run ends. */
@@ -28,6 +30,7 @@ final class SenderOrderChecker extends Checker {
     final ReplicaId replica;
     final int life;
     final BitSet delivered = new BitSet();
+    final Map<Integer, String> lanes = new HashMap<>();
     int sent;
     int givenUp;
 
@@ -38,6 +41,16 @@ final class SenderOrderChecker extends Checker {
 
     int firstOwed() {
       return delivered.nextClearBit(givenUp + 1);
+    }
+
+    boolean mayDeliver(int sequence) {
+      for (int owed = firstOwed(); owed < sequence; owed = delivered.nextClearBit(owed + 1)) {
+        String lane = lanes.get(owed);
+        if (lane == null || lane.equals(lanes.get(sequence))) {
+          return false;
+        }
+      }
+      return true;
     }
   }
 
@@ -58,6 +71,8 @@ final class SenderOrderChecker extends Checker {
       }
       case Stopped(var replica) -> running.remove(replica);
       case Multicast(_, var message) -> senderOf(message).sent = message.sequence();
+      case PutInLane(var message, var lane) ->
+          senderOf(message).lanes.put(message.sequence(), lane);
       case Installing(var replica, _) -> giveUp(replica);
       case Installed(var replica) -> giveUp(replica);
       case Delivered(var replica, var from, var messages, var after)
@@ -81,7 +96,7 @@ final class SenderOrderChecker extends Checker {
     int sequence = message.sequence();
     require(sender.replica.equals(from), "a message has the wrong sender", message, from);
     require(!sender.delivered.get(sequence), "a message was delivered twice", message, from);
-    require(sequence <= sender.firstOwed(), "a message overtook an earlier one", message, from);
+    require(sender.mayDeliver(sequence), "a message overtook an earlier one", message, from);
     sender.delivered.set(sequence);
   }
 

@@ -301,7 +301,7 @@ public final class Network {
         unansweredProbes,
         out.packets + in.packets,
         out.repairs + in.repairs,
-        scheduler.nowMicros() < in.bulkEndMicros);
+        scheduler.nowMicros() < in.bulkEndMicros ? LinkMeter.Bulk.MESSAGE : LinkMeter.Bulk.NONE);
   }
 
   /** Whether a message of that size can go, and otherwise sticks in the link. */

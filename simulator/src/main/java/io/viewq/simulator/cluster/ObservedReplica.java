@@ -16,6 +16,7 @@ import io.viewq.simulator.observe.Observation.BarrierAsked;
 import io.viewq.simulator.observe.Observation.BeginsAt;
 import io.viewq.simulator.observe.Observation.Departed;
 import io.viewq.simulator.observe.Observation.Multicast;
+import io.viewq.simulator.observe.Observation.PutInLane;
 import io.viewq.simulator.observe.Observation.SetAside;
 import io.viewq.simulator.observe.Observation.Started;
 import io.viewq.simulator.observe.Observation.Stopped;
@@ -92,11 +93,22 @@ final class ObservedReplica implements Group {
 
   @Override
   public void multicast(byte[] message) {
+    replica.multicast(Labels.attach(nextLabel(), message));
+  }
+
+  @Override
+  public void multicastInLane(byte[] message, String lane) {
+    MessageId label = nextLabel();
+    world.report(new PutInLane(label, lane));
+    replica.multicastInLane(Labels.attach(label, message), lane);
+  }
+
+  private MessageId nextLabel() {
     MessageId label = new MessageId(life, ++multicasts);
     if (!isEvicted) {
       world.report(new Multicast(id, label));
     }
-    replica.multicast(Labels.attach(label, message));
+    return label;
   }
 
   @Override

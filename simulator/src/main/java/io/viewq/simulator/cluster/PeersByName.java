@@ -75,6 +75,11 @@ final class PeersByName implements Peers {
       }
 
       @Override
+      public int levelOf(NodeId peer) {
+        return machineOf(peer).map(links::levelOf).orElse(0);
+      }
+
+      @Override
       public Transport transport(int group) {
         return new ToMachines(links.transport(group));
       }

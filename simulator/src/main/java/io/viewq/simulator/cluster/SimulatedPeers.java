@@ -254,6 +254,16 @@ final class SimulatedPeers implements Peers {
     }
 
     @Override
+    public int levelOf(NodeId peer) {
+      Connection connection = open.get(peer);
+      return connection == null
+          ? 0
+          : Math.min(
+              connection.one.process.program.highestLevel(),
+              connection.other.process.program.highestLevel());
+    }
+
+    @Override
     public Transport transport(int group) {
       return network.transport(SimulatedPeers.this, new ReplicaId(self, group));
     }

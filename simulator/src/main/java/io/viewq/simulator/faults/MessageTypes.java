@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 final class MessageTypes {
   static final List<Class<?>> ALL =
       Stream.of(Message.class.getPermittedSubclasses())
+          .filter(type -> !type.equals(Message.Preloading.class)) // The load is too small for them.
           .sorted(Comparator.comparing(Class::getName))
           .toList();
 

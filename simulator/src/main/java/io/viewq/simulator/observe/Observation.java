@@ -57,6 +57,9 @@ public sealed interface Observation {
 
   record Multicast(ReplicaId replica, MessageId message) implements Observation {}
 
+  /** Follows the {@link Multicast} of a message that others may overtake. */
+  record PutInLane(MessageId message, String lane) implements Observation {}
+
   record Delivered(ReplicaId replica, NodeId sender, List<MessageId> messages, Checkpoint after)
       implements Observation {}
 

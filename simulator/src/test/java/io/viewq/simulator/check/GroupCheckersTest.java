@@ -21,6 +21,7 @@ import io.viewq.simulator.observe.Observation.Installed;
 import io.viewq.simulator.observe.Observation.Installing;
 import io.viewq.simulator.observe.Observation.Logged;
 import io.viewq.simulator.observe.Observation.ProofLost;
+import io.viewq.simulator.observe.Observation.PutInLane;
 import io.viewq.simulator.observe.Observation.ReplicaAnswered;
 import io.viewq.simulator.observe.Observation.Started;
 import io.viewq.simulator.observe.Observation.StatusChanged;
@@ -167,6 +168,16 @@ final class GroupCheckersTest {
     run.multicast(B);
     MessageId second = run.multicast(B);
     run.assertBreaks("overtook", () -> run.deliver(A, second));
+  }
+
+  @Test
+  void aMessageThatOvertakesOneOfItsOwnLane() {
+    Forgery run = new Forgery(SenderOrderChecker::new);
+    run.see(new PutInLane(run.multicast(B), "x"));
+    MessageId behind = run.multicast(B);
+    run.see(new PutInLane(behind, "x"));
+    run.deliver(A, run.multicast(B));
+    run.assertBreaks("overtook", () -> run.deliver(A, behind));
   }
 
   @Test

@@ -183,7 +183,8 @@ final class PaceScenariosTest extends DeviceStory {
       work(ofMillis(200));
     }
     work(ofSeconds(4));
-    assertThat(story.views().getLast().reason()).isEqualTo("n1 is slower than the others");
+    assertThat(story.views().getLast().reason())
+        .isIn("n1 is slower than the others", "n1 has slow links");
 
     work(ofSeconds(60));
     assertThat(causes()).containsExactly(Cause.FAILOVER);
@@ -191,6 +192,15 @@ final class PaceScenariosTest extends DeviceStory {
     moveAAway(Duration.ZERO);
     work(ofSeconds(35));
     assertThat(story.sequencer()).contains(A);
+  }
+
+  @Test
+  void thePreferredSuccessorTakesOverThoughItIsTheLastToFindTheSequencerSlow() {
+    Stream.of(C, D, E).forEach(node -> story.node(node).misjudge(A, Pace.SLOW));
+    work(ofMillis(150));
+    story.node(B).misjudge(A, Pace.SLOW);
+    work(ofSeconds(1));
+    assertThat(story.sequencer()).contains(B);
   }
 
   @Test

@@ -50,7 +50,7 @@ final class PathScenariosTest extends DeviceStory {
     work(ofMillis(200));
 
     assertThat(story.sequencer()).contains(B);
-    assertThat(story.views()).extracting(View::reason).contains("n1 is slower than the others");
+    assertThat(story.views()).extracting(View::reason).contains("n1 has slow links");
   }
 
   @Test

@@ -12,15 +12,15 @@ import com.google.protobuf.ByteString;
 import io.viewq.group.NodeId;
 import io.viewq.group.View;
 import io.viewq.group.message.Message;
-import io.viewq.protocol.testing.KnownIssue;
 import io.viewq.protocol.wire.Enqueue;
-import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Write;
 import io.viewq.simulator.clients.Queues;
 import io.viewq.simulator.cluster.Interception;
 import io.viewq.simulator.cluster.Packet;
+import io.viewq.simulator.cluster.Programs;
+import io.viewq.simulator.cluster.Setup;
 import io.viewq.simulator.observe.Operation;
 import java.time.Duration;
 import java.util.List;
@@ -28,7 +28,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** One message takes longer on the wire than any of the protocol's waits. */
+/**
+ * One message takes longer on the wire than any of the protocol's waits. The nodes are of a release
+ * without slices, as a replica that catches up gets its entries whole too.
+ */
 final class SlowLinkScenariosTest extends DeviceStory {
   private static final int LARGE_BYTES = 24 << 10;
 
@@ -37,6 +40,10 @@ final class SlowLinkScenariosTest extends DeviceStory {
 
   /** The rate of a link that is busy rather than broken, scaled down as the messages are. */
   private static final int MUCH_BYTES_PER_SECOND = 32 << 10;
+
+  SlowLinkScenariosTest() {
+    super(Setup.plain(5).beginningOn(Programs.OLDER));
+  }
 
   @Test
   void aLargeEntryChangesNoViewAndIsSubmittedOnce() {
@@ -117,26 +124,9 @@ final class SlowLinkScenariosTest extends DeviceStory {
     story.finish();
   }
 
-  @KnownIssue("the room for batches in flight does not shrink with the links' speed")
-  @Test
-  void aLoadThatIsFasterThanTheLinksLeavesNoRoomForAClaim() {
-    story.limitBandwidth(MUCH_BYTES_PER_SECOND);
-    for (int i = 0; i < 8; i++) {
-      Enqueue.Builder batch = Enqueue.newBuilder().setQueue(Queues.PUT);
-      for (int task = 0; task < 3; task++) {
-        batch.addTasks(largeTask("t" + i + "-" + task));
-      }
-      story.send(manager.prepare(Write.newBuilder().setEnqueue(batch)), A);
-    }
-    story.runFor(Duration.ofSeconds(1));
-
-    Operation claim = robot.prepare(Verbs.claim());
-
-    assertThat(story.send(claim, A).awaitError()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
-  }
-
   @Test
   void whatASequencerSendsDoesNotExcuseItsSlowIntake() {
+    story.runFor(Duration.ofSeconds(5));
     List<NodeId> followers = List.of(B, C, D, E);
     story.limitBandwidth(A, MUCH_BYTES_PER_SECOND);
     followers.forEach(follower -> story.limitBandwidth(follower, A, BYTES_PER_SECOND));
