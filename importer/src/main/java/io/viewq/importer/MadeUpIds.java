@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.netty.util.collection.LongObjectHashMap;
 import io.viewq.protocol.wire.NewTask;
-import io.viewq.state.validation.JsonText;
+import io.viewq.state.hashing.JsonMeaning;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -109,7 +109,7 @@ public final class MadeUpIds {
   private static byte[] contentsOf(NewTask task) {
     byte[] rest = task.toBuilder().clearPayload().build().toByteArray();
     return ByteBuffer.allocate(Long.BYTES + rest.length)
-        .putLong(JsonText.meaningOf(task.getPayload()))
+        .putLong(JsonMeaning.of(task.getPayload()))
         .put(rest)
         .array();
   }

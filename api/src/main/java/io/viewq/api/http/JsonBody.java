@@ -4,6 +4,7 @@ import static io.viewq.state.validation.InvalidRequestException.invalid;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.viewq.protocol.Limits;
+import io.viewq.state.hashing.JsonMeaning;
 import io.viewq.state.validation.Fields;
 import io.viewq.state.validation.InvalidRequestException;
 import io.viewq.state.validation.JsonText;
@@ -32,7 +33,7 @@ final class JsonBody {
   private static final int NO_INDEX = -1;
 
   private static final JsonFactory PARSERS =
-      JsonText.parsersFor(Limits.JSON_DEPTH + ENVELOPE_DEPTH);
+      JsonMeaning.parsersFor(Limits.JSON_DEPTH + ENVELOPE_DEPTH);
 
   private final char[] text;
   private final JsonParser parser;

@@ -22,7 +22,7 @@ import io.viewq.protocol.wire.Sought;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.service.Caller;
 import io.viewq.state.validation.InvalidRequestException;
-import io.viewq.state.validation.Origin;
+import io.viewq.state.validation.Requester;
 import io.viewq.state.validation.ValidRequest;
 import java.util.ArrayList;
 import java.util.List;
@@ -124,13 +124,13 @@ class SearchPageTest {
       throws InvalidRequestException {
     Request.Builder request = Request.newBuilder().setZone(zone);
     request.setReadEvents(ReadEvents.newBuilder().setZonePrefix(prefix));
-    return grant.permit(ValidRequest.of(request.build()), Origin.NONE).request().getReadEvents();
+    return grant.permit(ValidRequest.of(request.build()), Requester.NONE).request().getReadEvents();
   }
 
   private static String prefixFor(TokenGrant grant, String asked) throws InvalidRequestException {
     Request request = Request.newBuilder().setSearch(search().setZonePrefix(asked)).build();
     return grant
-        .permit(ValidRequest.of(request), Origin.NONE)
+        .permit(ValidRequest.of(request), Requester.NONE)
         .request()
         .getSearch()
         .getZonePrefix();

@@ -5,7 +5,7 @@ import io.viewq.protocol.wire.ErrorCode;
 import io.viewq.protocol.wire.FailureCause;
 import io.viewq.state.access.RevokedTokens;
 import io.viewq.state.validation.InvalidRequestException;
-import io.viewq.state.validation.Origin;
+import io.viewq.state.validation.Requester;
 import io.viewq.state.validation.ValidRequest;
 import java.time.Instant;
 import java.util.List;
@@ -118,7 +118,7 @@ public final class Gate {
           "Only nodes set `bearer`, `revoked_tokens` and `with_site_zone`. Leave them out.");
     }
     ValidRequest permitted =
-        grant.permit(request, presented == null ? Origin.NONE : presented.origin());
+        grant.permit(request, presented == null ? Requester.NONE : presented.requester());
     requireRevocations();
     return verifier == null || request.waitMillis() == 0
         ? permitted

@@ -16,7 +16,7 @@ import io.viewq.state.access.Revocation;
 import io.viewq.state.access.WorkerNames;
 import io.viewq.state.validation.Fields;
 import io.viewq.state.validation.InvalidRequestException;
-import io.viewq.state.validation.Origin;
+import io.viewq.state.validation.Requester;
 import io.viewq.state.validation.ValidRequest;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -144,19 +144,20 @@ public record TokenGrant(
    * Returns what the token adds to its writes. Whose a session or a claim is, only the zone's group
    * knows, so a write takes the bearer's name there.
    */
-  public Origin originOf(@Nullable Bearer bearer) {
-    return new Origin(hasRoleWith(Permission.ACT_AS_ANY_WORKER) ? "" : name, bearer);
+  public Requester requesterOf(@Nullable Bearer bearer) {
+    return new Requester(hasRoleWith(Permission.ACT_AS_ANY_WORKER) ? "" : name, bearer);
   }
 
-  /** Returns the request as it may be submitted. Takes what {@link #originOf} returned. */
-  public ValidRequest permit(ValidRequest valid, Origin origin) throws InvalidRequestException {
+  /** Returns the request as it may be submitted. Takes what {@link #requesterOf} returned. */
+  public ValidRequest permit(ValidRequest valid, Requester requester)
+      throws InvalidRequestException {
     require(Permission.neededBy(valid));
     if (valid.isWrite()) {
       requireZone(valid.zone());
-      return (queues.isLimited() ? queues.confine(valid, name) : valid).from(origin);
+      return (queues.isLimited() ? queues.confine(valid, name) : valid).from(requester);
     }
     Request.Builder confined = confine(valid.request());
-    Bearer bearer = origin.bearer();
+    Bearer bearer = requester.bearer();
     if (confined == null && bearer == null) {
       return valid;
     }

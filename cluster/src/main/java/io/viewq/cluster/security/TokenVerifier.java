@@ -3,7 +3,7 @@ package io.viewq.cluster.security;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.state.access.Revocation;
 import io.viewq.state.access.RevokedTokens;
-import io.viewq.state.validation.Origin;
+import io.viewq.state.validation.Requester;
 import java.nio.ByteBuffer;
 import java.security.PublicKey;
 import java.time.Instant;
@@ -27,7 +27,7 @@ public final class TokenVerifier {
       byte[] digest,
       TokenGrant grant,
       Bearer bearer,
-      Origin origin,
+      Requester requester,
       AtomicBoolean isRefusedByGroup) {
     boolean isFor(byte[] other) {
       return Arrays.equals(digest, other);
@@ -99,7 +99,7 @@ public final class TokenVerifier {
     latestSeenSecond.accumulateAndGet(grant.issuedSecond(), Math::max);
     Bearer bearer = bearerOf(grant);
     Verified verified =
-        new Verified(digest, grant, bearer, grant.originOf(bearer), new AtomicBoolean());
+        new Verified(digest, grant, bearer, grant.requesterOf(bearer), new AtomicBoolean());
     recent.set(slot, verified);
     return verified;
   }

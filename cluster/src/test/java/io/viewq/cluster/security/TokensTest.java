@@ -14,7 +14,7 @@ import io.viewq.protocol.wire.Resolve;
 import io.viewq.protocol.wire.Search;
 import io.viewq.state.access.Revocation;
 import io.viewq.state.validation.InvalidRequestException;
-import io.viewq.state.validation.Origin;
+import io.viewq.state.validation.Requester;
 import io.viewq.state.validation.ValidRequest;
 import java.security.KeyPair;
 import java.security.Signature;
@@ -113,7 +113,8 @@ class TokensTest {
             .setActingAs("robot-2")
             .setResolve(Resolve.newBuilder().setSession("s").setSeq(1));
 
-    assertThat(ROBOT.permit(ValidRequest.of(request.build()), Origin.NONE).request().getActingAs())
+    assertThat(
+            ROBOT.permit(ValidRequest.of(request.build()), Requester.NONE).request().getActingAs())
         .isEqualTo("robot-1");
   }
 
@@ -126,10 +127,10 @@ class TokensTest {
             .setGetTask(GetTask.newBuilder().setTask("t"));
     ValidRequest valid = ValidRequest.of(read.build());
 
-    assertThat(ROBOT.permit(valid, Origin.NONE).request().getWithEpisodes()).isFalse();
+    assertThat(ROBOT.permit(valid, Requester.NONE).request().getWithEpisodes()).isFalse();
     assertThat(
             TokenGrant.of(Role.SUPERVISOR, "ann")
-                .permit(valid, Origin.NONE)
+                .permit(valid, Requester.NONE)
                 .request()
                 .getWithEpisodes())
         .isTrue();
@@ -230,7 +231,7 @@ class TokensTest {
   private static String workerFor(OpenSession.Builder opening) throws InvalidRequestException {
     Request request = Request.newBuilder().setZone("wh07-a").setOpenSession(opening).build();
     return ROBOT
-        .permit(ValidRequest.of(request), Origin.NONE)
+        .permit(ValidRequest.of(request), Requester.NONE)
         .request()
         .getOpenSession()
         .getWorker();

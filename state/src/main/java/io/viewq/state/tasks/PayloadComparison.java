@@ -1,7 +1,7 @@
 package io.viewq.state.tasks;
 
 import com.google.protobuf.ByteString;
-import io.viewq.state.validation.JsonText;
+import io.viewq.state.hashing.JsonMeaning;
 
 /**
  * Tells whether a task's payload means the same as that of an enqueue which repeats its id. A small
@@ -16,7 +16,7 @@ record PayloadComparison(Tables tables) {
 
   /** Returns what to keep in {@link Task#payloadHash}. */
   static long hashToStore(ByteString payload) {
-    return payload.size() > UNHASHED_BYTES ? JsonText.meaningOf(payload) : 0;
+    return payload.size() > UNHASHED_BYTES ? JsonMeaning.of(payload) : 0;
   }
 
   /** Returns the bytes that the caller charges for a comparison. This class charges any more. */
@@ -26,10 +26,10 @@ record PayloadComparison(Tables tables) {
 
   boolean isLike(Task task, ByteString given) {
     if (task.payloadHash != 0) {
-      return task.payloadHash == JsonText.meaningOf(given);
+      return task.payloadHash == JsonMeaning.of(given);
     }
     ByteString stored = tables.live().payload(task);
     tables.budget().spendOnBytes(Math.max(0, stored.size() - usualBytes(given)));
-    return stored.equals(given) || JsonText.meaningOf(stored) == JsonText.meaningOf(given);
+    return stored.equals(given) || JsonMeaning.of(stored) == JsonMeaning.of(given);
   }
 }

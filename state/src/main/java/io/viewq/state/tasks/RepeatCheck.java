@@ -3,7 +3,7 @@ package io.viewq.state.tasks;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
 import io.viewq.protocol.wire.TaskState;
-import io.viewq.state.validation.JsonText;
+import io.viewq.state.hashing.JsonMeaning;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -86,7 +86,7 @@ public record RepeatCheck(Tables tables, long nowMillis) {
     if (meaning == 0) {
       ByteString payload = tables.live().payload(unfinished);
       tables.budget().spendOnBytes(payload.size());
-      meaning = JsonText.meaningOf(payload);
+      meaning = JsonMeaning.of(payload);
     }
     return digestOf(meaning, unfinished.replyTo);
   }

@@ -17,7 +17,7 @@ final class CheckedWrite {
   LogDraft draft = LogDraft.EMPTY;
 
   /** The one that the frame has. */
-  Origin origin = Origin.NONE;
+  Requester requester = Requester.NONE;
 
   long id;
   String zone = "";

@@ -118,7 +118,11 @@ final class LogDraft {
 
   /** Takes the frame that it was made from. */
   void writeTo(
-      RowWriter out, byte[] frame, Origin origin, LogVersion version, UnusedIdsHint unusedIds) {
+      RowWriter out,
+      byte[] frame,
+      Requester requester,
+      LogVersion version,
+      UnusedIdsHint unusedIds) {
     boolean isV8 = version.isAtLeast(LogVersion.V8);
     int written = 0;
     int task = 0;
@@ -127,8 +131,8 @@ final class LogDraft {
       written = gaps[i + 1];
       int argument = gaps[i + 2];
       switch (GAPS[gaps[i]]) {
-        case ACTING_AS -> origin.writeActingAs(out);
-        case BEARER -> write(origin.bearer(), isV8, out);
+        case ACTING_AS -> requester.writeActingAs(out);
+        case BEARER -> write(requester.bearer(), isV8, out);
         case TICKET -> out.unsigned(unusedIds.ticket());
         case TASK_BITS ->
             out.unsigned(

@@ -9,9 +9,9 @@ import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
 import io.viewq.rows.RowWriter;
+import io.viewq.state.hashing.JsonMeaning.RepeatedNames;
 import io.viewq.state.tasks.LogVersion;
 import io.viewq.state.tasks.UnusedIdsHint;
-import io.viewq.state.validation.JsonText.RepeatedNames;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -29,19 +29,19 @@ public final class ValidRequest {
   private final CheckedWrite write;
 
   /** A write's own, or that with a token's additions. */
-  private final Origin origin;
+  private final Requester requester;
 
   /** A write's is parsed when it is first asked for. */
   private volatile @Nullable Request request;
 
-  private ValidRequest(CheckedWrite write, Origin origin) {
+  private ValidRequest(CheckedWrite write, Requester requester) {
     this.write = write;
-    this.origin = origin;
+    this.requester = requester;
   }
 
   private ValidRequest(Request request) {
     this.write = CheckedWrite.NONE;
-    this.origin = Origin.NONE;
+    this.requester = Requester.NONE;
     this.request = request;
   }
 
@@ -57,14 +57,14 @@ public final class ValidRequest {
    */
   public static @Nullable ValidRequest ofUsualWrite(byte[] frame) {
     CheckedWrite write = WriteCheck.asSent(frame);
-    return write == null ? null : new ValidRequest(write, write.origin);
+    return write == null ? null : new ValidRequest(write, write.requester);
   }
 
   /** Its texts must be whole Unicode, as they are in any request that was parsed. */
   public static ValidRequest of(Request request) throws InvalidRequestException {
     if (request.hasWrite()) {
       CheckedWrite write = WriteCheck.of(request, RepeatedNames.ORDERED);
-      return new ValidRequest(write, write.origin);
+      return new ValidRequest(write, write.requester);
     }
     MessageCheck.check(request);
     return new ValidRequest(request);
@@ -115,16 +115,17 @@ public final class ValidRequest {
   }
 
   /**
-   * Returns a write with the {@code acting_as} and {@code bearer} of that origin, if it has them.
+   * Returns a write with the {@code acting_as} and {@code bearer} of that requester, if it has
+   * them.
    */
-  public ValidRequest from(Origin added) {
-    Invariant.check(isWrite(), "only a write takes an origin");
-    return new ValidRequest(write, added.over(origin));
+  public ValidRequest from(Requester added) {
+    Invariant.check(isWrite(), "only a write takes a requester");
+    return new ValidRequest(write, added.over(requester));
   }
 
   /** Appends a write's message for the log, from its zone on. */
   public void writeForLog(RowWriter out, LogVersion version, UnusedIdsHint unusedIds) {
-    write.draft.writeTo(out, write.frame, origin, version, unusedIds);
+    write.draft.writeTo(out, write.frame, requester, version, unusedIds);
   }
 
   /** Returns for a write a hash of its command's meaning, and otherwise 0. */
@@ -191,12 +192,12 @@ public final class ValidRequest {
   }
 
   public String actingAs() {
-    return isWrite() ? origin.actingAs() : request().getActingAs();
+    return isWrite() ? requester.actingAs() : request().getActingAs();
   }
 
   public @Nullable Bearer bearer() {
     if (isWrite()) {
-      return origin.bearer();
+      return requester.bearer();
     }
     return request().hasBearer() ? request().getBearer() : null;
   }
@@ -289,7 +290,7 @@ public final class ValidRequest {
         && write.session.equals(that.session)
         && write.zone.equals(that.zone)
         && write.onlyFrom.equals(that.onlyFrom)
-        && origin.isSameAs(other.origin);
+        && requester.isSameAs(other.requester);
   }
 
   /** Returns this waiting request as it should be passed on: its wait does not start again. */
@@ -305,8 +306,8 @@ public final class ValidRequest {
 
   /** A field that the frame has already is overridden by the later one. */
   @SuppressWarnings("ReferenceEquality")
-  private Origin added() {
-    return origin == write.origin ? Origin.NONE : origin;
+  private Requester added() {
+    return requester == write.requester ? Requester.NONE : requester;
   }
 
   private int contentBytes() {

@@ -10,7 +10,7 @@ import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.QueueSet;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Write;
-import io.viewq.state.validation.JsonText.RepeatedNames;
+import io.viewq.state.hashing.JsonMeaning.RepeatedNames;
 import io.viewq.state.validation.LogDraft.Gap;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -84,7 +84,7 @@ final class WriteCheck {
       }
       new CommandCheck(checked, draft, repeats).commandOf(write);
       checked.zone = Fields.name("zone", request.text(Request.ZONE_FIELD_NUMBER));
-      checked.origin = origin(isRewritten);
+      checked.requester = requester(isRewritten);
       checked.id = request.int64(Request.ID_FIELD_NUMBER);
       checked.withoutPayloads = request.bool(Request.WITHOUT_PAYLOADS_FIELD_NUMBER);
       checked.draft = draft.build();
@@ -151,20 +151,20 @@ final class WriteCheck {
     return queues;
   }
 
-  private Origin origin(boolean isRewritten) throws InvalidRequestException {
+  private Requester requester(boolean isRewritten) throws InvalidRequestException {
     String actingAs = request.text(Request.ACTING_AS_FIELD_NUMBER);
     if (!actingAs.isEmpty()) {
       Fields.name("acting_as", actingAs);
     }
     if (!request.has(Request.BEARER_FIELD_NUMBER)) {
-      return Origin.of(actingAs, null);
+      return Requester.of(actingAs, null);
     }
     // A newer node may say more about a token, which is no reason to refuse what it passes on.
     WireMessage bearer = request.message(Request.BEARER_FIELD_NUMBER, WireSchema.BEARER);
     if (bearer.hasUnknown() && !isRewritten) {
       throw WireMessage.irregular();
     }
-    return Origin.of(
+    return Requester.of(
         actingAs,
         Bearer.newBuilder()
             .setToken(bearer.int64(Bearer.TOKEN_FIELD_NUMBER))

@@ -19,7 +19,7 @@ import io.viewq.protocol.wire.NewTask;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Where;
-import io.viewq.state.validation.JsonText;
+import io.viewq.state.hashing.JsonMeaning;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -311,6 +311,6 @@ class RepeatedIdTest {
 
   private static int digestOf(NewTask task) {
     return RepeatCheck.digestOf(
-        JsonText.meaningOf(task.getPayload()), task.hasReplyTo() ? task.getReplyTo() : null);
+        JsonMeaning.of(task.getPayload()), task.hasReplyTo() ? task.getReplyTo() : null);
   }
 }

@@ -1,4 +1,4 @@
-package io.viewq.state.validation;
+package io.viewq.state.hashing;
 
 /**
  * A 64-bit hash of a sequence of values. It is stored with each result, so it can never change.
@@ -6,13 +6,13 @@ package io.viewq.state.validation;
  * <p>It catches a client that reuses an operation ID by mistake. It need not resist forgery: a
  * collision only replays the forger's own earlier result.
  */
-final class Fingerprint {
+public final class Fingerprint {
   private static final int CHARS_PER_WORD = Long.SIZE / Character.SIZE;
 
   private long state;
 
   /** One step of SplitMix64: one-to-one, so sequences that differ in one word never collide. */
-  Fingerprint add(long word) {
+  public Fingerprint add(long word) {
     long mixed = (state ^ word) + 0x9E3779B97F4A7C15L;
     mixed = (mixed ^ (mixed >>> 30)) * 0xBF58476D1CE4E5B9L;
     mixed = (mixed ^ (mixed >>> 27)) * 0x94D049BB133111EBL;
@@ -20,7 +20,7 @@ final class Fingerprint {
     return this;
   }
 
-  Fingerprint add(String text) {
+  public Fingerprint add(String text) {
     return add(text.toCharArray(), 0, text.length());
   }
 
@@ -47,12 +47,12 @@ final class Fingerprint {
   }
 
   /** Adds a flag and returns it, for use as the condition that adds an optional value. */
-  boolean flag(boolean flag) {
+  public boolean flag(boolean flag) {
     add(flag ? 1 : 0);
     return flag;
   }
 
-  long value() {
+  public long value() {
     return state;
   }
 }

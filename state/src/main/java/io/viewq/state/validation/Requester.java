@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A request's {@code acting_as} and {@code bearer}. A connection makes one for all its requests.
  */
-public final class Origin {
-  public static final Origin NONE = new Origin("", null);
+public final class Requester {
+  public static final Requester NONE = new Requester("", null);
 
   private final String actingAs;
   private final byte[] actingAsBytes;
@@ -20,14 +20,14 @@ public final class Origin {
   private volatile byte @Nullable [] wireBytes;
 
   /** Takes the empty name for a sender that may act as any worker. */
-  public Origin(String actingAs, @Nullable Bearer bearer) {
+  public Requester(String actingAs, @Nullable Bearer bearer) {
     this.actingAs = actingAs;
     this.actingAsBytes = actingAs.getBytes(UTF_8);
     this.bearer = bearer;
   }
 
-  static Origin of(String actingAs, @Nullable Bearer bearer) {
-    return actingAs.isEmpty() && bearer == null ? NONE : new Origin(actingAs, bearer);
+  static Requester of(String actingAs, @Nullable Bearer bearer) {
+    return actingAs.isEmpty() && bearer == null ? NONE : new Requester(actingAs, bearer);
   }
 
   String actingAs() {
@@ -39,14 +39,15 @@ public final class Origin {
   }
 
   /** Returns this one, with the fields that it lacks taken from the other. */
-  Origin over(Origin other) {
+  Requester over(Requester other) {
     boolean takesName = actingAs.isEmpty() && !other.actingAs.isEmpty();
     return takesName || (bearer == null && other.bearer != null)
-        ? new Origin(takesName ? other.actingAs : actingAs, bearer == null ? other.bearer : bearer)
+        ? new Requester(
+            takesName ? other.actingAs : actingAs, bearer == null ? other.bearer : bearer)
         : this;
   }
 
-  boolean isSameAs(Origin other) {
+  boolean isSameAs(Requester other) {
     return actingAs.equals(other.actingAs) && Objects.equals(bearer, other.bearer);
   }
 
