@@ -12,4 +12,11 @@
 
   <artifactId>viewq-group</artifactId>
   <description>Virtually synchronous process groups.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.airlift</groupId>
+      <artifactId>aircompressor-v3</artifactId>
+    </dependency>
+  </dependencies>
 </project>

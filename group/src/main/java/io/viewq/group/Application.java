@@ -44,6 +44,14 @@ public interface Application {
     return false;
   }
 
+  /**
+   * Says whether every replica that can take one of this member's own messages also reads
+   * compressed bundles. It is asked on the replica's thread, and must not look at the state.
+   */
+  default boolean mayCompress(ByteBuffer message) {
+    return false;
+  }
+
   /** Delivers a view. Follow up with {@link Group#applied}. */
   void viewChanged(View view, Checkpoint after);
 

@@ -376,6 +376,11 @@ public final class Dispatcher implements Application {
   }
 
   @Override
+  public boolean mayCompress(ByteBuffer message) {
+    return LogReader.isOfLevel3(message);
+  }
+
+  @Override
   public boolean isOutdated(ByteBuffer message) {
     return OldFormats.isOutdated(message);
   }

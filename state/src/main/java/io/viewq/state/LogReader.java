@@ -25,6 +25,11 @@ public final class LogReader {
   private final RowReader in = new RowReader(NOTHING);
   private final LoggedWrite write = new LoggedWrite(in);
 
+  /** Whether it is from a level at which no replica can be of 0.4.0. */
+  public static boolean isOfLevel3(ByteBuffer message) {
+    return message.get(message.position()) >= LogVersion.V8.number;
+  }
+
   /** Whether {@link #read} takes it. */
   public static boolean isInKnownFormat(ByteBuffer message) {
     return message.hasRemaining() && versionOf(message) != null;

@@ -13,6 +13,7 @@ import java.util.function.Predicate;
  *
  * @param sender drawn at random by each process, so that a restarted one can count from 1 again
  * @param number counts the sender's bundles from 1
+ * @param packed the messages, perhaps {@linkplain #compressed compressed}
  */
 public record Bundle(NodeId node, long sender, long number, ByteBuffer packed) {
   public static Bundle of(NodeId node, long sender, long number, List<byte[]> messages, int bytes) {
@@ -20,8 +21,13 @@ public record Bundle(NodeId node, long sender, long number, ByteBuffer packed) {
     return new Bundle(node, sender, number, packed.toBuffer());
   }
 
+  /** Returns a bundle of the same messages, which may take fewer bytes to send and store. */
+  public Bundle compressed() {
+    return new Bundle(node, sender, number, BundleCompression.compress(packed));
+  }
+
   public List<ByteBuffer> messages() {
-    Decoder in = new Decoder(packed);
+    Decoder in = new Decoder(BundleCompression.plain(packed));
     return in.end(in.list(Decoder::slice));
   }
 
@@ -34,8 +40,9 @@ public record Bundle(NodeId node, long sender, long number, ByteBuffer packed) {
     return true;
   }
 
+  /** Returns the size of its messages, which is what they take once they are delivered. */
   public int size() {
-    return packed.remaining();
+    return BundleCompression.plainBytes(packed);
   }
 
   public Encoder writeTo(Encoder out) {
@@ -44,6 +51,8 @@ public record Bundle(NodeId node, long sender, long number, ByteBuffer packed) {
 
   /** The result shares the decoder's input. */
   public static Bundle readFrom(Decoder in) {
-    return new Bundle(in.node(), in.number(), in.number(), in.slice());
+    Bundle bundle = new Bundle(in.node(), in.number(), in.number(), in.slice());
+    Decoder.require(bundle.size() > 0, "a bundle is empty");
+    return bundle;
   }
 }

@@ -11,9 +11,14 @@ public sealed interface Entry {
 
   byte[] bytes();
 
+  /** Returns its length without compression. Every window and bound goes by this. */
+  default int size() {
+    return bytes().length;
+  }
+
   /** Returns about how much heap it takes, with the objects that describe and hold it. */
   default int heapBytes() {
-    return bytes().length + 256;
+    return size() + 256;
   }
 
   /**
@@ -26,7 +31,7 @@ public sealed interface Entry {
     private static final int HEADER_BYTES = 96;
 
     public Entry on(Bundle bundle) {
-      return decode(bundle.writeTo(header(bundle.size()).flag(false)).toArray());
+      return decode(bundle.writeTo(header(bundle.packed().remaining()).flag(false)).toArray());
     }
 
     public Entry on(View view) {
@@ -40,7 +45,12 @@ public sealed interface Entry {
   }
 
   /** Messages for the application. */
-  record Messages(Stamp stamp, Bundle bundle, byte[] bytes) implements Entry {}
+  record Messages(Stamp stamp, Bundle bundle, byte[] bytes) implements Entry {
+    @Override
+    public int size() {
+      return bytes.length - bundle.packed().remaining() + bundle.size();
+    }
+  }
 
   /** A view, which counts from the moment that it is appended. */
   record ViewChange(Stamp stamp, View view, byte[] bytes) implements Entry {}

@@ -91,7 +91,7 @@ public final class GroupLog {
   public static int sizeOf(List<Entry> entries) {
     int bytes = 0;
     for (Entry entry : entries) {
-      bytes += entry.bytes().length;
+      bytes += entry.size();
     }
     return bytes;
   }
@@ -167,7 +167,7 @@ public final class GroupLog {
 
   public void delivered(Entry entry) {
     deliveredTimeMillis = entry.stamp().timeMillis();
-    undeliveredBytes = Math.max(0, undeliveredBytes - entry.bytes().length);
+    undeliveredBytes = Math.max(0, undeliveredBytes - entry.size());
   }
 
   /** Returns the entries that are not yet stable. */
@@ -228,7 +228,7 @@ public final class GroupLog {
     }
     tail.add(entry);
     lastTimeMillis = entry.stamp().timeMillis();
-    undeliveredBytes += entry.bytes().length;
+    undeliveredBytes += entry.size();
   }
 
   /**
@@ -284,7 +284,7 @@ public final class GroupLog {
 
   private void truncateFrom(long index) {
     while (last() >= index) {
-      undeliveredBytes -= tail.removeLast().bytes().length;
+      undeliveredBytes -= tail.removeLast().size();
     }
     views.removeIf(view -> view.index() >= index);
     synced = Math.min(synced, index - 1);

@@ -39,7 +39,7 @@ final class LogTail {
     for (long bytes = 0; index < next && bytes < maxBytes; index++) {
       Entry entry = get(index);
       entries.add(entry);
-      bytes += entry.bytes().length;
+      bytes += entry.size();
     }
     return entries;
   }
@@ -61,7 +61,7 @@ final class LogTail {
       ring = larger;
     }
     ring[offset(next++)] = new Slot(entry, totalBytes);
-    totalBytes += entry.bytes().length;
+    totalBytes += entry.size();
     memory.take(entry.heapBytes());
   }
 

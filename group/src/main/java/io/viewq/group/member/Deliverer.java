@@ -151,8 +151,8 @@ public final class Deliverer {
     long digest = digestWith(entry);
     Invariant.check(timeMillis >= delivered.timeMillis(), "group time ran backwards");
     log.delivered(entry);
-    unapplied.add(new Unapplied(index, entry.bytes().length, entry.heapBytes(), awake.now()));
-    unappliedBytes += entry.bytes().length;
+    unapplied.add(new Unapplied(index, entry.size(), entry.heapBytes(), awake.now()));
+    unappliedBytes += entry.size();
     switch (entry) {
       case Entry.Messages(_, Bundle bundle, _) -> {
         List<ByteBuffer> messages = bundle.messages();

@@ -42,6 +42,9 @@ public final class OwnMulticasts {
   private long lastBundled;
   private long unstableBytes;
 
+  /** So many unbundled messages stay plain, or the peers' preloaded copies would be of no use. */
+  private int untilLastPreloaded;
+
   private Epoch epoch = Epoch.NONE;
   private NodeId sequencer;
   private long inherited;
@@ -53,7 +56,7 @@ public final class OwnMulticasts {
   public OwnMulticasts(Local local, Application application) {
     this.local = local;
     this.application = application;
-    lanes = new Lanes(local, this::add);
+    lanes = new Lanes(local, this::addPreloaded);
     sequencer = local.self();
     sinceProgress = new Silence(local.awake(), () -> local.flowTo(sequencer));
     sender = local.environment().random().nextLong();
@@ -67,6 +70,11 @@ public final class OwnMulticasts {
   /** See {@link Group#multicastInLane}. */
   public void add(byte[] message, String lane) {
     lanes.add(message, lane);
+  }
+
+  private void addPreloaded(byte[] message) {
+    add(message);
+    untilLastPreloaded = unbundled.size();
   }
 
   boolean sent(Bundle bundle) {
@@ -121,6 +129,7 @@ public final class OwnMulticasts {
    */
   public void giveUp() {
     lanes.clear();
+    untilLastPreloaded = 0;
     unbundled.clear();
     unstable.clear();
     unstableBytes = 0;
@@ -187,7 +196,11 @@ public final class OwnMulticasts {
       bytes += unbundled.element().length;
       messages.add(unbundled.remove());
     }
-    return Bundle.of(local.self(), sender, ++lastBundled, messages, bytes);
+    Bundle bundle = Bundle.of(local.self(), sender, ++lastBundled, messages, bytes);
+    boolean mayCompress =
+        untilLastPreloaded == 0 && application.mayCompress(ByteBuffer.wrap(messages.getLast()));
+    untilLastPreloaded = Math.max(0, untilLastPreloaded - messages.size());
+    return mayCompress ? bundle.compressed() : bundle;
   }
 
   private void submit(RouteToSequencer route, Bundle bundle) {

@@ -408,7 +408,7 @@ public final class Replica implements Group {
    * have to keep the last entry of each group in memory, however large they all are.
    */
   private void noteStableIfDue(Entry entry) {
-    unnotedBytes += entry.bytes().length;
+    unnotedBytes += entry.size();
     if (unnotedBytes > local.tuning().batchBytes()) {
       unnotedBytes = 0;
       local.state().noteStable(new Mark(entry.stamp().epoch(), local.log().stable()));

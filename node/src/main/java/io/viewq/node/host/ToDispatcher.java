@@ -169,6 +169,11 @@ final class ToDispatcher implements Application {
   }
 
   @Override
+  public boolean mayCompress(ByteBuffer message) {
+    return dispatcher.mayCompress(message);
+  }
+
+  @Override
   public boolean isOutdated(ByteBuffer message) {
     return dispatcher.isOutdated(message);
   }

@@ -72,6 +72,11 @@ final class ObservedApplication implements Application {
   }
 
   @Override
+  public boolean mayCompress(ByteBuffer labelled) {
+    return target.mayCompress(Labels.strip(labelled));
+  }
+
+  @Override
   public boolean isOutdated(ByteBuffer labelled) {
     return target.isOutdated(Labels.strip(labelled));
   }

@@ -9,7 +9,7 @@ import org.rocksdb.MutableColumnFamilyOptions;
  * its compaction makes one file for many flushes.
  */
 final class BlobStart {
-  /** Each flush counts as this part of the mean. */
+  /** A smaller flush counts as this part of the mean. A larger one replaces it. */
   private static final int FLUSH_SHARE = 8;
 
   private final TableFiles files;
@@ -25,7 +25,9 @@ final class BlobStart {
   }
 
   synchronized void prepareFlush() {
-    meanFlushBytes += (files.memtableBytes(table) - meanFlushBytes) / FLUSH_SHARE;
+    long flushBytes = files.memtableBytes(table);
+    meanFlushBytes =
+        Math.max(flushBytes, meanFlushBytes + (flushBytes - meanFlushBytes) / FLUSH_SHARE);
     choose();
   }
 
