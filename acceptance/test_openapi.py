@@ -323,14 +323,14 @@ class OpenApiTest(unittest.TestCase):
             self.call("changeCluster", {"change": drain, "dry_run": True})
 
     def tour_a_standby(self) -> None:
-        """n1 has the directory, and keeps the copy of group 3."""
-        cluster = Cluster(2, "--sites", "e,w", "--replicas", "1", "--groups=1", "--site-groups=1")
+        """n1 has the directory, and keeps the copy of group 6."""
+        cluster = Cluster(2, "--sites", "e,w", "--replicas", "1", "--site-groups", "1")
         with cluster, patch.object(self, "cluster", cluster):
             add = {"action": "add_standby", "site": "w", "host": "e", "mbit": 1}
             eventually(lambda: "map" in self.call("changeCluster", {"change": add}))
             eventually(lambda: "'current'" in str(self.call("getStandbys")))
             eventually(lambda: "'current'" in str(self.call("getOverview")))
-            self.call("beginBackup", {"sites": True, "copy": True, "stale": True}, group=3)
+            self.call("beginBackup", {"sites": True, "copy": True, "stale": True}, group=6)
 
     def tour_lost_history(self) -> None:
         """n1, which has the directory, goes back to before a move, and then loses its data."""

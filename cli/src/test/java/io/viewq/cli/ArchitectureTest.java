@@ -161,6 +161,7 @@ final class ArchitectureTest {
             "io.viewq.service..",
             "io.viewq.cluster.topology..",
             "io.viewq.node.balance..",
+            "io.viewq.node.standby..",
             HOST,
             RELAY)
         .should()

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.viewq.admin.connect.Credentials;
 import io.viewq.admin.connect.WholeAnswer;
+import io.viewq.admin.nodes.StandbyPage;
+import io.viewq.admin.text.Json;
+import io.viewq.api.backend.StandbyHealth;
 import io.viewq.cluster.config.Address;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -81,6 +84,13 @@ public final class Inspector {
   /** Whether each of many benches may ask each node: they ask in turn, and wait for the silent. */
   public boolean isCheapToPoll() {
     return nodes.size() <= MOST_NODES_POLLED;
+  }
+
+  /** Returns what the node finds of the standbys, or none if it does not answer. */
+  public List<StandbyHealth> standbysAt(Address node) throws InterruptedException {
+    return get(node, "/v1/standbys")
+        .map(body -> Json.MAPPER.readValue(body, StandbyPage.class).standbys())
+        .orElse(List.of());
   }
 
   public boolean isReady(Address node) throws InterruptedException {

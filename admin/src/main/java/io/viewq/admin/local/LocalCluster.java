@@ -115,7 +115,11 @@ public final class LocalCluster implements AutoCloseable {
 
   public static LocalCluster temporary(
       Launcher launcher, Path parent, Shape shape, List<Address> addresses) throws IOException {
-    ClusterConfig config = newConfig(addresses, shape);
+    return temporary(launcher, parent, newConfig(addresses, shape));
+  }
+
+  public static LocalCluster temporary(Launcher launcher, Path parent, ClusterConfig config)
+      throws IOException {
     Path directory = Files.createTempDirectory(parent, "viewq-");
     createFor(launcher, directory, config);
     return new LocalCluster(launcher, directory, Tenure.TEMPORARY);

@@ -1,6 +1,7 @@
 package io.viewq.lab.bench;
 
 import static io.viewq.admin.CommandException.usage;
+import static java.util.Objects.requireNonNull;
 
 import io.viewq.admin.ClusterException;
 import io.viewq.admin.ExitCode;
@@ -300,7 +301,7 @@ public final class BenchCommand implements Callable<Integer> {
         chosen.access(
             accessOptions.spreadAccess(workload, !chosen.needsRunningCluster() && victim == null),
             workload),
-        rate.orElse(Setup.FULL_RATE),
+        rate.orElse(chosen.rate()),
         trials.orElse(chosen.trials()),
         warmup.orElse(FULL_SIZE_WARMUP),
         measureFrom,
@@ -322,11 +323,14 @@ public final class BenchCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     TemporaryOptions options = temporary == null ? new TemporaryOptions() : temporary;
     LocalCluster.Shape shape = checked(() -> shaping.apply(options));
-    try (LocalCluster cluster = options.open(shape, workload, network)) {
+    try (LocalCluster cluster =
+        scenario == Scenario.STANDBY
+            ? options.openTwoSites(shape, workload, requireNonNull(network))
+            : options.open(shape, workload, network)) {
       progress()
           .printf(
               "Starting %d nodes with %d groups%n",
-              cluster.nodes().size(), cluster.config().groups());
+              cluster.nodes().size(), cluster.reshaper().map().dataGroups().count());
       options.evictionPeriod().ifPresent(period -> ColdStores.evictEvery(period, cluster));
       return on(cluster, job);
     }

@@ -7,6 +7,7 @@ import io.viewq.admin.local.LocalCluster;
 import io.viewq.admin.local.Ports;
 import io.viewq.cluster.config.ClusterConfig;
 import io.viewq.lab.cluster.PrivateNetwork;
+import io.viewq.lab.cluster.TwoSites;
 import io.viewq.lab.load.Workload;
 import io.viewq.lab.scenario.Scenario;
 import io.viewq.lab.stage.Setup;
@@ -73,6 +74,27 @@ final class TemporaryOptions {
     return kept != null;
   }
 
+  /** Creates a head office and the workload's site, with so many nodes each, and starts none. */
+  LocalCluster openTwoSites(LocalCluster.Shape shape, Workload workload, PrivateNetwork network)
+      throws IOException {
+    if (launcher != null) {
+      throw usage("a scenario with sites takes no --launcher");
+    }
+    return LocalCluster.temporary(
+        launcher(),
+        scratchFor(shape, workload),
+        TwoSites.config(network.addresses(2 * nodes), workload.site(), shape));
+  }
+
+  private Path scratchFor(LocalCluster.Shape shape, Workload workload) throws IOException {
+    Path directory = parent.orElse(LocalCluster.SCRATCH);
+    if (!Files.isDirectory(directory)) {
+      throw usage(directory + " is not a directory; name one with --data");
+    }
+    requireRoom(directory, shape, workload);
+    return directory;
+  }
+
   /** Creates or opens the cluster, and starts no node. */
   LocalCluster open(LocalCluster.Shape shape, Workload workload, @Nullable PrivateNetwork network)
       throws IOException {
@@ -81,14 +103,9 @@ final class TemporaryOptions {
     }
     Launcher nodeLauncher = launcher();
     if (kept == null) {
-      Path directory = parent.orElse(LocalCluster.SCRATCH);
-      if (!Files.isDirectory(directory)) {
-        throw usage(directory + " is not a directory; name one with --data");
-      }
-      requireRoom(directory, shape, workload);
       return LocalCluster.temporary(
           nodeLauncher,
-          directory,
+          scratchFor(shape, workload),
           shape,
           network == null ? Ports.free(nodes) : network.addresses(nodes));
     }

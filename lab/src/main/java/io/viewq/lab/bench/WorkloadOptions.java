@@ -108,7 +108,10 @@ final class WorkloadOptions {
                 : clusterIsKept ? Profile.WAREHOUSE : Profile.SIMPLE);
     boolean isWarehouse = chosen.isWarehouse();
     int count =
-        devices.orElse(isWarehouse || scenario != null ? Setup.FULL_DEVICES : DEFAULT_DEVICES);
+        devices.orElse(
+            scenario != null
+                ? scenario.devices()
+                : isWarehouse ? Setup.FULL_DEVICES : DEFAULT_DEVICES);
     return new Workload(
         chosen,
         site,

@@ -1,6 +1,7 @@
 package io.viewq.lab.cluster;
 
 import static io.viewq.lab.cluster.Programs.run;
+import static java.util.stream.Collectors.joining;
 
 import io.viewq.cluster.config.Address;
 import java.io.IOException;
@@ -101,6 +102,46 @@ public final class PrivateNetwork {
     delay("from %s to %1$s".formatted(NODES), roundTrip);
   }
 
+  /**
+   * Puts a link between two sets of nodes, which each way carries that much in packets of
+   * Ethernet's size, and loses that share of them. It lasts for the rest of the run.
+   */
+  public void joinByUplink(
+      List<Address> site, List<Address> others, Duration roundTrip, int mbit, int lossPercent)
+      throws IOException, InterruptedException {
+    for (Address near : site) {
+      for (Address far : others) {
+        delay("from %s to %s".formatted(near.host(), far.host()), roundTrip);
+        delay("from %s to %s".formatted(far.host(), near.host()), roundTrip);
+      }
+    }
+    // Each way has a buffer of a tenth of a second.
+    shell(
+        """
+      ip link set %1$s mtu 1500 gso_max_segs 1
+      tc qdisc add dev %1$s root handle 1: htb default 2
+      for way in 1 2; do
+        tc class add dev %1$s parent 1: classid 1:$way htb rate %2$dmbit quantum 1500
+        tc qdisc add dev %1$s parent 1:$way bfifo limit %3$d
+      done
+      for host in %4$s; do
+        tc filter add dev %1$s parent 1: protocol ip u32 match ip src $host/32 flowid 1:1
+      done
+      nft add rule ip viewq cuts iifname %1$s numgen random mod 100 '<' %5$d drop
+      """
+            .formatted(
+                DelayLine.INTERFACE,
+                mbit,
+                mbit * 12_500,
+                site.stream().map(Address::host).collect(joining(" ")),
+                lossPercent));
+  }
+
+  /** Counts what the site of {@link #joinByUplink} has sent across it. */
+  public long uplinkBytes() throws IOException, InterruptedException {
+    return sentBytes("tc -s class show dev %s classid 1:1".formatted(DelayLine.INTERFACE));
+  }
+
   /** Gives what the node sends a queue of its own, which can then be limited. */
   public void countSentBy(Address node) throws IOException, InterruptedException {
     shell("tc qdisc add dev lo root handle 1: htb");
@@ -125,7 +166,11 @@ public final class PrivateNetwork {
   }
 
   public long countedBytes() throws IOException, InterruptedException {
-    String figures = shell("tc -s class show dev lo");
+    return sentBytes("tc -s class show dev lo");
+  }
+
+  private static long sentBytes(String command) throws IOException, InterruptedException {
+    String figures = shell(command);
     return Long.parseLong(SENT_BYTES.matcher(figures).results().findFirst().orElseThrow().group(1));
   }
 

@@ -45,6 +45,7 @@ public enum Scenario {
   REBUILD(new Rebuild(), 1, "30s"),
   GROW(new Grow(), 1, "30m"),
   ZONE_MOVE(new ZoneMove(), 1, "20s"),
+  STANDBY(new StandbyLag(), 3, "30s"),
   OVERLOAD(new Overload(), 1, "1m"),
   WAVE(new Wave(), 3, "1s"),
   RECALL(new Recall(), 3, "1s"),
@@ -93,8 +94,21 @@ public enum Scenario {
     return this == FEED ? Profile.FLOOR : Profile.WAREHOUSE;
   }
 
+  /** Returns the default number of operations a second. */
+  public int rate() {
+    return this == STANDBY ? StandbyLag.RATE : Setup.FULL_RATE;
+  }
+
+  /** Returns the default size of the fleet. */
+  public int devices() {
+    return this == STANDBY ? StandbyLag.DEVICES : Setup.FULL_DEVICES;
+  }
+
   /** Returns the default number of groups. */
   public int groups() {
+    if (this == STANDBY) {
+      return StandbyLag.SITE_GROUPS;
+    }
     return this == KILLED_MANY_GROUPS ? 640 : LocalCluster.Shape.DEFAULT.groups();
   }
 
@@ -117,6 +131,7 @@ public enum Scenario {
   public boolean needsPrivateNetwork() {
     return this == STEADY_APART
         || this == THIN_LINKS
+        || this == STANDBY
         || (script instanceof SlowSequencer slow && slow.needsPrivateNetwork());
   }
 
@@ -144,6 +159,9 @@ public enum Scenario {
 
   /** Returns the tasks that a fleet of the given size first enqueues, if the scenario says. */
   public Optional<Long> backlog(int devices) {
+    if (this == STANDBY) {
+      return Optional.of(StandbyLag.BACKLOG);
+    }
     return this == REBUILD
         ? Optional.of(Rebuild.TASKS * devices / Setup.FULL_DEVICES)
         : Optional.empty();
