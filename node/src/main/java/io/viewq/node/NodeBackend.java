@@ -45,6 +45,7 @@ import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Reply;
 import io.viewq.protocol.wire.Request;
 import io.viewq.protocol.wire.Sought;
+import io.viewq.service.Call;
 import io.viewq.service.Caller;
 import io.viewq.service.holders.HolderWaits;
 import io.viewq.state.events.CursorFormat;
@@ -234,6 +235,13 @@ final class NodeBackend implements Backend {
   @Override
   public int sequencerOf(String zone) {
     return router.sequencerOf(router.zones().groupOf(zone));
+  }
+
+  @Override
+  public int sequencerOf(Call answered) {
+    return answered.hasDetour()
+        ? router.sequencerOf(answered.routedGroup())
+        : sequencerOf(answered.request().zone());
   }
 
   @Override

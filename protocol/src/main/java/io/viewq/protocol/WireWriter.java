@@ -54,18 +54,6 @@ public final class WireWriter {
     return bytes(field, utf8, 0, utf8.length);
   }
 
-  public WireWriter textUnlessEmpty(int field, String value) {
-    return value.isEmpty() ? this : text(field, value);
-  }
-
-  public WireWriter bytes(int field, ByteString value) {
-    head(field, WIRETYPE_LENGTH_DELIMITED, value.size());
-    reserve(value.size());
-    value.copyTo(bytes, size);
-    size += value.size();
-    return this;
-  }
-
   public WireWriter bytes(int field, byte[] source, int offset, int length) {
     head(field, WIRETYPE_LENGTH_DELIMITED, length);
     return encoded(source, offset, length);
@@ -76,6 +64,13 @@ public final class WireWriter {
     reserve(length);
     System.arraycopy(source, offset, bytes, size, length);
     size += length;
+    return this;
+  }
+
+  public WireWriter encoded(ByteString fields) {
+    reserve(fields.size());
+    fields.copyTo(bytes, size);
+    size += fields.size();
     return this;
   }
 

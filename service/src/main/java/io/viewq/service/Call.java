@@ -233,7 +233,8 @@ public abstract class Call implements Caller {
     return this;
   }
 
-  final boolean hasDetour() {
+  /** Whether it was routed to its {@link #routedGroup}, and that has not disowned its zone. */
+  public final boolean hasDetour() {
     return detour != null;
   }
 

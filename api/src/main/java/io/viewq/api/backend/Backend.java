@@ -12,6 +12,7 @@ import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.wire.Bearer;
 import io.viewq.protocol.wire.ClusterMap;
 import io.viewq.protocol.wire.QueueInfo;
+import io.viewq.service.Call;
 import io.viewq.service.Caller;
 import io.viewq.service.holders.HolderWaits;
 import io.viewq.state.levels.Program;
@@ -96,6 +97,11 @@ public interface Backend {
 
   /** Returns the number of the node that sequences the zone's group, or 0 if that is unknown. */
   int sequencerOf(String zone);
+
+  /** The same for the zone of a call that has been answered. */
+  default int sequencerOf(Call answered) {
+    return sequencerOf(answered.request().zone());
+  }
 
   /** Returns this node's replicas, by ascending group. */
   CompletableFuture<List<ReplicaState>> replicas();

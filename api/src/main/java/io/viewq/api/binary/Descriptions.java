@@ -1,5 +1,6 @@
 package io.viewq.api.binary;
 
+import com.google.protobuf.ByteString;
 import io.viewq.protocol.Placements;
 import io.viewq.protocol.ZoneTable;
 import io.viewq.protocol.Zones;
@@ -10,14 +11,17 @@ import io.viewq.protocol.wire.GroupPlacement;
 import io.viewq.protocol.wire.Reply;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Cuts the map down to what a client asks for. A large cluster's has tens of kilobytes. */
 public final class Descriptions {
+  private record Encoded(Reply reply, ByteString fields) {}
+
   private final LongSupplier version;
   private final Supplier<ClusterMap> map;
 
   /** The last answer that the map is unchanged. Clients ping so, thousands of times a second. */
-  private volatile Reply unchanged = Reply.getDefaultInstance();
+  private volatile Encoded unchanged = new Encoded(Reply.newBuilder().build(), ByteString.EMPTY);
 
   public Descriptions(LongSupplier version, Supplier<ClusterMap> map) {
     this.version = version;
@@ -30,14 +34,21 @@ public final class Descriptions {
     if (known == 0 || known != version.getAsLong()) {
       return answer(question, map.get());
     }
-    Reply reply = unchanged;
+    Reply reply = unchanged.reply();
     if (reply.getCluster().getVersion() != known) {
       reply = answer(question, map.get());
       if (reply.getCluster().getVersion() == known) {
-        unchanged = reply;
+        unchanged = new Encoded(reply, reply.toByteString());
       }
     }
     return reply;
+  }
+
+  /** Returns the fields of a reply, if it is the very one with which pings are answered. */
+  @SuppressWarnings("ReferenceEquality")
+  @Nullable ByteString encodingOf(Reply reply) {
+    Encoded last = unchanged;
+    return last.reply() == reply ? last.fields() : null;
   }
 
   static Reply answer(DescribeCluster question, ClusterMap map) {

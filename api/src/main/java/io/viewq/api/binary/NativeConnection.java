@@ -3,6 +3,7 @@ package io.viewq.api.binary;
 import static io.viewq.state.validation.InvalidRequestException.invalid;
 import static io.viewq.state.validation.InvalidRequestException.tooLarge;
 
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -189,16 +190,15 @@ public final class NativeConnection extends ClientConnection {
   @Override
   protected void answer(Exchange exchange, byte[] result) {
     settle(exchange, Reply.getDefaultInstance());
-    WireWriter out = loop().replyWriter().number(Reply.ID_FIELD_NUMBER, exchange.request().id());
+    WireWriter out = loop().replyWriter();
     StoredResult.writeReply(result, out);
-    out.numberUnlessZero(Reply.SEQUENCER_FIELD_NUMBER, sequencerOf(exchange.request()));
-    output(Integer.BYTES + out.size()).writeInt(out.size()).writeBytes(out.array(), 0, out.size());
+    write(exchange.request().id(), sequencerOf(exchange), out);
   }
 
   @Override
   protected void answer(Exchange exchange, Reply reply) {
     settle(exchange, reply);
-    write(exchange.request().id(), sequencerOf(exchange.request()), reply);
+    write(exchange.request().id(), sequencerOf(exchange), reply);
     if (reply.getFailure().getCode() == ErrorCode.UNAUTHENTICATED) {
       gate().noteRefusalOf(exchange.bearer());
       finish(Drop.UNAUTHENTICATED);
@@ -392,8 +392,8 @@ public final class NativeConnection extends ClientConnection {
     }
   }
 
-  private int sequencerOf(ValidRequest request) {
-    return request.zone().isEmpty() ? 0 : backend.sequencerOf(request.zone());
+  private int sequencerOf(Exchange answered) {
+    return answered.request().zone().isEmpty() ? 0 : backend.sequencerOf(answered);
   }
 
   private Exchange track(Exchange exchange) {
@@ -431,8 +431,21 @@ public final class NativeConnection extends ClientConnection {
   }
 
   private void write(long id, int sequencer, Reply reply) {
-    ReplyFrame frame = new ReplyFrame(id, sequencer, reply);
-    frame.writeTo(output(frame.size()));
+    ByteString pong = descriptions.encodingOf(reply);
+    if (pong != null) {
+      write(id, sequencer, loop().replyWriter().encoded(pong));
+    } else {
+      ReplyFrame frame = new ReplyFrame(id, sequencer, reply);
+      frame.writeTo(output(frame.size()));
+    }
+  }
+
+  private void write(long id, int sequencer, WireWriter reply) {
+    reply
+        .numberUnlessZero(Reply.ID_FIELD_NUMBER, id)
+        .numberUnlessZero(Reply.SEQUENCER_FIELD_NUMBER, sequencer);
+    int size = reply.size();
+    output(Integer.BYTES + size).writeInt(size).writeBytes(reply.array(), 0, size);
   }
 
   private static Reply overloaded(String message) {

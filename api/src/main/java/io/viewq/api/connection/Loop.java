@@ -80,7 +80,7 @@ public final class Loop {
     this.limits = limits;
     this.buffers = buffers;
     this.backlog = backlog;
-    this.metrics = metrics;
+    this.metrics = metrics.forAnotherThread();
     this.arrivals = new Arrivals(thread);
     this.bulky = new BulkyRequests(System::nanoTime, this::afterPass);
     this.clock = clock;
