@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * The histogram of the time that requests take. Each client thread counts by itself, and a scrape
  * adds the threads up. The library's histogram takes several atomic updates for each request.
  */
-@SuppressWarnings("EnumOrdinal") // The indexes never leave this class.
+@SuppressWarnings({"EnumOrdinal", "ProtocolBufferOrdinal"}) // The indexes never leave this class.
 final class RequestDurations implements Collector {
   private static final String NAME = "viewq_request_duration_seconds";
   private static final double[] BUCKET_SECONDS = {
