@@ -96,6 +96,17 @@ public final class Key implements Comparable<Key> {
     return at;
   }
 
+  /** See {@link Slot#hasTexts}. */
+  static boolean hasTexts(
+      byte[] key, byte[] texts, int firstAt, int firstLength, int secondAt, int secondLength) {
+    int firstEnd = 1 + firstLength;
+    return key.length == firstEnd + secondLength + 2
+        && key[firstEnd] == END
+        && Arrays.equals(key, 1, firstEnd, texts, firstAt, firstAt + firstLength)
+        && Arrays.equals(
+            key, firstEnd + 1, key.length - 1, texts, secondAt, secondAt + secondLength);
+  }
+
   /** Returns the key with the same fields and another tag. */
   public Key withTag(int tag) {
     byte[] other = bytes.clone();

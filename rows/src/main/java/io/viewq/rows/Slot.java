@@ -51,6 +51,15 @@ public abstract class Slot {
     return ring != null;
   }
 
+  /**
+   * Whether its key, which is {@linkplain Key#of of} two texts, has those in these parts of an
+   * array.
+   */
+  public final boolean hasTexts(
+      byte[] texts, int firstAt, int firstLength, int secondAt, int secondLength) {
+    return Key.hasTexts(keyBytes, texts, firstAt, firstLength, secondAt, secondLength);
+  }
+
   /** Is called as it enters the cache, and must not call that. */
   protected void enteredCache() {}
 
@@ -59,7 +68,7 @@ public abstract class Slot {
 
   /** Reads a field in each line of memory that using the row will need: see {@link Rows#touch}. */
   protected long touch() {
-    return hash;
+    return (long) hash + keyBytes.length;
   }
 
   /**

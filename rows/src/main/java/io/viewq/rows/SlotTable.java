@@ -48,10 +48,7 @@ final class SlotTable {
     for (int i = 0; i < count; i++) {
       int first = sought[i] & mask;
       Slot slot = slots[hashes[first] == sought[i] ? first : (first + 1) & mask];
-      sum +=
-          slot == null
-              ? 0
-              : slot.keyBytes.length + slot.touch() + hashOf(slot.previous) + hashOf(slot.next);
+      sum += slot == null ? 0 : slot.touch() + hashOf(slot.previous) + hashOf(slot.next);
     }
     return sum;
   }

@@ -67,16 +67,39 @@ final class JsonWriter {
     return present ? put(name, value) : this;
   }
 
-  /** Takes milliseconds since 1970, and writes RFC 3339 in UTC. */
+  JsonWriter put(SerializedString name, String value) {
+    out.writeName(name).writeString(value);
+    return this;
+  }
+
+  JsonWriter put(SerializedString name, SerializedString value) {
+    out.writeName(name).writeString(value);
+    return this;
+  }
+
+  JsonWriter put(SerializedString name, long value) {
+    out.writeName(name).writeNumber(value);
+    return this;
+  }
+
+  JsonWriter putIf(boolean present, SerializedString name, String value) {
+    return present ? put(name, value) : this;
+  }
+
   JsonWriter timeIf(boolean present, String name, long millis) {
-    if (present && millis != lastMillis) {
+    if (present) {
+      out.writeName(name).writeString(timeOf(millis));
+    }
+    return this;
+  }
+
+  /** Takes milliseconds since 1970, and returns RFC 3339 in UTC. */
+  SerializedString timeOf(long millis) {
+    if (millis != lastMillis) {
       lastMillis = millis;
       lastTime = new SerializedString(Times.format(millis));
     }
-    if (present) {
-      out.writeName(name).writeString(lastTime);
-    }
-    return this;
+    return lastTime;
   }
 
   JsonWriter putIfSet(String name, boolean flag) {
@@ -103,7 +126,11 @@ final class JsonWriter {
 
   <T> JsonWriter objects(String name, List<T> items, BiConsumer<JsonWriter, T> members) {
     out.writeArrayPropertyStart(name);
-    items.forEach(item -> writeObject(json -> members.accept(json, item)));
+    for (T item : items) {
+      out.writeStartObject();
+      members.accept(this, item);
+      out.writeEndObject();
+    }
     out.writeEndArray();
     return this;
   }

@@ -5,7 +5,6 @@ import io.viewq.protocol.wire.Changed;
 import io.viewq.protocol.wire.ClaimedTask;
 import io.viewq.protocol.wire.Completed;
 import io.viewq.protocol.wire.EnqueuedTask;
-import io.viewq.protocol.wire.Event;
 import io.viewq.protocol.wire.EventPage;
 import io.viewq.protocol.wire.Failure;
 import io.viewq.protocol.wire.FailureCause;
@@ -128,7 +127,7 @@ public final class ReplyJson {
       case TAG -> tag(json, reply.getTag());
       case LOCK -> lock(json, reply.getLock());
       case FOUND -> found(json, reply.getFound());
-      case HISTORY -> json.objects("events", reply.getHistory().getEventsList(), ReplyJson::event);
+      case HISTORY -> json.objects("events", reply.getHistory().getEventsList(), EventJson::write);
       case EVENTS -> events(json, reply.getEvents(), /* isOfAllZones= */ reply.getPosition() == 0);
       case RESUMED -> resumed(json, reply.getResumed());
       case CLUSTER, KIND_NOT_SET ->
@@ -275,29 +274,11 @@ public final class ReplyJson {
   }
 
   private static void events(JsonWriter json, EventPage page, boolean isOfAllZones) {
-    json.objects("events", page.getEventsList(), ReplyJson::event)
+    json.objects("events", page.getEventsList(), EventJson::write)
         .put("next", page.getNext())
         .put("more", page.getMore());
     if (isOfAllZones) {
       json.numbers("unavailable_groups", page.getUnavailableGroupsList());
-    }
-  }
-
-  private static void event(JsonWriter json, Event event) {
-    json.put("zone", event.getZone())
-        .put("task", event.getTask())
-        .put("queue", event.getQueue())
-        .put("event", event.getKind())
-        .timeIf(true, "at", event.getAtMs())
-        .put("position", event.getPosition())
-        .put("attempt", event.getAttempt())
-        .putIf(event.hasWorker(), "worker", event.getWorker())
-        .putIf(event.hasBy(), "by", event.getBy())
-        .putIf(event.hasLock(), "lock", event.getLock())
-        .putIf(event.hasTag(), "tag", event.getTag())
-        .putIf(event.hasReason(), "reason", event.getReason());
-    if (event.hasResult()) {
-      json.verbatim("result", event.getResult());
     }
   }
 

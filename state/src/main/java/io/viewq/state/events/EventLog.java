@@ -55,6 +55,11 @@ public final class EventLog {
   private final BlockWriter open = new BlockWriter();
   private long mark = EventRanges.markOf(0, 0);
   private long end = FIRST;
+
+  // These spare each event the way through two collections, which is six misses in a cold cache.
+  private long markOfLast;
+  private @Nullable Span openSpan;
+
   private long digestOfFullBlocks;
 
   // What the store has.
@@ -99,11 +104,16 @@ public final class EventLog {
       EventDetails details,
       long nowMillis) {
     long number = end++;
-    stretches.note(mark, number);
-    if (spans.isEmpty() || nowMillis > spans.getLast().fromMillis + keepMillis / SPANS_PER_WINDOW) {
-      spans.addLast(new Span(number, nowMillis, nowMillis));
+    if (mark != markOfLast) {
+      stretches.note(mark, number);
+      markOfLast = mark;
     }
-    spans.getLast().toMillis = nowMillis;
+    Span span = openSpan;
+    if (span == null || nowMillis > span.fromMillis + keepMillis / SPANS_PER_WINDOW) {
+      span = openSpan = new Span(number, nowMillis, nowMillis);
+      spans.addLast(span);
+    }
+    span.toMillis = nowMillis;
     open.add(number, task, kind, atMillis, position, by, details);
     if (end % Block.SLOTS == 0 || open.isLarge()) {
       byte[] block = open.encode();
@@ -129,6 +139,7 @@ public final class EventLog {
     while (nextDropMillis() <= nowMillis) {
       spans.removeFirst();
     }
+    openSpan = spans.peekLast();
   }
 
   /** Drops the events before that one, which is at most the {@link #end}, ahead of their time. */
@@ -139,6 +150,7 @@ public final class EventLog {
         spans.addFirst(new Span(number, oldest.fromMillis, oldest.toMillis));
       }
     }
+    openSpan = spans.peekLast();
   }
 
   /** Returns the time of the oldest event that is kept, or {@link Long#MAX_VALUE}. */
@@ -205,6 +217,7 @@ public final class EventLog {
     end = in.unsigned();
     digestOfFullBlocks = in.fixed();
     spans.addAll(in.list(_ -> new Span(in.unsigned(), in.unsigned(), in.unsigned())));
+    openSpan = spans.peekLast();
     stretches.read(in);
     open.resume(in);
   }

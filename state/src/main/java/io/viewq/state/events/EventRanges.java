@@ -25,7 +25,7 @@ final class EventRanges {
     return ((era + 1) << CLUSTER_BITS) | (clusterId & ((1 << CLUSTER_BITS) - 1));
   }
 
-  /** Must hear of every event. */
+  /** Must hear of the first event with each mark. */
   void note(long mark, long number) {
     if (all.isEmpty() || all.getLast().mark() != mark) {
       all.add(new Stretch(mark, number));

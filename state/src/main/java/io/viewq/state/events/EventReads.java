@@ -12,6 +12,7 @@ import io.viewq.protocol.wire.Reply;
 import io.viewq.state.zones.SplitHistory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a task's history, or one page of a feed. The work of each is bounded. */
@@ -139,12 +140,13 @@ public record EventReads(EventLog log, LargeResults largeResults) {
   /** Returns the number of the first event that it has not looked at, or else the log's end. */
   private long fill(
       EventPage.Builder page, Scope scope, SplitHistory splits, long from, int limit) {
+    Predicate<String> zones = scope.zones();
     int bytes = 0;
     long next = from;
     for (int blocks = 0; next < log.end() && blocks < BLOCKS_PER_PAGE; blocks++) {
       for (BlockReader block = log.blockOf(next); block.next(); ) {
         if (block.number() < from
-            || !scope.has(block.zone())
+            || !zones.test(block.zone())
             || splits.wasSplitOff(block.zone(), block.number())) {
           continue;
         } else if (page.getEventsCount() == limit || bytes >= PAGE_BYTES) {

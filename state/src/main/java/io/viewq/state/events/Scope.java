@@ -3,6 +3,7 @@ package io.viewq.state.events;
 import io.viewq.protocol.ZonePrefix;
 import io.viewq.protocol.wire.ReadEvents;
 import io.viewq.protocol.wire.Request;
+import java.util.function.Predicate;
 
 /**
  * The zones whose events a feed has: the one with this name, or all that begin with it.
@@ -27,6 +28,11 @@ public record Scope(String name, boolean isPrefix, boolean withSiteZone) {
   }
 
   public boolean has(String zone) {
-    return isPrefix ? asPrefix().covers(zone) : zone.equals(name);
+    return zones().test(zone);
+  }
+
+  /** Returns {@link #has} for many zones. */
+  Predicate<String> zones() {
+    return isPrefix ? asPrefix()::covers : name::equals;
   }
 }

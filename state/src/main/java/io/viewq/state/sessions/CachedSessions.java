@@ -6,8 +6,8 @@ import io.viewq.rows.Key;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sessions that are in the cache, by the numbers that end their names. Finding one here reads
- * neither its key nor its name, each of which would be a miss in the processor's cache.
+ * The sessions that are in the cache, by the numbers that end their names. Finding one here neither
+ * spells nor hashes its key.
  */
 final class CachedSessions {
   private static final int LEAST_CELLS = 8;
@@ -20,18 +20,16 @@ final class CachedSessions {
 
   private int size;
 
-  /** Returns the session whose name is in that part of the array, in whichever zone it is. */
-  @Nullable Session find(byte[] bytes, int from, int length) {
-    long number = SessionNames.numberIn(bytes, from, length);
+  /** Returns the session whose zone and name are in those parts of the array. */
+  @Nullable Session find(byte[] names, int zoneAt, int zoneLength, int nameAt, int nameLength) {
+    long number = SessionNames.numberIn(names, nameAt, nameLength);
     int mask = cells.length - 1;
     Session session;
     for (int cell = hashOf(number) & mask;
         (session = cells[cell]) != null;
         cell = (cell + 1) & mask) {
-      // With the right prefix and length, the rest can only be the number as it is usually spelled.
       if (session.number == number
-          && session.nameLength == length
-          && session.prefix.is(bytes, from, session.prefix.length())) {
+          && session.hasTexts(names, zoneAt, zoneLength, nameAt, nameLength)) {
         return session;
       }
     }

@@ -10,10 +10,8 @@ import io.viewq.rows.Slot;
 
 /** A session's row: all that an operation with a new highest SEQ reads. */
 public final class Session extends Slot {
-  // Its name is its prefix and then its number.
-  final Name prefix;
+  /** That which ends its name. */
   final long number;
-  final int nameLength;
 
   final Chain chain;
 
@@ -33,10 +31,7 @@ public final class Session extends Slot {
     super(key);
     Key.Reader fields = key.fields();
     this.zone = codec.names().of(fields.text());
-    String name = fields.text();
-    this.number = SessionNames.numberIn(name);
-    this.nameLength = name.length();
-    this.prefix = codec.names().of(name.substring(0, nameLength - Long.toString(number).length()));
+    this.number = SessionNames.numberIn(fields.text());
     this.worker = worker;
     this.chain = chain;
     this.cached = codec.cached();

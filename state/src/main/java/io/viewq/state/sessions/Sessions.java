@@ -123,8 +123,8 @@ final class Sessions {
   /** The same, with both names in one array. */
   @Nullable Session find(
       byte[] names, int zoneAt, int zoneLength, int nameAt, int nameLength, long nowMillis) {
-    Session session = byNumber.find(names, nameAt, nameLength);
-    if (session == null || !session.zone().is(names, zoneAt, zoneLength)) {
+    Session session = byNumber.find(names, zoneAt, zoneLength, nameAt, nameLength);
+    if (session == null) {
       Name zone = Name.of(names, zoneAt, zoneLength);
       session = byName.get(Key.of(KeyTags.SESSION, zone, names, nameAt, nameLength));
     }
