@@ -125,6 +125,7 @@ Start with [the flush](decisions/flush-and-primary-partition.md), [operation IDs
 - [Adding a site to a running cluster](decisions/adding-a-site.md)
 - [Backup and restore](decisions/backup.md)
 - [Backups and fault runs around a split](decisions/backups-around-a-split.md)
+- [Backups by site, and a lost site's way back](decisions/backups-by-site.md)
 - [Grants, fences and adoption](decisions/grants-and-fences.md)
 - [Guards against operators' mistakes](decisions/operators-mistakes.md)
 - [Host names, and nodes that stay down](decisions/names.md)

@@ -55,12 +55,23 @@ final class RemoveSiteCommand extends MoveCommands.MoveCommand {
     health = SiteLoss.survey(reached);
   }
 
-  /** Any other group that has lost its majority with the site could never leave that either. */
+  /**
+   * Any other group that has lost its majority with a dead site could never leave that either. At a
+   * living one, it may only be failing over.
+   */
   @Override
   MapChange change() {
-    Stream<Integer> waiting = health.waiting().stream().map(Health.Group::group);
+    Stream<Integer> waiting =
+        health.waiting().stream().map(Health.Group::group).filter(_ -> isDead());
     return new MapChange.RemoveSite(
         site, discards ? Stream.concat(own.stream(), waiting).distinct().toList() : List.of());
+  }
+
+  private boolean isDead() {
+    List<String> running = health.running();
+    return before.nodes().stream()
+        .filter(member -> member.site().equals(site))
+        .noneMatch(member -> running.contains(member.node().toString()));
   }
 
   @Override
@@ -85,21 +96,26 @@ final class RemoveSiteCommand extends MoveCommands.MoveCommand {
 
   @Override
   void describe(PrintWriter out, Topology plan) {
-    if (!discarded(plan).isEmpty()) {
+    if (!SiteLoss.reseatedGroups(before, plan).isEmpty()) {
       out.printf("%n%s%n", risk(plan));
     }
   }
 
-  private List<Integer> discarded(Topology plan) {
-    return SiteLoss.reseatedGroups(before, plan).stream().filter(own::contains).toList();
+  private List<Integer> strandedOthers(Topology plan) {
+    return SiteLoss.reseatedGroups(before, plan).stream().filter(it -> !own.contains(it)).toList();
   }
 
   private String risk(Topology plan) {
+    List<Integer> others = strandedOthers(plan);
     return """
-      All tasks, queues and events of %s are given up: groups %s begin again, empty.
-      If the site is only cut off, it goes on giving out tasks until it reaches another.\
-      """
-        .formatted(site, Terminal.ranges(discarded(plan)));
+    All tasks, queues and events of %s are given up: groups %s begin again, empty.
+    If the site is only cut off, it goes on giving out tasks until it reaches another.\
+    """
+            .formatted(site, Terminal.ranges(own))
+        + (others.isEmpty()
+            ? ""
+            : "%nGroups %s lose the replicas that they have there, which are most, and will need 'viewq recover'."
+                .formatted(Terminal.ranges(others)));
   }
 
   @Override
@@ -116,8 +132,7 @@ final class RemoveSiteCommand extends MoveCommands.MoveCommand {
     if (discards) {
       beginAgain(owing.stream().filter(own::contains).toList(), map.version());
     }
-    List<Integer> others =
-        SiteLoss.reseatedGroups(before, map).stream().filter(it -> !own.contains(it)).toList();
+    List<Integer> others = strandedOthers(map);
     if (!others.isEmpty()) {
       throw new CommandException(
           ExitCode.UNAVAILABLE,

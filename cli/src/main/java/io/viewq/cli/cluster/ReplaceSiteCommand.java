@@ -86,7 +86,7 @@ final class ReplaceSiteCommand extends ArrivalCommands.ArrivalCommand {
   }
 
   @Override
-  void examine(MapPage plan) {
+  void examine(MapPage plan) throws InterruptedException {
     List<Integer> lost = SiteLoss.reseatedGroups(before, plan.map());
     health = SiteLoss.survey(reached);
     List<Integer> serving =

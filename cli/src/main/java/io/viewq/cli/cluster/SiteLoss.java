@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.viewq.admin.connect.DirectoryClient;
 import io.viewq.admin.connect.Reached;
 import io.viewq.admin.nodes.Health;
+import io.viewq.admin.nodes.HiddenNodes;
 import io.viewq.admin.nodes.Nodes;
 import io.viewq.cli.operate.LevelForRecovery;
 import io.viewq.cluster.topology.Topology;
@@ -30,10 +31,13 @@ final class SiteLoss {
         .toList();
   }
 
-  static Health survey(Reached reached) {
+  /** A site that only this command cannot reach must not pass for a dead one. */
+  static Health survey(Reached reached) throws InterruptedException {
     reached.requireNoTunnel("It must ask the site's nodes whether they serve");
     try (Nodes nodes = Nodes.of(reached)) {
-      return nodes.surveyPastRefusals();
+      Health health = nodes.surveyPastRefusals();
+      HiddenNodes.requireNone(nodes, health);
+      return health;
     }
   }
 
