@@ -9,11 +9,14 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.viewq.group.NodeId;
 import io.viewq.group.View;
 import io.viewq.group.View.Cause;
+import io.viewq.protocol.wire.NewTask;
 import io.viewq.simulator.clients.Queues;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -162,8 +165,12 @@ final class PathScenariosTest extends DeviceStory {
     }
   }
 
+  /** The payload is random, or compression would leave the link nothing to carry. */
   private void writeAt(NodeId node) {
-    story.send(
-        manager.prepare(Verbs.enqueue(Queues.PICK, Verbs.task("t" + ++tasks, TASK_BYTES))), node);
+    byte[] noise = new byte[TASK_BYTES];
+    new Random(++tasks).nextBytes(noise);
+    String payload = '"' + Base64.getEncoder().encodeToString(noise) + '"';
+    NewTask.Builder task = Verbs.task("t" + tasks).setPayload(ByteString.copyFromUtf8(payload));
+    story.send(manager.prepare(Verbs.enqueue(Queues.PICK, task)), node);
   }
 }
