@@ -95,6 +95,27 @@ class SiteBackupTest extends InProcessClusterScenario {
     assertThat(cluster.readyIn("wh02-a", 1)).isZero();
   }
 
+  @Test
+  void aNewClusterTakesEachSiteFromItsOwnNewestBackup() throws Exception {
+    String summary = succeed(cluster.viewq("backup --json " + backup)).out();
+    cluster.enqueue("wh02-a");
+    String later = scratch.resolve("later").toString();
+    succeed(cluster.viewq("backup --site=wh02 " + later));
+    cluster.close();
+    cluster = new InProcessCluster(scratch.resolve("restored"));
+    cluster.init(3, Json.MAPPER.readTree(summary).get("init_options").asString().split(" ", -1));
+
+    assertThat(run("restore", "--site=wh02", later, cluster.home(2).toString()).err())
+        .contains("nor a first node of wh02");
+    succeed(run("restore", backup.toString(), cluster.home(1).toString()));
+    succeed(run("restore", backup.toString(), cluster.home(2).toString()));
+    succeed(run("restore", "--site=wh02", later, cluster.home(3).toString()));
+    cluster.start(1, 2, 3);
+
+    assertThat(cluster.readyIn("wh01-a", 1)).isOne();
+    assertThat(cluster.readyIn("wh02-a", 1)).isEqualTo(2);
+  }
+
   private Outcome check(String... options) {
     return run(
         ("backup --check " + backup + " " + String.join(" ", options)).strip().split(" ", -1));
