@@ -193,9 +193,11 @@ public final class RowReader {
     return new RowReader(bytes, start, offset);
   }
 
-  /** Passes over what {@link #part} would return. */
-  public void skipPart() {
-    advance(unsignedInt());
+  /** Passes over what {@link #part} would return, and returns its length. */
+  public int skipPart() {
+    int length = unsignedInt();
+    advance(length);
+    return length;
   }
 
   /** Reads what {@link #part} would return, and returns whether it is these bytes. */

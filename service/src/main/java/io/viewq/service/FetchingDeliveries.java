@@ -5,6 +5,7 @@ import io.viewq.protocol.wire.Write;
 import io.viewq.state.LogReader;
 import io.viewq.state.LoggedWrite;
 import io.viewq.state.StateMachine;
+import io.viewq.state.tasks.LoggedCommand;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -90,10 +91,17 @@ final class FetchingDeliveries {
     boolean looksAhead = messages.size() > 1;
     for (int i = 0; i < messages.size() && (mayFetch || looksAhead); i++) {
       LoggedWrite write = reader.readHead(messages.get(i));
-      if (write != null && looksAhead) {
-        state.lookahead().add(write);
+      if (write == null) {
+        continue;
       }
-      Fetch fetch = write != null && mayFetch ? fetchFor(write) : null;
+      LoggedCommand command = write.readIfAboutTask();
+      if (looksAhead) {
+        state.lookahead().add(write, command);
+      }
+      Fetch fetch =
+          mayFetch && command instanceof LoggedCommand.Other(Write other)
+              ? fetchFor(write, other)
+              : null;
       if (fetch != null && !fetch.advance()) {
 
         fetches.add(fetch);
@@ -105,9 +113,8 @@ final class FetchingDeliveries {
     return fetches;
   }
 
-  private @Nullable Fetch fetchFor(LoggedWrite write) {
-    Write command = write.readIfOther();
-    String task = command == null ? "" : Fetch.taskNamedBy(command);
+  private @Nullable Fetch fetchFor(LoggedWrite write, Write command) {
+    String task = Fetch.taskNamedBy(command);
     if (task.isEmpty()) {
       return null;
     }

@@ -3,7 +3,6 @@ package io.viewq.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.viewq.group.Invariant;
-import io.viewq.protocol.wire.Write;
 import io.viewq.rows.Name;
 import io.viewq.rows.RowReader;
 import io.viewq.rows.SharedNames;
@@ -13,10 +12,8 @@ import io.viewq.state.sessions.Session;
 import io.viewq.state.sessions.SessionNames;
 import io.viewq.state.sessions.SessionTable;
 import io.viewq.state.tasks.CommandReader;
-import io.viewq.state.tasks.Instructions;
 import io.viewq.state.tasks.LogVersion;
 import io.viewq.state.tasks.LoggedCommand;
-import io.viewq.state.tasks.LoggedCompletion;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +44,7 @@ public final class LoggedWrite implements Ordered {
   private long after;
   private boolean afterApplied;
   private int bearerAt;
-  private int commandAt;
+
   private @Nullable LoggedCommand command;
 
   /** Is null until it is asked for, or the session has been found. */
@@ -83,7 +80,6 @@ public final class LoggedWrite implements Ordered {
     }
     zone = null;
     command = null;
-    commandAt = in.offset();
   }
 
   /** Must follow {@link #readHead}. */
@@ -92,18 +88,9 @@ public final class LoggedWrite implements Ordered {
     return this;
   }
 
-  /** Reads the command only if it is a well-formed one of that kind. */
-  @Nullable LoggedCompletion readIfCompletion() {
-    in.seek(commandAt);
-    return commands.readIf(Instructions.FINISH) instanceof LoggedCompletion one ? one : null;
-  }
-
-  /** The same for a {@link LoggedCommand.Other}. */
-  public @Nullable Write readIfOther() {
-    in.seek(commandAt);
-    return commands.readIf(Instructions.OTHER) instanceof LoggedCommand.Other(Write write)
-        ? write
-        : null;
+  /** May follow {@link #readHead} instead. See {@link CommandReader#readIfAboutTask}. */
+  public @Nullable LoggedCommand readIfAboutTask() {
+    return commands.readIfAboutTask();
   }
 
   @Override

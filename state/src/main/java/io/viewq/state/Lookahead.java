@@ -1,6 +1,8 @@
 package io.viewq.state;
 
-import io.viewq.state.tasks.LoggedCompletion;
+import io.viewq.state.tasks.LoggedCommand;
+import io.viewq.state.tasks.LoggedHold;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings the sessions and held tasks of an entry's writes into the processor's cache before the
@@ -27,16 +29,16 @@ public final class Lookahead {
     this.state = state;
   }
 
-  /** Takes what {@link LogReader#readHead} has returned. */
-  public void add(LoggedWrite write) {
+  /**
+   * Takes what {@link LogReader#readHead} and {@link LoggedWrite#readIfAboutTask} have returned.
+   */
+  public void add(LoggedWrite write, @Nullable LoggedCommand command) {
     if (sessions == BATCH) {
       finish();
     }
     sessionNumbers[sessions++] = write.sessionNumber();
-    LoggedCompletion completion = write.readIfCompletion();
-    if (completion != null) {
-      taskHashes[tasks++] =
-          state.board().hashOf(write.zoneAmong(state.board().names()), completion);
+    if (command instanceof LoggedHold hold) {
+      taskHashes[tasks++] = state.board().hashOf(write.zoneAmong(state.board().names()), hold);
     }
   }
 

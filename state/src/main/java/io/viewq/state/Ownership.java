@@ -8,7 +8,7 @@ import io.viewq.state.access.WorkerNames;
 import io.viewq.state.sessions.SessionTable;
 import io.viewq.state.tasks.Hold;
 import io.viewq.state.tasks.LoggedCommand;
-import io.viewq.state.tasks.LoggedCompletion;
+import io.viewq.state.tasks.LoggedHold;
 import io.viewq.state.tasks.TaskBoard;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +42,7 @@ public final class Ownership {
   static boolean usesForeignClaim(LoggedWrite write, TaskBoard board) {
     if (!write.hasOwner()) {
       return false;
-    } else if (write.command() instanceof LoggedCompletion one) {
+    } else if (write.command() instanceof LoggedHold one) {
       return isForeign(write, board.holderWith(write.zone(), one));
     }
     List<Hold> holds = write.command().holds();

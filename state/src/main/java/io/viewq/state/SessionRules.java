@@ -12,7 +12,7 @@ import io.viewq.state.sessions.Opened;
 import io.viewq.state.sessions.OperationVerdict;
 import io.viewq.state.sessions.RunningOperation;
 import io.viewq.state.sessions.Session;
-import io.viewq.state.tasks.LoggedCommand;
+import io.viewq.state.tasks.LoggedExtension;
 import io.viewq.state.tasks.ResultWriter;
 import io.viewq.state.tasks.StoredResult;
 import io.viewq.state.tasks.TaskBoard;
@@ -97,8 +97,8 @@ final class SessionRules {
         String zone = write.zone().text();
         String session = write.session();
         Write command =
-            write.command() instanceof LoggedCommand.Other(Write other)
-                ? other
+            write.command() instanceof LoggedExtension extension
+                ? extension.asWrite()
                 : Write.getDefaultInstance();
         yield withResultOf(
             zone, session, write.seq(), it -> replies.replay(zone, session, command, it));
@@ -115,8 +115,7 @@ final class SessionRules {
       return () -> Refusals.FOREIGN_CLAIM;
     } else if (Ownership.usesForeignQueue(write, board)) {
       return () -> Refusals.FOREIGN_QUEUE;
-    } else if (write.command() instanceof LoggedCommand.Other(Write other)
-        && other.hasExtend()
+    } else if (write.command() instanceof LoggedExtension
         && board.quarantine().covers(write.zone().text())) {
       return () -> Refusals.QUARANTINED; // A renewed lease tells a device that it may move.
     }

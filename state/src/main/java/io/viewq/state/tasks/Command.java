@@ -11,18 +11,15 @@ import io.viewq.protocol.wire.Completion;
 import io.viewq.protocol.wire.Configure;
 import io.viewq.protocol.wire.Configured;
 import io.viewq.protocol.wire.Expected;
-import io.viewq.protocol.wire.Extend;
 import io.viewq.protocol.wire.QueueSettings;
 import io.viewq.protocol.wire.Release;
 import io.viewq.protocol.wire.Reply;
-import io.viewq.protocol.wire.Requeue;
 import io.viewq.protocol.wire.TaskInfo;
 import io.viewq.protocol.wire.TaskState;
 import io.viewq.protocol.wire.Update;
 import io.viewq.protocol.wire.Write;
 import io.viewq.rows.Key;
 import io.viewq.rows.Name;
-import io.viewq.state.tasks.Lifecycle.Attempt;
 import io.viewq.state.tasks.RecalledOffers.Cleared;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -61,6 +58,8 @@ final class Command {
       case LoggedEnqueue enqueue -> enqueuing.apply(zone, enqueue, nowMillis);
       case LoggedClaim claim -> claim(claimOf(claim));
       case LoggedCompletion one -> complete(one);
+      case LoggedRequeue requeue -> requeue(requeue);
+      case LoggedExtension extension -> extend(extension);
       case LoggedCommand.Completions many -> complete(many);
       case LoggedCommand.Other(Write write) ->
           Requests.whereOf(write).isPresent()
@@ -75,14 +74,13 @@ final class Command {
       case CLAIM_TASK -> {
         return claimTask(write.getClaimTask());
       }
-      case REQUEUE -> requeue(write.getRequeue());
-      case EXTEND -> extend(write.getExtend());
+
       case CANCEL -> cancel(write.getCancel());
       case RELEASE -> release(write.getRelease());
       case UPDATE -> update(write.getUpdate());
       case CONFIGURE ->
           result.other(Reply.newBuilder().setConfigured(configure(write.getConfigure())).build());
-      case ENQUEUE, CLAIM, COMPLETE, COMMAND_NOT_SET ->
+      case ENQUEUE, CLAIM, COMPLETE, REQUEUE, EXTEND, COMMAND_NOT_SET ->
           throw new Invariant.Violation("a command is in the wrong form");
     }
     return true;
@@ -176,11 +174,11 @@ final class Command {
   }
 
   private boolean complete(LoggedCompletion complete) throws Refusal {
-    Key key = complete.keyIn(zone, tables.live());
+
     LoggedClaim asked = complete.next();
     Cleared next = null;
     if (asked != null) {
-      Task held = heldWith(key, complete.token());
+      Task held = heldWith(complete);
       Name lock = held.lock;
       // Once the task is completed, it is too late to defer.
       next = rehearse(claimOf(asked), List.of(held.key), lock == null ? Set.of() : Set.of(lock));
@@ -188,7 +186,7 @@ final class Command {
         return false;
       }
     }
-    Task task = heldWith(key, complete.token());
+    Task task = heldWith(complete);
 
     lifecycle.complete(task, complete.result(), nowMillis);
     lifecycle.dependants().settleAfterCommand(nowMillis); // So `next` can take the following step.
@@ -261,28 +259,19 @@ final class Command {
         : null;
   }
 
-  private void requeue(Requeue requeue) throws Refusal {
-    Task task = heldWith(requeue.getTask(), requeue.getToken());
-    Lifecycle.Comeback comeback =
-        new Lifecycle.Comeback(
-            requeue.hasPriority() ? requeue.getPriority() : task.priority,
-            requeue.hasDelayMs() ? requeue.getDelayMs() : Lifecycle.Comeback.BACKOFF,
-            requeue.hasReason() ? requeue.getReason() : null,
-            requeue.getDead()
-                ? Attempt.LAST
-                : requeue.hasCountAttempt() && !requeue.getCountAttempt()
-                    ? Attempt.UNCOUNTED
-                    : Attempt.COUNTED);
-    lifecycle.requeue(task, comeback, nowMillis);
+  private boolean requeue(LoggedRequeue requeue) throws Refusal {
+    Task task = heldWith(requeue);
+    lifecycle.requeue(task, requeue.comebackOf(task), nowMillis);
     result.changed(tables.states().of(task));
+    return true;
   }
 
-  private void extend(Extend extend) throws Refusal {
-    Task task = heldWith(extend.getTask(), extend.getToken());
-    long leaseMillis =
-        extend.hasLeaseMs() ? extend.getLeaseMs() : tables.queues().of(task).settings.getLeaseMs();
-    lifecycle.extend(task, leaseMillis, nowMillis);
+  private boolean extend(LoggedExtension extension) throws Refusal {
+    Task task = heldWith(extension);
+    lifecycle.extend(
+        task, extension.leaseMillisOr(tables.queues().of(task).settings.getLeaseMs()), nowMillis);
     result.changed(tables.states().of(task), task.cancelRequested);
+    return true;
   }
 
   private void cancel(Cancel cancel) throws Refusal {
@@ -347,8 +336,8 @@ final class Command {
     return Configured.newBuilder().setQueue(queue.name.text()).setSettings(queue.settings);
   }
 
-  private Task heldWith(String id, long token) throws Refusal {
-    return heldWith(tables.live().keyOf(zone, id), token);
+  private Task heldWith(LoggedHold hold) throws Refusal {
+    return heldWith(hold.keyIn(zone, tables.live()), hold.token);
   }
 
   private Task heldWith(Key key, long token) throws Refusal {
@@ -366,7 +355,7 @@ final class Command {
   private Task heldWith(Completion one) throws Refusal {
     tables.room().make();
     try {
-      return heldWith(one.getTask(), one.getToken());
+      return heldWith(tables.live().keyOf(zone, one.getTask()), one.getToken());
     } catch (Refusal refusal) {
       throw refusal.about(one.getTask());
     }

@@ -1,5 +1,6 @@
 package io.viewq.state.tasks;
 
+import com.google.protobuf.WireFormat;
 import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.Completion;
 import io.viewq.protocol.wire.Write;
@@ -11,6 +12,10 @@ import org.jspecify.annotations.Nullable;
  * command at once, so that a malformed one is found before it has changed anything.
  */
 public final class CommandReader {
+  // A Protobuf field's tag is its number, and in three bits below that one of these.
+  static final int NUMBER = WireFormat.WIRETYPE_VARINT;
+  static final int TEXT = WireFormat.WIRETYPE_LENGTH_DELIMITED;
+
   private final RowReader in;
 
   // Each is null until it is needed.
@@ -30,10 +35,14 @@ public final class CommandReader {
     return read(in.unsignedInt());
   }
 
-  /** The same, but it returns null unless the command is a well-formed one of that kind. */
-  public @Nullable LoggedCommand readIf(int kind) {
+  /**
+   * The same, but it returns null unless the command is well formed, and of a kind that may name
+   * one task.
+   */
+  public @Nullable LoggedCommand readIfAboutTask() {
     try {
-      return in.unsignedInt() == kind ? read(kind) : null;
+      int kind = in.unsignedInt();
+      return kind == Instructions.FINISH || kind == Instructions.OTHER ? read(kind) : null;
     } catch (Invariant.Violation _) {
       return null;
     }
@@ -47,7 +56,7 @@ public final class CommandReader {
       case Instructions.FINISH_MANY ->
           new LoggedCommand.Completions(
               in.list(_ -> in.message(Completion.parser())), readNextClaim());
-      case Instructions.OTHER -> readOther();
+      case Instructions.OTHER -> readWrite();
       default -> throw RowReader.malformed("a command is of an unknown kind");
     };
   }
@@ -77,10 +86,25 @@ public final class CommandReader {
     return completion.read(this);
   }
 
+  /** Reads a {@link Write}, whose first field is its command. */
+  private LoggedCommand readWrite() {
+    int start = in.offset();
+    int length = in.passText();
+    int end = in.offset();
+    int tag = in.seek(end - length).unsignedInt();
+    boolean isRequeue = tag == (Write.REQUEUE_FIELD_NUMBER << 3 | TEXT);
+    if (!isRequeue && tag != (Write.EXTEND_FIELD_NUMBER << 3 | TEXT)) {
+      in.seek(start);
+      return readOther();
+    }
+    int commandEnd = in.upTo(end - in.offset()) + in.offset();
+    return isRequeue ? new LoggedRequeue(in, commandEnd) : new LoggedExtension(in, commandEnd);
+  }
+
   private LoggedCommand readOther() {
     Write write = in.message(Write.parser());
     return switch (write.getCommandCase()) {
-      case ENQUEUE, CLAIM, COMPLETE, COMMAND_NOT_SET ->
+      case ENQUEUE, CLAIM, COMPLETE, REQUEUE, EXTEND, COMMAND_NOT_SET ->
           throw RowReader.malformed("a command is in the wrong form");
       default -> new LoggedCommand.Other(write);
     };

@@ -11,11 +11,7 @@ import org.jspecify.annotations.Nullable;
  * valid only until its reader reads the next, and what outlives it must be copied.
  */
 public sealed interface LoggedCommand
-    permits LoggedEnqueue,
-        LoggedClaim,
-        LoggedCompletion,
-        LoggedCommand.Completions,
-        LoggedCommand.Other {
+    permits LoggedEnqueue, LoggedClaim, LoggedHold, LoggedCommand.Completions, LoggedCommand.Other {
   /** Returns the holds that it acts on, if it is one of a holder's verbs. */
   default List<Hold> holds() {
     return List.of();
@@ -29,11 +25,6 @@ public sealed interface LoggedCommand
     }
   }
 
-  /** Any other verb. The write has only its command. */
-  record Other(Write write) implements LoggedCommand {
-    @Override
-    public List<Hold> holds() {
-      return Hold.allOf(write);
-    }
-  }
+  /** Any other verb, none of which is a holder's. The write has only its command. */
+  record Other(Write write) implements LoggedCommand {}
 }

@@ -181,9 +181,9 @@ public final class TaskBoard {
     }
   }
 
-  /** Returns what {@link #touchTasks} needs of the completion's task. */
-  public int hashOf(Name zone, LoggedCompletion completion) {
-    return completion.hashIn(zone, tables.live());
+  /** Returns what {@link #touchTasks} needs of the held task. */
+  public int hashOf(Name zone, LoggedHold hold) {
+    return hold.hashIn(zone, tables.live());
   }
 
   /** See {@link io.viewq.rows.Rows#touch}. */
@@ -217,8 +217,8 @@ public final class TaskBoard {
     return Name.textOf(holderWith(tables.live().keyOf(names().of(zone), task), token));
   }
 
-  public @Nullable Name holderWith(Name zone, LoggedCompletion completion) {
-    return holderWith(completion.keyIn(zone, tables.live()), completion.token());
+  public @Nullable Name holderWith(Name zone, LoggedHold hold) {
+    return holderWith(hold.keyIn(zone, tables.live()), hold.token);
   }
 
   private @Nullable Name holderWith(Key task, long token) {

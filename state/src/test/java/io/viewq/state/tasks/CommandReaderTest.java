@@ -8,6 +8,8 @@ import com.google.protobuf.MessageLite;
 import io.viewq.group.Invariant;
 import io.viewq.protocol.wire.Complete;
 import io.viewq.protocol.wire.Enqueue;
+import io.viewq.protocol.wire.Extend;
+import io.viewq.protocol.wire.Requeue;
 import io.viewq.rows.Name;
 import io.viewq.rows.RowReader;
 import java.util.ArrayList;
@@ -45,6 +47,13 @@ class CommandReaderTest {
   static List<MessageLite.Builder> commands() {
     return List.of(
         FULL,
+        Requeue.newBuilder()
+            .setTask("a")
+            .setToken(7)
+            .setReason("jam")
+            .setPriority(-1)
+            .setCountAttempt(false),
+        Extend.newBuilder().setTask("a").setToken(7).setLeaseMs(5_000),
         claimOf("pick", "pack"),
         Complete.newBuilder().setTask("a").setToken(7).setNext(claimOf("pick")));
   }
@@ -82,6 +91,8 @@ class CommandReaderTest {
       case LoggedClaim claim -> List.of(claim.queues(), claim.max());
       case LoggedCompletion one ->
           List.of(one.holds(), one.next() == null ? List.of() : fieldsOf(one.next()));
+      case LoggedRequeue requeue ->
+          List.of(requeue.holds(), requeue.comebackOf(new Task(Keys.task("z", "a"), Name.of("q"))));
       default -> List.of(command.holds());
     };
   }
